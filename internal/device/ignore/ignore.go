@@ -1,0 +1,85 @@
+// Package ignore decides which files stay on one device.
+package ignore
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// FileName is the file, at the root of a folder, that holds its rules.
+const FileName = ".vouchignore"
+
+// MaxBytes is the size of the largest rules file.
+const MaxBytes = 256 << 10
+
+// defaultRules name files that only mean something to a program running on
+// this device. They come first, so a folder's "!" rule can bring one back.
+// Temporary files that are later renamed into place do not belong here.
+const defaultRules = `
+.*.sw[a-p]
+.*.swx
+.sw[a-p]
+.#*
+\#*#
+.*.kate-swp
+.~lock.*#
+~$*
+.DS_Store
+Thumbs.db
+`
+
+var defaults = &Rules{gitignore.NewMatcher(patterns(defaultRules))}
+
+// Rules are gitignore rules on top of the defaults. Nil means the defaults alone.
+type Rules struct {
+	matcher gitignore.Matcher
+}
+
+// Parse reads a rules file saved as UTF-8, or as UTF-16 with a byte order mark.
+func Parse(data []byte) (*Rules, error) {
+	if len(data) > MaxBytes {
+		return nil, fmt.Errorf("%s has %d bytes, over the limit of %d", FileName, len(data), MaxBytes)
+	}
+	// Without a mark the bytes stay as they are: names need not be UTF-8.
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(data))
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", FileName, err)
+	}
+	if strings.ContainsRune(text, 0) {
+		return nil, errors.New(FileName + " holds zero bytes, as UTF-16 without a byte order mark does: save it as UTF-8")
+	}
+	return &Rules{gitignore.NewMatcher(patterns(defaultRules + text))}, nil
+}
+
+func patterns(text string) []gitignore.Pattern {
+	var parsed []gitignore.Pattern
+	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if !strings.HasPrefix(line, "#") && strings.TrimSpace(line) != "" {
+			parsed = append(parsed, gitignore.ParsePattern(line, nil))
+		}
+	}
+	return parsed
+}
+
+// Match reports whether a slash-separated path within the folder is ignored.
+// As in git, nothing can be brought back from inside an ignored directory.
+func (r *Rules) Match(path string, isDir bool) bool {
+	if r == nil {
+		r = defaults
+	}
+	if path == FileName {
+		return false
+	}
+	names := strings.Split(path, "/")
+	for depth := 1; depth <= len(names); depth++ {
+		if r.matcher.Match(names[:depth], isDir || depth < len(names)) {
+			return true
+		}
+	}
+	return false
+}
