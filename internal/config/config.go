@@ -1,0 +1,99 @@
+// Package config reads and writes the text files that people edit.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"vouch/internal/disk"
+)
+
+// Text returns a file's bytes as UTF-8, honouring and dropping a byte order mark.
+func Text(raw []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
+	return text, err
+}
+
+// Load fills settings from a TOML file. Fields that the file leaves out keep
+// their values. An unknown key is an error that names it.
+func Load(path string, settings any) error {
+	raw, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := Parse(raw, settings); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Parse is Load for a file that has already been read.
+func Parse(raw []byte, settings any) error {
+	text, err := Text(raw)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(settings)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %w\n%s", line, err, malformed.String())
+	}
+	return err
+}
+
+// Save durably writes settings as TOML, readable by their owner alone.
+func Save(path string, settings any) error {
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return disk.WritePrivateFile(path, text)
+}
+
+// Duration is a setting written like "90s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// Size is a setting written like "20 GiB".
+type Size struct{ Bytes uint64 }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) (err error) {
+	if bytes.ContainsRune(text, ',') {
+		return fmt.Errorf("the comma in the size %q is ambiguous: write 1.5 GiB or 1500 MiB", text)
+	}
+	if s.Bytes, err = humanize.ParseBytes(string(text)); err != nil {
+		return fmt.Errorf("%q is not a size such as \"20 GiB\"", text)
+	}
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler. It never rounds.
+func (s Size) MarshalText() ([]byte, error) {
+	short := humanize.IBytes(s.Bytes)
+	if exact, _ := humanize.ParseBytes(short); exact == s.Bytes {
+		return []byte(short), nil
+	}
+	return fmt.Appendf(nil, "%d B", s.Bytes), nil
+}

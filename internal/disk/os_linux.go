@@ -1,0 +1,66 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	unlinkedDirectory    = unix.EISDIR
+	openWithoutFollowing = unix.O_PATH
+)
+
+// openDirectory walks path below root, refusing links. A path longer than the
+// kernel takes in one call is walked in parts.
+func openDirectory(root int, path string) (fd int, err error) {
+	if len(path) >= unix.PathMax {
+		cut := strings.LastIndexByte(path[:unix.PathMax-2], '/') + 1
+		if cut == 0 {
+			return -1, unix.ENAMETOOLONG
+		}
+		if root, err = openDirectory(root, path[:cut]); err != nil {
+			return -1, err
+		}
+		defer unix.Close(root)
+		return openDirectory(root, path[cut:])
+	}
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	err = uninterrupted(func() error {
+		fd, err = unix.Openat2(root, path, &how)
+		return err
+	})
+	return fd, err
+}
+
+// SyncAll implements FS.
+func (d *Dir) SyncAll() error { return os.NewSyscallError("syncfs", unix.Syncfs(int(d.root.Fd()))) }
+
+func (f osFile) Sync() error { return f.call("sync", unix.Fdatasync) }
+
+func (f osFile) PunchHole(offset, length int64) error {
+	return f.call("punch hole", func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f osFile) StartSync(offset, length int64) error {
+	return f.call("start sync", func(fd int) error {
+		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+// DropCache syncs first because the kernel keeps dirty pages.
+func (f osFile) DropCache() error {
+	return errors.Join(f.Sync(), f.call("drop cache", func(fd int) error {
+		return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+	}))
+}
+
+func setModTime(fd int, t time.Time) error {
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(t.UnixNano())}
+	return unix.UtimesNanoAt(fd, "", times, unix.AT_EMPTY_PATH)
+}

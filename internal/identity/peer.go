@@ -1,0 +1,53 @@
+// Package identity issues and checks the certificates that every link uses.
+// One authority signs for a cluster. A certificate names a role and a holder.
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"regexp"
+)
+
+// Role is what a certificate's holder may act as.
+type Role string
+
+// The roles. Enrolling is held by a token, and is good only for enrolment.
+const (
+	Meta      Role = "meta"
+	Block     Role = "block"
+	Gateway   Role = "gateway"
+	Device    Role = "device"
+	Admin     Role = "admin"
+	Enrolling Role = "enrolling"
+)
+
+// Peer is who a certificate says its holder is.
+type Peer struct {
+	Role Role
+	Name string
+	Key  ed25519.PublicKey
+}
+
+func (p Peer) String() string { return string(p.Role) + " " + p.Name }
+
+// PeerOf reads a certificate that has already been verified.
+func PeerOf(cert *x509.Certificate) (Peer, error) {
+	key, ok := cert.PublicKey.(ed25519.PublicKey)
+	if !ok || len(cert.Subject.OrganizationalUnit) != 1 {
+		return Peer{}, errors.New("the certificate was not issued by Vouch")
+	}
+	return Peer{Role: Role(cert.Subject.OrganizationalUnit[0]), Name: cert.Subject.CommonName, Key: key}, nil
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckName reports why name cannot name a device, a server or an
+// administrator. These names end up inside file names, so the rule is narrow.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("the name %q must be 1 to 63 letters, digits, dots, dashes or underscores, and start with a letter or digit", name)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/asn1"
+	"encoding/base64"
+	"errors"
+	"strings"
+	"time"
+)
+
+const tokenPrefix = "vouch1-"
+
+// Token lets one device enrol. It carries a short-lived certificate, so even
+// enrolment is mutual TLS. The control group makes it one-time by its key.
+type Token struct {
+	Credentials *Credentials
+	Gateways    []string
+}
+
+type tokenBody struct {
+	Seed, Certificate, Authority []byte
+	Gateways                     []string
+}
+
+// NewToken makes a token for the named device.
+func (a *Authority) NewToken(device string, gateways []string, expiry time.Time) (Token, error) {
+	credentials, err := a.issue(Enrolling, device, expiry)
+	return Token{Credentials: credentials, Gateways: gateways}, err
+}
+
+// Encode returns the secret text that is handed to the device.
+func (t Token) Encode() (string, error) {
+	c := t.Credentials
+	body, err := asn1.Marshal(tokenBody{c.key.Seed(), c.current.Load().Leaf.Raw, c.authority.Raw, t.Gateways})
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(body), err
+}
+
+// ParseToken reads what Encode wrote, even if mail has wrapped its lines.
+func ParseToken(text string) (Token, error) {
+	errMangled := errors.New("this is not a whole enrolment token: copy all of it, from " + tokenPrefix + " to the end")
+	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), tokenPrefix)
+	raw, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !ok || err != nil {
+		return Token{}, errMangled
+	}
+	var body tokenBody
+	if _, err := asn1.Unmarshal(raw, &body); err != nil || len(body.Seed) != ed25519.SeedSize {
+		return Token{}, errMangled
+	}
+	authority, err := x509.ParseCertificate(body.Authority)
+	if err != nil {
+		return Token{}, errMangled
+	}
+	credentials, err := newCredentials(authority, ed25519.NewKeyFromSeed(body.Seed), body.Certificate)
+	if err != nil {
+		return Token{}, errMangled
+	}
+	return Token{Credentials: credentials, Gateways: body.Gateways}, nil
+}
+
+// Expiry returns when the token stops working.
+func (t Token) Expiry() time.Time { return t.Credentials.current.Load().Leaf.NotAfter }
+
+// Redeem joins a device's own key to the certificate that enrolment returned.
+func (t Token) Redeem(key ed25519.PrivateKey, der []byte) (*Credentials, error) {
+	return newCredentials(t.Credentials.authority, key, der)
+}

@@ -1,0 +1,171 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/identity"
+)
+
+// Conn is one connection. Either end may call and push. An idle one costs a
+// single goroutine, since a gateway holds tens of thousands.
+type Conn struct {
+	// Session belongs to whoever serves the connection.
+	Session atomic.Value
+
+	socket net.Conn
+	tls    *tls.Conn
+	peer   identity.Peer
+	mux    *Mux
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	heard  atomic.Bool
+	out    outbox
+
+	mu       sync.Mutex
+	lastCall uint32
+	waiting  map[uint32]chan<- result
+	serving  map[uint32]context.CancelFunc
+	watchdog *time.Timer
+}
+
+type result struct {
+	payload []byte
+	err     error
+}
+
+// handshake turns a socket into a Conn, whose reading the caller then starts.
+func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	peer, err := authenticate(ctx, secured)
+	if err != nil {
+		secured.NetConn().Close()
+		return nil, err
+	}
+	if mux == nil {
+		mux = &Mux{}
+	}
+	c := &Conn{socket: secured.NetConn(), tls: secured, peer: peer, mux: mux}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+func authenticate(ctx context.Context, secured *tls.Conn) (identity.Peer, error) {
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return identity.Peer{}, err
+	}
+	state := secured.ConnectionState()
+	if state.NegotiatedProtocol != Protocol {
+		return identity.Peer{}, Errorf(Invalid, "the peer does not speak %s", Protocol)
+	}
+	return identity.PeerOf(state.PeerCertificates[0])
+}
+
+// Peer returns who is at the other end.
+func (c *Conn) Peer() identity.Peer { return c.peer }
+
+// RemoteAddr returns the other end's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// Context ends when the connection does; context.Cause says why.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// Connect implements Caller.
+func (c *Conn) Connect(context.Context) (*Conn, error) { return c, context.Cause(c.ctx) }
+
+// Close ends the connection at once, dropping what is queued. It never blocks.
+func (c *Conn) Close() { c.fail(net.ErrClosed) }
+
+// Refuse tells the peer why the connection is ending, then ends it.
+func (c *Conn) Refuse(reason error) {
+	c.enqueue(errorFrame(0, reason))
+	time.AfterFunc(farewellTime, func() { c.fail(reason) })
+}
+
+func (c *Conn) fail(cause error) {
+	lost := AsError(cause)
+	// Whatever ended the connection, only a refusal is final for calls in flight.
+	if lost.Code != Denied && lost.Code != Overloaded {
+		lost = Errorf(Unavailable, "connection to %s ended: %v", c.peer, cause)
+	}
+	c.cancel(lost)
+	c.socket.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.watchdog != nil {
+		c.watchdog.Stop()
+	}
+}
+
+// watch ends the connection after silentTicks ticks in which nothing arrived.
+// Counting ticks, not time, means that pausing this process blames no peer.
+func (c *Conn) watch(tick time.Duration) {
+	silent := 0
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watchdog = time.AfterFunc(tick, func() {
+		if silent++; c.heard.Swap(false) {
+			silent = 0
+		} else if silent < silentTicks {
+			c.enqueue(pingFrame)
+		} else {
+			c.fail(Errorf(Unavailable, "no answer for %v", silentTicks*tick))
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.ctx.Err() == nil {
+			c.watchdog.Reset(tick)
+		}
+	})
+}
+
+func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([]byte, error) {
+	done := make(chan result, 1)
+	call := c.expect(done)
+	defer c.settle(call, result{})
+	frame, err := encode(header{kind: kindRequest, method: method, call: call}, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.SendWait(ctx, frame); err != nil {
+		return nil, err
+	}
+	select {
+	case r := <-done:
+		return r.payload, r.err
+	case <-ctx.Done():
+		c.enqueue(newFrame(header{kind: kindCancel, call: call}))
+		return nil, ctx.Err()
+	case <-c.ctx.Done():
+		return nil, context.Cause(c.ctx)
+	}
+}
+
+// expect numbers a call. Zero is left out: it addresses the whole connection.
+func (c *Conn) expect(done chan<- result) uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.lastCall++; c.lastCall == 0 || c.waiting[c.lastCall] != nil; {
+		c.lastCall++
+	}
+	if c.waiting == nil {
+		c.waiting = map[uint32]chan<- result{}
+	}
+	c.waiting[c.lastCall] = done
+	return c.lastCall
+}
+
+func (c *Conn) settle(call uint32, r result) {
+	c.mu.Lock()
+	done := c.waiting[call]
+	delete(c.waiting, call)
+	c.mu.Unlock()
+	if done != nil {
+		done <- r
+	}
+}

@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"vouch/internal/identity"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	defaultKeepAlive = time.Second
+	redialPause      = 50 * time.Millisecond
+)
+
+// Dialer opens connections as one identity.
+type Dialer struct {
+	Credentials *identity.Credentials
+	// Network is the seam for tests. Nil means TCP.
+	Network func(ctx context.Context, address string) (net.Conn, error)
+	// KeepAlive is the silence that prompts a ping. Three in a row end the
+	// connection. Zero means one second.
+	KeepAlive time.Duration
+}
+
+// Dial connects to a server of the given role. mux receives what the server
+// pushes or calls, and may be nil. ctx bounds the dial, not the connection.
+func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mux *Mux) (*Conn, error) {
+	network := d.Network
+	if network == nil {
+		network = DialTCP
+	}
+	socket, err := network(ctx, address)
+	if err != nil {
+		return nil, Errorf(Unavailable, "reach the %s server at %s: %v", role, address, err)
+	}
+	config := d.Credentials.ClientTLS(role)
+	config.NextProtos = []string{Protocol}
+	conn, err := handshake(ctx, tls.Client(socket, config), mux)
+	if err != nil {
+		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
+	}
+	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive))
+	go conn.read()
+	return conn, nil
+}
+
+// DialTCP is the real network.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Client is a Caller that dials when first used, and again after a failure.
+type Client struct {
+	dial   func() (*Conn, error)
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	attempt *attempt
+}
+
+// attempt is one dial, shared by everyone who needs it.
+type attempt struct {
+	done  chan struct{}
+	conn  *Conn
+	err   error
+	ended time.Time
+}
+
+// Client returns a Client for one server. The arguments are as for Dial.
+func (d Dialer) Client(address string, role identity.Role, mux *Mux) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{cancel: cancel, dial: func() (*Conn, error) {
+		conn, err := d.Dial(ctx, address, role, mux)
+		if err == nil {
+			stop := context.AfterFunc(ctx, conn.Close)
+			context.AfterFunc(conn.ctx, func() { stop() })
+		}
+		return conn, err
+	}}
+}
+
+// Connect implements Caller. Just after a failed dial it fails at once.
+func (c *Client) Connect(ctx context.Context) (*Conn, error) {
+	c.mu.Lock()
+	if c.attempt == nil || c.attempt.spent() {
+		fresh := &attempt{done: make(chan struct{})}
+		c.attempt = fresh
+		go func() {
+			fresh.conn, fresh.err = c.dial()
+			fresh.ended = time.Now()
+			close(fresh.done)
+		}()
+	}
+	current := c.attempt
+	c.mu.Unlock()
+	select {
+	case <-current.done:
+		return current.conn, current.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Close ends the connection for good.
+func (c *Client) Close() { c.cancel() }
+
+func (a *attempt) spent() bool {
+	select {
+	case <-a.done:
+	default:
+		return false
+	}
+	if a.err != nil {
+		return time.Since(a.ended) > redialPause
+	}
+	return a.conn.ctx.Err() != nil
+}

@@ -1,0 +1,80 @@
+package rpc
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Code sorts errors by what the caller should do next.
+type Code uint8
+
+// The codes. Their numbers are part of the protocol.
+const (
+	OK          Code = iota
+	Unavailable      // Try again, perhaps elsewhere. The call may have taken effect.
+	NotLeader        // Try again at Error.Leader. The call may have taken effect.
+	Overloaded       // Try again after Error.RetryAfter.
+	Invalid          // The request is wrong, and always will be.
+	Denied           // The caller may not do this.
+	NotFound
+	Exists
+	Corrupt // Bytes did not match their hash.
+	NoSpace
+)
+
+// Error is a failure that crosses the network with its code intact.
+type Error struct {
+	Code       Code          `json:"code"`
+	Message    string        `json:"message"`
+	RetryAfter time.Duration `json:"retry_after_ns,omitempty"`
+	Leader     string        `json:"leader,omitempty"` // A server's name, if one is known.
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf builds an Error.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// AsError finds the Error inside a non-nil err, keeping err's whole message.
+// Anything unclassified counts as Unavailable, since a retry is always safe.
+func AsError(err error) *Error {
+	found := Error{Code: Unavailable}
+	if inner, ok := errors.AsType[*Error](err); ok {
+		found = *inner
+	}
+	found.Message = err.Error()
+	return &found
+}
+
+// CodeOf returns err's code, or OK for nil.
+func CodeOf(err error) Code {
+	if err == nil {
+		return OK
+	}
+	return AsError(err).Code
+}
+
+// Retryable reports whether the same request may succeed later.
+func Retryable(err error) bool {
+	code := CodeOf(err)
+	return code == Unavailable || code == NotLeader || code == Overloaded
+}
+
+func errorFrame(call uint32, err error) Frame {
+	payload, _ := json.Marshal(AsError(err)) // Cannot fail: plain fields only.
+	frame := newFrame(header{length: uint32(len(payload)), kind: kindError, call: call})
+	copy(frame[headerSize:], payload)
+	return frame
+}
+
+func parseError(payload []byte) *Error {
+	var e Error
+	if err := json.Unmarshal(payload, &e); err != nil || e.Code == OK {
+		return Errorf(Unavailable, "the peer sent a malformed error")
+	}
+	return &e
+}

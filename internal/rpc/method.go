@@ -1,0 +1,139 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"vouch/internal/identity"
+)
+
+// Method is what calls and pushes have in common.
+type Method struct {
+	ID    uint16
+	Name  string
+	roles []identity.Role
+	bulk  bool
+}
+
+// Caller finds the connection for a call: a Conn itself, or a redialling Client.
+type Caller interface {
+	Connect(ctx context.Context) (*Conn, error)
+}
+
+// Call is a request that gets one reply.
+type Call[Request, Reply any] struct{ Method }
+
+// NewCall defines a call that only the given roles may make.
+func NewCall[Request, Reply any](id uint16, name string, roles ...identity.Role) Call[Request, Reply] {
+	return Call[Request, Reply]{Method{ID: id, Name: name, roles: roles}}
+}
+
+// Bulk makes decoded byte fields point into their frame instead of being
+// copied. Keeping any of them keeps the whole frame.
+func (c Call[Request, Reply]) Bulk() Call[Request, Reply] {
+	c.bulk = true
+	return c
+}
+
+// Do sends the request and waits. Cancelling ctx also cancels the handler's.
+func (c Call[Request, Reply]) Do(ctx context.Context, to Caller, request *Request) (*Reply, error) {
+	conn, err := to.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := conn.roundTrip(ctx, c.ID, any(request).(message))
+	if err != nil {
+		return nil, err
+	}
+	return decode[Reply](payload, c.bulk)
+}
+
+// Handle serves the call, each request on a goroutine of its own.
+func (c Call[Request, Reply]) Handle(mux *Mux, serve func(context.Context, *Conn, *Request) (*Reply, error)) {
+	mux.add(kindRequest, c.Method, func(ctx context.Context, conn *Conn, payload []byte) (message, error) {
+		request, err := decode[Request](payload, c.bulk)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := serve(ctx, conn, request)
+		return any(reply).(message), err
+	})
+}
+
+// Push is a one-way message. Pushes on one connection arrive in order.
+type Push[Message any] struct{ Method }
+
+// NewPush defines a push that only the given roles may send.
+func NewPush[Message any](id uint16, name string, roles ...identity.Role) Push[Message] {
+	return Push[Message]{Method{ID: id, Name: name, roles: roles}}
+}
+
+// Bulk is as for a Call.
+func (p Push[Message]) Bulk() Push[Message] {
+	p.bulk = true
+	return p
+}
+
+// Encode prepares a push once, for Conn.Send on many connections.
+func (p Push[Message]) Encode(m *Message) (Frame, error) {
+	return encode(header{kind: kindPush, method: p.ID}, any(m).(message))
+}
+
+// Send queues the push as Conn.Send does.
+func (p Push[Message]) Send(conn *Conn, m *Message) error {
+	frame, err := p.Encode(m)
+	if err != nil {
+		return err
+	}
+	return conn.Send(frame)
+}
+
+// Handle receives the push on the connection's reading goroutine, so receive
+// must be quick, and must not wait for a call on the same connection.
+func (p Push[Message]) Handle(mux *Mux, receive func(*Conn, *Message)) {
+	mux.add(kindPush, p.Method, func(_ context.Context, conn *Conn, payload []byte) (message, error) {
+		m, err := decode[Message](payload, p.bulk)
+		if err == nil {
+			receive(conn, m)
+		}
+		return nil, err
+	})
+}
+
+// Mux holds what one end serves. The zero value serves nothing. Fill it in
+// before any connection uses it.
+type Mux struct {
+	// Admit, if set, may refuse a request before its bytes are kept. It runs on
+	// the reading goroutine. done is called once the handler has returned.
+	Admit func(conn *Conn, method Method, bytes int) (done func(), err error)
+
+	handlers map[uint16]handler
+}
+
+type handler struct {
+	Method
+	kind  kind
+	serve func(context.Context, *Conn, []byte) (message, error)
+}
+
+func (m *Mux) add(k kind, method Method, serve func(context.Context, *Conn, []byte) (message, error)) {
+	if taken, ok := m.handlers[method.ID]; ok {
+		panic(fmt.Sprintf("rpc: %s and %s share id %d", taken.Name, method.Name, method.ID))
+	}
+	if m.handlers == nil {
+		m.handlers = map[uint16]handler{}
+	}
+	m.handlers[method.ID] = handler{method, k, serve}
+}
+
+func (m *Mux) find(h header, from identity.Peer) (handler, error) {
+	found, ok := m.handlers[h.method]
+	switch {
+	case !ok || found.kind != h.kind:
+		return found, Errorf(Invalid, "method %d is not served here", h.method)
+	case !slices.Contains(found.roles, from.Role):
+		return found, Errorf(Denied, "%s may not use %s", from, found.Name)
+	}
+	return found, nil
+}
