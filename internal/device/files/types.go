@@ -1,0 +1,188 @@
+package files
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// Config is what a Core needs. Only Disk and Remote are required.
+type Config struct {
+	Disk      disk.FS // Rooted at the device's state directory.
+	Remote    Remote
+	Device    string // This device's name, for the conflict copies that it names.
+	Processes Processes
+	Kernel    Kernel
+	Clock     clock.Clock
+	Random    io.Reader
+	Logger    *slog.Logger
+	// Budget is the most bytes of content to keep. Zero means as many as fit.
+	Budget int64
+}
+
+// Remote is the part of the servers that the core asks for itself. Calls fail
+// quickly when the device is offline.
+type Remote interface {
+	// Block returns a block as the gateway sent it. The core checks its hash.
+	Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error)
+	Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error)
+	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
+}
+
+// Process identifies a process, whichever of its threads calls. Zero is nobody,
+// as when the kernel writes back mapped pages.
+type Process uint32
+
+// Processes answers questions about the applications that use the mount.
+type Processes interface {
+	// Started tells apart processes that had the same id. It reports false
+	// for one that is gone.
+	Started(p Process) (stamp uint64, alive bool)
+	// Killed reports whether p is dying by a signal right now. It is asked at
+	// the release of a mapped file, which no flush precedes.
+	Killed(p Process) bool
+}
+
+// Kernel hears of changes that did not come through the mount. Its methods are
+// called with the core locked, so they must only take note.
+type Kernel interface {
+	// InvalidateName says that a name appeared, vanished or leads to another node.
+	InvalidateName(directory Node, name string)
+	// InvalidateNode says that attributes, content or a listing changed.
+	InvalidateNode(node Node)
+}
+
+// Node is an inode. Every call that returns an Attr for a name counts one
+// lookup of its node, which stays valid until Forget has returned them all.
+// Numbers are never reused.
+type Node uint64
+
+// Root lists the folders.
+const Root Node = 1
+
+// Handle is an open file.
+type Handle uint64
+
+// Attr is what stat shows.
+type Attr struct {
+	Node         Node
+	Inode        uint64 // Survives restarts, unlike Node.
+	Mode         fs.FileMode
+	Size         int64
+	Stored       int64 // Bytes on this disk: less than Size when kept on demand.
+	Links        uint32
+	Mtime, Ctime time.Time
+}
+
+// Change is what SetAttr alters. Nil fields stay as they are.
+type Change struct {
+	Mode   *fs.FileMode
+	Mtime  *time.Time
+	Size   *int64
+	Handle Handle // The handle that Size came through, if any.
+}
+
+// Closer describes the process that closes a descriptor.
+type Closer struct {
+	Process Process
+	Exiting bool // It never called close.
+	Killed  bool // It is dying by a signal.
+}
+
+// DirEntry is one name in a listing.
+type DirEntry struct {
+	Name   string
+	Cookie uint64 // Resumes the listing after this name. Above 2 and below 1<<63.
+	Attr   Attr
+}
+
+// RenameMode says what Rename does about an existing target.
+type RenameMode int
+
+// The modes of renameat2.
+const (
+	Replace RenameMode = iota
+	NoReplace
+	Exchange
+)
+
+// XattrMode says what SetXattr does about an existing attribute.
+type XattrMode int
+
+// The modes of setxattr.
+const (
+	XattrAny XattrMode = iota
+	XattrCreate
+	XattrReplace
+)
+
+// Subscription is a folder that the device follows.
+type Subscription struct {
+	Folder uint64
+	Name   string
+	Cursor *wire.Cursor // Nil until a snapshot has been taken.
+}
+
+// Status is the state of every folder. Paths start with the folder's name.
+type Status struct {
+	Pending     int       `json:"pending"`
+	Held        int       `json:"held"`
+	Conflicts   int       `json:"conflicts"`
+	Quarantined int       `json:"quarantined"`
+	Repaired    int       `json:"repaired"`
+	Open        int       `json:"open"`
+	Problems    []Problem `json:"problems"`
+
+	Incoming      int   `json:"incoming"` // Files whose newest revision is not applied yet.
+	UploadBytes   int64 `json:"upload_bytes"`
+	DownloadBytes int64 `json:"download_bytes"`
+	StoredBytes   int64 `json:"stored_bytes"`
+}
+
+// Problem says what happened to a file and what to do next.
+type Problem struct {
+	Path    string `json:"path"`
+	Message string `json:"message"`
+}
+
+// Damage is one incident, for the fleet view.
+type Damage struct {
+	Path    string
+	Verdict string // rot, torn, lost, stray or index.
+	Time    time.Time
+}
+
+// FileInfo ties a path to its history.
+type FileInfo struct {
+	Folder   uint64
+	File     uint64         // Zero for a name that the servers have never heard of.
+	Shown    *wire.Revision // The revision that the mount shows, or the last queued op.
+	Coming   *wire.Revision // A newer one that is not applied yet, if any.
+	Held     bool
+	Pinned   bool
+	Complete bool // All of its bytes are on this disk.
+}
+
+// Conflict is a conflict copy.
+type Conflict struct {
+	Path     string `json:"path"`
+	Original string `json:"original"` // Empty if the file that it lost to is gone.
+}
+
+// Progress hears how many of the total bytes are done. It may be nil.
+type Progress func(done, total int64)
+
+// ScrubReport is the result of checking every stored file.
+type ScrubReport struct {
+	Files    int       `json:"files"`
+	Bytes    int64     `json:"bytes"`
+	Repaired int       `json:"repaired"`
+	Strays   int       `json:"strays"`
+	Damaged  []Problem `json:"damaged"` // What could not be repaired.
+}
