@@ -1,0 +1,246 @@
+// Package quarantine keeps the bytes that a device set aside, as plain files.
+// Nothing leaves it except through Drop.
+//
+//	quarantine/ID/about.json   what it was, and why it is here
+//	quarantine/ID/kept.EXT     the bytes
+//
+// The directory is the only state, so an item whose description was lost is still listed.
+package quarantine
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/disk"
+)
+
+const (
+	root          = "quarantine"
+	aboutName     = "about.json"
+	keptName      = "kept"
+	formatVersion = 1
+	maxExtension  = 16
+	maxAboutBytes = 1 << 20
+)
+
+// ErrNotFound means that no item has the given id.
+var ErrNotFound = errors.New("no such item in quarantine")
+
+// Item is one thing that was set aside.
+type Item struct {
+	ID     string    `json:"id"`
+	Path   string    `json:"path"` // FOLDER/a/b.psd
+	Reason string    `json:"reason"`
+	File   string    `json:"file"` // The absolute path of the kept bytes.
+	Size   int64     `json:"size"`
+	Time   time.Time `json:"time"`
+}
+
+type about struct {
+	Version int       `json:"version"`
+	Path    []byte    `json:"path"` // Names need not be UTF-8.
+	Reason  string    `json:"reason"`
+	Time    time.Time `json:"time"`
+}
+
+// Store is a device's quarantine. It is safe for concurrent use.
+type Store struct {
+	disk  disk.FS
+	clock clock.Clock
+
+	mu     sync.Mutex
+	random io.Reader
+}
+
+// New returns the quarantine of the state directory that state is rooted at.
+func New(state disk.FS, clk clock.Clock, random io.Reader) *Store {
+	return &Store{disk: state, clock: clk, random: random}
+}
+
+// Keep adds an item whose bytes fill writes. It is durable on return.
+func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item, error) {
+	return s.add(filePath, reason, func(kept string) error {
+		return s.write(kept, os.O_CREATE, fill)
+	})
+}
+
+// Move adds the file, link or directory at source, a name in the state
+// directory, by renaming it. It is durable on return.
+func (s *Store) Move(filePath, reason, source string) (Item, error) {
+	return s.add(filePath, reason, func(kept string) error { return s.disk.Rename(source, kept) })
+}
+
+// Amend durably writes more bytes to an item.
+func (s *Store) Amend(id string, fill func(disk.File) error) error {
+	kept, _, err := s.find(id)
+	if err != nil {
+		return err
+	}
+	return s.write(kept, 0, fill)
+}
+
+func (s *Store) add(filePath, reason string, place func(kept string) error) (Item, error) {
+	id, err := s.newID()
+	if err != nil {
+		return Item{}, err
+	}
+	dir := path.Join(root, id)
+	kept := path.Join(dir, keptName)
+	if extension := path.Ext(filePath); len(extension) <= maxExtension {
+		kept += extension
+	}
+	if err := s.disk.Mkdir(root, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return Item{}, err
+	}
+	if err := s.disk.Mkdir(dir, 0o700); err != nil {
+		return Item{}, err
+	}
+	// The directory is durable before anything moves in, or a power cut could lose both.
+	err = errors.Join(s.describe(dir, filePath, reason), s.disk.SyncDir(dir), s.disk.SyncDir(root), s.disk.SyncDir("."))
+	if err == nil {
+		err = place(kept)
+	}
+	if err != nil {
+		_ = s.removeTree(dir) // The source is still where it was.
+		return Item{}, fmt.Errorf("quarantine %q: %w", filePath, err)
+	}
+	if err := s.disk.SyncDir(dir); err != nil {
+		return Item{}, err
+	}
+	return s.Get(id)
+}
+
+func (s *Store) newID() (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var id [6]byte
+	_, err := io.ReadFull(s.random, id[:])
+	return hex.EncodeToString(id[:]), err
+}
+
+func (s *Store) describe(dir, filePath, reason string) error {
+	return s.write(path.Join(dir, aboutName), os.O_CREATE, func(file disk.File) error {
+		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(about{formatVersion, []byte(filePath), reason, s.clock()})
+	})
+}
+
+func (s *Store) write(name string, flag int, fill func(disk.File) error) error {
+	file, err := s.disk.OpenFile(name, os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = fill(file); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// find returns the name of an item's bytes. A crash can leave a directory with none.
+func (s *Store) find(id string) (string, fs.FileInfo, error) {
+	if _, err := hex.DecodeString(id); err != nil || id == "" {
+		return "", nil, fmt.Errorf("%q: %w", id, ErrNotFound)
+	}
+	entries, err := s.disk.ReadDir(path.Join(root, id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", nil, err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), keptName) {
+			kept := path.Join(root, id, entry.Name())
+			info, err := s.disk.Lstat(kept)
+			return kept, info, err
+		}
+	}
+	return "", nil, fmt.Errorf("%q: %w", id, ErrNotFound)
+}
+
+// Get describes one item.
+func (s *Store) Get(id string) (Item, error) {
+	kept, info, err := s.find(id)
+	if err != nil {
+		return Item{}, err
+	}
+	described, err := s.readAbout(id)
+	if err != nil || described.Version != formatVersion {
+		described = about{Reason: "its description is unreadable"}
+	}
+	return Item{id, string(described.Path), described.Reason, s.disk.Path(kept), info.Size(), described.Time}, nil
+}
+
+func (s *Store) readAbout(id string) (about, error) {
+	var described about
+	file, err := s.disk.OpenFile(path.Join(root, id, aboutName), os.O_RDONLY, 0)
+	if err != nil {
+		return described, err
+	}
+	err = json.NewDecoder(io.NewSectionReader(file, 0, maxAboutBytes)).Decode(&described)
+	return described, errors.Join(err, file.Close())
+}
+
+// List returns every item, oldest first.
+func (s *Store) List() ([]Item, error) {
+	entries, err := s.disk.ReadDir(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	items := []Item{}
+	for _, entry := range entries {
+		item, err := s.Get(entry.Name())
+		if errors.Is(err, ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	slices.SortStableFunc(items, func(a, b Item) int { return a.Time.Compare(b.Time) })
+	return items, nil
+}
+
+// Open opens an item's bytes for reading. To restore it, save them through the mount.
+func (s *Store) Open(id string) (disk.File, error) {
+	kept, _, err := s.find(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.disk.OpenFile(kept, os.O_RDONLY, 0)
+}
+
+// Drop deletes an item for good. Only a person asks for this.
+func (s *Store) Drop(id string) error {
+	if _, _, err := s.find(id); err != nil {
+		return err
+	}
+	if err := s.removeTree(path.Join(root, id)); err != nil {
+		return err
+	}
+	return s.disk.SyncDir(root)
+}
+
+func (s *Store) removeTree(dir string) error {
+	entries, err := s.disk.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		remove := s.disk.Remove
+		if entry.IsDir() {
+			remove = s.removeTree
+		}
+		if err := remove(path.Join(dir, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return s.disk.Remove(dir)
+}
