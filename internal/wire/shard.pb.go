@@ -276,6 +276,7 @@ func (x *LogReply) GetNeedsSnapshot() bool {
 }
 
 // FollowRequest asks a shard's leader to push ShardEvents on this connection.
+// The call lasts as long as the events do.
 type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -320,14 +321,15 @@ func (x *FollowRequest) GetShard() uint32 {
 	return 0
 }
 
-// ShardEvent reports applied commits, none skipped since the follow was
-// answered. One without commits is a heartbeat that a quorum confirmed.
+// ShardEvent reports applied commits, none skipped since the last event that
+// said `started`. One without commits is a heartbeat that a quorum confirmed.
 type ShardEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Commits       []*FolderCommit        `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
-	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // This server stopped leading: follow again, and read the gap.
+	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`     // No heartbeat: events stop until the next start.
+	Started       bool                   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"` // No heartbeat: earlier commits were not reported, so read the gap.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *ShardEvent) GetEnded() bool {
 	return false
 }
 
+func (x *ShardEvent) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
+}
+
 type FolderCommit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -442,6 +451,751 @@ func (x *FolderCommit) GetRevisions() []*Revision {
 	return nil
 }
 
+// CommitBatch carries independent commits to the folders of one shard.
+type CommitBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Commits       []*ShardCommit         `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatch) Reset() {
+	*x = CommitBatch{}
+	mi := &file_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatch) ProtoMessage() {}
+
+func (x *CommitBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatch.ProtoReflect.Descriptor instead.
+func (*CommitBatch) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitBatch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CommitBatch) GetCommits() []*ShardCommit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+type CommitBatchReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replies       []*ShardCommitReply    `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatchReply) Reset() {
+	*x = CommitBatchReply{}
+	mi := &file_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatchReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatchReply) ProtoMessage() {}
+
+func (x *CommitBatchReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatchReply.ProtoReflect.Descriptor instead.
+func (*CommitBatchReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitBatchReply) GetReplies() []*ShardCommitReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+type ShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRequest) Reset() {
+	*x = ShardRequest{}
+	mi := &file_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRequest) ProtoMessage() {}
+
+func (x *ShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
+func (*ShardRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type EpochReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochReply) Reset() {
+	*x = EpochReply{}
+	mi := &file_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochReply) ProtoMessage() {}
+
+func (x *EpochReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochReply.ProtoReflect.Descriptor instead.
+func (*EpochReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EpochReply) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// KeysRequest names blocks of one shard, as JoinKeys writes them.
+type KeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysRequest) Reset() {
+	*x = KeysRequest{}
+	mi := &file_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysRequest) ProtoMessage() {}
+
+func (x *KeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
+func (*KeysRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeysRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *KeysRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type KeysReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"` // For a page of released blocks: what to forget afterwards.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysReply) Reset() {
+	*x = KeysReply{}
+	mi := &file_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysReply) ProtoMessage() {}
+
+func (x *KeysReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
+func (*KeysReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeysReply) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeysReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *KeysReply) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type ForgetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetRequest) Reset() {
+	*x = ForgetRequest{}
+	mi := &file_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetRequest) ProtoMessage() {}
+
+func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
+func (*ForgetRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ForgetRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ForgetRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type ClockReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeNs        int64                  `protobuf:"varint,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReply) Reset() {
+	*x = ClockReply{}
+	mi := &file_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReply) ProtoMessage() {}
+
+func (x *ClockReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
+func (*ClockReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClockReply) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+// MetaStatus is one metadata server's view of the groups that it hosts.
+type MetaStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // Why it is not ready, or cannot be reached.
+	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Groups        []*GroupStatus         `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaStatus) Reset() {
+	*x = MetaStatus{}
+	mi := &file_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaStatus) ProtoMessage() {}
+
+func (x *MetaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
+func (*MetaStatus) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MetaStatus) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *MetaStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *MetaStatus) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *MetaStatus) GetGroups() []*GroupStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Leader        string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voters        []string               `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners      []string               `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
+	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied       uint64                 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	Problem       string                 `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupStatus) Reset() {
+	*x = GroupStatus{}
+	mi := &file_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStatus) ProtoMessage() {}
+
+func (x *GroupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
+func (*GroupStatus) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GroupStatus) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetLearners() []string {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+// ActivityRequest asks who changed the most files lately, or about one device.
+type ActivityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityRequest) Reset() {
+	*x = ActivityRequest{}
+	mi := &file_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityRequest) ProtoMessage() {}
+
+func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
+func (*ActivityRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ActivityRequest) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *ActivityRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ActivityReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Devices       []*Activity            `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`  // Busiest first.
+	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"` // Since the servers started. Its rate is what matters.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityReply) Reset() {
+	*x = ActivityReply{}
+	mi := &file_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityReply) ProtoMessage() {}
+
+func (x *ActivityReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityReply.ProtoReflect.Descriptor instead.
+func (*ActivityReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ActivityReply) GetDevices() []*Activity {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *ActivityReply) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+// Activity counts one device's revisions over the last 10 to 20 minutes.
+type Activity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Created       uint64                 `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	Changed       uint64                 `protobuf:"varint,3,opt,name=changed,proto3" json:"changed,omitempty"`
+	Deleted       uint64                 `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	LastTimeNs    int64                  `protobuf:"varint,5,opt,name=last_time_ns,json=lastTimeNs,proto3" json:"last_time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Activity) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Activity) GetCreated() uint64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Activity) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *Activity) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Activity) GetLastTimeNs() int64 {
+	if x != nil {
+		return x.LastTimeNs
+	}
+	return 0
+}
+
 var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
@@ -466,16 +1220,68 @@ const file_shard_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12%\n" +
 	"\x0eneeds_snapshot\x18\x03 \x01(\bR\rneedsSnapshot\"%\n" +
 	"\rFollowRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"}\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x97\x01\n" +
 	"\n" +
 	"ShardEvent\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\acommits\x18\x03 \x03(\v2\x13.vouch.FolderCommitR\acommits\x12\x14\n" +
-	"\x05ended\x18\x04 \x01(\bR\x05ended\"U\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x18\n" +
+	"\astarted\x18\x05 \x01(\bR\astarted\"U\n" +
 	"\fFolderCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12-\n" +
-	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisionsB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\"Q\n" +
+	"\vCommitBatch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
+	"\acommits\x18\x02 \x03(\v2\x12.vouch.ShardCommitR\acommits\"E\n" +
+	"\x10CommitBatchReply\x121\n" +
+	"\areplies\x18\x01 \x03(\v2\x17.vouch.ShardCommitReplyR\areplies\"$\n" +
+	"\fShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\"\n" +
+	"\n" +
+	"EpochReply\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"7\n" +
+	"\vKeysRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\"M\n" +
+	"\tKeysReply\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"?\n" +
+	"\rForgetRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"%\n" +
+	"\n" +
+	"ClockReply\x12\x17\n" +
+	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\"\x83\x01\n" +
+	"\n" +
+	"MetaStatus\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12*\n" +
+	"\x06groups\x18\x04 \x03(\v2\x12.vouch.GroupStatusR\x06groups\"\xcf\x01\n" +
+	"\vGroupStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
+	"\blearners\x18\x04 \x03(\tR\blearners\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x18\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x18\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\"?\n" +
+	"\x0fActivityRequest\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"T\n" +
+	"\rActivityReply\x12)\n" +
+	"\adevices\x18\x01 \x03(\v2\x0f.vouch.ActivityR\adevices\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\"\x92\x01\n" +
+	"\bActivity\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +
+	"\achanged\x18\x03 \x01(\x04R\achanged\x12\x18\n" +
+	"\adeleted\x18\x04 \x01(\x04R\adeleted\x12 \n" +
+	"\flast_time_ns\x18\x05 \x01(\x03R\n" +
+	"lastTimeNsB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -489,7 +1295,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_shard_proto_goTypes = []any{
 	(*ShardCommit)(nil),      // 0: vouch.ShardCommit
 	(*ShardCommitReply)(nil), // 1: vouch.ShardCommitReply
@@ -498,23 +1304,40 @@ var file_shard_proto_goTypes = []any{
 	(*FollowRequest)(nil),    // 4: vouch.FollowRequest
 	(*ShardEvent)(nil),       // 5: vouch.ShardEvent
 	(*FolderCommit)(nil),     // 6: vouch.FolderCommit
-	(*Op)(nil),               // 7: vouch.Op
-	(*Outcome)(nil),          // 8: vouch.Outcome
-	(*Cursor)(nil),           // 9: vouch.Cursor
-	(*Revision)(nil),         // 10: vouch.Revision
+	(*CommitBatch)(nil),      // 7: vouch.CommitBatch
+	(*CommitBatchReply)(nil), // 8: vouch.CommitBatchReply
+	(*ShardRequest)(nil),     // 9: vouch.ShardRequest
+	(*EpochReply)(nil),       // 10: vouch.EpochReply
+	(*KeysRequest)(nil),      // 11: vouch.KeysRequest
+	(*KeysReply)(nil),        // 12: vouch.KeysReply
+	(*ForgetRequest)(nil),    // 13: vouch.ForgetRequest
+	(*ClockReply)(nil),       // 14: vouch.ClockReply
+	(*MetaStatus)(nil),       // 15: vouch.MetaStatus
+	(*GroupStatus)(nil),      // 16: vouch.GroupStatus
+	(*ActivityRequest)(nil),  // 17: vouch.ActivityRequest
+	(*ActivityReply)(nil),    // 18: vouch.ActivityReply
+	(*Activity)(nil),         // 19: vouch.Activity
+	(*Op)(nil),               // 20: vouch.Op
+	(*Outcome)(nil),          // 21: vouch.Outcome
+	(*Cursor)(nil),           // 22: vouch.Cursor
+	(*Revision)(nil),         // 23: vouch.Revision
 }
 var file_shard_proto_depIdxs = []int32{
-	7,  // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
-	8,  // 1: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
-	9,  // 2: vouch.LogRequest.after:type_name -> vouch.Cursor
-	10, // 3: vouch.LogReply.revisions:type_name -> vouch.Revision
+	20, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
+	21, // 1: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
+	22, // 2: vouch.LogRequest.after:type_name -> vouch.Cursor
+	23, // 3: vouch.LogReply.revisions:type_name -> vouch.Revision
 	6,  // 4: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
-	10, // 5: vouch.FolderCommit.revisions:type_name -> vouch.Revision
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	23, // 5: vouch.FolderCommit.revisions:type_name -> vouch.Revision
+	0,  // 6: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
+	1,  // 7: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
+	16, // 8: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	19, // 9: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -529,7 +1352,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,29 @@
+package meta
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/clock"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Config describes one metadata server.
+type Config struct {
+	Name string
+	Dir  string // May be empty, old or rotten at any start.
+	FS   vfs.FS // The real disk if nil.
+	// Founding is the map that the cluster began with, as control.Found makes
+	// it. It is nil on a server added later, which learns the map from Seeds.
+	Founding   *wire.ClusterMap
+	Seeds      []string
+	Authority  *identity.Authority // Signs enrolments and renewals.
+	Dialer     rpc.Dialer
+	Clock      clock.Clock  // time.Now if nil.
+	Logger     *slog.Logger // slog.Default() if nil.
+	Registerer prometheus.Registerer
+}

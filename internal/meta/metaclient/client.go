@@ -1,0 +1,161 @@
+// Package metaclient is how every other node reaches the metadata servers.
+//
+// A call finds its group's leader and follows it through failures, retrying
+// until the context ends, so give it a deadline. Every read is confirmed by a
+// quorum. A request must not be modified once it has been passed in.
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Config says how to find a cluster.
+type Config struct {
+	Seeds  []string // Addresses of metadata servers. One that answers is enough.
+	Dialer rpc.Dialer
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg        Config
+	mux        rpc.Mux
+	clusterMap atomic.Pointer[wire.ClusterMap]
+	life       context.Context
+	end        context.CancelFunc
+
+	mu     sync.Mutex
+	links  map[linkKey]*rpc.Client
+	groups map[uint32]*group
+}
+
+// A lane is a connection of its own, so that listings never delay commits.
+type lane bool
+
+const (
+	quick lane = false
+	bulk  lane = true
+)
+
+type linkKey struct {
+	address string
+	lane    lane
+}
+
+var errClosed = errors.New("the metadata client is closed")
+
+// New returns a client that is usable at once. It dials when first needed.
+func New(cfg Config) *Client {
+	c := &Client{cfg: cfg, links: map[linkKey]*rpc.Client{}, groups: map[uint32]*group{}}
+	c.life, c.end = context.WithCancel(context.Background())
+	wire.MetaEvent.Handle(&c.mux, c.receiveEvent)
+	return c
+}
+
+// Close ends the connections and fails every call.
+func (c *Client) Close() {
+	c.end()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, link := range c.links {
+		link.Close()
+	}
+}
+
+// Run keeps Map fresh until ctx ends, then closes the client. A short command
+// needs no Run, nor does a caller that loops on Watch itself.
+func (c *Client) Run(ctx context.Context) error {
+	defer c.Close()
+	for ctx.Err() == nil {
+		if _, err := c.watchMap(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Map returns the newest map seen, or nil before the first. Do not modify it.
+func (c *Client) Map() *wire.ClusterMap { return c.clusterMap.Load() }
+
+// FetchMap returns a map that shows every change acknowledged before the call.
+func (c *Client) FetchMap(ctx context.Context) (*wire.ClusterMap, error) {
+	if _, err := c.Watch(ctx, &wire.WatchRequest{AfterVersion: math.MaxUint64}); err != nil {
+		return nil, err
+	}
+	return c.Map(), nil
+}
+
+func (c *Client) watchMap(ctx context.Context) (*wire.WatchReply, error) {
+	return c.Watch(ctx, &wire.WatchRequest{AfterVersion: math.MaxUint64, MapVersion: c.Map().GetVersion()})
+}
+
+// Learn adopts a map from elsewhere, if it is newer than the client's.
+func (c *Client) Learn(m *wire.ClusterMap) {
+	for {
+		known := c.Map()
+		if m.GetVersion() <= known.GetVersion() || c.clusterMap.CompareAndSwap(known, m) {
+			return
+		}
+	}
+}
+
+// Shards lists the shards in a map.
+func Shards(m *wire.ClusterMap) []uint32 {
+	var shards []uint32
+	for _, g := range m.GetGroups() {
+		if g.Id != wire.ControlGroup {
+			shards = append(shards, g.Id)
+		}
+	}
+	return shards
+}
+
+// Server returns a connection to one named metadata server, leader or not.
+func (c *Client) Server(name string) (rpc.Caller, error) { return c.linkTo(name, quick) }
+
+func (c *Client) linkTo(name string, lane lane) (*rpc.Client, error) {
+	for _, server := range c.metaServers() {
+		if server.Name == name {
+			return c.link(server.Address, lane), nil
+		}
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "metadata server %q is not in the cluster map", name)
+}
+
+func (c *Client) link(address string, lane lane) *rpc.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := linkKey{address, lane}
+	if c.links[key] == nil {
+		c.links[key] = c.cfg.Dialer.Client(address, identity.Meta, &c.mux)
+		if c.life.Err() != nil {
+			c.links[key].Close()
+		}
+	}
+	return c.links[key]
+}
+
+func (c *Client) metaServers() []*wire.Server {
+	return slices.DeleteFunc(slices.Clone(c.Map().GetServers()), func(s *wire.Server) bool {
+		return s.Role != string(identity.Meta)
+	})
+}
+
+// addresses lists everyone worth asking. The seeds stay in it, in case every
+// server in an old map has since been replaced.
+func (c *Client) addresses() []string {
+	addresses := slices.Clone(c.cfg.Seeds)
+	for _, server := range c.metaServers() {
+		addresses = append(addresses, server.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

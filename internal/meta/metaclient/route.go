@@ -1,0 +1,205 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// A paused or cut-off leader returns no error, so a call that has waited
+	// this long asks the other servers whether someone else leads by now.
+	patience       = 250 * time.Millisecond
+	locateInterval = 50 * time.Millisecond
+	locateTimeout  = 2 * time.Second
+	retryPause     = 50 * time.Millisecond
+)
+
+// route is a belief about who leads. Replacing it ends the calls that rely on it.
+type route struct {
+	server   string // Empty while nobody is known.
+	replaced context.Context
+	replace  context.CancelFunc
+}
+
+// group is the client's knowledge of one Raft group.
+type group struct {
+	id       uint32
+	batcher  batcher
+	follower atomic.Pointer[follower]
+
+	mu      sync.Mutex
+	route   *route
+	term    uint64 // Claims from earlier terms are ignored.
+	located time.Time
+	problem error // The best explanation so far for having no leader.
+}
+
+func newRoute(server string) *route {
+	r := &route{server: server}
+	r.replaced, r.replace = context.WithCancel(context.Background())
+	return r
+}
+
+func (c *Client) group(id uint32) *group {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.groups[id] == nil {
+		c.groups[id] = &group{id: id, route: newRoute(""), batcher: newBatcher()}
+	}
+	return c.groups[id]
+}
+
+func (g *group) currentRoute() *route {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.route
+}
+
+// hear weighs one server's claim about who leads.
+func (g *group) hear(leader string, term uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if leader == "" || term < g.term {
+		return
+	}
+	g.term, g.problem = term, nil
+	if leader != g.route.server {
+		g.route.replace()
+		g.route = newRoute(leader)
+	}
+}
+
+// doubt lets any claim replace a route that has just failed.
+func (g *group) doubt(failed *route) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.route == failed {
+		g.term = 0
+	}
+}
+
+// explain keeps a reason for having no leader. A server's own account beats a
+// failure to reach one.
+func (g *group) explain(problem error, firstHand bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if firstHand || g.problem == nil {
+		g.problem = problem
+	}
+}
+
+func (g *group) giveUp(ctx context.Context, last error) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.problem != nil {
+		last = g.problem
+	}
+	if last == nil {
+		return ctx.Err()
+	}
+	return errors.Join(rpc.Errorf(rpc.Unavailable, "metadata group %d did not answer: %v", g.id, last), ctx.Err())
+}
+
+// locate asks every metadata server who leads, and does not wait for answers.
+func (c *Client) locate(g *group) {
+	g.mu.Lock()
+	recent := time.Since(g.located) < locateInterval
+	if !recent {
+		g.located = time.Now()
+	}
+	g.mu.Unlock()
+	if recent {
+		return
+	}
+	request := &wire.LocateRequest{Group: g.id, MapVersion: c.Map().GetVersion()}
+	for _, address := range c.addresses() {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.life, locateTimeout)
+			defer cancel()
+			reply, err := wire.MetaLocate.Do(ctx, c.link(address, quick), request)
+			if err != nil {
+				g.explain(err, false)
+				return
+			}
+			c.Learn(reply.Map)
+			if reply.Problem != "" {
+				g.explain(errors.New(reply.Problem), true)
+			}
+			g.hear(reply.Leader, reply.Term)
+		}()
+	}
+}
+
+// attempt is one try at a call. It may reset slow to show that it is alive.
+type attempt func(ctx context.Context, leader *rpc.Client, slow *time.Timer) error
+
+// onLeader repeats try until it succeeds, fails for good or runs out of time.
+func (c *Client) onLeader(ctx context.Context, id uint32, lane lane, try attempt) error {
+	var last error
+	for {
+		if m := c.Map(); m != nil && !slices.ContainsFunc(m.Groups, func(g *wire.Group) bool { return g.Id == id }) {
+			return rpc.Errorf(rpc.NotFound, "the cluster has no shard %d", id)
+		}
+		g := c.group(id)
+		r, pause := g.currentRoute(), retryPause
+		if r.server != "" {
+			err := c.tryRoute(ctx, g, r, lane, try)
+			switch {
+			case err == nil:
+				return nil
+			case ctx.Err() != nil:
+				return g.giveUp(ctx, last)
+			case r.replaced.Err() != nil:
+				continue
+			case !rpc.Retryable(err):
+				return err
+			}
+			last, pause = err, max(pause, rpc.AsError(err).RetryAfter)
+			g.doubt(r)
+		}
+		c.locate(g)
+		select {
+		case <-r.replaced.Done():
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return g.giveUp(ctx, last)
+		case <-c.life.Done():
+			return errClosed
+		}
+	}
+}
+
+func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, try attempt) error {
+	leader, err := c.linkTo(r.server, lane)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(r.replaced, cancel)()
+	var slow *time.Timer
+	slow = time.AfterFunc(time.Hour, func() {
+		if ctx.Err() == nil {
+			c.locate(g)
+			slow.Reset(2 * locateInterval)
+		}
+	})
+	defer slow.Stop()
+	defer cancel()
+	slow.Reset(patience)
+	return try(ctx, leader, slow)
+}
+
+func call[Request, Reply any](ctx context.Context, c *Client, group uint32, lane lane, method rpc.Call[Request, Reply], request *Request) (reply *Reply, err error) {
+	err = c.onLeader(ctx, group, lane, func(ctx context.Context, leader *rpc.Client, _ *time.Timer) error {
+		reply, err = method.Do(ctx, leader, request)
+		return err
+	})
+	return reply, err
+}

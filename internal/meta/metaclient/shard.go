@@ -1,0 +1,104 @@
+package metaclient
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/wire"
+)
+
+// Heads returns, for each folder, a position that covers every commit
+// acknowledged before the call. The folders may be in different shards.
+func (c *Client) Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	positions := map[uint32][]int{}
+	for i, folder := range request.Folders {
+		positions[wire.ShardOf(folder)] = append(positions[wire.ShardOf(folder)], i)
+	}
+	heads := make([]*wire.Cursor, len(request.Folders))
+	calls, ctx := errgroup.WithContext(ctx)
+	for shard, wanted := range positions {
+		calls.Go(func() error {
+			var part wire.HeadsRequest
+			for _, i := range wanted {
+				part.Folders = append(part.Folders, request.Folders[i])
+			}
+			reply, err := call(ctx, c, shard, quick, wire.MetaHeads, &part)
+			for n, head := range reply.GetHeads() {
+				heads[wanted[n]] = head
+			}
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return &wire.HeadsReply{Heads: heads}, nil
+}
+
+// Log reads a folder's log after a cursor.
+func (c *Client) Log(ctx context.Context, request *wire.LogRequest) (*wire.LogReply, error) {
+	return call(ctx, c, wire.ShardOf(request.Folder), bulk, wire.MetaLog, request)
+}
+
+// Snapshot reads one page of a folder's files. NotFound means that the page's
+// position is no longer retained: start again.
+func (c *Client) Snapshot(ctx context.Context, request *wire.SnapshotRequest) (*wire.SnapshotReply, error) {
+	return call(ctx, c, wire.ShardOf(request.Folder), bulk, wire.MetaSnapshot, request)
+}
+
+// History reads one page of retained revisions.
+func (c *Client) History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
+	return call(ctx, c, wire.ShardOf(request.Folder), bulk, wire.MetaHistory, request)
+}
+
+// Rewind reads one page of the plan for bringing back an earlier state.
+func (c *Client) Rewind(ctx context.Context, request *wire.RewindRequest) (*wire.RewindReply, error) {
+	return call(ctx, c, wire.ShardOf(request.Folder), bulk, wire.MetaRewind, request)
+}
+
+// Epoch returns the stamp that a shard's commits need now. Epochs start at 1.
+func (c *Client) Epoch(ctx context.Context, shard uint32) (uint64, error) {
+	reply, err := call(ctx, c, shard, quick, wire.MetaEpoch, &wire.ShardRequest{Shard: shard})
+	return reply.GetEpoch(), err
+}
+
+// RaiseFloor begins a new epoch and returns it. From then on the shard refuses
+// commits whose blocks were stamped lower.
+func (c *Client) RaiseFloor(ctx context.Context, shard uint32) (uint64, error) {
+	reply, err := call(ctx, c, shard, quick, wire.MetaRaiseFloor, &wire.ShardRequest{Shard: shard})
+	return reply.GetEpoch(), err
+}
+
+// Expire drops every revision that a majority's clocks say is past retention.
+func (c *Client) Expire(ctx context.Context, shard uint32) error {
+	_, err := call(ctx, c, shard, bulk, wire.MetaExpire, &wire.ShardRequest{Shard: shard})
+	return err
+}
+
+// Unreferenced returns those of keys that no retained revision names.
+func (c *Client) Unreferenced(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error) {
+	reply, err := call(ctx, c, shard, bulk, wire.MetaUnreferenced, &wire.KeysRequest{Shard: shard, Keys: wire.JoinKeys(keys)})
+	return wire.SplitKeys(reply.GetKeys()), err
+}
+
+// Retained pages, in order, through the blocks that retained revisions name.
+// Begin with the zero key.
+func (c *Client) Retained(ctx context.Context, shard uint32, after wire.BlockKey) (keys []wire.BlockKey, more bool, err error) {
+	request := &wire.KeysRequest{Shard: shard, Keys: wire.JoinKeys([]wire.BlockKey{after})}
+	reply, err := call(ctx, c, shard, bulk, wire.MetaRetained, request)
+	return wire.SplitKeys(reply.GetKeys()), reply.GetMore(), err
+}
+
+// Released returns the oldest page of the queue of blocks whose last reference
+// expired. Some may have been referenced again since.
+func (c *Client) Released(ctx context.Context, shard uint32) (keys []wire.BlockKey, through uint64, err error) {
+	reply, err := call(ctx, c, shard, bulk, wire.MetaReleased, &wire.ShardRequest{Shard: shard})
+	return wire.SplitKeys(reply.GetKeys()), reply.GetThrough(), err
+}
+
+// ForgetReleased takes a page that Released returned off the queue.
+func (c *Client) ForgetReleased(ctx context.Context, shard uint32, through uint64) error {
+	_, err := call(ctx, c, shard, bulk, wire.MetaForget, &wire.ForgetRequest{Shard: shard, Through: through})
+	return err
+}
