@@ -1,0 +1,109 @@
+package mount
+
+import (
+	"os"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/files"
+)
+
+// openFlags are the flags of open that matter to the core.
+const openFlags = unix.O_ACCMODE | os.O_APPEND | os.O_CREATE | os.O_EXCL | os.O_TRUNC | os.O_SYNC
+
+func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
+	// A node's content changes only through the mount, so its pages stay good.
+	out.Fh, out.OpenFlags = uint64(handle), fuse.FOPEN_KEEP_CACHE
+	if flags&unix.O_ACCMODE == unix.O_RDONLY && flags&(unix.O_TRUNC|unix.O_CREAT) == 0 {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+}
+
+func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	attr, handle, err := a.core.Create(a.processes.owner(in.Pid), files.Node(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
+	a.opened(&out.OpenOut, in.Flags, handle)
+	return a.entry(&out.EntryOut, attr, err)
+}
+
+func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	handle, err := a.core.OpenFile(a.processes.owner(in.Pid), files.Node(in.NodeId), int(in.Flags)&openFlags)
+	a.opened(out, in.Flags, handle)
+	return status(err)
+}
+
+func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	n, err := a.core.Read(a.ctx, files.Handle(in.Fh), buffer, int64(in.Offset))
+	if err != nil {
+		return nil, status(err)
+	}
+	return fuse.ReadResultData(buffer[:n]), fuse.OK
+}
+
+// Writev gets its data in one piece, since the loop reads a request into one buffer.
+func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+	var writer files.Process
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		writer = a.processes.owner(in.Pid)
+	}
+	return in.Size, status(a.core.Write(a.ctx, writer, files.Handle(in.Fh), data[0], int64(in.Offset)))
+}
+
+func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return fuse.ENOTSUP
+	}
+	return status(a.core.Allocate(a.ctx, a.processes.owner(in.Pid), files.Handle(in.Fh),
+		int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, in.Mode&zeroing != 0))
+}
+
+func (a *adapter) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return status(a.core.Sync(files.Handle(in.Fh)))
+}
+
+func (a *adapter) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	return status(a.core.Flush(files.Handle(in.Fh), a.processes.closer(in.Pid)))
+}
+
+func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { a.core.Release(files.Handle(in.Fh)) }
+
+// Ioctl answers as a disk does when asked whether a file is a terminal.
+func (a *adapter) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(unix.ENOTTY)
+}
+
+func (a *adapter) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, out []byte) (uint32, fuse.Status) {
+	value, err := a.core.GetXattr(files.Node(in.NodeId), name)
+	return sized(out, value, err)
+}
+
+func (a *adapter) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, out []byte) (uint32, fuse.Status) {
+	names, err := a.core.ListXattr(files.Node(in.NodeId))
+	return sized(out, []byte(strings.Join(append(names, ""), "\x00")), err)
+}
+
+func sized(out, value []byte, err error) (uint32, fuse.Status) {
+	if err == nil && copy(out, value) < len(value) {
+		err = unix.ERANGE
+	}
+	return uint32(len(value)), status(err)
+}
+
+var xattrModes = map[uint32]files.XattrMode{
+	0: files.XattrAny, unix.XATTR_CREATE: files.XattrCreate, unix.XATTR_REPLACE: files.XattrReplace,
+}
+
+func (a *adapter) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	mode, known := xattrModes[in.Flags]
+	if !known {
+		return fuse.EINVAL
+	}
+	// The value lies in the request's buffer, which is used again.
+	return status(a.core.SetXattr(files.Node(in.NodeId), name, append([]byte{}, value...), mode))
+}
+
+func (a *adapter) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return status(a.core.RemoveXattr(files.Node(in.NodeId), name))
+}

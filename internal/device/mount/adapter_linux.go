@@ -1,0 +1,219 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+const (
+	// cacheFor can be long because the core reports every change.
+	cacheFor = time.Hour
+	pageSize = 4096
+	// preferredWrite is st_blksize, which sizes the buffers of C's stdio.
+	preferredWrite = 128 << 10
+)
+
+// adapter translates FUSE requests into calls on the core. What it leaves
+// unanswered, the kernel does itself: locks, copies, seeking for holes, and
+// opening directories.
+type adapter struct {
+	fuse.RawFileSystem
+	ctx       context.Context // Ends at unmount.
+	core      *files.Core
+	processes *processes
+	owner     fuse.Owner
+}
+
+func newAdapter(ctx context.Context, core *files.Core, processes *processes) *adapter {
+	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
+	return &adapter{fuse.NewDefaultRawFileSystem(), ctx, core, processes, owner}
+}
+
+func status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return fuse.Status(errno)
+	}
+	return fuse.EIO
+}
+
+func typeBits(mode fs.FileMode) uint32 {
+	switch mode.Type() {
+	case fs.ModeDir:
+		return unix.S_IFDIR
+	case fs.ModeSymlink:
+		return unix.S_IFLNK
+	default:
+		return unix.S_IFREG
+	}
+}
+
+func permissions(mode uint32) fs.FileMode { return fs.FileMode(mode).Perm() }
+
+func (a *adapter) attr(attr files.Attr) fuse.Attr {
+	out := fuse.Attr{
+		Ino:   attr.Inode,
+		Size:  uint64(attr.Size),
+		Mode:  typeBits(attr.Mode) | uint32(attr.Mode.Perm()),
+		Nlink: attr.Links,
+		Owner: a.owner,
+		// Not what is stored here: tar takes a file with no blocks for one big hole.
+		Blocks:  uint64(attr.Size+511) / 512,
+		Blksize: preferredWrite,
+	}
+	out.SetTimes(&attr.Mtime, &attr.Mtime, &attr.Ctime)
+	return out
+}
+
+func (a *adapter) entry(out *fuse.EntryOut, attr files.Attr, err error) fuse.Status {
+	if err == nil {
+		out.NodeId, out.Attr = uint64(attr.Node), a.attr(attr)
+		out.SetEntryTimeout(cacheFor)
+		out.SetAttrTimeout(cacheFor)
+	}
+	return status(err)
+}
+
+func (a *adapter) attributes(out *fuse.AttrOut, attr files.Attr, err error) fuse.Status {
+	if err == nil {
+		out.Attr = a.attr(attr)
+		out.SetTimeout(cacheFor)
+	}
+	return status(err)
+}
+
+func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	attr, err := a.core.Lookup(files.Node(in.NodeId), name)
+	if errors.Is(err, unix.ENOENT) {
+		out.SetEntryTimeout(cacheFor) // Node zero: the kernel may remember the absence.
+		return fuse.OK
+	}
+	return a.entry(out, attr, err)
+}
+
+func (a *adapter) Forget(node, lookups uint64) { a.core.Forget(files.Node(node), lookups) }
+
+func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	attr, err := a.core.GetAttr(files.Node(in.NodeId))
+	return a.attributes(out, attr, err)
+}
+
+// SetAttr accepts and drops owners and access times, so that tar and cp -a succeed.
+func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	var change files.Change
+	if mode, ok := in.GetMode(); ok {
+		change.Mode = new(permissions(mode))
+	}
+	if mtime, ok := in.GetMTime(); ok {
+		change.Mtime = &mtime
+	}
+	if size, ok := in.GetSize(); ok {
+		handle, _ := in.GetFh()
+		change.Size, change.Handle = new(int64(size)), files.Handle(handle)
+	}
+	if change == (files.Change{}) {
+		attr, err := a.core.GetAttr(files.Node(in.NodeId))
+		return a.attributes(out, attr, err)
+	}
+	attr, err := a.core.SetAttr(a.ctx, a.processes.owner(in.Pid), files.Node(in.NodeId), change)
+	return a.attributes(out, attr, err)
+}
+
+func (a *adapter) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	attr, err := a.core.Mkdir(files.Node(in.NodeId), name, permissions(in.Mode))
+	return a.entry(out, attr, err)
+}
+
+// Mknod makes only regular files: pipes, sockets and devices mean nothing elsewhere.
+func (a *adapter) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&unix.S_IFMT != unix.S_IFREG {
+		return fuse.EPERM
+	}
+	attr, handle, err := a.core.Create(a.processes.owner(in.Pid), files.Node(in.NodeId), name,
+		os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions(in.Mode))
+	if err == nil {
+		a.core.Release(handle)
+	}
+	return a.entry(out, attr, err)
+}
+
+func (a *adapter) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	attr, err := a.core.Symlink(files.Node(in.NodeId), name, target)
+	return a.entry(out, attr, err)
+}
+
+func (a *adapter) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	target, err := a.core.Readlink(files.Node(in.NodeId))
+	return []byte(target), status(err)
+}
+
+func (a *adapter) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	attr, err := a.core.Link(files.Node(in.Oldnodeid), files.Node(in.NodeId), name)
+	return a.entry(out, attr, err)
+}
+
+func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return status(a.core.Unlink(files.Node(in.NodeId), name))
+}
+
+func (a *adapter) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return status(a.core.Rmdir(files.Node(in.NodeId), name))
+}
+
+var renameModes = map[uint32]files.RenameMode{
+	0: files.Replace, unix.RENAME_NOREPLACE: files.NoReplace, unix.RENAME_EXCHANGE: files.Exchange,
+}
+
+func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	mode, known := renameModes[in.Flags]
+	if !known {
+		return fuse.EINVAL
+	}
+	return status(a.core.Rename(a.processes.owner(in.Pid), files.Node(in.NodeId), from, files.Node(in.Newdir), to, mode))
+}
+
+// OpenDir declines, so that the kernel lists directories without opening them
+// and keeps the listings.
+func (a *adapter) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dots := []string{".", ".."} // The core leaves their cookies, 1 and 2, unused.
+	for ; in.Offset < uint64(len(dots)); in.Offset++ {
+		out.AddDirLookupEntry(fuse.DirEntry{Name: dots[in.Offset], Mode: unix.S_IFDIR})
+	}
+	return status(a.core.ReadDir(files.Node(in.NodeId), in.Offset, true, func(e files.DirEntry) bool {
+		entry := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: typeBits(e.Attr.Mode), Ino: e.Attr.Inode, Off: e.Cookie})
+		if entry != nil {
+			a.entry(entry, e.Attr, nil)
+		}
+		return entry != nil
+	}))
+}
+
+func (a *adapter) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return status(a.core.SyncDir(files.Node(in.NodeId)))
+}
+
+func (a *adapter) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	space, err := a.core.Space()
+	total, free := space.Total/pageSize, space.Free/pageSize
+	*out = fuse.StatfsOut{
+		Blocks: total, Bfree: free, Bavail: free, Files: total, Ffree: free,
+		Bsize: pageSize, Frsize: pageSize, NameLen: wire.MaxNameBytes,
+	}
+	return status(err)
+}

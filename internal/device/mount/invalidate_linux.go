@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"vouch/internal/device/files"
+)
+
+// invalidator tells the kernel what to drop from its caches. The kernel makes
+// each notice wait for locks that applications hold while they wait for the
+// core, so notices are queued, and sent by a goroutine that holds nothing.
+type invalidator struct {
+	mu      sync.Mutex
+	queue   []notice
+	queued  map[notice]struct{}
+	drained []chan struct{}
+
+	wake     chan struct{}
+	stopping chan struct{}
+	stopped  chan struct{}
+}
+
+// notice names an entry of a directory or, with no name, a node.
+type notice struct {
+	node files.Node
+	name string
+}
+
+func newInvalidator() *invalidator {
+	return &invalidator{
+		queued:   map[notice]struct{}{},
+		wake:     make(chan struct{}, 1),
+		stopping: make(chan struct{}),
+		stopped:  make(chan struct{}),
+	}
+}
+
+// InvalidateName implements files.Kernel.
+func (v *invalidator) InvalidateName(directory files.Node, name string) {
+	v.add(notice{directory, name})
+}
+
+// InvalidateNode implements files.Kernel.
+func (v *invalidator) InvalidateNode(node files.Node) { v.add(notice{node: node}) }
+
+func (v *invalidator) add(n notice) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, queued := v.queued[n]; !queued {
+		v.queued[n] = struct{}{}
+		v.queue = append(v.queue, n)
+		v.signal()
+	}
+}
+
+func (v *invalidator) signal() {
+	select {
+	case v.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (v *invalidator) run(l *loop) {
+	defer close(v.stopped)
+	for {
+		select {
+		case <-v.stopping:
+			return
+		case <-v.wake:
+		}
+		v.mu.Lock()
+		queue, drained := v.queue, v.drained
+		v.queue, v.queued, v.drained = nil, map[notice]struct{}{}, nil
+		v.mu.Unlock()
+		for _, n := range queue {
+			l.send(n.encode())
+		}
+		for _, waiter := range drained {
+			close(waiter)
+		}
+	}
+}
+
+// drain returns once the notices queued so far have been sent.
+func (v *invalidator) drain(ctx context.Context) error {
+	done := make(chan struct{})
+	v.mu.Lock()
+	v.drained = append(v.drained, done)
+	v.mu.Unlock()
+	v.signal()
+	select {
+	case <-done:
+		return nil
+	case <-v.stopped:
+		return errUnmounted
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (v *invalidator) stop() {
+	close(v.stopping)
+	<-v.stopped
+}
+
+func (n notice) encode() []byte {
+	if n.name == "" {
+		return notification(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: uint64(n.node)}))
+	}
+	entry := bytesOf(&fuse.NotifyInvalEntryOut{Parent: uint64(n.node), NameLen: uint32(len(n.name))})
+	return notification(fuse.NOTIFY_INVAL_ENTRY, append(entry, n.name+"\x00"...))
+}
+
+func notification(code int32, body []byte) []byte {
+	return append(bytesOf(&fuse.OutHeader{Length: outHeaderSize + uint32(len(body)), Status: -code}), body...)
+}

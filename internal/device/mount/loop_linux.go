@@ -1,0 +1,272 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxTransfer   = 1 << 20
+	maxBackground = 1024
+	// pollFor is how long the reader stays awake after a request. Waking it
+	// costs more than most requests do, and they come in runs.
+	pollFor = 200 * time.Microsecond
+	// patience is how long one request may keep the others waiting.
+	patience = time.Millisecond
+	// parallelRead is the size from which a read repays a thread of its own.
+	parallelRead = 64 << 10
+)
+
+// The opcodes that the loop tells apart, from linux/fuse.h.
+const (
+	opSetattr   = 4
+	opUnlink    = 10
+	opRename    = 12
+	opLink      = 13
+	opOpen      = 14
+	opRead      = 15
+	opRelease   = 18
+	opFsync     = 20
+	opFsyncdir  = 30
+	opCreate    = 35
+	opInterrupt = 36
+	opRename2   = 45
+)
+
+type buffers struct{ request, reply [maxTransfer + 4096]byte }
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+// loop answers the kernel. One goroutine at a time is the reader: it takes
+// requests in the kernel's order and answers them in place. When an answer is
+// slow, a new reader takes over and the old one ends after replying.
+type loop struct {
+	device   int // Non-blocking.
+	bell     int // An eventfd that wakes the reader.
+	protocol *fuse.ProtocolServer
+
+	// turn is odd while the reader is answering. Whoever makes it even again
+	// is the reader, or starts one.
+	turn     atomic.Uint64
+	watching atomic.Bool
+	watch    chan struct{}
+
+	// These belong to the reader.
+	released chan struct{} // Closed once every RELEASE read so far is done.
+	reads    uint64
+	overdue  int // Barriers that have waited through a whole round of reads.
+
+	barriers chan chan (<-chan struct{})
+	stopping atomic.Bool
+	ended    chan struct{} // Closed when nothing more will be read.
+	err      error
+	workers  sync.WaitGroup
+}
+
+func startLoop(device int, protocol *fuse.ProtocolServer) (*loop, error) {
+	if err := unix.SetNonblock(device, true); err != nil {
+		return nil, err
+	}
+	bell, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, err
+	}
+	l := &loop{
+		device: device, bell: bell, protocol: protocol,
+		watch:    make(chan struct{}, 1),
+		released: make(chan struct{}),
+		barriers: make(chan chan (<-chan struct{}), 64),
+		ended:    make(chan struct{}),
+	}
+	close(l.released)
+	l.workers.Go(l.read)
+	l.workers.Go(l.replaceSlowReaders)
+	return l, nil
+}
+
+func (l *loop) read() {
+	b := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(b)
+	for {
+		n, err := l.next(b.request[:])
+		if err != nil {
+			l.err = err
+			close(l.ended)
+			return
+		}
+		if !l.serve(b.request[:n], b.reply[:]) {
+			return
+		}
+	}
+}
+
+// serve answers one request and reports whether the caller is still the reader.
+func (l *loop) serve(request, reply []byte) bool {
+	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
+	var after chan struct{}
+	switch header.Opcode {
+	case opInterrupt:
+		// Declined for good: Go programs and shells are signalled all the
+		// time, and do not expect EINTR from a disk.
+		l.send(bytesOf(&fuse.OutHeader{Length: outHeaderSize, Status: -int32(unix.ENOSYS), Unique: header.Unique}))
+		return true
+	case opRelease:
+		after, l.released = l.released, make(chan struct{})
+		defer close(l.released)
+	case opOpen, opCreate, opRename, opRename2, opUnlink, opLink, opSetattr:
+		// close returns before its RELEASE is served. These must not overtake it.
+		after = l.released
+	}
+	if isSlow(header) {
+		l.workers.Go(l.read)
+		l.answer(request, reply)
+		return false
+	}
+	turn := l.turn.Add(1)
+	if !l.watching.Load() && l.watching.CompareAndSwap(false, true) {
+		l.watch <- struct{}{}
+	}
+	if after != nil {
+		<-after
+	}
+	l.answer(request, reply)
+	return l.turn.CompareAndSwap(turn, turn+1)
+}
+
+func isSlow(header *fuse.InHeader) bool {
+	if header.Opcode == opRead {
+		return (*fuse.ReadIn)(unsafe.Pointer(header)).Size >= parallelRead
+	}
+	return header.Opcode == opFsync || header.Opcode == opFsyncdir
+}
+
+func (l *loop) answer(request, reply []byte) {
+	if n, _ := l.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); n > 0 {
+		l.send(reply[:n])
+	}
+}
+
+// send ignores errors: they only say that the request or the node is gone.
+func (l *loop) send(message []byte) { _, _ = unix.Write(l.device, message) }
+
+// replaceSlowReaders ticks only while requests are coming.
+func (l *loop) replaceSlowReaders() {
+	for {
+		select {
+		case <-l.ended:
+			return
+		case <-l.watch:
+		}
+		for {
+			turn := l.turn.Load()
+			time.Sleep(patience)
+			if turn%2 == 1 && l.turn.CompareAndSwap(turn, turn+1) {
+				l.workers.Go(l.read)
+			} else if l.turn.Load() == turn {
+				l.watching.Store(false)
+				// A request that began just now saw us still watching.
+				if l.turn.Load() == turn || !l.watching.CompareAndSwap(false, true) {
+					break
+				}
+			}
+		}
+	}
+}
+
+var errUnmounted = errors.New("unmounted")
+
+// next waits for a request, polling briefly before it sleeps.
+func (l *loop) next(request []byte) (int, error) {
+	// A queue that never empties must not starve a barrier. This many reads
+	// are more than the RELEASEs that it can hold.
+	if l.reads++; l.reads%(4*maxBackground) == 0 {
+		l.passBarriers(l.overdue)
+		l.overdue = len(l.barriers)
+	}
+	for idleSince := time.Now(); !l.stopping.Load(); {
+		waiting := len(l.barriers)
+		n, err := unix.Read(l.device, request)
+		switch err { //nolint:errorlint // A bare errno, on the hottest path.
+		case nil:
+			return n, nil
+		case unix.EINTR, unix.ENOENT:
+			continue
+		case unix.ENODEV:
+			return 0, errUnmounted
+		case unix.EAGAIN:
+		default:
+			return 0, err
+		}
+		l.passBarriers(waiting)
+		l.overdue = 0
+		if time.Since(idleSince) < pollFor {
+			// Yielding lets the application run if it shares this processor.
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			continue
+		}
+		fds := []unix.PollFd{{Fd: int32(l.device), Events: unix.POLLIN}, {Fd: int32(l.bell), Events: unix.POLLIN}}
+		if _, err := unix.Poll(fds, -1); err == nil && fds[1].Revents != 0 {
+			_, _ = unix.Read(l.bell, request[:8])
+		}
+	}
+	return 0, errUnmounted
+}
+
+func (l *loop) passBarriers(count int) {
+	for range count {
+		<-l.barriers <- l.released
+	}
+}
+
+// awaitReleases returns once every RELEASE queued before the call is done.
+func (l *loop) awaitReleases(ctx context.Context) error {
+	barrier := make(chan (<-chan struct{}), 1)
+	enqueue := l.barriers
+	var released <-chan struct{}
+	for {
+		select {
+		case enqueue <- barrier:
+			enqueue = nil
+			l.ring()
+		case released = <-barrier:
+		case <-released:
+			return nil
+		case <-l.ended:
+			return errUnmounted
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *loop) stop() {
+	l.stopping.Store(true)
+	l.ring()
+}
+
+// close waits for the last answers, and returns what ended the loop if it failed.
+func (l *loop) close() error {
+	l.workers.Wait()
+	if errors.Is(l.err, errUnmounted) {
+		l.err = nil
+	}
+	return errors.Join(l.err, unix.Close(l.device), unix.Close(l.bell))
+}
+
+func (l *loop) ring() {
+	one := uint64(1)
+	_, _ = unix.Write(l.bell, bytesOf(&one))
+}
+
+const outHeaderSize = uint32(unsafe.Sizeof(fuse.OutHeader{}))
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}

@@ -1,0 +1,113 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/files"
+)
+
+// Mount is one mount point. It is the core's files.Kernel and files.Processes.
+type Mount struct {
+	*invalidator
+	*processes
+	dir    string
+	loop   *loop
+	cancel context.CancelFunc
+}
+
+// New prepares a mount on dir, which must be an absolute path.
+func New(dir string) *Mount {
+	return &Mount{invalidator: newInvalidator(), processes: newProcesses(), dir: dir}
+}
+
+// Serve mounts the core, and returns once applications can use it.
+func (m *Mount) Serve(core *files.Core) error {
+	if err := checkEmpty(m.dir); err != nil {
+		return err
+	}
+	device, err := attach(m.dir)
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", m.dir, err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	protocol := fuse.NewProtocolServer(newAdapter(ctx, core, m.processes), &fuse.MountOptions{
+		Name:                     fsName,
+		MaxWrite:                 maxTransfer,
+		MaxBackground:            maxBackground,
+		ExplicitDataCacheControl: true,
+		EnableSymlinkCaching:     true,
+		// KILLPRIV_V2 spares a request before every write. No file here is setuid.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		// Writes that bypassed the core would go unrecorded.
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		// The core recovers from a crash, but not from a half-made change.
+		PanicHandler: func(cause any) fuse.Status { panic(cause) },
+	})
+	if m.loop, err = startLoop(device, protocol); err != nil {
+		cancel()
+		return errors.Join(err, detach(m.dir), unix.Close(device))
+	}
+	m.cancel = cancel
+	m.loop.workers.Go(func() { m.invalidator.run(m.loop) })
+	if err := declinePolling(m.dir); err != nil {
+		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
+	}
+	return nil
+}
+
+// checkEmpty keeps a mount from hiding files that someone believes are synced.
+func checkEmpty(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err == nil && len(entries) > 0 {
+		return fmt.Errorf("%s already holds %q, which mounting would hide: move it away, and copy it in once Vouch runs", dir, entries[0].Name())
+	}
+	return err
+}
+
+// declinePolling makes the kernel learn now that files here cannot be polled.
+// Go asks with its scheduler held, which would deadlock a process that opens a
+// file in its own mount. go-fuse serves this name for the purpose.
+func declinePolling(dir string) error {
+	fd, err := unix.Open(filepath.Join(dir, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return unix.Close(fd)
+}
+
+// Settle returns once the core has heard of every file closed before the call,
+// and the kernel of every change that the core has made.
+func (m *Mount) Settle(ctx context.Context) error {
+	if err := m.loop.awaitReleases(ctx); err != nil {
+		return err
+	}
+	return m.invalidator.drain(ctx)
+}
+
+// Ended is closed when the mount stops serving, as after someone unmounts it.
+func (m *Mount) Ended() <-chan struct{} { return m.loop.ended }
+
+// Close unmounts. Files still open fail from then on.
+func (m *Mount) Close() error {
+	m.cancel()
+	var err error
+	// The invalidator may be waiting for a lock that only an answer frees.
+	m.invalidator.stop()
+	if m.loop.awaitReleases(context.Background()) == nil {
+		m.loop.stop()
+		err = detach(m.dir)
+	}
+	m.processes.close()
+	return errors.Join(err, m.loop.close())
+}

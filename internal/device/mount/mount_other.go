@@ -1,0 +1,37 @@
+//go:build !linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"vouch/internal/device/files"
+)
+
+var errUnsupported = errors.New("mounting is not yet supported on " + runtime.GOOS)
+
+// Mount cannot be served on this system.
+type Mount struct {
+	files.Kernel
+	files.Processes
+}
+
+// New returns a Mount whose Serve fails.
+func New(string) *Mount { return &Mount{} }
+
+// Clear has nothing to do.
+func Clear(string) error { return errUnsupported }
+
+// Serve fails.
+func (*Mount) Serve(*files.Core) error { return errUnsupported }
+
+// Settle fails.
+func (*Mount) Settle(context.Context) error { return errUnsupported }
+
+// Ended never fires.
+func (*Mount) Ended() <-chan struct{} { return nil }
+
+// Close has nothing to do.
+func (*Mount) Close() error { return nil }
