@@ -27,7 +27,6 @@ const (
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Subscriptions []*Subscription        `protobuf:"bytes,2,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"` // Saves a round trip on reconnecting.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,13 +66,6 @@ func (x *HelloRequest) GetBuild() string {
 		return x.Build
 	}
 	return ""
-}
-
-func (x *HelloRequest) GetSubscriptions() []*Subscription {
-	if x != nil {
-		return x.Subscriptions
-	}
-	return nil
 }
 
 // Welcome is pushed after a hello, and again whenever it changes.
@@ -775,59 +767,6 @@ func (x *GetBlockRequest) GetBase() []byte {
 	return nil
 }
 
-// Wanted asks a folder's members for blocks that have no good copy on a server.
-type Wanted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Wanted) Reset() {
-	*x = Wanted{}
-	mi := &file_gateway_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Wanted) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Wanted) ProtoMessage() {}
-
-func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
-func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Wanted) GetFolder() uint64 {
-	if x != nil {
-		return x.Folder
-	}
-	return 0
-}
-
-func (x *Wanted) GetHashes() []byte {
-	if x != nil {
-		return x.Hashes
-	}
-	return nil
-}
-
 // Interest tells another gateway which folders have subscribers here.
 type Interest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -839,7 +778,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +790,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +803,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Interest) GetAdded() []uint64 {
@@ -887,14 +826,13 @@ type Relay struct {
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Incoming      *Incoming              `protobuf:"bytes,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	Wanted        []byte                 `protobuf:"bytes,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +844,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +857,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Relay) GetFolder() uint64 {
@@ -943,13 +881,6 @@ func (x *Relay) GetIncoming() *Incoming {
 	return nil
 }
 
-func (x *Relay) GetWanted() []byte {
-	if x != nil {
-		return x.Wanted
-	}
-	return nil
-}
-
 // FreshShards lists the shards that a gateway is hearing from.
 type FreshShards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -960,7 +891,7 @@ type FreshShards struct {
 
 func (x *FreshShards) Reset() {
 	*x = FreshShards{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +903,7 @@ func (x *FreshShards) String() string {
 func (*FreshShards) ProtoMessage() {}
 
 func (x *FreshShards) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +916,7 @@ func (x *FreshShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshShards.ProtoReflect.Descriptor instead.
 func (*FreshShards) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FreshShards) GetShards() []uint32 {
@@ -1005,7 +936,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +948,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +961,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -1071,7 +1002,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1014,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1027,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1189,7 +1120,7 @@ type DeviceActivity struct {
 
 func (x *DeviceActivity) Reset() {
 	*x = DeviceActivity{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1132,7 @@ func (x *DeviceActivity) String() string {
 func (*DeviceActivity) ProtoMessage() {}
 
 func (x *DeviceActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1145,7 @@ func (x *DeviceActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceActivity.ProtoReflect.Descriptor instead.
 func (*DeviceActivity) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeviceActivity) GetDevice() string {
@@ -1262,7 +1193,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1205,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1218,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1308,10 +1239,9 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"_\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\x129\n" +
-	"\rsubscriptions\x18\x02 \x03(\v2\x13.vouch.SubscriptionR\rsubscriptions\"a\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"a\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x14\n" +
@@ -1360,18 +1290,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x03 \x01(\bR\n" +
 	"background\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\fR\x04base\"8\n" +
-	"\x06Wanted\x12\x16\n" +
-	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +
+	"\x04base\x18\x04 \x01(\fR\x04base\":\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x04R\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x04R\aremoved\"\x8a\x01\n" +
+	"\aremoved\x18\x02 \x03(\x04R\aremoved\"r\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\x12\x16\n" +
-	"\x06wanted\x18\x04 \x01(\fR\x06wanted\"%\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"%\n" +
 	"\vFreshShards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"E\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
@@ -1414,7 +1340,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -1428,45 +1354,43 @@ var file_gateway_proto_goTypes = []any{
 	(*PutBlockRequest)(nil),     // 9: vouch.PutBlockRequest
 	(*Incoming)(nil),            // 10: vouch.Incoming
 	(*GetBlockRequest)(nil),     // 11: vouch.GetBlockRequest
-	(*Wanted)(nil),              // 12: vouch.Wanted
-	(*Interest)(nil),            // 13: vouch.Interest
-	(*Relay)(nil),               // 14: vouch.Relay
-	(*FreshShards)(nil),         // 15: vouch.FreshShards
-	(*GatewayStatsRequest)(nil), // 16: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 17: vouch.GatewayStats
-	(*DeviceActivity)(nil),      // 18: vouch.DeviceActivity
-	(*Histogram)(nil),           // 19: vouch.Histogram
-	(*Grant)(nil),               // 20: vouch.Grant
-	(*Cursor)(nil),              // 21: vouch.Cursor
-	(*Revision)(nil),            // 22: vouch.Revision
-	(*Block)(nil),               // 23: vouch.Block
-	(*Op)(nil),                  // 24: vouch.Op
-	(*Outcome)(nil),             // 25: vouch.Outcome
+	(*Interest)(nil),            // 12: vouch.Interest
+	(*Relay)(nil),               // 13: vouch.Relay
+	(*FreshShards)(nil),         // 14: vouch.FreshShards
+	(*GatewayStatsRequest)(nil), // 15: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 16: vouch.GatewayStats
+	(*DeviceActivity)(nil),      // 17: vouch.DeviceActivity
+	(*Histogram)(nil),           // 18: vouch.Histogram
+	(*Grant)(nil),               // 19: vouch.Grant
+	(*Cursor)(nil),              // 20: vouch.Cursor
+	(*Revision)(nil),            // 21: vouch.Revision
+	(*Block)(nil),               // 22: vouch.Block
+	(*Op)(nil),                  // 23: vouch.Op
+	(*Outcome)(nil),             // 24: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	3,  // 0: vouch.HelloRequest.subscriptions:type_name -> vouch.Subscription
-	20, // 1: vouch.Welcome.grants:type_name -> vouch.Grant
-	3,  // 2: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	21, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
-	22, // 4: vouch.Update.revisions:type_name -> vouch.Revision
-	23, // 5: vouch.Update.blocks:type_name -> vouch.Block
-	21, // 6: vouch.Update.after:type_name -> vouch.Cursor
-	24, // 7: vouch.CommitRequest.ops:type_name -> vouch.Op
-	23, // 8: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	25, // 9: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	23, // 10: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	23, // 11: vouch.Relay.blocks:type_name -> vouch.Block
-	10, // 12: vouch.Relay.incoming:type_name -> vouch.Incoming
-	18, // 13: vouch.GatewayStats.behind:type_name -> vouch.DeviceActivity
-	18, // 14: vouch.GatewayStats.busy:type_name -> vouch.DeviceActivity
-	18, // 15: vouch.GatewayStats.asked:type_name -> vouch.DeviceActivity
-	19, // 16: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
-	19, // 17: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	3,  // 1: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
+	20, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
+	21, // 3: vouch.Update.revisions:type_name -> vouch.Revision
+	22, // 4: vouch.Update.blocks:type_name -> vouch.Block
+	20, // 5: vouch.Update.after:type_name -> vouch.Cursor
+	23, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
+	22, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	24, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	22, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	22, // 10: vouch.Relay.blocks:type_name -> vouch.Block
+	10, // 11: vouch.Relay.incoming:type_name -> vouch.Incoming
+	17, // 12: vouch.GatewayStats.behind:type_name -> vouch.DeviceActivity
+	17, // 13: vouch.GatewayStats.busy:type_name -> vouch.DeviceActivity
+	17, // 14: vouch.GatewayStats.asked:type_name -> vouch.DeviceActivity
+	18, // 15: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
+	18, // 16: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -1482,7 +1406,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

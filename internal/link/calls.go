@@ -1,0 +1,114 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// enrolTimeout is how long one gateway has to enrol a device before the next is tried.
+const enrolTimeout = 5 * time.Second
+
+// Heads returns, for each folder, a position that covers every commit acknowledged so far.
+func (c *Client) Heads(ctx context.Context, folders []uint64) ([]*wire.Cursor, error) {
+	reply, err := call(ctx, c, wire.GatewayHeads, &wire.HeadsRequest{Folders: folders})
+	if err == nil && len(reply.Heads) != len(folders) {
+		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d folders with %d positions", len(folders), len(reply.Heads))
+	}
+	return reply.GetHeads(), err
+}
+
+// Snapshot passes the files alive at one position to page, and returns that
+// position. A child may come before its directory.
+func (c *Client) Snapshot(ctx context.Context, folder uint64, page func([]*wire.Revision) error) (*wire.Cursor, error) {
+	request := &wire.SnapshotRequest{Folder: folder}
+	for {
+		reply, err := call(ctx, c, wire.GatewaySnapshot, request)
+		if err == nil {
+			err = checkRevisions(reply.Revisions)
+		}
+		if err == nil {
+			err = page(reply.Revisions)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if request.Page = reply.NextPage; len(request.Page) == 0 {
+			return reply.Cursor, nil
+		}
+	}
+}
+
+// History returns every page of an answer, joined.
+func (c *Client) History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
+	request = request.CloneVT()
+	all := &wire.HistoryReply{}
+	for {
+		reply, err := call(ctx, c, wire.GatewayHistory, request)
+		if err == nil {
+			err = checkRevisions(reply.Revisions)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all.Revisions, all.Paths = append(all.Revisions, reply.Revisions...), append(all.Paths, reply.Paths...)
+		if !reply.More || len(reply.Revisions) == 0 {
+			return all, nil
+		}
+		request.AfterSeq = reply.Revisions[len(reply.Revisions)-1].Seq
+	}
+}
+
+// Rewind returns all the steps that would bring back an earlier state. It changes nothing.
+func (c *Client) Rewind(ctx context.Context, request *wire.RewindRequest) ([]*wire.RewindStep, error) {
+	request = request.CloneVT()
+	var steps []*wire.RewindStep
+	for {
+		reply, err := call(ctx, c, wire.GatewayRewind, request)
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, reply.Steps...)
+		if request.Page = reply.NextPage; len(request.Page) == 0 {
+			return steps, nil
+		}
+	}
+}
+
+// Report tells the administrators of damage found on this device.
+func (c *Client) Report(ctx context.Context, incidents []*wire.Incident) error {
+	for batch := range slices.Chunk(incidents, wire.MaxCommitOps) {
+		if _, err := call(ctx, c, wire.GatewayReport, &wire.IncidentReport{Incidents: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Renew returns a fresh certificate for the device's key.
+func (c *Client) Renew(ctx context.Context, publicKey []byte) ([]byte, error) {
+	reply, err := call(ctx, c, wire.GatewayRenew, &wire.CertificateRequest{PublicKey: publicKey})
+	return reply.GetCertificate(), err
+}
+
+// Enrol trades a token, which dialer presents, for a certificate for publicKey.
+// It tries each gateway once. Repeating it with the same key is harmless.
+func Enrol(ctx context.Context, dialer rpc.Dialer, gateways []string, publicKey []byte) ([]byte, error) {
+	err := errNoGateway
+	for _, address := range shuffled(slices.Clone(gateways)) {
+		attempt, cancel := context.WithTimeout(ctx, enrolTimeout)
+		gateway := dialer.Client(address, identity.Gateway, nil)
+		var reply *wire.CertificateReply
+		reply, err = wire.GatewayEnrol.Do(attempt, gateway, &wire.CertificateRequest{PublicKey: publicKey})
+		gateway.Close()
+		cancel()
+		if !rpc.Retryable(err) {
+			return reply.GetCertificate(), err
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,106 @@
+// Package link is a device's end of the gateway protocol. It keeps one
+// connection to some gateway, and hides which.
+//
+// Every call waits for a connection, and retries outages and refusals until
+// its context ends. Any other error is permanent.
+package link
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// keepAlive makes a silent gateway count as dead after 1.8 to 2.4 s.
+const keepAlive = 600 * time.Millisecond
+
+// Config describes a device to its link.
+//
+// The On callbacks are optional. They run one at a time, in order, and may
+// block or call the Client. While one blocks, the gateway holds back.
+type Config struct {
+	Gateways []string // Where to start. Gateways tell of the others.
+	Dialer   rpc.Dialer
+	Build    string
+	Logger   *slog.Logger
+
+	// OnWelcome gets the device's folders on connecting and when they change.
+	OnWelcome func(*wire.Welcome)
+	// OnUpdate gets each subscribed folder's checked revisions, in order, with
+	// no gaps or repeats. Blocks are unchecked: read them through Fetch.
+	OnUpdate func(*wire.Update)
+	// OnIncoming hears of blocks that a commit will probably name soon.
+	OnIncoming func(*wire.Incoming)
+	// Supply, if set, reads a block that the servers have lost. It may run at any time.
+	Supply func(folder uint64, hash wire.Hash) ([]byte, error)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg Config
+
+	mu            sync.Mutex
+	current       *connection   // Nil while disconnected.
+	connected     chan struct{} // Closed when current is set; nil if nobody waits.
+	problem       error
+	gateways      []string
+	subscriptions map[uint64]*subscription
+	inbox         inbox
+}
+
+// Status is how the link stands.
+type Status struct {
+	Connected bool
+	Gateway   string // Its address, while connected.
+	Err       error  // Why not, once an attempt has failed.
+}
+
+// New returns a client that does nothing until Run.
+func New(cfg Config) *Client {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.Dialer.KeepAlive = cmp.Or(cfg.Dialer.KeepAlive, keepAlive)
+	return &Client{cfg: cfg, gateways: cfg.Gateways, subscriptions: map[uint64]*subscription{}}
+}
+
+// Status reports on the connection.
+func (c *Client) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil {
+		return Status{Err: c.problem}
+	}
+	return Status{Connected: true, Gateway: c.current.address}
+}
+
+// IsDenied reports that the device is revoked, or lacks the permission.
+func IsDenied(err error) bool { return rpc.CodeOf(err) == rpc.Denied }
+
+// IsNotFound reports that no such block, file or revision can be had.
+func IsNotFound(err error) bool { return rpc.CodeOf(err) == rpc.NotFound }
+
+var errNoGateway = errors.New("no gateway to try")
+
+// mux is shared by all clients, since a simulator runs tens of thousands.
+var mux = newMux()
+
+func newMux() *rpc.Mux {
+	m := &rpc.Mux{}
+	wire.DeviceWelcome.Handle(m, routed((*connection).welcomed))
+	wire.DeviceUpdate.Handle(m, routed((*connection).updated))
+	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
+	wire.DeviceSupply.Handle(m, supply)
+	return m
+}
+
+func routed[M any](receive func(*connection, *M)) func(*rpc.Conn, *M) {
+	return func(conn *rpc.Conn, message *M) {
+		if to, ok := conn.Session.Load().(*connection); ok {
+			receive(to, message)
+		}
+	}
+}

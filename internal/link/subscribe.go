@@ -1,0 +1,256 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// inboxBytes bounds what waits for the callbacks. Past it, updates are dropped
+// and asked for again later.
+const inboxBytes = 8 << 20
+
+type subscription struct {
+	folder uint64
+	cursor *wire.Cursor // The last revision put in the inbox.
+	asked  bool         // A restart from the cursor is coming, so gaps are expected.
+	queued bool         // That restart is still in the inbox.
+}
+
+// inbox queues callbacks for a goroutine that runs only while there are some.
+type inbox struct {
+	letters  []letter
+	bytes    int
+	draining bool
+}
+
+type letter struct {
+	bytes   int
+	deliver func()
+}
+
+// Subscribe delivers a folder's revisions after a cursor, across connections,
+// replacing any earlier subscription. A nil cursor is the start of the log.
+func (c *Client) Subscribe(folder uint64, after *wire.Cursor) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := &subscription{folder: folder, cursor: after.CloneVT()}
+	c.subscriptions[folder] = s
+	c.ask(s)
+}
+
+// Unsubscribe stops a folder's updates, but not a callback that has begun.
+func (c *Client) Unsubscribe(folder uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.subscriptions, folder)
+	c.sendSubscribe(&wire.SubscribeRequest{Drop: []uint64{folder}})
+}
+
+func (c *Client) ask(subscriptions ...*subscription) {
+	request := &wire.SubscribeRequest{}
+	for _, s := range subscriptions {
+		s.asked, s.queued = true, false
+		request.Subscriptions = append(request.Subscriptions, &wire.Subscription{Folder: s.folder, After: s.cursor})
+	}
+	if len(subscriptions) > 0 {
+		c.sendSubscribe(request)
+	}
+}
+
+// sendSubscribe needs no retry: a new connection asks for everything again.
+func (c *Client) sendSubscribe(request *wire.SubscribeRequest) {
+	if c.current != nil && wire.GatewaySubscribe.Send(c.current.Conn, request) != nil {
+		c.current.Close()
+	}
+}
+
+func (n *connection) welcomed(welcome *wire.Welcome) {
+	c := n.client
+	for _, grant := range welcome.Grants {
+		if err := wire.CheckName([]byte(grant.GetFolder().GetName())); err != nil {
+			n.reject(err)
+			return
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.welcome = welcome; n == c.current {
+		c.applyWelcome()
+	}
+}
+
+// applyWelcome also renews every subscription, since the gateway is new or
+// may have ended some when a permission changed.
+func (c *Client) applyWelcome() {
+	welcome := c.current.welcome
+	if welcome == nil {
+		return
+	}
+	c.current.welcome = nil
+	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
+	if welcome.Stale {
+		c.current.doubt()
+	}
+	var renewed []*subscription
+	for _, grant := range welcome.Grants {
+		if s := c.subscriptions[grant.Folder.Id]; s != nil {
+			renewed = append(renewed, s)
+		}
+	}
+	c.ask(renewed...)
+	if c.cfg.OnWelcome != nil {
+		c.post(0, func() { c.cfg.OnWelcome(welcome) })
+	}
+}
+
+func (n *connection) announced(incoming *wire.Incoming) {
+	c := n.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wellFormed := len(incoming.Hash) == wire.HashSize && incoming.Size <= wire.BlockSize && incoming.Index < wire.MaxFileSize/wire.BlockSize
+	if c.cfg.OnIncoming != nil && wellFormed && c.inbox.bytes < inboxBytes/2 {
+		c.post(incoming.SizeVT(), func() { c.cfg.OnIncoming(incoming) })
+	}
+}
+
+func (n *connection) updated(update *wire.Update) {
+	if err := checkUpdate(update); err != nil {
+		n.reject(err)
+		return
+	}
+	c := n.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.subscriptions[update.Folder]
+	if s == nil || n != c.current {
+		return
+	}
+	fresh, continues := unseen(s.cursor, update)
+	switch {
+	case !continues:
+		if !s.asked || update.More {
+			c.askLater(s)
+		}
+	case update.NeedsSnapshot:
+		c.post(0, func() { c.endSubscription(s, update) })
+	case len(fresh) > 0 && c.inbox.bytes < inboxBytes:
+		last := fresh[len(fresh)-1]
+		update.Revisions, update.After = fresh, s.cursor
+		s.cursor, s.asked = &wire.Cursor{Seq: last.Seq, Revision: last.Id}, false
+		c.post(update.SizeVT(), func() { c.deliver(s, update) })
+	case update.More, len(fresh) > 0:
+		c.askLater(s)
+	}
+}
+
+// unseen returns an update's revisions that follow cursor. continues is false
+// if there is a gap before them, or they belong to another history.
+func unseen(cursor *wire.Cursor, update *wire.Update) (fresh []*wire.Revision, continues bool) {
+	seen, from := cursor.GetSeq(), update.After.GetSeq()
+	switch {
+	case from > seen:
+		return nil, false
+	case from == seen:
+		return update.Revisions, bytes.Equal(update.After.GetRevision(), cursor.GetRevision())
+	case seen-from > uint64(len(update.Revisions)):
+		return nil, !update.NeedsSnapshot
+	}
+	return update.Revisions[seen-from:], bytes.Equal(update.Revisions[seen-from-1].Id, cursor.GetRevision())
+}
+
+func checkUpdate(update *wire.Update) error {
+	var err error
+	for _, block := range update.Blocks {
+		err = errors.Join(err, blockcodec.Check(block))
+	}
+	for i, revision := range update.Revisions {
+		if revision.GetSeq() != update.After.GetSeq()+uint64(i)+1 {
+			return fmt.Errorf("revision %d is out of order", revision.GetSeq())
+		}
+	}
+	return errors.Join(err, checkRevisions(update.Revisions))
+}
+
+func checkRevisions(revisions []*wire.Revision) error {
+	for _, revision := range revisions {
+		if err := revision.Check(); err != nil {
+			return rpc.Errorf(rpc.Invalid, "the gateway sent a bad revision %d: %v", revision.GetSeq(), err)
+		}
+	}
+	return nil
+}
+
+// reject leaves a gateway that sent something no server would have accepted.
+func (n *connection) reject(why error) {
+	n.client.cfg.Logger.Error("leaving a gateway that sent a bad message", "gateway", n.address, "error", why)
+	n.Refuse(why)
+}
+
+// askLater restarts a subscription once the callbacks have caught up.
+func (c *Client) askLater(s *subscription) {
+	if !s.queued {
+		s.asked, s.queued = true, true
+		c.post(0, func() { c.stillWanted(s, true) })
+	}
+}
+
+// stillWanted reports whether s has not been replaced, and if so may restart it.
+func (c *Client) stillWanted(s *subscription, restart bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := c.subscriptions[s.folder] == s
+	if wanted && restart {
+		c.ask(s)
+	}
+	return wanted
+}
+
+// deliver asks for the next page of a catch-up first, so that it travels while this one is applied.
+func (c *Client) deliver(s *subscription, update *wire.Update) {
+	if c.stillWanted(s, update.More) && c.cfg.OnUpdate != nil {
+		c.cfg.OnUpdate(update)
+	}
+}
+
+func (c *Client) endSubscription(s *subscription, update *wire.Update) {
+	c.mu.Lock()
+	wanted := c.subscriptions[s.folder] == s
+	if wanted {
+		delete(c.subscriptions, s.folder)
+	}
+	c.mu.Unlock()
+	if wanted && c.cfg.OnUpdate != nil {
+		c.cfg.OnUpdate(update)
+	}
+}
+
+// post queues a callback. The caller holds c.mu.
+func (c *Client) post(size int, deliver func()) {
+	c.inbox.letters = append(c.inbox.letters, letter{size, deliver})
+	c.inbox.bytes += size
+	if !c.inbox.draining {
+		c.inbox.draining = true
+		go c.drain()
+	}
+}
+
+func (c *Client) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.inbox.letters) > 0 {
+		next := c.inbox.letters[0]
+		c.inbox.letters[0] = letter{}
+		c.inbox.letters = c.inbox.letters[1:]
+		c.mu.Unlock()
+		next.deliver()
+		c.mu.Lock()
+		c.inbox.bytes -= next.bytes
+	}
+	c.inbox = inbox{}
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+)
+
+// What a device asks of its gateway.
+var (
+	GatewayHello     = rpc.NewCall[HelloRequest, Empty](100, "hello", identity.Device)
+	GatewaySubscribe = rpc.NewPush[SubscribeRequest](101, "subscribe", identity.Device)
+	GatewayCommit    = rpc.NewCall[CommitRequest, CommitReply](102, "commit", identity.Device).Bulk()
+	GatewayMissing   = rpc.NewCall[MissingRequest, MissingReply](103, "missing", identity.Device)
+	GatewayPut       = rpc.NewCall[PutBlockRequest, Empty](104, "put", identity.Device).Bulk()
+	GatewayGet       = rpc.NewCall[GetBlockRequest, Block](105, "get", identity.Device).Bulk()
+	GatewayHeads     = rpc.NewCall[HeadsRequest, HeadsReply](106, "heads", identity.Device)
+	GatewaySnapshot  = rpc.NewCall[SnapshotRequest, SnapshotReply](107, "snapshot", identity.Device)
+	GatewayHistory   = rpc.NewCall[HistoryRequest, HistoryReply](108, "history", identity.Device)
+	GatewayRewind    = rpc.NewCall[RewindRequest, RewindReply](109, "rewind", identity.Device)
+	GatewayReport    = rpc.NewCall[IncidentReport, Empty](110, "report", identity.Device)
+	GatewayRenew     = rpc.NewCall[CertificateRequest, CertificateReply](111, "renew", identity.Device)
+	GatewayEnrol     = rpc.NewCall[CertificateRequest, CertificateReply](112, "enrol", identity.Enrolling)
+)
+
+// What a gateway sends to a device.
+var (
+	DeviceWelcome  = rpc.NewPush[Welcome](130, "welcome", identity.Gateway)
+	DeviceUpdate   = rpc.NewPush[Update](131, "update", identity.Gateway)
+	DeviceIncoming = rpc.NewPush[Incoming](132, "incoming", identity.Gateway)
+	// DeviceSupply asks a member for a block that has no good copy on a server.
+	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
+)
+
+// What gateways say to each other, and to the console.
+var (
+	GatewayInterest = rpc.NewPush[Interest](150, "interest", identity.Gateway)
+	GatewayRelay    = rpc.NewPush[Relay](151, "relay", identity.Gateway).Bulk()
+	GatewayFresh    = rpc.NewCall[Empty, FreshShards](152, "fresh shards", identity.Gateway)
+	GatewayActivity = rpc.NewCall[GatewayStatsRequest, GatewayStats](153, "gateway stats", identity.Admin)
+)
