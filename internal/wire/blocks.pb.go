@@ -230,6 +230,7 @@ func (x *StampedBlock) GetData() []byte {
 type ReadBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	SmallOnly     bool                   `protobuf:"varint,2,opt,name=small_only,json=smallOnly,proto3" json:"small_only,omitempty"` // A large reply would delay others on this connection.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,9 +272,17 @@ func (x *ReadBlockRequest) GetKey() []byte {
 	return nil
 }
 
+func (x *ReadBlockRequest) GetSmallOnly() bool {
+	if x != nil {
+		return x.SmallOnly
+	}
+	return false
+}
+
 type ReadBlockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Large         bool                   `protobuf:"varint,2,opt,name=large,proto3" json:"large,omitempty"` // No data: ask again without small_only.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +322,13 @@ func (x *ReadBlockReply) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ReadBlockReply) GetLarge() bool {
+	if x != nil {
+		return x.Large
+	}
+	return false
 }
 
 // ProbeRequest asks about copies. Each good one is durably stamped, if stamps are given.
@@ -1044,11 +1060,14 @@ const file_blocks_proto_rawDesc = "" +
 	"\fStampedBlock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"$\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"C\n" +
 	"\x10ReadBlockRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"$\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"small_only\x18\x02 \x01(\bR\tsmallOnly\":\n" +
 	"\x0eReadBlockReply\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x97\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
+	"\x05large\x18\x02 \x01(\bR\x05large\"\x97\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +

@@ -1,0 +1,93 @@
+package blockclient
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// How long a read waits before it also asks the next server.
+const (
+	smallReadPatience = 25 * time.Millisecond
+	largeReadPatience = 250 * time.Millisecond
+)
+
+// reading is news from one server: the block, a failure, or that the block is
+// large and on its way.
+type reading struct {
+	data  []byte
+	err   error
+	large bool
+}
+
+// Get returns a block's bytes, checked against its hash. If no server has them
+// it returns ErrNotFound, and if some did not answer, ErrUnavailable.
+func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
+	key := wire.BlockKey{Folder: folder, Hash: hash}
+	peers := c.rank(c.Layout().Order(placement.PartitionOf(hash)), (*peer).downOrSlow)
+	if len(peers) == 0 {
+		return nil, ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	news := make(chan reading, 2*len(peers))
+	hedge := time.NewTimer(smallReadPatience)
+	defer hedge.Stop()
+	asked, failed, verdict := 0, 0, error(ErrNotFound)
+	askNext := func() {
+		if asked < len(peers) {
+			go peers[asked].read(ctx, key, news)
+			asked++
+			hedge.Reset(smallReadPatience)
+		}
+	}
+	for askNext(); failed < len(peers); {
+		select {
+		case r := <-news:
+			switch {
+			case r.large:
+				hedge.Reset(largeReadPatience)
+			case r.err == nil:
+				return r.data, nil
+			default:
+				if !hasNoGoodCopy(r.err) {
+					verdict = unavailable(r.err)
+				}
+				failed++
+				askNext()
+			}
+		case <-hedge.C:
+			c.hedges.Inc()
+			peers[asked-1].slow.start(slowFor)
+			askNext()
+		case <-ctx.Done():
+			return nil, unavailable(ctx.Err())
+		}
+	}
+	return nil, fmt.Errorf("block %s: %w", hash, verdict)
+}
+
+func hasNoGoodCopy(err error) bool {
+	code := rpc.CodeOf(err)
+	return code == rpc.NotFound || code == rpc.Corrupt
+}
+
+func (p *peer) read(ctx context.Context, key wire.BlockKey, news chan<- reading) {
+	raw := key.Append(nil)
+	reply, err := wire.ReadBlock.Do(ctx, p.small, &wire.ReadBlockRequest{Key: raw, SmallOnly: true})
+	if reply.GetLarge() {
+		news <- reading{large: true}
+		reply, err = wire.ReadBlock.Do(ctx, p.largeLink(), &wire.ReadBlockRequest{Key: raw})
+	}
+	if err == nil && wire.Sum(reply.Data) != key.Hash {
+		err = rpc.Errorf(rpc.Corrupt, "block %s changed on its way", key.Hash)
+	}
+	if err != nil && ctx.Err() == nil && !hasNoGoodCopy(err) {
+		p.failed.start(failedFor)
+	}
+	news <- reading{data: reply.GetData(), err: err}
+}
