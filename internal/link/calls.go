@@ -13,6 +13,46 @@ import (
 // enrolTimeout is how long one gateway has to enrol a device before the next is tried.
 const enrolTimeout = 5 * time.Second
 
+// SendCommit is one round of Commit: the reply has an outcome for each op, or names missing blocks.
+func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
+		return transfer(ctx, n, request.SizeVT(), wire.GatewayCommit, request)
+	})
+	if err == nil && len(reply.Missing) == 0 && len(reply.Outcomes) != len(request.Ops) {
+		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(request.Ops), len(reply.Outcomes))
+	}
+	return reply, err
+}
+
+// Missing asks which blocks have to be sent.
+func (c *Client) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
+	return call(ctx, c, wire.GatewayMissing, request)
+}
+
+// Put stores blocks ahead of their commit.
+func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
+	_, err := retry(ctx, c, func(n *connection) (*wire.Empty, error) {
+		return transfer(ctx, n, request.SizeVT(), wire.GatewayPut, request)
+	})
+	return err
+}
+
+// Get fetches a block of about size bytes, unchecked: blockcodec.Decode reads it.
+func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
+	return retry(ctx, c, func(n *connection) (*wire.Block, error) {
+		return transfer(ctx, n, size, wire.GatewayGet, request)
+	})
+}
+
+// SnapshotPage is one page of Snapshot.
+func (c *Client) SnapshotPage(ctx context.Context, request *wire.SnapshotRequest) (*wire.SnapshotReply, error) {
+	reply, err := call(ctx, c, wire.GatewaySnapshot, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply, checkRevisions(reply.Revisions)
+}
+
 // Heads returns, for each folder, a position that covers every commit acknowledged so far.
 func (c *Client) Heads(ctx context.Context, folders []uint64) ([]*wire.Cursor, error) {
 	reply, err := call(ctx, c, wire.GatewayHeads, &wire.HeadsRequest{Folders: folders})
@@ -27,10 +67,7 @@ func (c *Client) Heads(ctx context.Context, folders []uint64) ([]*wire.Cursor, e
 func (c *Client) Snapshot(ctx context.Context, folder uint64, page func([]*wire.Revision) error) (*wire.Cursor, error) {
 	request := &wire.SnapshotRequest{Folder: folder}
 	for {
-		reply, err := call(ctx, c, wire.GatewaySnapshot, request)
-		if err == nil {
-			err = checkRevisions(reply.Revisions)
-		}
+		reply, err := c.SnapshotPage(ctx, request)
 		if err == nil {
 			err = page(reply.Revisions)
 		}

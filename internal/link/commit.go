@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -65,14 +64,10 @@ func (c *Client) Commit(ctx context.Context, commit Commit) ([]*wire.Outcome, er
 	request := &wire.CommitRequest{Folder: commit.Folder, Ops: commit.Ops, Blocks: riders, Inherited: wire.JoinHashes(commit.Inherited)}
 	var pause backoff
 	for round := 0; ; round++ {
-		reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
-			return transfer(ctx, n, request.SizeVT(), wire.GatewayCommit, request)
-		})
+		reply, err := c.SendCommit(ctx, request)
 		switch {
 		case err != nil:
 			return nil, err
-		case len(reply.Missing) == 0 && len(reply.Outcomes) != len(commit.Ops):
-			return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(commit.Ops), len(reply.Outcomes))
 		case len(reply.Missing) == 0:
 			return reply.Outcomes, nil
 		case round > 0: // Blocks are being lost as fast as they are sent.
@@ -195,25 +190,18 @@ func (c *Client) putBatch(ctx context.Context, commit *Commit, batch []slot) err
 	if batch[0].length > wire.MaxInlineBytes {
 		request.Upload, request.Index = batch[0].file, uint32(batch[0].index)
 	}
-	return c.put(ctx, request)
-}
-
-func (c *Client) put(ctx context.Context, request *wire.PutBlockRequest) error {
-	_, err := retry(ctx, c, func(n *connection) (*wire.Empty, error) {
-		return transfer(ctx, n, request.SizeVT(), wire.GatewayPut, request)
-	})
-	return err
+	return c.Put(ctx, request)
 }
 
 // Upload stores a block ahead of its commit, unless the servers have it. It is
 // only a head start: Commit sends whatever is still missing.
 func (c *Client) Upload(ctx context.Context, part Part) error {
-	missing, err := call(ctx, c, wire.GatewayMissing, &wire.MissingRequest{Folder: part.Folder, Hashes: part.Hash[:]})
+	missing, err := c.Missing(ctx, &wire.MissingRequest{Folder: part.Folder, Hashes: part.Hash[:]})
 	if err != nil || len(missing.Hashes) == 0 {
 		return err
 	}
 	blocks := []*wire.Block{blockcodec.Encode(part.Hash, part.Data)}
-	return c.put(ctx, &wire.PutBlockRequest{Folder: part.Folder, Blocks: blocks, Upload: part.Upload, Index: uint32(part.Index)})
+	return c.Put(ctx, &wire.PutBlockRequest{Folder: part.Folder, Blocks: blocks, Upload: part.Upload, Index: uint32(part.Index)})
 }
 
 func setOf(hashes []wire.Hash) map[wire.Hash]bool {

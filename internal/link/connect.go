@@ -102,6 +102,7 @@ func (c *Client) adopt(n *connection) {
 		close(c.connected)
 		c.connected = nil
 	}
+	c.postStatus()
 	c.applyWelcome()
 }
 
@@ -112,6 +113,7 @@ func (c *Client) disconnected(why error) {
 		c.cfg.Logger.Info("not connected", "error", why)
 	}
 	c.current, c.problem = nil, why
+	c.postStatus()
 }
 
 // gatewaysExcept lists known gateways in random order, which spreads the fleet.

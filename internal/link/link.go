@@ -29,6 +29,8 @@ type Config struct {
 	Build    string
 	Logger   *slog.Logger
 
+	// OnStatus hears of each connection, disconnection and failed attempt.
+	OnStatus func(Status)
 	// OnWelcome gets the device's folders on connecting and when they change.
 	OnWelcome func(*wire.Welcome)
 	// OnUpdate gets each subscribed folder's checked revisions, in order, with
@@ -71,6 +73,16 @@ func New(cfg Config) *Client {
 func (c *Client) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.status()
+}
+
+func (c *Client) postStatus() {
+	if status := c.status(); c.cfg.OnStatus != nil {
+		c.post(0, func() { c.cfg.OnStatus(status) })
+	}
+}
+
+func (c *Client) status() Status {
 	if c.current == nil {
 		return Status{Err: c.problem}
 	}
