@@ -31,10 +31,14 @@ var (
 	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
 )
 
-// What gateways say to each other, and to the console.
+// What gateways say to each other, to block servers and to the console.
 var (
 	GatewayInterest = rpc.NewPush[Interest](150, "interest", identity.Gateway)
 	GatewayRelay    = rpc.NewPush[Relay](151, "relay", identity.Gateway).Bulk()
 	GatewayFresh    = rpc.NewCall[Empty, FreshShards](152, "fresh shards", identity.Gateway)
-	GatewayActivity = rpc.NewCall[GatewayStatsRequest, GatewayStats](153, "gateway stats", identity.Admin)
+	GatewayObserve  = rpc.NewCall[GatewayStatsRequest, GatewayStats](153, "gateway stats", identity.Admin)
+	// GatewaySupply is DeviceSupply, asked of the members on another gateway.
+	GatewaySupply = rpc.NewCall[GetBlockRequest, Block](154, "supply from members", identity.Gateway).Bulk()
+	// GatewayWant returns once the gateway has stored whichever of the blocks its connected members hold.
+	GatewayWant = rpc.NewCall[Wanted, Empty](155, "want", identity.Block, identity.Admin)
 )

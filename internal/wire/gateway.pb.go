@@ -767,6 +767,59 @@ func (x *GetBlockRequest) GetBase() []byte {
 	return nil
 }
 
+// Wanted names blocks that have no good copy on a server.
+type Wanted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wanted) Reset() {
+	*x = Wanted{}
+	mi := &file_gateway_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wanted) ProtoMessage() {}
+
+func (x *Wanted) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
+func (*Wanted) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Wanted) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Wanted) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // Interest tells another gateway which folders have subscribers here.
 type Interest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -778,7 +831,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +843,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +856,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Interest) GetAdded() []uint64 {
@@ -832,7 +885,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +897,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +910,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relay) GetFolder() uint64 {
@@ -891,7 +944,7 @@ type FreshShards struct {
 
 func (x *FreshShards) Reset() {
 	*x = FreshShards{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +956,7 @@ func (x *FreshShards) String() string {
 func (*FreshShards) ProtoMessage() {}
 
 func (x *FreshShards) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +969,7 @@ func (x *FreshShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshShards.ProtoReflect.Descriptor instead.
 func (*FreshShards) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FreshShards) GetShards() []uint32 {
@@ -928,7 +981,7 @@ func (x *FreshShards) GetShards() []uint32 {
 
 type GatewayStatsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`    // Of each list of devices.
+	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`    // Of devices that are behind.
 	Devices       []string               `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"` // Report these too, if connected.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -936,7 +989,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1001,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1014,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -983,9 +1036,8 @@ type GatewayStats struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	ConnectedDevices uint32                 `protobuf:"varint,1,opt,name=connected_devices,json=connectedDevices,proto3" json:"connected_devices,omitempty"`
 	BehindDevices    uint32                 `protobuf:"varint,2,opt,name=behind_devices,json=behindDevices,proto3" json:"behind_devices,omitempty"`
-	Behind           []*DeviceActivity      `protobuf:"bytes,3,rep,name=behind,proto3" json:"behind,omitempty"` // Longest behind first.
-	Busy             []*DeviceActivity      `protobuf:"bytes,4,rep,name=busy,proto3" json:"busy,omitempty"`     // Changing unusually many files, most first.
-	Asked            []*DeviceActivity      `protobuf:"bytes,5,rep,name=asked,proto3" json:"asked,omitempty"`
+	Behind           []*ConnectedDevice     `protobuf:"bytes,3,rep,name=behind,proto3" json:"behind,omitempty"` // Longest behind first.
+	Asked            []*ConnectedDevice     `protobuf:"bytes,5,rep,name=asked,proto3" json:"asked,omitempty"`
 	Commits          uint64                 `protobuf:"varint,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	Deliveries       uint64                 `protobuf:"varint,7,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
 	Refusals         uint64                 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
@@ -1002,7 +1054,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1066,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1079,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1044,21 +1096,14 @@ func (x *GatewayStats) GetBehindDevices() uint32 {
 	return 0
 }
 
-func (x *GatewayStats) GetBehind() []*DeviceActivity {
+func (x *GatewayStats) GetBehind() []*ConnectedDevice {
 	if x != nil {
 		return x.Behind
 	}
 	return nil
 }
 
-func (x *GatewayStats) GetBusy() []*DeviceActivity {
-	if x != nil {
-		return x.Busy
-	}
-	return nil
-}
-
-func (x *GatewayStats) GetAsked() []*DeviceActivity {
+func (x *GatewayStats) GetAsked() []*ConnectedDevice {
 	if x != nil {
 		return x.Asked
 	}
@@ -1107,32 +1152,31 @@ func (x *GatewayStats) GetStaleShards() []uint32 {
 	return nil
 }
 
-type DeviceActivity struct {
+type ConnectedDevice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	ConnectedMs   int64                  `protobuf:"varint,3,opt,name=connected_ms,json=connectedMs,proto3" json:"connected_ms,omitempty"`
-	BehindMs      int64                  `protobuf:"varint,4,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`                // How long it has been catching up; zero if it is not.
-	RecentChanges uint64                 `protobuf:"varint,5,opt,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"` // Ops in about the last ten minutes.
+	BehindMs      int64                  `protobuf:"varint,4,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"` // How long it has been catching up; zero if it is not.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DeviceActivity) Reset() {
-	*x = DeviceActivity{}
-	mi := &file_gateway_proto_msgTypes[17]
+func (x *ConnectedDevice) Reset() {
+	*x = ConnectedDevice{}
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DeviceActivity) String() string {
+func (x *ConnectedDevice) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DeviceActivity) ProtoMessage() {}
+func (*ConnectedDevice) ProtoMessage() {}
 
-func (x *DeviceActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,42 +1187,35 @@ func (x *DeviceActivity) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DeviceActivity.ProtoReflect.Descriptor instead.
-func (*DeviceActivity) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+// Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
+func (*ConnectedDevice) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *DeviceActivity) GetDevice() string {
+func (x *ConnectedDevice) GetDevice() string {
 	if x != nil {
 		return x.Device
 	}
 	return ""
 }
 
-func (x *DeviceActivity) GetBuild() string {
+func (x *ConnectedDevice) GetBuild() string {
 	if x != nil {
 		return x.Build
 	}
 	return ""
 }
 
-func (x *DeviceActivity) GetConnectedMs() int64 {
+func (x *ConnectedDevice) GetConnectedMs() int64 {
 	if x != nil {
 		return x.ConnectedMs
 	}
 	return 0
 }
 
-func (x *DeviceActivity) GetBehindMs() int64 {
+func (x *ConnectedDevice) GetBehindMs() int64 {
 	if x != nil {
 		return x.BehindMs
-	}
-	return 0
-}
-
-func (x *DeviceActivity) GetRecentChanges() uint64 {
-	if x != nil {
-		return x.RecentChanges
 	}
 	return 0
 }
@@ -1193,7 +1230,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1242,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1255,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1290,7 +1327,10 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x03 \x01(\bR\n" +
 	"background\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\fR\x04base\":\n" +
+	"\x04base\x18\x04 \x01(\fR\x04base\"8\n" +
+	"\x06Wanted\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\x04R\x05added\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\x04R\aremoved\"r\n" +
@@ -1302,13 +1342,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"E\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
-	"\adevices\x18\x02 \x03(\tR\adevices\"\xd3\x03\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\"\xaa\x03\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
-	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12-\n" +
-	"\x06behind\x18\x03 \x03(\v2\x15.vouch.DeviceActivityR\x06behind\x12)\n" +
-	"\x04busy\x18\x04 \x03(\v2\x15.vouch.DeviceActivityR\x04busy\x12+\n" +
-	"\x05asked\x18\x05 \x03(\v2\x15.vouch.DeviceActivityR\x05asked\x12\x18\n" +
+	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
+	"\x06behind\x18\x03 \x03(\v2\x16.vouch.ConnectedDeviceR\x06behind\x12,\n" +
+	"\x05asked\x18\x05 \x03(\v2\x16.vouch.ConnectedDeviceR\x05asked\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\x04R\acommits\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\a \x01(\x04R\n" +
@@ -1317,13 +1356,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0ecommit_to_push\x18\t \x01(\v2\x10.vouch.HistogramR\fcommitToPush\x127\n" +
 	"\x0ecommit_latency\x18\n" +
 	" \x01(\v2\x10.vouch.HistogramR\rcommitLatency\x12!\n" +
-	"\fstale_shards\x18\v \x03(\rR\vstaleShards\"\xa5\x01\n" +
-	"\x0eDeviceActivity\x12\x16\n" +
+	"\fstale_shards\x18\v \x03(\rR\vstaleShards\"\x7f\n" +
+	"\x0fConnectedDevice\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12!\n" +
 	"\fconnected_ms\x18\x03 \x01(\x03R\vconnectedMs\x12\x1b\n" +
-	"\tbehind_ms\x18\x04 \x01(\x03R\bbehindMs\x12%\n" +
-	"\x0erecent_changes\x18\x05 \x01(\x04R\rrecentChanges\"I\n" +
+	"\tbehind_ms\x18\x04 \x01(\x03R\bbehindMs\"I\n" +
 	"\tHistogram\x12$\n" +
 	"\x0eupper_bounds_s\x18\x01 \x03(\x01R\fupperBoundsS\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06countsB\x15Z\x13vouch/internal/wireb\x06proto3"
@@ -1340,7 +1378,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -1354,43 +1392,43 @@ var file_gateway_proto_goTypes = []any{
 	(*PutBlockRequest)(nil),     // 9: vouch.PutBlockRequest
 	(*Incoming)(nil),            // 10: vouch.Incoming
 	(*GetBlockRequest)(nil),     // 11: vouch.GetBlockRequest
-	(*Interest)(nil),            // 12: vouch.Interest
-	(*Relay)(nil),               // 13: vouch.Relay
-	(*FreshShards)(nil),         // 14: vouch.FreshShards
-	(*GatewayStatsRequest)(nil), // 15: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 16: vouch.GatewayStats
-	(*DeviceActivity)(nil),      // 17: vouch.DeviceActivity
-	(*Histogram)(nil),           // 18: vouch.Histogram
-	(*Grant)(nil),               // 19: vouch.Grant
-	(*Cursor)(nil),              // 20: vouch.Cursor
-	(*Revision)(nil),            // 21: vouch.Revision
-	(*Block)(nil),               // 22: vouch.Block
-	(*Op)(nil),                  // 23: vouch.Op
-	(*Outcome)(nil),             // 24: vouch.Outcome
+	(*Wanted)(nil),              // 12: vouch.Wanted
+	(*Interest)(nil),            // 13: vouch.Interest
+	(*Relay)(nil),               // 14: vouch.Relay
+	(*FreshShards)(nil),         // 15: vouch.FreshShards
+	(*GatewayStatsRequest)(nil), // 16: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 17: vouch.GatewayStats
+	(*ConnectedDevice)(nil),     // 18: vouch.ConnectedDevice
+	(*Histogram)(nil),           // 19: vouch.Histogram
+	(*Grant)(nil),               // 20: vouch.Grant
+	(*Cursor)(nil),              // 21: vouch.Cursor
+	(*Revision)(nil),            // 22: vouch.Revision
+	(*Block)(nil),               // 23: vouch.Block
+	(*Op)(nil),                  // 24: vouch.Op
+	(*Outcome)(nil),             // 25: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	19, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	20, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
 	3,  // 1: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	20, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
-	21, // 3: vouch.Update.revisions:type_name -> vouch.Revision
-	22, // 4: vouch.Update.blocks:type_name -> vouch.Block
-	20, // 5: vouch.Update.after:type_name -> vouch.Cursor
-	23, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
-	22, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	24, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	22, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	22, // 10: vouch.Relay.blocks:type_name -> vouch.Block
+	21, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
+	22, // 3: vouch.Update.revisions:type_name -> vouch.Revision
+	23, // 4: vouch.Update.blocks:type_name -> vouch.Block
+	21, // 5: vouch.Update.after:type_name -> vouch.Cursor
+	24, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
+	23, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	25, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	23, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	23, // 10: vouch.Relay.blocks:type_name -> vouch.Block
 	10, // 11: vouch.Relay.incoming:type_name -> vouch.Incoming
-	17, // 12: vouch.GatewayStats.behind:type_name -> vouch.DeviceActivity
-	17, // 13: vouch.GatewayStats.busy:type_name -> vouch.DeviceActivity
-	17, // 14: vouch.GatewayStats.asked:type_name -> vouch.DeviceActivity
-	18, // 15: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
-	18, // 16: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 12: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	18, // 13: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	19, // 14: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
+	19, // 15: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -1406,7 +1444,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -335,6 +335,28 @@ func (m *GetBlockRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Wanted) CloneVT() *Wanted {
+	if m == nil {
+		return (*Wanted)(nil)
+	}
+	r := new(Wanted)
+	r.Folder = m.Folder
+	if rhs := m.Hashes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Hashes = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Wanted) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Interest) CloneVT() *Interest {
 	if m == nil {
 		return (*Interest)(nil)
@@ -442,21 +464,14 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 	r.CommitToPush = m.CommitToPush.CloneVT()
 	r.CommitLatency = m.CommitLatency.CloneVT()
 	if rhs := m.Behind; rhs != nil {
-		tmpContainer := make([]*DeviceActivity, len(rhs))
+		tmpContainer := make([]*ConnectedDevice, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Behind = tmpContainer
 	}
-	if rhs := m.Busy; rhs != nil {
-		tmpContainer := make([]*DeviceActivity, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Busy = tmpContainer
-	}
 	if rhs := m.Asked; rhs != nil {
-		tmpContainer := make([]*DeviceActivity, len(rhs))
+		tmpContainer := make([]*ConnectedDevice, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -478,16 +493,15 @@ func (m *GatewayStats) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DeviceActivity) CloneVT() *DeviceActivity {
+func (m *ConnectedDevice) CloneVT() *ConnectedDevice {
 	if m == nil {
-		return (*DeviceActivity)(nil)
+		return (*ConnectedDevice)(nil)
 	}
-	r := new(DeviceActivity)
+	r := new(ConnectedDevice)
 	r.Device = m.Device
 	r.Build = m.Build
 	r.ConnectedMs = m.ConnectedMs
 	r.BehindMs = m.BehindMs
-	r.RecentChanges = m.RecentChanges
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -495,7 +509,7 @@ func (m *DeviceActivity) CloneVT() *DeviceActivity {
 	return r
 }
 
-func (m *DeviceActivity) CloneMessageVT() proto.Message {
+func (m *ConnectedDevice) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -952,6 +966,28 @@ func (this *GetBlockRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Wanted) EqualVT(that *Wanted) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Folder != that.Folder {
+		return false
+	}
+	if string(this.Hashes) != string(that.Hashes) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Wanted) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Wanted)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Interest) EqualVT(that *Interest) bool {
 	if this == that {
 		return true
@@ -1097,27 +1133,10 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 		vy := that.Behind[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &DeviceActivity{}
+				p = &ConnectedDevice{}
 			}
 			if q == nil {
-				q = &DeviceActivity{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Busy) != len(that.Busy) {
-		return false
-	}
-	for i, vx := range this.Busy {
-		vy := that.Busy[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &DeviceActivity{}
-			}
-			if q == nil {
-				q = &DeviceActivity{}
+				q = &ConnectedDevice{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1131,10 +1150,10 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 		vy := that.Asked[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &DeviceActivity{}
+				p = &ConnectedDevice{}
 			}
 			if q == nil {
-				q = &DeviceActivity{}
+				q = &ConnectedDevice{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1175,7 +1194,7 @@ func (this *GatewayStats) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *DeviceActivity) EqualVT(that *DeviceActivity) bool {
+func (this *ConnectedDevice) EqualVT(that *ConnectedDevice) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1193,14 +1212,11 @@ func (this *DeviceActivity) EqualVT(that *DeviceActivity) bool {
 	if this.BehindMs != that.BehindMs {
 		return false
 	}
-	if this.RecentChanges != that.RecentChanges {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *DeviceActivity) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*DeviceActivity)
+func (this *ConnectedDevice) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ConnectedDevice)
 	if !ok {
 		return false
 	}
@@ -1946,6 +1962,51 @@ func (m *GetBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Wanted) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Wanted) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Wanted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Hashes) > 0 {
+		i -= len(m.Hashes)
+		copy(dAtA[i:], m.Hashes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Folder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Folder))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Interest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2276,18 +2337,6 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if len(m.Busy) > 0 {
-		for iNdEx := len(m.Busy) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Busy[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
 	if len(m.Behind) > 0 {
 		for iNdEx := len(m.Behind) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Behind[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2313,7 +2362,7 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DeviceActivity) MarshalVT() (dAtA []byte, err error) {
+func (m *ConnectedDevice) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2326,12 +2375,12 @@ func (m *DeviceActivity) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DeviceActivity) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ConnectedDevice) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DeviceActivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ConnectedDevice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2342,11 +2391,6 @@ func (m *DeviceActivity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RecentChanges != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentChanges))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.BehindMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindMs))
@@ -2711,6 +2755,23 @@ func (m *GetBlockRequest) SizeVT() (n int) {
 	return n
 }
 
+func (m *Wanted) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Folder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Folder))
+	}
+	l = len(m.Hashes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Interest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2812,12 +2873,6 @@ func (m *GatewayStats) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Busy) > 0 {
-		for _, e := range m.Busy {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if len(m.Asked) > 0 {
 		for _, e := range m.Asked {
 			l = e.SizeVT()
@@ -2852,7 +2907,7 @@ func (m *GatewayStats) SizeVT() (n int) {
 	return n
 }
 
-func (m *DeviceActivity) SizeVT() (n int) {
+func (m *ConnectedDevice) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2871,9 +2926,6 @@ func (m *DeviceActivity) SizeVT() (n int) {
 	}
 	if m.BehindMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BehindMs))
-	}
-	if m.RecentChanges != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentChanges))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4555,6 +4607,110 @@ func (m *GetBlockRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Wanted) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Wanted: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Wanted: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Folder", wireType)
+			}
+			m.Folder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Folder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hashes = append(m.Hashes[:0], dAtA[iNdEx:postIndex]...)
+			if m.Hashes == nil {
+				m.Hashes = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Interest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5223,42 +5379,8 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Behind = append(m.Behind, &DeviceActivity{})
+			m.Behind = append(m.Behind, &ConnectedDevice{})
 			if err := m.Behind[len(m.Behind)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Busy = append(m.Busy, &DeviceActivity{})
-			if err := m.Busy[len(m.Busy)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5291,7 +5413,7 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Asked = append(m.Asked, &DeviceActivity{})
+			m.Asked = append(m.Asked, &ConnectedDevice{})
 			if err := m.Asked[len(m.Asked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5523,7 +5645,7 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DeviceActivity) UnmarshalVT(dAtA []byte) error {
+func (m *ConnectedDevice) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5546,10 +5668,10 @@ func (m *DeviceActivity) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DeviceActivity: wiretype end group for non-group")
+			return fmt.Errorf("proto: ConnectedDevice: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DeviceActivity: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ConnectedDevice: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5650,25 +5772,6 @@ func (m *DeviceActivity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BehindMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecentChanges", wireType)
-			}
-			m.RecentChanges = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecentChanges |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7523,6 +7626,107 @@ func (m *GetBlockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Wanted) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Wanted: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Wanted: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Folder", wireType)
+			}
+			m.Folder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Folder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hashes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Interest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -8195,42 +8399,8 @@ func (m *GatewayStats) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Behind = append(m.Behind, &DeviceActivity{})
+			m.Behind = append(m.Behind, &ConnectedDevice{})
 			if err := m.Behind[len(m.Behind)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Busy = append(m.Busy, &DeviceActivity{})
-			if err := m.Busy[len(m.Busy)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8263,7 +8433,7 @@ func (m *GatewayStats) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Asked = append(m.Asked, &DeviceActivity{})
+			m.Asked = append(m.Asked, &ConnectedDevice{})
 			if err := m.Asked[len(m.Asked)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -8495,7 +8665,7 @@ func (m *GatewayStats) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DeviceActivity) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ConnectedDevice) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8518,10 +8688,10 @@ func (m *DeviceActivity) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DeviceActivity: wiretype end group for non-group")
+			return fmt.Errorf("proto: ConnectedDevice: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DeviceActivity: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ConnectedDevice: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8630,25 +8800,6 @@ func (m *DeviceActivity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BehindMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecentChanges", wireType)
-			}
-			m.RecentChanges = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecentChanges |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
