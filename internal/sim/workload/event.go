@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"slices"
+	"time"
+
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/wire"
+)
+
+// Event is something that happens at a set time.
+type Event struct {
+	At     config.Duration  `toml:"at"`
+	Kind   EventKind        `toml:"kind"`
+	Count  int              `toml:"count"`
+	Lasts  *config.Duration `toml:"lasts"`
+	Factor float64          `toml:"factor"`
+	Role   identity.Role    `toml:"role"`
+	Bytes  int64            `toml:"bytes"`
+}
+
+// EventKind says what an event does.
+type EventKind string
+
+// The kinds of event.
+const (
+	PowerCut   EventKind = "power_cut"
+	BitFlip    EventKind = "bit_flip"
+	RewindTime EventKind = "rewind_time"
+	StaleIndex EventKind = "stale_index"
+	Offline    EventKind = "offline"
+	Race       EventKind = "race"
+	Burst      EventKind = "burst"
+	LargeFile  EventKind = "large_file"
+	Kill       EventKind = "kill"
+	Pause      EventKind = "pause"
+	Partition  EventKind = "partition"
+	Wipe       EventKind = "wipe"
+	Rot        EventKind = "rot"
+	GC         EventKind = "gc"
+)
+
+var (
+	deviceEvents = []EventKind{PowerCut, BitFlip, RewindTime, StaleIndex, Offline, Race}
+	serverEvents = []EventKind{Kill, Pause, Partition, Wipe, Rot}
+	eventKinds   = slices.Concat(deviceEvents, []EventKind{Burst, LargeFile}, serverEvents, []EventKind{GC})
+
+	// Roles lists the kinds of server.
+	Roles = []identity.Role{identity.Meta, identity.Block, identity.Gateway}
+
+	defaultLasts = map[EventKind]time.Duration{
+		PowerCut: time.Second, Offline: 5 * time.Second, Burst: 10 * time.Second,
+		Kill: 5 * time.Second, Pause: 5 * time.Second, Partition: 5 * time.Second,
+	}
+)
+
+func (k EventKind) hitsDevices() bool { return slices.Contains(deviceEvents, k) }
+func (k EventKind) needsDisk() bool   { return k == BitFlip || k == RewindTime || k == StaleIndex }
+
+// HitsServers reports whether events of this kind have a role.
+func (k EventKind) HitsServers() bool { return slices.Contains(serverEvents, k) }
+
+// Disconnects reports whether a device that is hit is away while it lasts.
+func (k EventKind) Disconnects() bool { return k == PowerCut || k == StaleIndex || k == Offline }
+
+// count is how many the event hits.
+func (e Event) count() int {
+	if e.Count == 0 && e.Kind == Race {
+		return 2
+	}
+	return max(e.Count, 1)
+}
+
+// until is when an event is over. The end of the run cuts it short.
+func (w Workload) until(e Event) time.Duration {
+	lasts := defaultLasts[e.Kind]
+	if e.Lasts != nil {
+		lasts = e.Lasts.Duration
+	}
+	return e.At.Duration + min(lasts, w.Duration.Duration-e.At.Duration)
+}
+
+func (e Event) check(duration time.Duration) (p problems) {
+	p.unless(slices.Contains(eventKinds, e.Kind), "the kind %q is unknown: choose from %v", e.Kind, eventKinds)
+	p.unless(e.At.Duration >= 0 && e.At.Duration <= duration, "at is %s, outside the run of %s", e.At, duration)
+	p.unless(e.Lasts == nil || e.Lasts.Duration >= 0, "lasts is negative")
+	p.between("count", float64(e.Count), 0, maxDevices)
+	if e.Kind.HitsServers() {
+		p.unless(slices.Contains(Roles, e.Role), "%s needs a role, one of %v", e.Kind, Roles)
+	} else {
+		p.unless(e.Role == "", "%s takes no role", e.Kind)
+	}
+	if e.Kind == Burst {
+		p.unless(e.Factor > 0 && e.Factor <= 1000, "burst needs a factor above 0, up to 1000")
+	} else {
+		p.unless(e.Factor == 0, "%s takes no factor", e.Kind)
+	}
+	if e.Kind == LargeFile {
+		p.between("bytes", float64(e.Bytes), 1, wire.MaxFileSize)
+	} else {
+		p.unless(e.Bytes == 0, "%s takes no bytes", e.Kind)
+	}
+	return p
+}

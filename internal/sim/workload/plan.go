@@ -1,0 +1,169 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/identity"
+)
+
+const (
+	// archiveMembers is how many full devices share each files_on_full folder.
+	archiveMembers = 30
+	// preloadBudget bounds the bytes stored before a run, by capping each file.
+	preloadBudget   = 1 << 30
+	smallestPreload = 4096
+)
+
+// Plan is a workload with every choice made. Devices and folders are numbered
+// from zero, and the full devices come first.
+type Plan struct {
+	Workload
+	Shares []Share
+	// Hits are the events with their victims, in order of time.
+	Hits []Hit
+	// PreloadCap is the largest size of a file made before the run.
+	PreloadCap int64
+
+	dark map[int][]Hit // By device: the times when it cannot save.
+}
+
+// Share is one folder.
+type Share struct {
+	Members []int
+	Files   int
+}
+
+// Hit is an event with its victims: devices, or servers of its role.
+type Hit struct {
+	Event
+	Number   int
+	From, To time.Duration
+	Victims  []int
+	Folder   int // Of a race or a large file.
+}
+
+// NewPlan makes the choices for a workload whose Full is settled, on a cluster
+// with this many servers of each role.
+func NewPlan(w Workload, servers map[identity.Role]int) *Plan {
+	p := &Plan{Workload: w, dark: map[int][]Hit{}}
+	p.dealFolders()
+	files := 1
+	for _, share := range p.Shares {
+		files += share.Files
+	}
+	p.PreloadCap = max(preloadBudget/int64(files), smallestPreload)
+	for number, event := range w.Events {
+		hit := p.aim(number, event, servers[event.Role])
+		p.Hits = append(p.Hits, hit)
+		if event.Kind == PowerCut || event.Kind == StaleIndex {
+			for _, device := range hit.Victims {
+				p.dark[device] = append(p.dark[device], hit)
+			}
+		}
+	}
+	slices.SortStableFunc(p.Hits, func(a, b Hit) int { return cmp.Compare(a.From, b.From) })
+	return p
+}
+
+// IsFull reports whether a device runs the whole client.
+func (p *Plan) IsFull(device int) bool { return device < *p.Full }
+
+// dealFolders deals devices into folders like cards, so that each device is in
+// about as many as any other. A folder's number is its rank in traffic.
+func (p *Plan) dealFolders() {
+	rng := p.stream(streamFolders, 0)
+	var deck []int
+	for i, count := range apportion(p.Folders.weights(), p.Folders.Count) {
+		size := min(p.Folders.Members[i].Size, p.Devices)
+		for range count {
+			members := make([]int, 0, size)
+			for len(members) < size {
+				if len(deck) == 0 {
+					deck = newDeck(rng, p.Devices, members)
+				}
+				members, deck = append(members, deck[0]), deck[1:]
+			}
+			p.Shares = append(p.Shares, Share{Members: members, Files: p.Folders.Files})
+		}
+	}
+	rng.Shuffle(len(p.Shares), func(i, j int) { p.Shares[i], p.Shares[j] = p.Shares[j], p.Shares[i] })
+	if p.Folders.FilesOnFull > 0 {
+		for members := range slices.Chunk(rng.Perm(*p.Full), archiveMembers) {
+			p.Shares = append(p.Shares, Share{Members: members, Files: p.Folders.FilesOnFull})
+		}
+	}
+}
+
+// newDeck shuffles the devices, with those in hand at the bottom.
+func newDeck(rng *rand.Rand, devices int, hand []int) []int {
+	held := make([]bool, devices)
+	for _, device := range hand {
+		held[device] = true
+	}
+	return append(slices.DeleteFunc(rng.Perm(devices), func(device int) bool { return held[device] }), hand...)
+}
+
+func (p *Plan) aim(number int, event Event, servers int) Hit {
+	rng, count := p.stream(streamEvents, number), event.count()
+	hit := Hit{Event: event, Number: number, From: event.At.Duration, To: p.until(event)}
+	switch kind := event.Kind; {
+	case kind.HitsServers():
+		hit.Victims = sample(rng, servers, count)
+	case kind.needsDisk():
+		hit.Victims = sample(rng, *p.Full, count)
+	case kind == PowerCut:
+		hit.Victims = sample(rng, *p.Full, count)
+		for _, light := range sample(rng, p.Devices-*p.Full, count-len(hit.Victims)) {
+			hit.Victims = append(hit.Victims, *p.Full+light)
+		}
+	case kind == Offline:
+		hit.Victims = sample(rng, p.Devices, count)
+	case kind == Race || kind == LargeFile:
+		hit.Folder = p.largestFolder(rng)
+		members := p.Shares[hit.Folder].Members
+		for _, i := range sample(rng, len(members), count) {
+			hit.Victims = append(hit.Victims, members[i])
+		}
+	}
+	return hit
+}
+
+func (p *Plan) largestFolder(rng *rand.Rand) int {
+	return slices.MaxFunc(rng.Perm(p.Folders.Count), func(a, b int) int { return len(p.Shares[a].Members) - len(p.Shares[b].Members) })
+}
+
+// Preload lists the files that a folder holds before the run.
+func (p *Plan) Preload(folder int) []Save {
+	rng, sizes := p.stream(streamPreload, folder), newLottery(p.Saves.sizeWeights())
+	var saves []Save
+	add := func(name string) {
+		content := p.drawContent(rng, sizes)
+		content.Size = min(content.Size, p.PreloadCap)
+		saves = append(saves, Save{Folder: folder, Kind: Create, Name: name, Content: content})
+	}
+	for file := range p.Shares[folder].Files {
+		add(fileName(file))
+	}
+	for _, hit := range p.Hits {
+		if hit.Kind == Race && hit.Folder == folder {
+			add(hit.fileName())
+		}
+	}
+	return saves
+}
+
+func fileName(file int) string { return fmt.Sprintf("file%d.dat", file) }
+
+func (h Hit) fileName() string { return fmt.Sprintf("%s%d.dat", h.Kind, h.Number+1) }
+
+func (p *Plan) drawContent(rng *rand.Rand, sizes lottery) Content {
+	return Content{Size: p.Saves.Sizes[sizes.draw(rng)].Bytes, Seed: rng.Uint64(), Text: rng.Float64() < p.Saves.Compressible}
+}
+
+func (p *Plan) isDark(device int, at time.Duration) bool {
+	return slices.ContainsFunc(p.dark[device], func(h Hit) bool { return h.From <= at && at < h.To })
+}
