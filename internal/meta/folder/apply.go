@@ -1,0 +1,221 @@
+package folder
+
+import (
+	"bytes"
+	"fmt"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// splitBytes is where a commit's revisions are cut in two after all. A few
+// small ops can yield huge revisions, and each part has to fit in a frame.
+const splitBytes = 8 << 20
+
+// Result is what one command did. Nobody may modify it.
+type Result struct {
+	Replies []*wire.ShardCommitReply // One for each commit.
+	Commits []*wire.FolderCommit     // What was added to the logs.
+	State   *wire.ShardState
+	More    bool // Expiry stopped at its budget, and should be asked again.
+}
+
+// Apply runs one command. It fails only if the state cannot be read.
+func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
+	defer kv.Catch(&err)
+	if command.Format != Format {
+		return nil, fmt.Errorf("a shard command has format %d, and this build reads format %d", command.Format, Format)
+	}
+	s := shard{tx: tx, Result: &Result{State: shardState(tx)}}
+	for _, commit := range command.Commits {
+		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
+	}
+	switch {
+	case command.RaiseFloor:
+		s.State.Epoch++
+	case command.EndPeriod:
+		s.State.Period++
+	case command.DatePeriod != 0:
+		s.datePeriod(command.DatePeriod, command.TimeNs)
+	case command.Expire:
+		s.expire(command.TimeNs)
+	case command.ForgetReleased != 0:
+		s.forgetReleased(command.ForgetReleased)
+	default:
+		return s.Result, nil
+	}
+	kv.Save(tx, kv.Table(shardTag), s.State)
+	return s.Result, nil
+}
+
+type shard struct {
+	*Result
+	tx kv.Tx
+}
+
+func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitReply {
+	v := view{s.tx, commit.Folder}
+	reply := &wire.ShardCommitReply{Epoch: s.State.Epoch}
+	if !v.confirmed(commit, s.State.Epoch) {
+		reply.Reconfirm = true
+		return reply
+	}
+	w := &writer{view: v, tx: s.tx, folder: v.state(), period: s.State.Period, device: commit.Device, timeNs: timeNs}
+	for _, op := range commit.Ops {
+		reply.Outcomes = append(reply.Outcomes, w.run(op))
+	}
+	s.Commits = append(s.Commits, w.finish()...)
+	return reply
+}
+
+// confirmed reports whether no collection, however slow, can remove a block
+// that the commit's new ops name. Each must be stamped at the floor or above,
+// or be named by a retained revision.
+func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
+	stamped := commit.Epoch >= floor
+	if stamped && len(commit.Unstamped) == 0 {
+		return true
+	}
+	unstamped := hashSet(commit.Unstamped)
+	for _, op := range commit.Ops {
+		hashes := op.GetContent().GetHashes()
+		if len(hashes) == 0 || v.memo(op.Id) != nil {
+			continue
+		}
+		// The file's own blocks need no lookup, so a small edit costs little.
+		for _, hash := range subtract(hashes, v.head(op.File).GetContent().GetHashes()) {
+			if (unstamped[hash] || !stamped) && v.references(hash) == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// writer applies one commit to one folder.
+type writer struct {
+	view
+	tx     kv.Tx
+	folder *wire.FolderState
+	period uint64
+	device string
+	timeNs int64
+
+	last      *wire.LogEntry
+	parts     []*wire.FolderCommit
+	partBytes int
+}
+
+// run answers an op from memory, or decides it and remembers the answer.
+func (w *writer) run(op *wire.Op) *wire.Outcome {
+	if len(op.GetId()) != wire.IDSize {
+		return &wire.Outcome{Op: op.GetId(), Result: wire.Outcome_REFUSED, Reason: op.Check().Error()}
+	}
+	memo := w.memo(op.Id)
+	if memo == nil {
+		memo = w.decide(op)
+		if !bytes.Equal(memo.Revision, op.Id) {
+			// No revision will take this memo with it when it expires.
+			w.tx.Set(w.queueKey().Raw(op.Id), present)
+		}
+		w.remember(op.Id, memo)
+	}
+	return &wire.Outcome{Op: op.Id, Result: memo.Result, File: memo.File, Revision: memo.Revision, Seq: memo.Seq, Reason: memo.Reason}
+}
+
+func (w *writer) remember(id []byte, memo *wire.Memo) {
+	stored := &wire.Memo{Result: memo.Result, File: memo.File, Seq: memo.Seq, Reason: memo.Reason}
+	if !bytes.Equal(memo.Revision, id) {
+		stored.Revision = memo.Revision
+	}
+	if !bytes.Equal(memo.Basis, id) {
+		stored.Basis = memo.Basis
+	}
+	kv.Save(w.tx, w.memoKey(id), stored)
+}
+
+func (w *writer) queueKey() kv.Key { return kv.Table(queueTag).Number(w.period).Number(w.id) }
+
+// add appends next to the log, on top of previous if there is one, and brings
+// every index into step. It returns the memo of an op that became this revision.
+func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
+	next.Seq, next.Parent = w.folder.Head.Seq+1, previous.GetId()
+	next.Device, next.TimeNs = w.device, w.timeNs
+	w.folder.Head = &wire.Cursor{Seq: next.Seq, Revision: next.Id}
+	w.log(&wire.LogEntry{Revision: next, Replaces: previous.GetSeq(), Period: w.period})
+
+	node := &wire.TreeNode{Seq: next.Seq, Directory: next.Place.Directory, IsDirectory: isDirectory(next), Deleted: next.Deleted}
+	if previous != nil {
+		w.tx.Set(w.chainKey(next.File).Number(previous.Seq), present)
+		if node.IsDirectory {
+			_, old := w.node(next.File)
+			node.Height = old.Height
+		}
+	}
+	kv.Save(w.tx, w.nodeKey(next.File), node)
+
+	if previous == nil || previous.Deleted != next.Deleted || !previous.Place.EqualVT(next.Place) {
+		if previous != nil {
+			w.tx.Delete(w.placeKey(previous))
+		}
+		w.tx.Set(w.placeKey(next), number(next.File))
+		if !next.Deleted {
+			w.raise(next.Place.Directory, node.Height+1)
+		}
+	}
+	for _, hash := range subtract(next.Content.GetHashes(), previous.GetContent().GetHashes()) {
+		w.tx.Set(w.blockKey(hash), encodeCount(w.references(hash)+1))
+	}
+	return &wire.Memo{File: next.File, Seq: next.Seq, Revision: next.Id, Basis: next.ContentId}
+}
+
+// addDerived is add for a revision that no op's id names.
+func (w *writer) addDerived(op *wire.Op, previous, next *wire.Revision) *wire.Memo {
+	next.Id = derive(op.Id, next.File)[:wire.IDSize]
+	memo := w.add(previous, next)
+	w.remember(next.Id, memo)
+	return memo
+}
+
+func (v view) placeKey(r *wire.Revision) kv.Key {
+	if r.Deleted {
+		return v.gravesKey(r.Place).Number(r.File)
+	}
+	return v.nameKey(r.Place)
+}
+
+// log stores an entry. Most commits have one op, so an entry is first stored
+// as the end of its commit, and stored again only if another follows.
+func (w *writer) log(entry *wire.LogEntry) {
+	size := entry.Revision.SizeVT()
+	if w.last == nil || w.partBytes+size > splitBytes {
+		w.parts, w.partBytes = append(w.parts, &wire.FolderCommit{Folder: w.id}), 0
+	} else {
+		w.last.Continues = true
+		kv.Save(w.tx, w.logKey(w.last.Revision.Seq), w.last)
+	}
+	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
+	part := w.parts[len(w.parts)-1]
+	part.Revisions = append(part.Revisions, entry.Revision)
+	w.last, w.partBytes = entry, w.partBytes+size
+}
+
+func (w *writer) finish() []*wire.FolderCommit {
+	if w.last == nil {
+		return nil
+	}
+	if w.folder.Period != w.period {
+		w.folder.Period = w.period
+		w.tx.Set(w.queueKey(), present)
+	}
+	kv.Save(w.tx, w.table(folderTag), w.folder)
+	return w.parts
+}
+
+// derive makes identifiers for an op's side effects, the same on every replica.
+func derive(op []byte, salt uint64) []byte {
+	sum := wire.Sum(kv.Key(bytes.Clone(op)).Number(salt))
+	return sum[:]
+}
+
+func isDirectory(r *wire.Revision) bool { return r.Kind == wire.Kind_DIRECTORY }

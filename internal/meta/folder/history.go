@@ -1,0 +1,143 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// History returns a page of retained revisions: one revision, one file's chain,
+// or everything at and below a directory's path.
+func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, err error) {
+	defer kv.Catch(&err)
+	v := view{r, request.Folder}
+	names, reply := newPaths(v.head), &wire.HistoryReply{}
+	var p page
+	add := func(r *wire.Revision) bool {
+		if reply.More = p.full(); !reply.More {
+			path := names.of(r)
+			p.add(r)
+			p.bytes += len(path)
+			reply.Paths = append(reply.Paths, path)
+		}
+		return !reply.More
+	}
+	path := cleanPath(request.Path)
+	switch {
+	case len(request.Revision) != 0:
+		memo := v.memo(request.Revision)
+		if memo == nil || !bytes.Equal(memo.Revision, request.Revision) {
+			return nil, rpc.Errorf(rpc.NotFound, "the folder retains no revision %x", request.Revision)
+		}
+		add(v.entry(memo.Seq).Revision)
+	case request.File != 0:
+		file, node := v.node(request.File)
+		if node == nil {
+			return nil, rpc.Errorf(rpc.NotFound, "the folder has no record of that file")
+		}
+		v.scanChain(file, node.Seq, request.AfterSeq, add)
+	default:
+		found, err := v.lookup(path)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) != 0 && !isDirectory(found[0]) {
+			v.scanChain(found[0].File, found[0].Seq, request.AfterSeq, add)
+			break
+		}
+		v.scanLog(request.AfterSeq, func(entry *wire.LogEntry) bool {
+			r := entry.Revision
+			named := slices.ContainsFunc(found, func(d *wire.Revision) bool { return d.File == r.File })
+			return !named && !within(names.of(r), path) || add(r)
+		})
+	}
+	reply.Revisions = p.revisions
+	return reply, nil
+}
+
+func (v view) scanChain(file, head, after uint64, visit func(*wire.Revision) bool) {
+	more := head > after
+	kv.Scan(v, kv.After(v.chainKey(file).Number(after)), v.chainKey(file).End(), func(key, _ []byte) bool {
+		more = visit(v.entry(kv.LastNumber(key)).Revision)
+		return more
+	})
+	if more {
+		visit(v.entry(head).Revision)
+	}
+}
+
+// lookup returns the heads of the files at a path: the living one first, then
+// the deleted ones, latest first. The root has none.
+func (v view) lookup(path []byte) (found []*wire.Revision, _ error) {
+	if len(path) == 0 {
+		return nil, nil
+	}
+	directories := []uint64{wire.RootDirectory}
+	for name := range bytes.SplitSeq(path, []byte("/")) {
+		if err := wire.CheckName(name); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+		}
+		var files []uint64
+		for _, directory := range directories {
+			place := &wire.Place{Directory: directory, Name: name}
+			if file := v.occupant(place); file != 0 {
+				files = append(files, file)
+			}
+			files = append(files, v.graves(v.gravesKey(place))...)
+		}
+		directories = files
+	}
+	for _, file := range directories {
+		found = append(found, v.head(file))
+	}
+	if len(found) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "the folder has no record of %q", path)
+	}
+	slices.SortFunc(found, func(a, b *wire.Revision) int { return cmp.Compare(recency(b), recency(a)) })
+	return found, nil
+}
+
+func recency(r *wire.Revision) uint64 {
+	if r.Deleted {
+		return r.Seq
+	}
+	return 1<<63 | r.Seq
+}
+
+func cleanPath(path []byte) []byte {
+	if path = bytes.Trim(path, "/"); string(path) == "." {
+		return nil
+	}
+	return path
+}
+
+// within reports whether path is top or lies below it.
+func within(path, top []byte) bool {
+	rest, ok := bytes.CutPrefix(path, top)
+	return ok && (len(top) == 0 || len(rest) == 0 || rest[0] == '/')
+}
+
+// paths names revisions, in the tree that find describes.
+type paths struct {
+	find        func(file uint64) *wire.Revision
+	directories map[uint64][]byte // Each ends in a slash.
+}
+
+func newPaths(find func(file uint64) *wire.Revision) paths {
+	return paths{find, map[uint64][]byte{wire.RootDirectory: nil}}
+}
+
+func (p paths) of(r *wire.Revision) []byte {
+	directory := r.Place.Directory
+	prefix, known := p.directories[directory]
+	if !known {
+		p.directories[directory] = nil // A partly rewound tree may hold a cycle.
+		prefix = append(p.of(p.find(directory)), '/')
+		p.directories[directory] = prefix
+	}
+	return slices.Concat(prefix, r.Place.Name)
+}

@@ -1,0 +1,162 @@
+// Package folder is a shard's state machine: the folders' trees and logs, and
+// which blocks they retain. It is deterministic, and reads no clock or disk of
+// its own. model.proto says what each op means.
+//
+// A shard's keys, with their values:
+//
+//	S                          ShardState
+//	F folder                   FolderState
+//	l folder seq               LogEntry: the only copy of a revision
+//	f folder file              TreeNode
+//	n folder dir name          the living file with that name
+//	t folder dir name 0 file   a file that lies deleted there
+//	h folder file seq          a replaced revision that is still retained
+//	o folder id                Memo, for an op or a revision
+//	b folder hash              how many runs of retained revisions name the block
+//	q period folder [id]       a log, or a memo, that expiry has to visit
+//	d time                     a period known to have begun before that time
+//	r position                 blocks whose last reference expired
+package folder
+
+import (
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// Format is the version of the commands and of the keys.
+const Format = 1
+
+const (
+	shardTag    = 'S'
+	folderTag   = 'F'
+	logTag      = 'l'
+	nodeTag     = 'f'
+	nameTag     = 'n'
+	graveTag    = 't'
+	chainTag    = 'h'
+	memoTag     = 'o'
+	blockTag    = 'b'
+	queueTag    = 'q'
+	dateTag     = 'd'
+	releasedTag = 'r'
+)
+
+// present is the value of a key that only has to exist.
+var present = []byte{1}
+
+func number(n uint64) []byte { return kv.Key(nil).Number(n) }
+
+// view reads one folder.
+type view struct {
+	kv.Reader
+	id uint64
+}
+
+func (v view) table(tag byte) kv.Key      { return kv.Table(tag).Number(v.id) }
+func (v view) logKey(seq uint64) kv.Key   { return v.table(logTag).Number(seq) }
+func (v view) nodeKey(file uint64) kv.Key { return v.table(nodeTag).Number(file) }
+func (v view) memoKey(id []byte) kv.Key   { return v.table(memoTag).Raw(id) }
+func (v view) blockKey(hash wire.Hash) kv.Key {
+	return v.table(blockTag).Raw(hash[:])
+}
+func (v view) chainKey(file uint64) kv.Key      { return v.table(chainTag).Number(file) }
+func (v view) namesKey(directory uint64) kv.Key { return v.table(nameTag).Number(directory) }
+func (v view) nameKey(p *wire.Place) kv.Key     { return v.namesKey(p.Directory).Raw(p.Name) }
+func (v view) gravesKey(p *wire.Place) kv.Key {
+	return v.table(graveTag).Number(p.Directory).Name(string(p.Name))
+}
+
+func (v view) state() *wire.FolderState {
+	if state := kv.Load[wire.FolderState](v, v.table(folderTag)); state != nil {
+		return state
+	}
+	return &wire.FolderState{Head: &wire.Cursor{}, Expired: &wire.Cursor{}}
+}
+
+func (v view) entry(seq uint64) *wire.LogEntry {
+	entry := kv.Load[wire.LogEntry](v, v.logKey(seq))
+	if entry == nil {
+		kv.Fail("folder %x has lost revision %d", v.id, seq)
+	}
+	return entry
+}
+
+// scanLog visits the retained entries after a position.
+func (v view) scanLog(after uint64, visit func(*wire.LogEntry) bool) {
+	kv.Scan(v, kv.After(v.logKey(after)), v.table(logTag).End(), func(key, value []byte) bool {
+		return visit(kv.Decode[wire.LogEntry](key, value))
+	})
+}
+
+// node returns a file's id and node, seeing through an alias. The node is nil
+// if the folder never had the file, or has forgotten it.
+func (v view) node(file uint64) (uint64, *wire.TreeNode) {
+	node := kv.Load[wire.TreeNode](v, v.nodeKey(file))
+	if node.GetAliasOf() != 0 {
+		return v.node(node.AliasOf)
+	}
+	return file, node
+}
+
+// head returns a file's newest revision, or nil as node does.
+func (v view) head(file uint64) *wire.Revision {
+	if _, node := v.node(file); node != nil {
+		return v.entry(node.Seq).Revision
+	}
+	return nil
+}
+
+// occupant returns the living file at a place, or zero.
+func (v view) occupant(p *wire.Place) uint64 {
+	if value := kv.Get(v, v.nameKey(p)); value != nil {
+		return kv.LastNumber(value)
+	}
+	return 0
+}
+
+// children visits the living files in a directory.
+func (v view) children(directory uint64, visit func(file uint64) bool) {
+	names := v.namesKey(directory)
+	kv.Scan(v, names, names.End(), func(_, value []byte) bool { return visit(kv.LastNumber(value)) })
+}
+
+// graves lists the deleted files whose keys begin with prefix.
+func (v view) graves(prefix kv.Key) (files []uint64) {
+	kv.Scan(v, prefix, prefix.End(), func(key, _ []byte) bool {
+		files = append(files, kv.LastNumber(key))
+		return true
+	})
+	return files
+}
+
+// memo recalls an op or a revision, with the fields that storage left out.
+func (v view) memo(id []byte) *wire.Memo {
+	memo := kv.Load[wire.Memo](v, v.memoKey(id))
+	if memo == nil {
+		return nil
+	}
+	if len(memo.Basis) == 0 {
+		memo.Basis = id
+	}
+	if len(memo.Revision) == 0 && memo.Result != wire.Outcome_DROPPED && memo.Result != wire.Outcome_REFUSED {
+		memo.Revision = id
+	}
+	return memo
+}
+
+// State returns what a shard knows apart from its folders.
+func State(r kv.Reader) (_ *wire.ShardState, err error) {
+	defer kv.Catch(&err)
+	return shardState(r), nil
+}
+
+func shardState(r kv.Reader) *wire.ShardState {
+	state := kv.Load[wire.ShardState](r, kv.Table(shardTag))
+	if state == nil {
+		return &wire.ShardState{Format: Format, Epoch: 1, Period: 1, DatedPeriod: 1}
+	}
+	if state.Format != Format {
+		kv.Fail("the shard is stored in format %d, and this build reads format %d", state.Format, Format)
+	}
+	return state
+}

@@ -1,0 +1,272 @@
+package folder
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// subject is the file that an op concerns, and what its author knew of it.
+type subject struct {
+	file  uint64
+	head  *wire.Revision // Nil if the folder does not know the file.
+	seq   uint64         // The position of the op's parent; zero if unknown.
+	basis []byte         // The id of the content that the author had.
+}
+
+// stale reports whether content was written that the author has not seen.
+func (s subject) stale() bool { return !bytes.Equal(s.basis, s.head.ContentId) }
+
+func (s subject) alive() bool { return s.head != nil && !s.head.Deleted }
+
+func (w *writer) subject(op *wire.Op) subject {
+	s := subject{file: op.File, head: w.head(op.File), basis: op.Parent}
+	if s.head != nil && bytes.Equal(s.head.Id, op.Parent) {
+		s.seq, s.basis = s.head.Seq, s.head.ContentId
+	} else if op.Verb == wire.Op_CREATE {
+		s.basis = nil
+	} else if parent := w.memo(op.Parent); parent != nil && parent.File != 0 {
+		s.basis = parent.Basis
+		if bytes.Equal(parent.Revision, op.Parent) {
+			s.seq = parent.Seq
+		}
+		if parent.File != op.File {
+			s.file, s.head = parent.File, w.head(parent.File)
+		}
+	}
+	if s.head != nil {
+		s.file = s.head.File
+	}
+	return s
+}
+
+func (w *writer) decide(op *wire.Op) *wire.Memo {
+	if err := op.Check(); err != nil {
+		return &wire.Memo{Result: wire.Outcome_REFUSED, Reason: err.Error()}
+	}
+	if bytes.Equal(op.Id, op.Parent) {
+		return &wire.Memo{Result: wire.Outcome_REFUSED, Reason: "an op cannot be its own parent"}
+	}
+	s := w.subject(op)
+	var memo *wire.Memo
+	var err error
+	switch {
+	case s.head != nil && isDirectory(s.head) != (op.Kind == wire.Kind_DIRECTORY):
+		err = errors.New("a file cannot become a directory, nor a directory a file")
+	case op.Verb == wire.Op_CREATE || op.Verb == wire.Op_WRITE:
+		memo, err = w.write(op, s)
+	case op.Verb == wire.Op_DELETE:
+		memo = w.delete(op, s)
+	case !s.alive():
+		memo = w.unchanged(s, wire.Outcome_DROPPED, "the file was deleted")
+	case op.Verb == wire.Op_MOVE:
+		memo, err = w.move(op, s)
+	default:
+		memo = w.setAttributes(op, s)
+	}
+	if err != nil {
+		return w.unchanged(s, wire.Outcome_REFUSED, err.Error())
+	}
+	return memo
+}
+
+// unchanged answers an op that adds no revision. Its author has learnt nothing
+// by it, so ops queued behind it keep the same basis.
+func (w *writer) unchanged(s subject, result wire.Outcome_Result, reason string) *wire.Memo {
+	memo := &wire.Memo{Result: result, File: s.file, Seq: w.folder.Head.Seq, Reason: reason, Basis: s.basis}
+	if result == wire.Outcome_MERGED {
+		memo.Revision = s.basis
+		if s.head != nil {
+			memo.Revision = s.head.Id
+		}
+	}
+	return memo
+}
+
+// merged answers an op whose content the survivor already holds.
+func (w *writer) merged(survivor *wire.Revision) *wire.Memo {
+	return w.unchanged(subject{file: survivor.File, head: survivor, basis: survivor.ContentId}, wire.Outcome_MERGED, "")
+}
+
+func holds(r *wire.Revision, op *wire.Op) bool {
+	return r.Kind == op.Kind && r.Content.GetSize() == op.Content.GetSize() &&
+		bytes.Equal(r.Content.GetHashes(), op.Content.GetHashes()) &&
+		bytes.Equal(r.Content.GetLinkTarget(), op.Content.GetLinkTarget())
+}
+
+func written(op *wire.Op, file uint64) *wire.Revision {
+	r := &wire.Revision{Id: op.Id, File: file, Kind: op.Kind, Attributes: op.Attributes, ContentId: op.Id}
+	if !isDirectory(r) {
+		r.Content = op.Content
+	}
+	return r
+}
+
+func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
+	switch {
+	case !s.alive():
+		return w.create(op, s)
+	case s.stale() && holds(s.head, op):
+		return w.merged(s.head), nil
+	case s.stale():
+		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
+	}
+	next := written(op, s.file)
+	next.Place, next.ConflictOf = s.head.Place, s.head.ConflictOf
+	next.Attributes = w.mergeAttributes(op, s)
+	if holds(s.head, op) {
+		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
+	}
+	return w.add(s.head, next), nil
+}
+
+// create gives content a place, for a file that is new or was deleted.
+func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
+	way, err := w.wayTo(op.Place.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if way.passes(s.file) {
+		return nil, errors.New("a directory cannot be inside itself")
+	}
+	if way.depth() >= wire.MaxDepth {
+		return nil, errTooDeep
+	}
+	place := &wire.Place{Directory: w.open(op, way), Name: op.Place.Name}
+	occupant := w.occupant(place)
+	if occupant == 0 {
+		next := written(op, s.file)
+		next.Place = place
+		return w.add(s.head, next), nil
+	}
+	rival := w.head(occupant)
+	switch {
+	case holds(rival, op):
+		if s.head == nil {
+			kv.Save(w.tx, w.nodeKey(s.file), &wire.TreeNode{AliasOf: rival.File})
+		}
+		return w.merged(rival), nil
+	case s.head == nil:
+		return w.conflictCopy(op, s.file, rival), nil
+	case isDirectory(s.head): // It keeps its id, which its children name.
+		next := written(op, s.file)
+		next.Place, next.ConflictOf = w.conflictPlace(place, op.Kind), rival.File
+		return asConflict(w.add(s.head, next)), nil
+	}
+	return w.conflictCopy(op, w.unusedFile(op), rival), nil
+}
+
+func (w *writer) conflictCopy(op *wire.Op, file uint64, winner *wire.Revision) *wire.Memo {
+	next := written(op, file)
+	next.Place, next.ConflictOf = w.conflictPlace(winner.Place, op.Kind), winner.File
+	return asConflict(w.add(nil, next))
+}
+
+func asConflict(memo *wire.Memo) *wire.Memo {
+	memo.Result = wire.Outcome_CONFLICT_COPY
+	return memo
+}
+
+func (w *writer) unusedFile(op *wire.Op) uint64 {
+	for salt := uint64(0); ; salt++ {
+		file := kv.LastNumber(derive(op.Id, salt))
+		if file > wire.RootDirectory && kv.Get(w, w.nodeKey(file)) == nil {
+			return file
+		}
+	}
+}
+
+func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
+	way, err := w.wayTo(op.Place.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if way.passes(s.file) {
+		return w.unchanged(s, wire.Outcome_DROPPED, "the directory would be inside itself"), nil
+	}
+	if !w.fits(s.file, wire.MaxDepth-way.depth()-1) {
+		return nil, errTooDeep
+	}
+	next := successor(s.head)
+	next.Place = &wire.Place{Directory: w.open(op, way), Name: op.Place.Name}
+	switch rival := w.occupant(next.Place); rival {
+	case s.file:
+		return w.unchanged(s, wire.Outcome_MERGED, ""), nil
+	case 0:
+		if !bytes.Equal(next.Place.Name, s.head.Place.Name) {
+			next.ConflictOf = 0 // Renaming a conflict copy is choosing to keep it.
+		}
+		return w.carry(op, s, next), nil
+	default:
+		next.Place, next.ConflictOf = w.conflictPlace(next.Place, next.Kind), rival
+		return asConflict(w.carry(op, s, next)), nil
+	}
+}
+
+func (w *writer) setAttributes(op *wire.Op, s subject) *wire.Memo {
+	next := successor(s.head)
+	next.Attributes = w.mergeAttributes(op, s)
+	return w.carry(op, s, next)
+}
+
+// carry adds a revision that carries the head's content forward. If the author
+// never saw that content, the op and the revision need separate ids: an edit
+// on top of the op conflicts, while one on top of the revision does not.
+func (w *writer) carry(op *wire.Op, s subject, next *wire.Revision) *wire.Memo {
+	if !s.stale() || isDirectory(next) {
+		next.Id = op.Id
+		return w.add(s.head, next)
+	}
+	memo := w.addDerived(op, s.head, next)
+	memo.Basis = s.basis
+	return memo
+}
+
+func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
+	switch {
+	case !s.alive():
+		return w.unchanged(s, wire.Outcome_MERGED, "")
+	case isDirectory(s.head) && !w.empty(s.file):
+		return w.unchanged(s, wire.Outcome_DROPPED, "the directory is not empty")
+	case !isDirectory(s.head) && s.stale():
+		return w.unchanged(s, wire.Outcome_DROPPED, "the file was edited")
+	}
+	next := successor(s.head)
+	next.Id, next.Deleted, next.Content = op.Id, true, nil
+	return w.add(s.head, next)
+}
+
+// successor starts a revision that changes nothing yet.
+func successor(r *wire.Revision) *wire.Revision {
+	return &wire.Revision{
+		File: r.File, Kind: r.Kind, Place: r.Place, Attributes: r.Attributes,
+		Content: r.Content, ContentId: r.ContentId, ConflictOf: r.ConflictOf,
+	}
+}
+
+// mergeAttributes keeps what others changed since the op's parent, wherever the
+// op itself changed nothing.
+func (w *writer) mergeAttributes(op *wire.Op, s subject) *wire.Attributes {
+	if s.seq == 0 || s.seq == s.head.Seq {
+		return op.Attributes
+	}
+	ours, base, theirs := op.Attributes, w.entry(s.seq).Revision.Attributes, s.head.Attributes
+	merged := &wire.Attributes{Mode: ours.GetMode(), MtimeNs: ours.GetMtimeNs(), Xattrs: ours.GetXattrs()}
+	if ours.GetMode() == base.GetMode() {
+		merged.Mode = theirs.GetMode()
+	}
+	if ours.GetMtimeNs() == base.GetMtimeNs() {
+		merged.MtimeNs = theirs.GetMtimeNs()
+	}
+	if sameXattrs(ours, base) {
+		merged.Xattrs = theirs.GetXattrs()
+	}
+	return merged
+}
+
+func sameXattrs(a, b *wire.Attributes) bool {
+	return slices.EqualFunc(a.GetXattrs(), b.GetXattrs(), (*wire.Xattr).EqualVT)
+}

@@ -1,0 +1,125 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// A page ends once it reaches either limit.
+const (
+	pageRevisions = 4096
+	pageBytes     = 1 << 20
+)
+
+type page struct {
+	revisions []*wire.Revision
+	bytes     int
+}
+
+func (p *page) add(r *wire.Revision) {
+	p.revisions = append(p.revisions, r)
+	p.bytes += r.SizeVT()
+}
+
+func (p *page) full() bool { return len(p.revisions) >= pageRevisions || p.bytes >= pageBytes }
+
+// Heads returns the end of each folder's log.
+func Heads(r kv.Reader, request *wire.HeadsRequest) (_ *wire.HeadsReply, err error) {
+	defer kv.Catch(&err)
+	reply := &wire.HeadsReply{}
+	for _, folder := range request.Folders {
+		reply.Heads = append(reply.Heads, view{r, folder}.state().Head)
+	}
+	return reply, nil
+}
+
+// continues reports whether a cursor is from this history, with the whole log
+// after it still retained.
+func (v view) continues(state *wire.FolderState, c *wire.Cursor) bool {
+	switch seq := c.GetSeq(); {
+	case seq < state.Expired.Seq || seq > state.Head.Seq:
+		return false
+	case seq == state.Expired.Seq:
+		return bytes.Equal(c.GetRevision(), state.Expired.Revision)
+	case seq == state.Head.Seq:
+		return bytes.Equal(c.Revision, state.Head.Revision)
+	default:
+		return bytes.Equal(c.Revision, v.entry(seq).Revision.Id)
+	}
+}
+
+// Log returns the next whole commits after a cursor.
+func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
+	defer kv.Catch(&err)
+	v := view{r, request.Folder}
+	state, last := v.state(), request.After.GetSeq()
+	if !v.continues(state, request.After) {
+		return &wire.LogReply{NeedsSnapshot: true}, nil
+	}
+	var p page
+	if last < state.Head.Seq {
+		v.scanLog(last, func(entry *wire.LogEntry) bool {
+			if last++; entry.Revision.Seq != last {
+				kv.Fail("folder %x has lost revision %d", v.id, last)
+			}
+			p.add(entry.Revision)
+			return entry.Continues || !p.full()
+		})
+	}
+	return &wire.LogReply{Revisions: p.revisions, More: last < state.Head.Seq}, nil
+}
+
+// Snapshot returns a page of the files that were alive when the first page was
+// read. Retained history serves as the frozen copy, so commits go on meanwhile,
+// nothing is held between pages, and any replica can continue another's.
+func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply, err error) {
+	defer kv.Catch(&err)
+	v := view{r, request.Folder}
+	state := v.state()
+	cursor, from := state.Head, uint64(0)
+	if token := request.Page; len(token) != 0 {
+		if len(token) != 8+8+wire.IDSize {
+			return nil, rpc.Errorf(rpc.Invalid, "that is not a page of a snapshot")
+		}
+		from = binary.BigEndian.Uint64(token)
+		cursor = &wire.Cursor{Seq: binary.BigEndian.Uint64(token[8:]), Revision: token[16:]}
+		if !v.continues(state, cursor) {
+			return nil, rpc.Errorf(rpc.NotFound, "the snapshot's position is no longer retained: start again")
+		}
+	}
+	reply := &wire.SnapshotReply{Cursor: cursor}
+	var p page
+	kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), func(key, value []byte) bool {
+		file := kv.LastNumber(key)
+		if p.full() {
+			reply.NextPage = kv.Key(number(file)).Number(cursor.Seq).Raw(cursor.Revision)
+			return false
+		}
+		node := kv.Decode[wire.TreeNode](key, value)
+		if node.AliasOf != 0 || node.Deleted && node.Seq <= cursor.Seq {
+			return true
+		}
+		if then := v.asOf(file, node, cursor.Seq); then != nil && !then.Deleted {
+			p.add(then)
+		}
+		return true
+	})
+	reply.Revisions = p.revisions
+	return reply, nil
+}
+
+// asOf returns the revision that a file had at a retained position, or nil.
+func (v view) asOf(file uint64, node *wire.TreeNode, seq uint64) (r *wire.Revision) {
+	if node.Seq <= seq {
+		return v.entry(node.Seq).Revision
+	}
+	kv.ScanBack(v, v.chainKey(file), v.chainKey(file).Number(seq+1), func(key, _ []byte) bool {
+		r = v.entry(kv.LastNumber(key)).Revision
+		return false
+	})
+	return r
+}

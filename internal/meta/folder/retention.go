@@ -1,0 +1,160 @@
+package folder
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// Retention never trusts the time on a revision, which is one server's word.
+// Each revision records the shard's period instead. From time to time the
+// leader ends the period, and only afterwards asks a majority for the time and
+// dates the new one. Whatever was replaced in an earlier period was certainly
+// replaced before that date, however long anyone was paused in between.
+
+// Retention is how long a revision is kept once it has been replaced.
+const Retention = 90 * 24 * time.Hour
+
+// expiryBudget bounds the work in one command, so that commits keep flowing.
+const expiryBudget = 512
+
+const queuedLogKeySize = 1 + 8 + 8
+
+func dateKey(timeNs int64) kv.Key { return kv.Table(dateTag).Number(uint64(max(timeNs, 0))) }
+
+func (s shard) datePeriod(period uint64, timeNs int64) {
+	if period <= s.State.Period && period >= s.State.DatedPeriod {
+		s.State.DatedPeriod = period
+		s.tx.Set(dateKey(timeNs), number(period))
+	}
+}
+
+// Chores says which of a leader's retention commands would do something.
+type Chores struct {
+	EndPeriod  bool // Something was recorded in the current period.
+	DatePeriod bool
+	Expire     bool
+}
+
+// Due returns the chores at a time that need only be roughly right.
+func Due(r kv.Reader, now time.Time) (_ Chores, err error) {
+	defer kv.Catch(&err)
+	state := shardState(r)
+	current := kv.Table(queueTag).Number(state.Period)
+	return Chores{
+		EndPeriod:  exists(r, current, current.End()),
+		DatePeriod: state.DatedPeriod < state.Period,
+		Expire: exists(r, kv.Table(dateTag), ripeDates(now.UnixNano())) ||
+			exists(r, expiryStart(state), kv.Table(queueTag).Number(state.Horizon)),
+	}, nil
+}
+
+func exists(r kv.Reader, lower, upper kv.Key) (found bool) {
+	if bytes.Compare(lower, upper) < 0 {
+		kv.Scan(r, lower, upper, func(_, _ []byte) bool {
+			found = true
+			return false
+		})
+	}
+	return found
+}
+
+func ripeDates(nowNs int64) kv.Key { return dateKey(nowNs - int64(Retention)) }
+
+func expiryStart(state *wire.ShardState) kv.Key { return kv.Table(queueTag).Raw(state.ExpiryPosition) }
+
+// expiry is one command's worth of forgetting.
+type expiry struct {
+	shard
+	budget   int
+	released []byte
+}
+
+func (s shard) expire(nowNs int64) {
+	e := &expiry{shard: s, budget: expiryBudget}
+	for _, key := range e.keys(kv.Table(dateTag), ripeDates(nowNs)) {
+		s.State.Horizon = max(s.State.Horizon, kv.LastNumber(kv.Get(s.tx, key)))
+		s.tx.Delete(key)
+		e.budget--
+	}
+	for _, key := range e.keys(expiryStart(s.State), kv.Table(queueTag).Number(s.State.Horizon)) {
+		s.State.ExpiryPosition = key[1:]
+		v := view{s.tx, binary.BigEndian.Uint64(key[1+8:])}
+		if len(key) > queuedLogKeySize {
+			s.tx.Delete(v.memoKey(key[queuedLogKeySize:]))
+		} else if !e.log(v) {
+			break
+		}
+		s.tx.Delete(key)
+		e.budget--
+	}
+	for page := range slices.Chunk(e.released, keysPerPage*wire.BlockKeySize) {
+		s.State.Released++
+		s.tx.Set(releasedKey(s.State.Released), page)
+	}
+	s.More = e.budget <= 0
+}
+
+// keys lists as much of a range as the budget allows.
+func (e *expiry) keys(lower, upper kv.Key) (keys []kv.Key) {
+	if e.budget > 0 && bytes.Compare(lower, upper) < 0 {
+		kv.Scan(e.tx, lower, upper, func(key, _ []byte) bool {
+			keys = append(keys, bytes.Clone(key))
+			return len(keys) < e.budget
+		})
+	}
+	return keys
+}
+
+// log moves a folder's expired position up to the horizon, and reports whether
+// it got there. Passing an entry expires the revision that the entry replaced.
+func (e *expiry) log(v view) (done bool) {
+	state := v.state()
+	defer kv.Save(e.tx, v.table(folderTag), state)
+	for state.Expired.Seq < state.Head.Seq {
+		if e.budget--; e.budget < 0 {
+			return false
+		}
+		entry := v.entry(state.Expired.Seq + 1)
+		if entry.Period >= e.State.Horizon {
+			break
+		}
+		r := entry.Revision
+		if entry.Replaces != 0 {
+			e.drop(v, v.entry(entry.Replaces).Revision, r)
+		}
+		// A deleted directory is kept for good: a device that has been away for
+		// a year may still put a file in it.
+		if r.Deleted && !isDirectory(r) {
+			if _, node := v.node(r.File); node.Seq == r.Seq {
+				e.drop(v, r, nil)
+				e.tx.Delete(v.nodeKey(r.File))
+				e.tx.Delete(v.placeKey(r))
+			}
+		}
+		state.Expired, state.ExpiredTimeNs = &wire.Cursor{Seq: r.Seq, Revision: r.Id}, r.TimeNs
+	}
+	return true
+}
+
+func (e *expiry) drop(v view, old, next *wire.Revision) {
+	e.tx.Delete(v.logKey(old.Seq))
+	e.tx.Delete(v.memoKey(old.Id))
+	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
+	for _, hash := range subtract(old.Content.GetHashes(), next.GetContent().GetHashes()) {
+		e.budget--
+		switch count := v.references(hash); count {
+		case 0:
+			kv.Fail("folder %x has lost its count of block %s", v.id, hash)
+		case 1:
+			e.tx.Delete(v.blockKey(hash))
+			e.released = wire.BlockKey{Folder: v.id, Hash: hash}.Append(e.released)
+		default:
+			e.tx.Set(v.blockKey(hash), encodeCount(count-1))
+		}
+	}
+}
