@@ -55,6 +55,14 @@ func Check(block *wire.Block) error {
 	return nil
 }
 
+// LengthBound returns at least the length that block decodes to.
+func LengthBound(block *wire.Block) int {
+	if block.Patch == nil && !block.Compressed {
+		return len(block.Data)
+	}
+	return wire.BlockSize
+}
+
 // Find returns the block with this hash, or nil.
 func Find(blocks []*wire.Block, hash wire.Hash) *wire.Block {
 	for _, block := range blocks {

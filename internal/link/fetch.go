@@ -16,7 +16,8 @@ type Want struct {
 	Hash    wire.Hash
 	Size    int
 	Carried []*wire.Block // What came with the update.
-	// Base, if set, is a local block that this one probably resembles.
+	// Base, if set, is a local block that this one probably resembles. A poor
+	// guess costs the servers a second read.
 	Base wire.Hash
 	// ReadBase returns a local block for a patch to be applied to. If it is
 	// nil or fails, the whole block is fetched.

@@ -1,0 +1,272 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// lease is how long cached permissions hold after the control group last
+// vouched for them. It outlasts an election, and bounds a revocation's delay.
+const lease = 4 * time.Second
+
+var (
+	errNoLease = rpc.Errorf(rpc.Unavailable, "this gateway cannot reach the metadata servers' control group")
+	errChanged = rpc.Errorf(rpc.Unavailable, "the device's permissions have just changed")
+)
+
+// roster holds the connected devices, and the lease on what they may do.
+type roster struct {
+	confirmed instant // When the last answered watch was sent.
+
+	mu      sync.Mutex
+	devices map[string][]*device // By name. A revoked key may share one with its successor.
+}
+
+// device is one name and key, across all its connections.
+type device struct {
+	peer     identity.Peer
+	requests *rate.Limiter
+	inFlight atomic.Int64 // Weighed in bytes.
+	access   atomic.Pointer[access]
+	changed  atomic.Uint64 // Access read before this version is out of date.
+	loading  sync.Mutex
+	sessions []*session // Guarded by roster.mu.
+}
+
+// access is what the control group said of a device. It never changes.
+type access struct {
+	version uint64
+	refusal error
+	grants  []*wire.Grant // In order of folder id.
+}
+
+func (r *roster) checkLease() error {
+	if r.confirmed.age() > lease {
+		return errNoLease
+	}
+	return nil
+}
+
+// current returns nil if the device's access has to be read again.
+func (d *device) current() *access {
+	if a := d.access.Load(); a != nil && a.version >= d.changed.Load() {
+		return a
+	}
+	return nil
+}
+
+func (a *access) check(folder uint64, need wire.Permission) error {
+	if a == nil {
+		return errChanged
+	}
+	i, member := slices.BinarySearchFunc(a.grants, folder, func(g *wire.Grant, id uint64) int { return cmp.Compare(g.Folder.Id, id) })
+	switch {
+	case a.refusal != nil:
+		return a.refusal
+	case !member:
+		return rpc.Errorf(rpc.Denied, "this device is not a member of folder %d", folder)
+	case a.grants[i].Permission < need:
+		return rpc.Errorf(rpc.Denied, "this device may only read the folder %q", a.grants[i].Folder.Name)
+	}
+	return nil
+}
+
+// permits decides from what is cached, without waiting.
+func (s *Server) permits(d *device, folder uint64, need wire.Permission) error {
+	if err := s.roster.checkLease(); err != nil {
+		return err
+	}
+	return d.current().check(folder, need)
+}
+
+// authorize returns the access of a device in good standing.
+func (s *Server) authorize(ctx context.Context, d *device) (*access, error) {
+	if err := s.roster.checkLease(); err != nil {
+		return nil, err
+	}
+	a, err := s.loadAccess(ctx, d)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.refusal
+}
+
+func (s *Server) loadAccess(ctx context.Context, d *device) (*access, error) {
+	if a := d.current(); a != nil {
+		return a, nil
+	}
+	d.loading.Lock()
+	defer d.loading.Unlock()
+	for {
+		if a := d.current(); a != nil {
+			return a, nil
+		}
+		known := d.changed.Load()
+		reply, err := s.meta.Access(ctx, &wire.AccessRequest{Device: d.peer.Name})
+		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			return nil, err
+		}
+		d.access.Store(judge(d.peer, reply, known))
+	}
+}
+
+// judge reads a reply, which is nil for an unknown device, to a request sent after version known.
+func judge(peer identity.Peer, reply *wire.AccessReply, known uint64) *access {
+	a := &access{version: max(known, reply.GetVersion())}
+	switch device := reply.GetDevice(); {
+	case device.GetRevoked():
+		a.refusal = rpc.Errorf(rpc.Denied, "the device %s has been revoked", peer.Name)
+	case !bytes.Equal(device.GetPublicKey(), peer.Key):
+		a.refusal = rpc.Errorf(rpc.Denied, "no device %s is enrolled with this key", peer.Name)
+	default:
+		a.grants = slices.SortedFunc(slices.Values(reply.Grants), func(x, y *wire.Grant) int { return cmp.Compare(x.Folder.Id, y.Folder.Id) })
+	}
+	return a
+}
+
+// watchControl renews the lease until the gateway stops. Changed devices lose
+// their cached access first, so the lease never covers anything out of date.
+func (s *Server) watchControl() {
+	request := &wire.WatchRequest{}
+	for s.life.Err() == nil {
+		sent := time.Now()
+		ctx, cancel := context.WithTimeout(s.life, lease/2)
+		reply, err := s.meta.Watch(ctx, request)
+		cancel()
+		if err != nil {
+			pause(s.life, retryPause)
+			continue
+		}
+		m := s.meta.Map()
+		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion()}
+		moved := s.adoptMap(m)
+		changed := s.roster.invalidate(reply)
+		lapsed := s.roster.confirmed.set(sent) > lease
+		for _, d := range changed {
+			go s.refresh(d)
+		}
+		if moved || lapsed {
+			for _, c := range s.roster.sessions() {
+				c.welcome()
+			}
+		}
+	}
+}
+
+func (r *roster) invalidate(watched *wire.WatchReply) (changed []*device) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if watched.EverythingChanged {
+		for _, named := range r.devices {
+			changed = append(changed, named...)
+		}
+	}
+	for _, name := range watched.ChangedDevices {
+		changed = append(changed, r.devices[name]...)
+	}
+	for _, d := range changed {
+		d.changed.Store(watched.Version)
+	}
+	return changed
+}
+
+// refresh tells a device of its new permissions, or cuts it off.
+func (s *Server) refresh(d *device) {
+	for len(s.roster.sessionsOf(d)) > 0 {
+		ctx, cancel := context.WithTimeout(s.life, workTimeout)
+		a, err := s.loadAccess(ctx, d)
+		cancel()
+		if err == nil {
+			for _, c := range s.roster.sessionsOf(d) {
+				c.enforce(a)
+			}
+		}
+		if err == nil || !pause(s.life, retryPause) {
+			return
+		}
+	}
+}
+
+// enter adds a connection to its device, unless that has too many.
+func (r *roster) enter(c *session, limits Limits) error {
+	peer := c.conn.Peer()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.devices[peer.Name], func(d *device) bool { return d.peer.Key.Equal(peer.Key) })
+	if i < 0 {
+		i = len(r.devices[peer.Name])
+		requests := rate.NewLimiter(rate.Limit(limits.DeviceRate), 2*limits.DeviceRate)
+		r.devices[peer.Name] = append(r.devices[peer.Name], &device{peer: peer, requests: requests})
+	}
+	d := r.devices[peer.Name][i]
+	if len(d.sessions) >= limits.DeviceConnections {
+		return overloaded(time.Second, "the device %s already has its limit of %d connections", peer.Name, limits.DeviceConnections)
+	}
+	c.device, d.sessions = d, append(d.sessions, c)
+	return nil
+}
+
+func (r *roster) leave(c *session) {
+	d := c.device
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d.sessions = without(d.sessions, c); len(d.sessions) > 0 {
+		return
+	}
+	if r.devices[d.peer.Name] = without(r.devices[d.peer.Name], d); len(r.devices[d.peer.Name]) == 0 {
+		delete(r.devices, d.peer.Name)
+	}
+}
+
+func (r *roster) sessionsOf(d *device) []*session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(d.sessions)
+}
+
+// sessions lists the main connections.
+func (r *roster) sessions() []*session {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make([]*session, 0, len(r.devices))
+	for _, named := range r.devices {
+		for _, d := range named {
+			for _, c := range d.sessions {
+				if c.hello.Load() != nil {
+					all = append(all, c)
+				}
+			}
+		}
+	}
+	return all
+}
+
+func without[T comparable](list []T, unwanted T) []T {
+	return slices.DeleteFunc(list, func(item T) bool { return item == unwanted })
+}
+
+// instant is a moment that is safe to share. The zero value is long ago.
+type instant struct{ at atomic.Pointer[time.Time] }
+
+func (i *instant) age() time.Duration { return ageOf(i.at.Load()) }
+
+// set returns the age of the moment that it replaces.
+func (i *instant) set(t time.Time) time.Duration { return ageOf(i.at.Swap(&t)) }
+
+func ageOf(t *time.Time) time.Duration {
+	if t == nil {
+		return time.Since(time.Time{})
+	}
+	return time.Since(*t)
+}

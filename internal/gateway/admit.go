@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Limits keep one device from hurting the rest, and the fleet from sinking the
+// gateway. A request past one is refused with a time to try again.
+type Limits struct {
+	DeviceRate        int // Requests a second, in bursts of twice that.
+	DeviceConnections int
+	DeviceBytes       int // In flight. A request counts as at least 256 KiB.
+	Commits           int // In flight, from all devices.
+	Bytes             int // Of requests in flight, from all devices.
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		DeviceRate:        cmp.Or(l.DeviceRate, 20_000),
+		DeviceConnections: cmp.Or(l.DeviceConnections, 16),
+		DeviceBytes:       cmp.Or(l.DeviceBytes, 128<<20),
+		Commits:           cmp.Or(l.Commits, 2048),
+		Bytes:             cmp.Or(l.Bytes, 1<<30),
+	}
+}
+
+const (
+	leastWeight = 256 << 10
+	// smallRequest fits any request that carries neither ops nor blocks.
+	smallRequest = 1 << 20
+	// Slots for work that waits on other servers. Catch-up has few, so that it cannot crowd out saves.
+	backgroundSlots = 32
+	fetchSlots      = 128
+
+	shortRetry = 100 * time.Millisecond
+)
+
+// load is the work in progress.
+type load struct {
+	commits    atomic.Int64
+	bytes      atomic.Int64
+	background *semaphore.Weighted
+	fetches    *semaphore.Weighted
+}
+
+func newLoad() *load {
+	return &load{background: semaphore.NewWeighted(backgroundSlots), fetches: semaphore.NewWeighted(fetchSlots)}
+}
+
+func overloaded(retryAfter time.Duration, format string, args ...any) error {
+	err := rpc.Errorf(rpc.Overloaded, format, args...)
+	err.RetryAfter = retryAfter
+	return err
+}
+
+// admit decides on a request before its bytes are read.
+func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), error) {
+	role := conn.Peer().Role
+	if role != identity.Device && role != identity.Enrolling {
+		return func() {}, nil
+	}
+	c, err := s.sessionOf(conn)
+	if err != nil {
+		conn.Refuse(err)
+		return nil, err
+	}
+	if limit := sizeLimit(method); bytes > limit {
+		return nil, rpc.Errorf(rpc.Invalid, "a %s request of %d bytes is over the limit of %d", method.Name, bytes, limit)
+	}
+	weight, commits := int64(max(bytes, leastWeight)), int64(0)
+	if method.ID == wire.GatewayCommit.ID {
+		commits = 1
+	}
+	held, allBytes, allCommits := c.device.inFlight.Add(weight), s.load.bytes.Add(int64(bytes)), s.load.commits.Add(commits)
+	done := func() {
+		c.device.inFlight.Add(-weight)
+		s.load.bytes.Add(-int64(bytes))
+		s.load.commits.Add(-commits)
+	}
+	limits := s.cfg.Limits
+	switch {
+	case !c.device.requests.Allow():
+		err = s.refuse("device_rate", "the device is over its limit of %d requests a second", limits.DeviceRate)
+	case held > int64(limits.DeviceBytes) && held > weight:
+		err = s.refuse("device_bytes", "the device is over its limit of %d bytes in flight", limits.DeviceBytes)
+	case commits > 0 && allCommits > int64(limits.Commits):
+		err = s.refuse("commits", "the gateway is at its limit of %d commits in flight", limits.Commits)
+	// Large uploads get only half, which leaves room for small saves.
+	case allBytes > int64(limits.Bytes), bytes > smallRequest && allBytes > int64(max(bytes, limits.Bytes/2)):
+		err = s.refuse("bytes", "the gateway is at its limit of %d bytes in flight", limits.Bytes)
+	default:
+		return done, nil
+	}
+	done()
+	return nil, err
+}
+
+func sizeLimit(method rpc.Method) int {
+	switch method.ID {
+	case wire.GatewayCommit.ID, wire.GatewayMissing.ID:
+		return rpc.MaxPayload
+	case wire.GatewayPut.ID, wire.GatewayReport.ID:
+		return 2 * wire.BlockSize
+	}
+	return smallRequest
+}
+
+func (s *Server) refuse(reason, format string, args ...any) error {
+	s.metrics.refused(reason)
+	return overloaded(shortRetry, format, args...)
+}
+
+// yield waits for a turn at work that matters less than live saves.
+func (s *Server) yield(ctx context.Context) (done func(), err error) {
+	if s.load.commits.Load() > int64(s.cfg.Limits.Commits/2) {
+		return nil, s.refuse("background", "the gateway is busy with live saves")
+	}
+	if err := s.load.background.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { s.load.background.Release(1) }, nil
+}

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"bytes"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/singleflight"
+
+	"vouch/internal/wire"
+)
+
+const (
+	smallCacheBytes   = 64 << 20
+	riderCacheBytes   = 64 << 20
+	passingCacheBytes = 64 << 20
+	// crowd is how many subscribers here make a folder's large blocks worth keeping.
+	crowd = 4
+	// entryOverhead is roughly the memory of an entry apart from its data.
+	entryOverhead = 400
+	maxRiderBytes = wire.BlockSize // In one update.
+	// receipts covers a quarter of a terabyte of uploads in progress.
+	receiptCount = 1 << 16
+)
+
+// cache holds blocks in the form that travels, all checked against their
+// hashes by a gateway. Each kind has its own budget, so that one large file
+// flushes nothing else. Cached blocks are never modified.
+type cache struct {
+	small   *shelf // Whole small blocks, and patches under the base that they need.
+	riders  *shelf // Blocks and patches whose commit has not been published yet.
+	passing *shelf // Large blocks that few will fetch.
+	hot     *shelf // Large blocks that a crowd will.
+	flights singleflight.Group
+
+	mu       sync.Mutex
+	receipts *simplelru.LRU[receipt, struct{}]
+}
+
+// blockKey names a whole block, or with a base, a patch.
+type blockKey struct {
+	folder     uint64
+	hash, base wire.Hash
+}
+
+// receipt says that the servers wrote or re-read a block for this device's
+// coming commit, which therefore need not have it read again.
+type receipt struct {
+	folder uint64
+	hash   wire.Hash
+	device *device
+}
+
+func newCache(hotBytes int) *cache {
+	receipts, _ := simplelru.NewLRU[receipt, struct{}](receiptCount, nil) // Fails only on a size below one.
+	return &cache{
+		small: newShelf(smallCacheBytes), riders: newShelf(riderCacheBytes),
+		passing: newShelf(passingCacheBytes), hot: newShelf(hotBytes), receipts: receipts,
+	}
+}
+
+func (c *cache) get(key blockKey) *wire.Block {
+	for _, s := range []*shelf{c.small, c.passing, c.hot} {
+		if block := s.get(key); block != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+func (c *cache) add(key blockKey, block *wire.Block, members int) {
+	switch {
+	case len(block.Data) <= wire.MaxInlineBytes:
+		c.small.add(key, block)
+	case members < crowd:
+		c.passing.add(key, block)
+	default:
+		c.hot.add(key, block)
+	}
+}
+
+// addRider copies block, which would otherwise keep its whole frame alive.
+func (c *cache) addRider(folder uint64, block *wire.Block) {
+	block = block.CloneVT()
+	key := blockKey{folder: folder, hash: wire.Hash(block.Hash)}
+	c.riders.add(key, block)
+	if block.Patch != nil {
+		key.base = wire.Hash(block.Patch.Base)
+	}
+	c.small.add(key, block)
+}
+
+// takeRiders returns what came with these revisions' commits. Each is taken
+// once, or an edit would carry every earlier patch to its file.
+func (c *cache) takeRiders(folder uint64, revisions []*wire.Revision) []*wire.Block {
+	return gather(folder, revisions, func(r *wire.Revision, key blockKey) *wire.Block {
+		return c.riders.take(key)
+	})
+}
+
+// smallContent returns the small files at hand among revisions that others than device wrote.
+func (c *cache) smallContent(folder uint64, revisions []*wire.Revision, device string) []*wire.Block {
+	return gather(folder, revisions, func(r *wire.Revision, key blockKey) *wire.Block {
+		if r.Device == device || r.Content.Size > wire.MaxInlineBytes {
+			return nil
+		}
+		return c.small.get(key)
+	})
+}
+
+// gather collects what find has for the blocks of newly written content.
+func gather(folder uint64, revisions []*wire.Revision, find func(*wire.Revision, blockKey) *wire.Block) (blocks []*wire.Block) {
+	room := maxRiderBytes
+	for _, r := range revisions {
+		if !bytes.Equal(r.ContentId, r.Id) {
+			continue
+		}
+		for i := range len(r.Content.GetHashes()) / wire.HashSize {
+			if block := find(r, blockKey{folder: folder, hash: r.Content.BlockHash(i)}); block != nil && len(block.Data) <= room {
+				blocks, room = append(blocks, block), room-len(block.Data)
+			}
+		}
+	}
+	return blocks
+}
+
+func (c *cache) giveReceipts(folder uint64, d *device, hashes []wire.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, hash := range hashes {
+		c.receipts.Add(receipt{folder, hash, d}, struct{}{})
+	}
+}
+
+func (c *cache) takeReceipt(folder uint64, d *device, hash wire.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.receipts.Remove(receipt{folder, hash, d})
+}
+
+// shelf drops its least recently used blocks to stay within a number of bytes.
+type shelf struct {
+	mu     sync.Mutex
+	blocks *simplelru.LRU[blockKey, *wire.Block]
+	room   int
+}
+
+func newShelf(bytes int) *shelf {
+	s := &shelf{room: bytes}
+	s.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, block *wire.Block) { s.room += weigh(block) })
+	return s
+}
+
+func weigh(block *wire.Block) int {
+	const rangeBytes = 64
+	return cap(block.Data) + rangeBytes*len(block.Patch.GetRanges()) + entryOverhead
+}
+
+func (s *shelf) get(key blockKey) *wire.Block {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block, _ := s.blocks.Get(key)
+	return block
+}
+
+func (s *shelf) take(key blockKey) *wire.Block {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block, _ := s.blocks.Peek(key)
+	s.blocks.Remove(key)
+	return block
+}
+
+func (s *shelf) add(key blockKey, block *wire.Block) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blocks.Remove(key)
+	s.blocks.Add(key, block)
+	for s.room -= weigh(block); s.room < 0; {
+		s.blocks.RemoveOldest()
+	}
+}

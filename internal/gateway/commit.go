@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// evidence sorts a commit's blocks by what it takes to be sure of them.
+type evidence struct {
+	carried   []*wire.Block // To be stored.
+	receipted []wire.Hash   // Just written or read for this device: to be found and stamped.
+	inherited []wire.Hash   // Said to be retained, which the shard will check: to be found.
+	unknown   []wire.Hash   // To be read again and stamped.
+}
+
+// commit proposes ops once every block that they name is on two servers.
+func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	began, folder := time.Now(), request.Folder
+	if len(request.Ops) == 0 || len(request.Ops) > wire.MaxCommitOps {
+		return nil, rpc.Errorf(rpc.Invalid, "a commit needs 1 to %d ops, not %d", wire.MaxCommitOps, len(request.Ops))
+	}
+	sh, err := s.servingShard(folder)
+	if err != nil {
+		return nil, err
+	}
+	lengths := blockLengths(request.Ops)
+	e, err := sortBlocks(request, lengths, func(hash wire.Hash) bool { return s.cache.takeReceipt(folder, c.device, hash) })
+	if err != nil {
+		return nil, err
+	}
+	for {
+		epoch := sh.epoch.Load()
+		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
+		if err != nil {
+			return nil, err
+		}
+		if len(missing) > 0 {
+			s.cache.giveReceipts(folder, c.device, except(e.stamped(), missing))
+			return &wire.CommitReply{Missing: wire.JoinHashes(missing)}, nil
+		}
+		if err := s.permits(c.device, folder, wire.Permission_WRITE); err != nil {
+			return nil, err
+		}
+		reply, err := s.meta.Commit(ctx, &wire.ShardCommit{
+			Folder: folder, Device: c.device.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !reply.Reconfirm {
+			s.metrics.committed(len(request.Ops), time.Since(began))
+			return &wire.CommitReply{Outcomes: reply.Outcomes}, nil
+		}
+		s.metrics.reconfirmations.Inc()
+		sh.raiseEpoch(reply.Epoch)
+		e = evidence{receipted: e.stamped(), unknown: e.inherited}
+	}
+}
+
+// blockLengths maps each block of the well-formed ops to its length. The shard refuses the other ops.
+func blockLengths(ops []*wire.Op) map[wire.Hash]int {
+	lengths := map[wire.Hash]int{}
+	for _, op := range ops {
+		if op.Check() == nil {
+			for i := range wire.BlockCount(op.Content.GetSize()) {
+				lengths[op.Content.BlockHash(i)] = op.Content.BlockLength(i)
+			}
+		}
+	}
+	return lengths
+}
+
+func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, hasReceipt func(wire.Hash) bool) (e evidence, err error) {
+	if err := checkBlocks(request.Blocks); err != nil {
+		return e, err
+	}
+	sorted := make(map[wire.Hash]bool, len(named))
+	first := func(hash wire.Hash) bool {
+		_, isNamed := named[hash]
+		seen := sorted[hash]
+		sorted[hash] = true
+		return isNamed && !seen
+	}
+	for _, block := range request.Blocks {
+		if first(wire.Hash(block.Hash)) {
+			e.carried = append(e.carried, block)
+		}
+	}
+	e.inherited = slices.DeleteFunc(wire.SplitHashes(request.Inherited), func(hash wire.Hash) bool { return !first(hash) })
+	for hash := range named {
+		switch {
+		case sorted[hash]:
+		case hasReceipt(hash):
+			e.receipted = append(e.receipted, hash)
+		default:
+			e.unknown = append(e.unknown, hash)
+		}
+	}
+	return e, nil
+}
+
+// stamped lists the blocks that confirming stamps.
+func (e evidence) stamped() []wire.Hash {
+	return slices.Concat(hashesOf(e.carried), e.receipted, e.unknown)
+}
+
+// confirm does all the checks at once, and returns the blocks that the device has to send.
+func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
+	var checks errgroup.Group
+	var mu sync.Mutex
+	var missing []wire.Hash
+	check := func(hashes []wire.Hash, find func(context.Context, uint64, uint64, []wire.Hash) ([]wire.Hash, error), stamp uint64) {
+		if len(hashes) == 0 {
+			return
+		}
+		checks.Go(func() error {
+			absent, err := find(ctx, folder, stamp, hashes)
+			mu.Lock()
+			defer mu.Unlock()
+			missing = append(missing, absent...)
+			return err
+		})
+	}
+	check(e.receipted, s.blocks.Present, epoch)
+	check(e.inherited, s.blocks.Present, 0)
+	check(e.unknown, s.blocks.Confirm, epoch)
+	baseless, storeErr := s.store(ctx, folder, epoch, e.carried, lengths)
+	if err := checks.Wait(); storeErr == nil {
+		return append(missing, baseless...), err
+	}
+	return nil, storeErr
+}
+
+func hashesOf(blocks []*wire.Block) []wire.Hash {
+	hashes := make([]wire.Hash, len(blocks))
+	for i, block := range blocks {
+		hashes[i] = wire.Hash(block.Hash)
+	}
+	return hashes
+}
+
+// except returns hashes without the unwanted ones, in place.
+func except(hashes, unwanted []wire.Hash) []wire.Hash {
+	set := make(map[wire.Hash]bool, len(unwanted))
+	for _, hash := range unwanted {
+		set[hash] = true
+	}
+	return slices.DeleteFunc(hashes, func(hash wire.Hash) bool { return set[hash] })
+}

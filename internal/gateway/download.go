@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	supplyWave     = 8
+	supplyPatience = 5 * time.Second
+)
+
+// get serves a block from the cache, the block servers or, failing both, a member.
+func (s *Server) get(ctx context.Context, _ *session, request *wire.GetBlockRequest) (*wire.Block, error) {
+	if len(request.Hash) != wire.HashSize || len(request.Base) != 0 && len(request.Base) != wire.HashSize {
+		return nil, errHashSize
+	}
+	key := blockKey{folder: request.Folder, hash: wire.Hash(request.Hash)}
+	copy(key.base[:], request.Base)
+	block := s.cache.get(key)
+	if block != nil {
+		s.metrics.served(block, "cache")
+		return block, nil
+	}
+	if request.Background {
+		done, err := s.yield(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
+	block, err := s.fetch(ctx, key)
+	if rpc.CodeOf(err) == rpc.NotFound {
+		block, err = s.askEveryMember(ctx, &wire.GetBlockRequest{Folder: request.Folder, Hash: request.Hash})
+	}
+	if err == nil {
+		s.metrics.served(block, "servers")
+	}
+	return block, err
+}
+
+// fetch reads a block, or makes a patch, once however many are asking.
+func (s *Server) fetch(ctx context.Context, key blockKey) (*wire.Block, error) {
+	if block := s.cache.get(key); block != nil {
+		return block, nil
+	}
+	flight := s.cache.flights.DoChan(fmt.Sprintf("%d/%s%s", key.folder, key.hash[:], key.base[:]), func() (any, error) {
+		// The first to ask may leave while others still wait.
+		ctx, cancel := context.WithTimeout(s.life, workTimeout)
+		defer cancel()
+		if block := s.cache.get(key); block != nil {
+			return block, nil
+		}
+		if key.base != (wire.Hash{}) {
+			return s.makePatch(ctx, key)
+		}
+		return s.readWhole(ctx, key)
+	})
+	select {
+	case result := <-flight:
+		return result.Val.(*wire.Block), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Server) readWhole(ctx context.Context, key blockKey) (*wire.Block, error) {
+	if err := s.load.fetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.load.fetches.Release(1)
+	data, err := s.blocks.Get(ctx, key.folder, key.hash)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.blockReads.Inc()
+	block := blockcodec.Encode(key.hash, data)
+	s.cache.add(key, block, len(s.members(key.folder)))
+	return block, nil
+}
+
+// makePatch returns the whole block if a patch would not be much smaller.
+func (s *Server) makePatch(ctx context.Context, key blockKey) (*wire.Block, error) {
+	block, err := s.fetch(ctx, blockKey{folder: key.folder, hash: key.hash})
+	if err != nil {
+		return nil, err
+	}
+	if base, err := s.readPlain(ctx, key.folder, key.base); err == nil {
+		data, err := blockcodec.Decode(block, nil)
+		if ranges, bytes := blockcodec.Diff(base, data); err == nil && bytes < len(block.Data)/2 {
+			block = blockcodec.EncodePatch(key.hash, data, key.base, ranges)
+		}
+	}
+	s.cache.add(key, block, len(s.members(key.folder)))
+	return block, nil
+}
+
+// readPlain returns a block's bytes for the gateway's own use.
+func (s *Server) readPlain(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
+	if block := s.cache.get(blockKey{folder: folder, hash: hash}); block != nil {
+		if data, err := blockcodec.Decode(block, nil); err == nil {
+			return data, nil
+		}
+	}
+	return s.blocks.Get(ctx, folder, hash)
+}
+
+// askEveryMember looks for a lost block here, then on the other gateways. It
+// does not store it, or a reader could write by asking for a block of its own.
+func (s *Server) askEveryMember(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	block, err := s.askMembers(ctx, request)
+	for _, peer := range s.relay.peerClients() {
+		if err != nil {
+			block, err = wire.GatewaySupply.Do(ctx, peer, request)
+		}
+	}
+	if err != nil {
+		return nil, errLost(request)
+	}
+	return block, nil
+}
+
+func errLost(request *wire.GetBlockRequest) error {
+	return rpc.Errorf(rpc.NotFound, "no server or connected member has a good copy of block %x", request.Hash)
+}
+
+// askMembers asks a few subscribers at a time, and returns the first good copy.
+func (s *Server) askMembers(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	members := s.members(request.Folder)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for wave := range slices.Chunk(members, supplyWave) {
+		if block := askWave(ctx, wave, request); block != nil {
+			s.metrics.supplied.Inc()
+			return block, nil
+		}
+	}
+	return nil, errLost(request)
+}
+
+func askWave(ctx context.Context, members []*session, request *wire.GetBlockRequest) *wire.Block {
+	ctx, cancel := context.WithTimeout(ctx, supplyPatience)
+	defer cancel()
+	answers := make(chan *wire.Block, len(members))
+	for _, member := range members {
+		go func() {
+			block, err := wire.DeviceSupply.Do(ctx, member.conn, request)
+			if err == nil {
+				_, err = blockcodec.Decode(block, nil)
+			}
+			if err != nil || block.Patch != nil || !slices.Equal(block.Hash, request.Hash) {
+				block = nil
+			}
+			answers <- block
+		}()
+	}
+	for range members {
+		if block := <-answers; block != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+func (s *Server) supplyPeer(ctx context.Context, _ *rpc.Conn, request *wire.GetBlockRequest) (*wire.Block, error) {
+	return s.askMembers(ctx, request)
+}
+
+// restore stores again whichever lost blocks the cache or a member here has.
+func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) (*wire.Empty, error) {
+	for _, hash := range wire.SplitHashes(wanted.Hashes) {
+		data, err := blockcodec.Decode(s.cache.get(blockKey{folder: wanted.Folder, hash: hash}), nil)
+		if err != nil {
+			block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: wanted.Folder, Hash: hash[:]})
+			if data, err = blockcodec.Decode(block, nil); err != nil {
+				continue
+			}
+		}
+		epoch, err := s.meta.Epoch(ctx, wire.ShardOf(wanted.Folder))
+		if err == nil {
+			err = s.blocks.Put(ctx, wanted.Folder, epoch, blockclient.Block{Hash: hash, Data: data})
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.log.Info("restored a lost block", "folder", wanted.Folder, "block", hash)
+	}
+	return &wire.Empty{}, nil
+}

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// A feed remembers enough for the devices of a failed gateway to resume without the shard.
+	recentTime  = 5 * time.Second
+	recentBytes = 256 << 10
+	// slowBacklog is how far a device may lag before it falls back to its cursor.
+	slowBacklog = 8 << 20
+)
+
+// feed is one folder's live log. It exists while the folder has subscribers here.
+type feed struct {
+	shard       *shard
+	folder      uint64
+	known       chan struct{} // Closed once head is set.
+	head        *wire.Cursor
+	recent      []published // Ends at head, with no gaps.
+	recentBytes int
+	subscribers []*subscription
+}
+
+// published is whole commits that went out together.
+type published struct {
+	after     *wire.Cursor
+	revisions []*wire.Revision
+	bytes     int
+	at        time.Time
+}
+
+func cursorOf(revisions []*wire.Revision) *wire.Cursor {
+	last := revisions[len(revisions)-1]
+	return &wire.Cursor{Seq: last.Seq, Revision: last.Id}
+}
+
+func sameCursor(a, b *wire.Cursor) bool {
+	return a.GetSeq() == b.GetSeq() && bytes.Equal(a.GetRevision(), b.GetRevision())
+}
+
+// publish sends on the revisions that follow the head. It returns false if
+// they leave a gap. The caller holds the shard's lock.
+func (f *feed) publish(revisions []*wire.Revision) bool {
+	if f.head == nil || len(revisions) > 0 && revisions[0].Seq > f.head.Seq+1 {
+		return false
+	}
+	for len(revisions) > 0 && revisions[0].Seq <= f.head.Seq {
+		revisions = revisions[1:]
+	}
+	if len(revisions) == 0 {
+		return true
+	}
+	s := f.shard.server
+	update := &wire.Update{Folder: f.folder, After: f.head, Revisions: revisions}
+	f.head = cursorOf(revisions)
+	f.recent = append(f.recent, published{update.After, revisions, update.SizeVT(), time.Now()})
+	f.recentBytes += f.recent[len(f.recent)-1].bytes
+	f.forgetOld()
+
+	// The author has the content already, so there are two encodings at most.
+	author, riders := soleAuthor(revisions), s.cache.takeRiders(f.folder, revisions)
+	var bare, laden rpc.Frame
+	leased, delivered := s.roster.checkLease() == nil, 0
+	for _, sub := range f.subscribers {
+		if !sub.live {
+			continue
+		}
+		frame := &laden
+		if update.Blocks = riders; len(riders) == 0 || sub.session.device.peer.Name == author {
+			frame, update.Blocks = &bare, nil
+		}
+		if *frame == nil {
+			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
+		}
+		if *frame != nil && leased && sub.keepsUp() && sub.session.conn.Send(*frame) == nil {
+			delivered += len(revisions)
+		} else {
+			sub.fallBack()
+		}
+	}
+	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
+	return true
+}
+
+func soleAuthor(revisions []*wire.Revision) string {
+	author := revisions[0].Device
+	if slices.ContainsFunc(revisions, func(r *wire.Revision) bool { return r.Device != author }) {
+		return ""
+	}
+	return author
+}
+
+func (f *feed) forgetOld() {
+	for len(f.recent) > 0 && (f.recentBytes > recentBytes || time.Since(f.recent[0].at) > recentTime) {
+		f.recentBytes -= f.recent[0].bytes
+		f.recent[0] = published{}
+		f.recent = f.recent[1:]
+	}
+	if len(f.recent) == 0 {
+		f.recent = nil
+	}
+}
+
+// since returns the revisions from cursor to the head, if the feed remembers them all.
+func (f *feed) since(cursor *wire.Cursor) (revisions []*wire.Revision, remembered bool) {
+	if f.head == nil || sameCursor(cursor, f.head) {
+		return nil, f.head != nil
+	}
+	for _, p := range f.recent {
+		if remembered = remembered || sameCursor(cursor, p.after); remembered {
+			revisions = append(revisions, p.revisions...)
+		}
+	}
+	return revisions, remembered
+}
+
+// isAt reports whether the feed is at the leader's position. A new feed starts there.
+func (f *feed) isAt(head *wire.Cursor) bool {
+	f.shard.mu.Lock()
+	defer f.shard.mu.Unlock()
+	if f.head == nil {
+		f.head = &wire.Cursor{Seq: head.GetSeq(), Revision: head.GetRevision()}
+		close(f.known)
+	}
+	return sameCursor(head, f.head)
+}
+
+// readGap publishes from the shard's log until the feed has reached head.
+func (f *feed) readGap(ctx context.Context, head *wire.Cursor) error {
+	sh := f.shard
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for more := true; more && len(f.subscribers) > 0; {
+		request := &wire.LogRequest{Folder: f.folder, After: f.head}
+		sh.mu.Unlock()
+		reply, err := sh.server.meta.Log(ctx, request)
+		sh.mu.Lock()
+		if err != nil {
+			return err
+		}
+		if reply.NeedsSnapshot {
+			f.restartAt(head)
+			return nil
+		}
+		f.publish(reply.Revisions)
+		more = reply.More && f.head.Seq < head.GetSeq()
+	}
+	return nil
+}
+
+// restartAt gives up a history that the shard no longer has. Each device then
+// learns from the shard whether its own cursor still holds.
+func (f *feed) restartAt(head *wire.Cursor) {
+	f.head, f.recent, f.recentBytes = head, nil, 0
+	for _, sub := range f.subscribers {
+		if sub.live {
+			sub.fallBack()
+		}
+	}
+	f.shard.doubt(f)
+}

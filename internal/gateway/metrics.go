@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// behindAfter keeps a device that is merely connecting off the list of those behind.
+const behindAfter = 2 * time.Second
+
+var latencyBuckets = []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5, 10}
+
+type metrics struct {
+	ops, deliveries, fallbacks, reconfirmations prometheus.Counter
+	storedBytes, blockReads, supplied           prometheus.Counter
+	servedBytes, refusals                       *prometheus.CounterVec
+	commitLatency, commitToPush                 prometheus.Histogram
+	allRefusals                                 atomic.Uint64
+}
+
+func newMetrics(s *Server) *metrics {
+	with := promauto.With(s.cfg.Registerer)
+	opts := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Name: "vouch_gateway_" + name, Help: help}
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts(opts(name, help)))
+	}
+	counters := func(name, help, label string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts(opts(name, help)), []string{label})
+	}
+	histogram := func(name, help string) prometheus.Histogram {
+		return with.NewHistogram(prometheus.HistogramOpts{Name: "vouch_gateway_" + name, Help: help, Buckets: latencyBuckets})
+	}
+	gauge := func(name, help string, read func() int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(read()) })
+	}
+	gauge("devices", "Connected devices.", func() int { return len(s.roster.sessions()) })
+	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
+	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
+	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
+	return &metrics{
+		ops:             counter("ops_total", "Ops in acknowledged commits."),
+		deliveries:      counter("deliveries_total", "Revisions queued for devices, once for each device."),
+		fallbacks:       counter("fallbacks_total", "Times that a subscriber was sent back to its cursor."),
+		reconfirmations: counter("reconfirmations_total", "Commits whose blocks a shard wanted confirmed again."),
+		storedBytes:     counter("stored_bytes_total", "Bytes of blocks passed to the block servers, before copies."),
+		blockReads:      counter("block_reads_total", "Blocks read from the block servers for devices."),
+		supplied:        counter("supplied_blocks_total", "Lost blocks that a member supplied."),
+		servedBytes:     counters("served_bytes_total", "Bytes of blocks that devices fetched.", "source"),
+		refusals:        counters("refusals_total", "Requests refused with a time to retry.", "reason"),
+		commitLatency:   histogram("commit_seconds", "From a commit's arrival to its acknowledgment."),
+		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
+	}
+}
+
+func (m *metrics) refused(reason string) {
+	m.refusals.WithLabelValues(reason).Inc()
+	m.allRefusals.Add(1)
+}
+
+func (m *metrics) committed(ops int, took time.Duration) {
+	m.ops.Add(float64(ops))
+	m.commitLatency.Observe(took.Seconds())
+}
+
+func (m *metrics) delivered(revisions int, age time.Duration) {
+	m.deliveries.Add(float64(revisions))
+	m.commitToPush.Observe(max(0, age.Seconds()))
+}
+
+func (m *metrics) served(block *wire.Block, source string) {
+	m.servedBytes.WithLabelValues(source).Add(float64(len(block.Data)))
+}
+
+func read(metric prometheus.Metric) *dto.Metric {
+	var value dto.Metric
+	_ = metric.Write(&value) // Counters and histograms cannot fail.
+	return &value
+}
+
+func histogramOf(metric prometheus.Histogram) (h *wire.Histogram, total uint64) {
+	value := read(metric).GetHistogram()
+	h = &wire.Histogram{UpperBoundsS: latencyBuckets}
+	for _, bucket := range value.GetBucket() {
+		h.Counts, total = append(h.Counts, bucket.GetCumulativeCount()-total), bucket.GetCumulativeCount()
+	}
+	h.Counts = append(h.Counts, value.GetSampleCount()-total)
+	return h, value.GetSampleCount()
+}
+
+// lagging returns how long each device that is behind has been so.
+func (s *Server) lagging() map[*session]time.Duration {
+	behind := map[*session]time.Duration{}
+	for _, sh := range s.allShards() {
+		sh.mu.Lock()
+		for _, f := range sh.feeds {
+			for _, sub := range f.subscribers {
+				if !sub.live && time.Since(sub.behind) > behindAfter {
+					behind[sub.session] = max(behind[sub.session], time.Since(sub.behind))
+				}
+			}
+		}
+		sh.mu.Unlock()
+	}
+	return behind
+}
+
+func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStatsRequest) (*wire.GatewayStats, error) {
+	sessions, behind := s.roster.sessions(), s.lagging()
+	describe := func(c *session) *wire.ConnectedDevice {
+		return &wire.ConnectedDevice{
+			Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(),
+			ConnectedMs: time.Since(c.since).Milliseconds(), BehindMs: behind[c].Milliseconds(),
+		}
+	}
+	stats := &wire.GatewayStats{
+		ConnectedDevices: uint32(len(sessions)), BehindDevices: uint32(len(behind)),
+		Deliveries: uint64(read(s.metrics.deliveries).GetCounter().GetValue()), Refusals: s.metrics.allRefusals.Load(),
+	}
+	_, stats.StaleShards = s.freshness()
+	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
+	stats.CommitToPush, _ = histogramOf(s.metrics.commitToPush)
+	for c := range behind {
+		stats.Behind = append(stats.Behind, describe(c))
+	}
+	slices.SortFunc(stats.Behind, func(a, b *wire.ConnectedDevice) int { return cmp.Compare(b.BehindMs, a.BehindMs) })
+	stats.Behind = stats.Behind[:min(len(stats.Behind), int(request.Limit))]
+	slices.Sort(request.Devices)
+	for _, c := range sessions {
+		if _, asked := slices.BinarySearch(request.Devices, c.device.peer.Name); asked {
+			stats.Asked = append(stats.Asked, describe(c))
+		}
+	}
+	return stats, nil
+}

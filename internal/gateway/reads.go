@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// inBackground passes a read to the folder's shard, behind live saves.
+func inBackground[Request, Reply any, P interface {
+	*Request
+	GetFolder() uint64
+}](s *Server, read func(context.Context, *Request) (*Reply, error)) handler[Request, Reply] {
+	return func(ctx context.Context, _ *session, request *Request) (*Reply, error) {
+		if _, err := s.servingShard(P(request).GetFolder()); err != nil {
+			return nil, err
+		}
+		done, err := s.yield(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		return read(ctx, request)
+	}
+}
+
+// heads goes to the leaders, since `vouch wait` must not trust a cache.
+func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	for _, folder := range request.Folders {
+		if err := s.permits(c.device, folder, wire.Permission_READ); err != nil {
+			return nil, err
+		}
+	}
+	return s.meta.Heads(ctx, request)
+}
+
+func (s *Server) report(ctx context.Context, c *session, report *wire.IncidentReport) (*wire.Empty, error) {
+	if len(report.Incidents) > wire.MaxCommitOps {
+		return nil, rpc.Errorf(rpc.Invalid, "%d incidents are over the limit of %d in a report", len(report.Incidents), wire.MaxCommitOps)
+	}
+	for _, incident := range report.Incidents {
+		incident.Device = c.device.peer.Name
+	}
+	done, err := s.yield(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return &wire.Empty{}, s.meta.ReportIncidents(ctx, report)
+}
+
+// certificate enrols or renews. The control group decides, from the key that the handshake proved.
+func (s *Server) certificate(ctx context.Context, conn *rpc.Conn, request *wire.CertificateRequest) (*wire.CertificateReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, workTimeout)
+	defer cancel()
+	peer := conn.Peer()
+	return s.meta.Certificate(ctx, &wire.CertificateRequest{PublicKey: request.PublicKey, Device: peer.Name, PresentedKey: peer.Key})
+}

@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// relay passes small content straight to the gateways that have subscribers
+// for it. It arrives while the blocks and the commit are still being fsynced,
+// so it is there to ride with the update, and never burdens a shard. It is
+// only a shortcut: a device fetches whatever did not ride.
+type relay struct {
+	server *Server
+	mux    rpc.Mux
+
+	mu        sync.RWMutex
+	peers     map[string]*peer       // By address.
+	ours      map[uint64]struct{}    // Folders with subscribers here.
+	listeners map[uint64][]*rpc.Conn // Gateways with subscribers, by folder.
+}
+
+// peer is another gateway, which is told what this one listens for.
+type peer struct {
+	client *rpc.Client
+	stop   context.CancelFunc
+	conn   *rpc.Conn // The connection that has been told of relay.ours.
+}
+
+func (r *relay) init(s *Server) {
+	r.server = s
+	r.peers, r.ours, r.listeners = map[string]*peer{}, map[uint64]struct{}{}, map[uint64][]*rpc.Conn{}
+	wire.GatewayRelay.Handle(&r.mux, func(_ *rpc.Conn, message *wire.Relay) { s.relayed(message) })
+}
+
+func (r *relay) setPeers(addresses []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for address, p := range r.peers {
+		if !slices.Contains(addresses, address) {
+			p.stop()
+			delete(r.peers, address)
+		}
+	}
+	for _, address := range addresses {
+		if r.peers[address] == nil {
+			ctx, stop := context.WithCancel(r.server.life)
+			p := &peer{client: r.server.cfg.Dialer.Client(address, identity.Gateway, &r.mux), stop: stop}
+			r.peers[address] = p
+			r.server.workers.Go(func() { r.listenTo(ctx, p) })
+		}
+	}
+}
+
+func (r *relay) peerClients() (clients []*rpc.Client) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, p := range r.peers {
+		clients = append(clients, p.client)
+	}
+	return clients
+}
+
+func (r *relay) listenTo(ctx context.Context, p *peer) {
+	defer p.client.Close()
+	for ok := true; ok; ok = pause(ctx, 2*retryPause) {
+		conn, err := p.client.Connect(ctx)
+		if err != nil {
+			continue
+		}
+		r.mu.Lock()
+		p.conn = conn
+		p.tell(&wire.Interest{Added: slices.Collect(maps.Keys(r.ours))})
+		r.mu.Unlock()
+		select {
+		case <-conn.Context().Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// tell closes a connection that missed a change, so that the next starts afresh.
+func (p *peer) tell(interest *wire.Interest) {
+	if p.conn != nil && wire.GatewayInterest.Send(p.conn, interest) != nil {
+		p.conn.Close()
+		p.conn = nil
+	}
+}
+
+func (r *relay) setInterest(folder uint64, wanted bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change := &wire.Interest{}
+	if wanted {
+		r.ours[folder], change.Added = struct{}{}, []uint64{folder}
+	} else {
+		delete(r.ours, folder)
+		change.Removed = []uint64{folder}
+	}
+	for _, p := range r.peers {
+		p.tell(change)
+	}
+}
+
+func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {
+	if conn.Session.CompareAndSwap(nil, r) {
+		context.AfterFunc(conn.Context(), func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			for folder := range r.listeners {
+				r.forget(conn, folder)
+			}
+		})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, folder := range interest.Added {
+		if conn.Context().Err() == nil {
+			r.listeners[folder] = append(r.listeners[folder], conn)
+		}
+	}
+	for _, folder := range interest.Removed {
+		r.forget(conn, folder)
+	}
+}
+
+func (r *relay) forget(conn *rpc.Conn, folder uint64) {
+	if r.listeners[folder] = without(r.listeners[folder], conn); len(r.listeners[folder]) == 0 {
+		delete(r.listeners, folder)
+	}
+}
+
+// spread gives a message to this gateway and every other that listens for its folder.
+func (s *Server) spread(message *wire.Relay) {
+	s.relay.mu.RLock()
+	listeners := slices.Clone(s.relay.listeners[message.Folder])
+	s.relay.mu.RUnlock()
+	if len(listeners) > 0 {
+		if frame, err := wire.GatewayRelay.Encode(message); err == nil {
+			for _, conn := range listeners {
+				_ = conn.Send(frame) // A gateway that lags does without.
+			}
+		}
+	}
+	s.relayed(message)
+}
+
+func (s *Server) relayed(message *wire.Relay) {
+	for _, block := range message.Blocks {
+		if blockcodec.Check(block) == nil {
+			s.cache.addRider(message.Folder, block)
+		}
+	}
+	if message.Incoming == nil {
+		return
+	}
+	frame, err := wire.DeviceIncoming.Encode(message.Incoming)
+	for _, c := range s.members(message.Folder) {
+		if err == nil && c.device.peer.Name != message.Incoming.Device && c.conn.Backlog() < slowBacklog {
+			_ = c.conn.Send(frame)
+		}
+	}
+}
+
+// members lists the subscribers here that may read a folder.
+func (s *Server) members(folder uint64) (sessions []*session) {
+	sh := s.shardOf(folder)
+	if sh == nil || s.roster.checkLease() != nil {
+		return nil
+	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if f := sh.feeds[folder]; f != nil {
+		for _, sub := range f.subscribers {
+			if sub.session.device.current().check(folder, wire.Permission_READ) == nil {
+				sessions = append(sessions, sub.session)
+			}
+		}
+	}
+	return sessions
+}

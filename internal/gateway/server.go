@@ -1,0 +1,184 @@
+// Package gateway stands between devices and the other servers. It checks
+// permissions, confirms blocks before proposing a commit, and fans each shard's
+// log out to subscribers. It keeps nothing durable.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/clock"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	defaultCacheBytes = 1280 << 20
+	// workTimeout ends a request that the servers behind cannot finish. It is
+	// long, because a gateway that has lost touch says so much sooner.
+	workTimeout = 30 * time.Second
+	retryPause  = 50 * time.Millisecond
+)
+
+// Config describes one gateway.
+type Config struct {
+	Name   string
+	Seeds  []string // Addresses of metadata servers.
+	Dialer rpc.Dialer
+	// CacheBytes is the memory for large blocks that many members are fetching. Zero means 1.25 GiB.
+	CacheBytes int
+	Limits     Limits       // Zero fields take their defaults.
+	Clock      clock.Clock  // time.Now if nil.
+	Logger     *slog.Logger // slog.Default() if nil.
+	Registerer prometheus.Registerer
+}
+
+// Server is one gateway.
+type Server struct {
+	cfg     Config
+	log     *slog.Logger
+	meta    *metaclient.Client
+	blocks  *blockclient.Client
+	metrics *metrics
+	cache   *cache
+	load    *load
+	roster  roster
+	relay   relay
+
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.RWMutex
+	shards   map[uint32]*shard
+	gateways []string // The addresses that devices are told of.
+}
+
+// Open returns a gateway, which serves once Run has reached the cluster.
+func Open(cfg Config) (*Server, error) {
+	if len(cfg.Seeds) == 0 {
+		return nil, errors.New("a gateway needs the address of a metadata server")
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	cfg.Limits = cfg.Limits.withDefaults()
+	s := &Server{
+		cfg:    cfg,
+		log:    cmp.Or(cfg.Logger, slog.Default()),
+		meta:   metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}),
+		cache:  newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
+		load:   newLoad(),
+		shards: map[uint32]*shard{},
+	}
+	s.life, s.stop = context.WithCancel(context.Background())
+	s.blocks = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: s.meta.Map, Registerer: cfg.Registerer})
+	s.roster.devices = map[string][]*device{}
+	s.relay.init(s)
+	s.metrics = newMetrics(s)
+	return s, nil
+}
+
+// Register adds the gateway's calls, and its admission control, to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	mux.Admit = s.admit
+	wire.GatewayHello.Handle(mux, serve(s, s.hello))
+	wire.GatewaySubscribe.Handle(mux, s.subscribe)
+	wire.GatewayCommit.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.commit))
+	wire.GatewayMissing.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.missing))
+	wire.GatewayPut.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.put))
+	wire.GatewayGet.Handle(mux, serveFolder(s, wire.Permission_READ, s.get))
+	wire.GatewaySnapshot.Handle(mux, serveFolder(s, wire.Permission_READ, inBackground(s, s.meta.Snapshot)))
+	wire.GatewayHistory.Handle(mux, serveFolder(s, wire.Permission_READ, inBackground(s, s.meta.History)))
+	wire.GatewayRewind.Handle(mux, serveFolder(s, wire.Permission_READ, inBackground(s, s.meta.Rewind)))
+	wire.GatewayHeads.Handle(mux, serve(s, s.heads))
+	wire.GatewayReport.Handle(mux, serve(s, s.report))
+	wire.GatewayRenew.Handle(mux, s.certificate)
+	wire.GatewayEnrol.Handle(mux, s.certificate)
+
+	wire.GatewayInterest.Handle(mux, s.relay.noteInterest)
+	wire.GatewayFresh.Handle(mux, s.reportFresh)
+	wire.GatewaySupply.Handle(mux, s.supplyPeer)
+	wire.GatewayWant.Handle(mux, s.restore)
+	wire.GatewayObserve.Handle(mux, s.stats)
+}
+
+// Run follows the cluster until ctx ends, then closes everything.
+func (s *Server) Run(ctx context.Context) error {
+	context.AfterFunc(ctx, s.stop)
+	s.workers.Go(s.watchFreshness)
+	s.watchControl()
+	s.meta.Close()
+	s.blocks.Close()
+	s.workers.Wait()
+	return nil
+}
+
+// Ready returns nil while the gateway hears from the control group and every shard.
+func (s *Server) Ready() error {
+	if err := s.roster.checkLease(); err != nil {
+		return err
+	}
+	if _, stale := s.freshness(); len(stale) > 0 {
+		return fmt.Errorf("no word from the leaders of metadata groups %v", stale)
+	}
+	return nil
+}
+
+// adoptMap follows new shards and gateways, and reports whether devices should hear of it.
+func (s *Server) adoptMap(m *wire.ClusterMap) bool {
+	var addresses, others []string
+	for _, server := range m.GetServers() {
+		if server.Role == "gateway" && server.State == wire.Server_ACTIVE {
+			addresses = append(addresses, server.Address)
+		}
+		if server.Role == "gateway" && server.Name != s.cfg.Name {
+			others = append(others, server.Address)
+		}
+	}
+	s.relay.setPeers(others)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range metaclient.Shards(m) {
+		if s.shards[id] == nil {
+			s.shards[id] = s.followShard(id)
+		}
+	}
+	changed := !slices.Equal(addresses, s.gateways)
+	s.gateways = addresses
+	return changed
+}
+
+// shardOf returns nil for a folder id that no shard could have issued.
+func (s *Server) shardOf(folder uint64) *shard {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.shards[wire.ShardOf(folder)]
+}
+
+func (s *Server) allShards() []*shard {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Values(s.shards))
+}
+
+// pause reports whether ctx outlasted the wait.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

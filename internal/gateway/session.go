@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const maxBuildBytes = 128
+
+// session is one connection from a device.
+type session struct {
+	server *Server
+	conn   *rpc.Conn
+	device *device
+	since  time.Time
+	hello  atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
+
+	mu            sync.Mutex
+	subscriptions map[uint64]*subscription
+}
+
+// sessionOf is first called on the connection's reading goroutine.
+func (s *Server) sessionOf(conn *rpc.Conn) (*session, error) {
+	if c, ok := conn.Session.Load().(*session); ok {
+		return c, nil
+	}
+	c := &session{server: s, conn: conn, since: time.Now()}
+	if err := s.roster.enter(c, s.cfg.Limits); err != nil {
+		s.metrics.refused("device_connections")
+		return nil, err
+	}
+	conn.Session.Store(c)
+	context.AfterFunc(conn.Context(), func() {
+		s.roster.leave(c)
+		c.dropIf(func(uint64) bool { return true })
+	})
+	return c, nil
+}
+
+// handler serves a device whose standing has been checked.
+type handler[Request, Reply any] func(context.Context, *session, *Request) (*Reply, error)
+
+// serve lets only an enrolled, unrevoked device through.
+func serve[Request, Reply any](s *Server, handle handler[Request, Reply]) func(context.Context, *rpc.Conn, *Request) (*Reply, error) {
+	return func(ctx context.Context, conn *rpc.Conn, request *Request) (*Reply, error) {
+		ctx, cancel := context.WithTimeout(ctx, workTimeout)
+		defer cancel()
+		c := conn.Session.Load().(*session)
+		if _, err := s.authorize(ctx, c.device); err != nil {
+			if rpc.CodeOf(err) == rpc.Denied {
+				conn.Refuse(err)
+			}
+			return nil, err
+		}
+		return handle(ctx, c, request)
+	}
+}
+
+// serveFolder also checks the permission on the request's folder: before the
+// work, and again before its result leaves.
+func serveFolder[Request, Reply any, P interface {
+	*Request
+	GetFolder() uint64
+}](s *Server, need wire.Permission, handle handler[Request, Reply]) func(context.Context, *rpc.Conn, *Request) (*Reply, error) {
+	return serve(s, func(ctx context.Context, c *session, request *Request) (*Reply, error) {
+		folder := P(request).GetFolder()
+		if err := s.permits(c.device, folder, need); err != nil {
+			return nil, err
+		}
+		reply, err := handle(ctx, c, request)
+		if err == nil {
+			err = s.permits(c.device, folder, wire.Permission_READ)
+		}
+		return reply, err
+	})
+}
+
+func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
+	c.hello.Store(&wire.HelloRequest{Build: string([]byte(request.Build)[:min(len(request.Build), maxBuildBytes)])})
+	c.welcome()
+	return &wire.Empty{}, nil
+}
+
+// welcome tells the device how things stand, which makes it subscribe afresh.
+// If its access is being read again, the welcome follows that.
+func (c *session) welcome() {
+	s := c.server
+	s.mu.RLock()
+	gateways := s.gateways
+	s.mu.RUnlock()
+	c.mu.Lock() // An older welcome must not overtake a newer one.
+	defer c.mu.Unlock()
+	a := c.device.current()
+	if a == nil || a.refusal != nil || c.hello.Load() == nil {
+		return
+	}
+	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: s.failsDevice(a)}) != nil {
+		c.conn.Close()
+	}
+}
+
+// enforce brings the connection into line with new access.
+func (c *session) enforce(a *access) {
+	if a.refusal != nil {
+		c.conn.Refuse(a.refusal)
+		return
+	}
+	c.dropIf(func(folder uint64) bool { return a.check(folder, wire.Permission_READ) != nil })
+	c.welcome()
+}
+
+// subscribe runs on the reading goroutine, so it never waits. It ignores what
+// it may not serve now, because a welcome follows whenever that changes.
+func (s *Server) subscribe(conn *rpc.Conn, request *wire.SubscribeRequest) {
+	c, ok := conn.Session.Load().(*session)
+	if !ok || c.hello.Load() == nil {
+		conn.Refuse(rpc.Errorf(rpc.Invalid, "a subscription came before the hello"))
+		return
+	}
+	if !c.device.requests.AllowN(time.Now(), 1+min(len(request.Subscriptions)/16, s.cfg.Limits.DeviceRate)) {
+		conn.Refuse(s.refuse("device_rate", "the device is over its limit of %d requests a second", s.cfg.Limits.DeviceRate))
+		return
+	}
+	if len(request.Drop) > 0 {
+		slices.Sort(request.Drop)
+		c.dropIf(func(folder uint64) bool {
+			_, listed := slices.BinarySearch(request.Drop, folder)
+			return listed
+		})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, wanted := range request.Subscriptions {
+		folder := wanted.GetFolder()
+		shard := s.shardOf(folder)
+		if shard == nil || s.permits(c.device, folder, wire.Permission_READ) != nil || conn.Context().Err() != nil {
+			continue
+		}
+		if c.subscriptions == nil {
+			c.subscriptions = map[uint64]*subscription{}
+		}
+		if c.subscriptions[folder] == nil {
+			c.subscriptions[folder] = shard.attach(c, folder)
+		}
+		c.subscriptions[folder].restart(wanted.After)
+	}
+}
+
+func (c *session) dropIf(unwanted func(folder uint64) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for folder, sub := range c.subscriptions {
+		if unwanted(folder) {
+			sub.detach()
+			delete(c.subscriptions, folder)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/wire"
+)
+
+const (
+	headsBatch    = 1000
+	parallelGaps  = 8
+	sweepInterval = 5 * time.Second
+)
+
+// shard follows one metadata shard on behalf of every subscriber here.
+type shard struct {
+	server *Server
+	id     uint32
+	epoch  atomic.Uint64
+	heard  instant
+	failed atomic.Bool   // Stale here, and another gateway would do better.
+	wake   chan struct{} // Holds a token while doubtful is not empty.
+
+	mu       sync.Mutex // Also guards the feeds and their subscriptions.
+	feeds    map[uint64]*feed
+	doubtful map[*feed]struct{} // Feeds that may have missed a commit.
+}
+
+func (s *Server) followShard(id uint32) *shard {
+	sh := &shard{server: s, id: id, wake: make(chan struct{}, 1), feeds: map[uint64]*feed{}, doubtful: map[*feed]struct{}{}}
+	s.workers.Go(sh.mend)
+	s.workers.Go(func() {
+		for {
+			err := s.meta.Follow(s.life, id, sh.receive)
+			if !pause(s.life, retryPause) {
+				return
+			}
+			s.log.Warn("following a shard again", "shard", id, "error", err)
+		}
+	})
+	return sh
+}
+
+func (sh *shard) receive(event *wire.ShardEvent) {
+	if event.Ended {
+		return
+	}
+	sh.raiseEpoch(event.Epoch)
+	sh.heard.set(time.Now())
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if event.Started {
+		for _, f := range sh.feeds {
+			sh.doubt(f)
+		}
+	}
+	for _, commit := range event.Commits {
+		if f := sh.feeds[commit.Folder]; f != nil && !f.publish(commit.Revisions) {
+			sh.doubt(f)
+		}
+	}
+}
+
+func (sh *shard) raiseEpoch(epoch uint64) {
+	for old := sh.epoch.Load(); old < epoch && !sh.epoch.CompareAndSwap(old, epoch); {
+		old = sh.epoch.Load()
+	}
+}
+
+func (sh *shard) doubt(f *feed) {
+	sh.doubtful[f] = struct{}{}
+	select {
+	case sh.wake <- struct{}{}:
+	default:
+	}
+}
+
+// mend brings doubtful feeds up to the leader's position, until the gateway stops.
+func (sh *shard) mend() {
+	life := sh.server.life
+	sweep := time.NewTicker(sweepInterval)
+	defer sweep.Stop()
+	for {
+		select {
+		case <-life.Done():
+			return
+		case <-sweep.C:
+			sh.sweep()
+		case <-sh.wake:
+			sh.mu.Lock()
+			feeds := slices.Collect(maps.Keys(sh.doubtful))
+			sh.doubtful = map[*feed]struct{}{}
+			sh.mu.Unlock()
+			for batch := range slices.Chunk(feeds, headsBatch) {
+				for sh.readGaps(batch) != nil && pause(life, retryPause) {
+				}
+			}
+		}
+	}
+}
+
+func (sh *shard) sweep() {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, f := range sh.feeds {
+		f.forgetOld()
+	}
+}
+
+// readGaps costs one request for all the feeds that missed nothing.
+func (sh *shard) readGaps(feeds []*feed) error {
+	ctx, cancel := context.WithTimeout(sh.server.life, workTimeout)
+	defer cancel()
+	request := &wire.HeadsRequest{}
+	for _, f := range feeds {
+		request.Folders = append(request.Folders, f.folder)
+	}
+	reply, err := sh.server.meta.Heads(ctx, request)
+	if err != nil {
+		return err
+	}
+	var gaps errgroup.Group
+	gaps.SetLimit(parallelGaps)
+	for i, f := range feeds {
+		if !f.isAt(reply.Heads[i]) {
+			gaps.Go(func() error { return f.readGap(ctx, reply.Heads[i]) })
+		}
+	}
+	return gaps.Wait()
+}

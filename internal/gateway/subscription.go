@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// subscription is one connection's interest in one folder. It is live, or
+// waiting for a page of the log, or waiting for the device to ask again.
+// The shard's lock guards it.
+type subscription struct {
+	session *session
+	feed    *feed
+	live    bool
+	paging  bool         // A goroutine is at work on wanted.
+	wanted  *wire.Cursor // Where the device asked to restart; nil once it is answered.
+	behind  time.Time    // When it stopped being live.
+}
+
+func (sh *shard) attach(c *session, folder uint64) *subscription {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.feeds[folder]
+	if f == nil {
+		f = &feed{shard: sh, folder: folder, known: make(chan struct{})}
+		sh.feeds[folder] = f
+		sh.doubt(f)
+		sh.server.relay.setInterest(folder, true)
+	}
+	sub := &subscription{session: c, feed: f, behind: time.Now()}
+	f.subscribers = append(f.subscribers, sub)
+	return sub
+}
+
+func (sub *subscription) detach() {
+	f, sh := sub.feed, sub.feed.shard
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sub.live, sub.wanted = false, nil
+	if f.subscribers = without(f.subscribers, sub); len(f.subscribers) == 0 {
+		delete(sh.feeds, f.folder)
+		sh.server.relay.setInterest(f.folder, false)
+	}
+}
+
+// keepsUp reports whether the device may be sent more, given that the lease holds.
+func (sub *subscription) keepsUp() bool {
+	c := sub.session
+	return c.conn.Backlog() < slowBacklog && c.device.current().check(sub.feed.folder, wire.Permission_READ) == nil
+}
+
+func (sub *subscription) suspend() {
+	if sub.live {
+		sub.live, sub.behind = false, time.Now()
+	}
+}
+
+// fallBack ends live delivery, and has the device ask again from its cursor.
+func (sub *subscription) fallBack() {
+	sub.suspend()
+	sub.feed.shard.server.metrics.fallbacks.Inc()
+	sub.send(&wire.Update{More: true})
+}
+
+// send ends the connection if it cannot take a message that the device depends on.
+func (sub *subscription) send(update *wire.Update) {
+	update.Folder = sub.feed.folder
+	if wire.DeviceUpdate.Send(sub.session.conn, update) != nil {
+		sub.session.conn.Close()
+	}
+}
+
+func (sub *subscription) sendPage(page *wire.Update) {
+	s, device := sub.feed.shard.server, sub.session.device
+	if s.permits(device, sub.feed.folder, wire.Permission_READ) != nil {
+		sub.fallBack()
+		return
+	}
+	page.Blocks = s.cache.smallContent(sub.feed.folder, page.Revisions, device.peer.Name)
+	sub.send(page)
+	s.metrics.deliveries.Add(float64(len(page.Revisions)))
+}
+
+// restart delivers from after a cursor: at once if the feed can, or else from the shard.
+func (sub *subscription) restart(after *wire.Cursor) {
+	sub.feed.shard.mu.Lock()
+	defer sub.feed.shard.mu.Unlock()
+	sub.suspend()
+	sub.wanted = &wire.Cursor{Seq: after.GetSeq(), Revision: after.GetRevision()}
+	if !sub.join() && !sub.paging {
+		sub.paging = true
+		go sub.page()
+	}
+}
+
+// join makes the subscription live, if the feed remembers all that it missed.
+func (sub *subscription) join() bool {
+	missed, remembered := sub.feed.since(sub.wanted)
+	if !remembered || len(missed) > 0 && sub.session.conn.Backlog() >= slowBacklog {
+		return false
+	}
+	after := sub.wanted
+	sub.live, sub.wanted = true, nil
+	if len(missed) > 0 {
+		sub.sendPage(&wire.Update{After: after, Revisions: missed})
+	}
+	return true
+}
+
+// page answers the wanted cursor with one page of the log.
+func (sub *subscription) page() {
+	f, conn := sub.feed, sub.session.conn
+	select {
+	case <-f.known:
+	case <-conn.Context().Done():
+	}
+	f.shard.mu.Lock()
+	defer f.shard.mu.Unlock()
+	for conn.Context().Err() == nil && sub.wanted != nil && !sub.join() {
+		after, headBefore := sub.wanted, f.head
+		f.shard.mu.Unlock()
+		reply, err := sub.readLog(after)
+		if err != nil {
+			pause(conn.Context(), max(retryPause, rpc.AsError(err).RetryAfter))
+		}
+		f.shard.mu.Lock()
+		if err == nil && sub.wanted == after {
+			sub.answer(reply, headBefore)
+		}
+	}
+	sub.paging = false
+}
+
+func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
+	c := sub.session
+	if err := c.conn.WaitForBacklog(c.conn.Context(), slowBacklog/8); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.conn.Context(), workTimeout)
+	defer cancel()
+	return inBackground(c.server, c.server.meta.Log)(ctx, c, &wire.LogRequest{Folder: sub.feed.folder, After: after})
+}
+
+// answer sends a page that was read when the feed had reached headBefore.
+func (sub *subscription) answer(reply *wire.LogReply, headBefore *wire.Cursor) {
+	f := sub.feed
+	page := &wire.Update{After: sub.wanted, Revisions: reply.Revisions, NeedsSnapshot: reply.NeedsSnapshot, More: reply.More}
+	end := sub.wanted
+	if len(reply.Revisions) > 0 {
+		end = cursorOf(reply.Revisions)
+	}
+	sub.wanted = nil
+	switch {
+	case reply.More || reply.NeedsSnapshot:
+	case end.Seq > f.head.Seq:
+		// The feed is behind the device, which will skip what it sees twice.
+		sub.live = true
+	case end.Seq < headBefore.Seq:
+		// The log ends before a position that the feed has seen: it was rolled back.
+		f.shard.doubt(f)
+		page.More = true
+	default:
+		missed, remembered := f.since(end)
+		page.Revisions = append(page.Revisions, missed...)
+		sub.live, page.More = remembered, !remembered
+	}
+	sub.sendPage(page)
+}

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// parallelStores bounds the memory that one request's patches and compressed blocks can expand to.
+const parallelStores = 4
+
+func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingRequest) (*wire.MissingReply, error) {
+	if len(request.Hashes)%wire.HashSize != 0 {
+		return nil, errHashSize
+	}
+	sh, err := s.servingShard(request.Folder)
+	if err != nil {
+		return nil, err
+	}
+	hashes := wire.SplitHashes(request.Hashes)
+	missing, err := s.blocks.Confirm(ctx, request.Folder, sh.epoch.Load(), hashes)
+	if err != nil {
+		return nil, err
+	}
+	s.cache.giveReceipts(request.Folder, c.device, except(slices.Clone(hashes), missing))
+	return &wire.MissingReply{Hashes: wire.JoinHashes(missing)}, nil
+}
+
+func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequest) (*wire.Empty, error) {
+	folder := request.Folder
+	if err := checkBlocks(request.Blocks); err != nil {
+		return nil, err
+	}
+	sh, err := s.servingShard(folder)
+	if err != nil {
+		return nil, err
+	}
+	lengths := map[wire.Hash]int{}
+	baseless, err := s.store(ctx, folder, sh.epoch.Load(), request.Blocks, lengths)
+	if err != nil {
+		return nil, err
+	}
+	if len(baseless) > 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "the base of the patch for block %s is gone: send it whole", baseless[0])
+	}
+	hashes := hashesOf(request.Blocks)
+	s.cache.giveReceipts(folder, c.device, hashes)
+	if request.Upload != 0 && len(hashes) == 1 {
+		s.spread(&wire.Relay{Folder: folder, Incoming: &wire.Incoming{
+			Folder: folder, Upload: request.Upload, Index: request.Index,
+			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name,
+		}})
+	}
+	return &wire.Empty{}, nil
+}
+
+var errHashSize = rpc.Errorf(rpc.Invalid, "a hash must be %d bytes", wire.HashSize)
+
+func checkBlocks(blocks []*wire.Block) error {
+	if len(blocks) > wire.MaxBlockBatch {
+		return rpc.Errorf(rpc.Invalid, "%d blocks are over the limit of %d in a request", len(blocks), wire.MaxBlockBatch)
+	}
+	for _, block := range blocks {
+		if err := blockcodec.Check(block); err != nil {
+			return rpc.Errorf(rpc.Invalid, "%v", err)
+		}
+	}
+	return nil
+}
+
+// storing is one request's blocks on their way to the block servers.
+type storing struct {
+	server        *Server
+	folder, epoch uint64
+
+	mu       sync.Mutex
+	lengths  map[wire.Hash]int
+	baseless []wire.Hash
+}
+
+// store checks blocks and makes them durable. A block must have the length
+// that lengths gives it, if any; otherwise its length is noted there. It
+// returns the patched blocks whose base cannot be had.
+func (s *Server) store(ctx context.Context, folder, epoch uint64, blocks []*wire.Block, lengths map[wire.Hash]int) ([]wire.Hash, error) {
+	job := &storing{server: s, folder: folder, epoch: epoch, lengths: lengths}
+	batches := batchBlocks(blocks, lengths)
+	if len(batches) == 1 {
+		err := job.storeBatch(ctx, batches[0])
+		return job.baseless, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelStores)
+	for _, batch := range batches {
+		group.Go(func() error { return job.storeBatch(ctx, batch) })
+	}
+	err := group.Wait()
+	return job.baseless, err
+}
+
+// batchBlocks cuts blocks into runs that expand to about one full block.
+func batchBlocks(blocks []*wire.Block, lengths map[wire.Hash]int) (batches [][]*wire.Block) {
+	start, bytes := 0, 0
+	for i, block := range blocks {
+		length, known := lengths[wire.Hash(block.Hash)]
+		if !known {
+			length = blockcodec.LengthBound(block)
+		}
+		if bytes += length; bytes >= wire.BlockSize || i == len(blocks)-1 {
+			batches, start, bytes = append(batches, blocks[start:i+1]), i+1, 0
+		}
+	}
+	return batches
+}
+
+func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error {
+	s, bytes := job.server, 0
+	var plain []blockclient.Block
+	var riders []*wire.Block
+	for _, block := range blocks {
+		data, err := job.decode(ctx, block)
+		if err != nil {
+			return err
+		}
+		if data == nil {
+			continue
+		}
+		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
+		plain, bytes = append(plain, blockclient.Block{Hash: key.hash, Data: data}), bytes+len(data)
+		if len(block.Data) <= wire.MaxInlineBytes {
+			riders = append(riders, block)
+		} else if block.Patch == nil {
+			s.cache.add(key, block, len(s.members(job.folder)))
+		}
+	}
+	if len(riders) > 0 {
+		s.spread(&wire.Relay{Folder: job.folder, Blocks: riders})
+	}
+	s.metrics.storedBytes.Add(float64(bytes))
+	return s.blocks.Put(ctx, job.folder, job.epoch, plain...)
+}
+
+// decode returns nil for a patch that the device has to replace with the whole block.
+func (job *storing) decode(ctx context.Context, block *wire.Block) (data []byte, err error) {
+	hash := wire.Hash(block.Hash)
+	var base []byte
+	if block.Patch != nil {
+		base, err = job.server.readPlain(ctx, job.folder, wire.Hash(block.Patch.Base))
+	}
+	if err == nil {
+		if data, err = blockcodec.Decode(block, base); err != nil {
+			return nil, rpc.Errorf(rpc.Corrupt, "%v", err)
+		}
+	}
+	job.mu.Lock()
+	defer job.mu.Unlock()
+	want, known := job.lengths[hash]
+	switch {
+	case err != nil:
+		job.baseless = append(job.baseless, hash)
+		return nil, nil
+	case len(data) == 0, known && len(data) != want:
+		return nil, rpc.Errorf(rpc.Invalid, "block %s has %d bytes, which does not fit its file's size", hash, len(data))
+	}
+	job.lengths[hash] = len(data)
+	return data, nil
+}
