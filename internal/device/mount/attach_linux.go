@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,28 +19,28 @@ const (
 )
 
 // attach mounts an empty file system on dir and returns the descriptor that
-// the kernel sends its requests to.
-func attach(dir string) (int, error) {
+// the kernel sends its requests to. The mount table shows state as its source.
+func attach(state, dir string) (int, error) {
 	if _, err := os.Stat(fuseDevice); err != nil {
 		return -1, fmt.Errorf("FUSE is missing (%w): install the fuse3 package and run `modprobe fuse`; in a container, pass --device /dev/fuse --cap-add SYS_ADMIN", err)
 	}
 	options := fmt.Sprintf("default_permissions,max_read=%d", maxTransfer)
 	if os.Geteuid() != 0 {
-		return attachAsUser(dir, options)
+		return attachAsUser(state, dir, options)
 	}
 	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, fmt.Errorf("open %s: %w", fuseDevice, err)
 	}
 	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
-	if err := unix.Mount(fsName, dir, fsType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
+	if err := unix.Mount(state, dir, fsType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
 		return -1, errors.Join(err, unix.Close(fd))
 	}
 	return fd, nil
 }
 
 // attachAsUser has the setuid helper mount, and receives the descriptor from it.
-func attachAsUser(dir, options string) (int, error) {
+func attachAsUser(state, dir, options string) (int, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return -1, err
@@ -50,7 +48,8 @@ func attachAsUser(dir, options string) (int, error) {
 	ours, theirs := os.NewFile(uintptr(pair[0]), "ours"), os.NewFile(uintptr(pair[1]), "theirs")
 	defer ours.Close()
 	defer theirs.Close()
-	helper := exec.Command(fusermount, "-o", options+",noatime,fsname="+fsName+",subtype="+fsName, "--", dir)
+	source := strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(state)
+	helper := exec.Command(fusermount, "-o", options+",noatime,fsname="+source+",subtype="+fsName, "--", dir)
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := runHelper(helper); err != nil {
 		return -1, err
@@ -83,38 +82,6 @@ func runHelper(helper *exec.Cmd) error {
 		return errors.New(fusermount + " is missing: install the fuse3 package")
 	case err != nil:
 		return fmt.Errorf("%s (%w)", bytes.TrimSpace(output), err)
-	}
-	return nil
-}
-
-// mountsAt lists Vouch's mounts on dir without touching dir, which would fail
-// or hang if its device is dead.
-func mountsAt(dir string) ([]*mountinfo.Info, error) {
-	parent, err := filepath.EvalSymlinks(filepath.Dir(dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	dir = filepath.Join(parent, filepath.Base(dir))
-	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
-		return m.Mountpoint != dir || m.FSType != fsType, false
-	})
-}
-
-// Clear removes the mount that a dead device left on dir. It also frees a
-// killed device that the kernel holds back, waiting on its own mount.
-func Clear(dir string) error {
-	mounts, err := mountsAt(dir)
-	if err != nil {
-		return err
-	}
-	for _, m := range mounts {
-		// Root's forced unmount does this too, so failure here is no obstacle.
-		_ = os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", m.Minor), []byte("1"), 0)
-		if err := detach(m.Mountpoint); err != nil {
-			return fmt.Errorf("clear the dead mount on %s: %w", dir, err)
-		}
 	}
 	return nil
 }

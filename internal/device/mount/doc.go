@@ -4,3 +4,6 @@
 // The core needs a Mount before it opens, to report changes to, so a Mount is
 // made in two steps: New, then Serve.
 package mount
+
+// Point is a device's mount, as the system lists it.
+type Point struct{ State, Dir string }

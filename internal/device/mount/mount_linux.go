@@ -17,22 +17,22 @@ import (
 type Mount struct {
 	*invalidator
 	*processes
-	dir    string
-	loop   *loop
-	cancel context.CancelFunc
+	state, dir string
+	loop       *loop
+	cancel     context.CancelFunc
 }
 
-// New prepares a mount on dir, which must be an absolute path.
-func New(dir string) *Mount {
-	return &Mount{invalidator: newInvalidator(), processes: newProcesses(), dir: dir}
+// New prepares a mount on dir for the device in state. Both paths are absolute.
+func New(state, dir string) *Mount {
+	return &Mount{invalidator: newInvalidator(), processes: newProcesses(), state: state, dir: dir}
 }
 
 // Serve mounts the core, and returns once applications can use it.
 func (m *Mount) Serve(core *files.Core) error {
-	if err := checkEmpty(m.dir); err != nil {
+	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return err
 	}
-	device, err := attach(m.dir)
+	device, err := attach(m.state, m.dir)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", m.dir, err)
 	}
@@ -60,18 +60,6 @@ func (m *Mount) Serve(core *files.Core) error {
 		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
 	}
 	return nil
-}
-
-// checkEmpty keeps a mount from hiding files that someone believes are synced.
-func checkEmpty(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(dir)
-	if err == nil && len(entries) > 0 {
-		return fmt.Errorf("%s already holds %q, which mounting would hide: move it away, and copy it in once Vouch runs", dir, entries[0].Name())
-	}
-	return err
 }
 
 // declinePolling makes the kernel learn now that files here cannot be polled.

@@ -19,10 +19,16 @@ type Mount struct {
 }
 
 // New returns a Mount whose Serve fails.
-func New(string) *Mount { return &Mount{} }
+func New(_, _ string) *Mount { return &Mount{} }
 
 // Clear has nothing to do.
-func Clear(string) error { return errUnsupported }
+func Clear(_, _ string) error { return nil }
+
+// FreeKilled has nothing to do.
+func FreeKilled(_, _ string, _ int) error { return nil }
+
+// List finds no mounts.
+func List() ([]Point, error) { return nil, nil }
 
 // Serve fails.
 func (*Mount) Serve(*files.Core) error { return errUnsupported }

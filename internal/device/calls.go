@@ -1,0 +1,106 @@
+package device
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/local"
+	"vouch/internal/device/quarantine"
+)
+
+// RevisionRequest names one revision of a path.
+type RevisionRequest struct{ Path, Revision string }
+
+// What commands ask of a running device. Paths start with the folder's name.
+const (
+	CallWait       local.Call[local.None, local.None]        = "wait"
+	CallStatus     local.Call[local.None, Status]            = "status"
+	CallPause      local.Call[bool, local.None]              = "pause"
+	CallLimits     local.Call[Limits, Limits]                = "limits"
+	CallLog        local.Call[string, []Version]             = "log"
+	CallCat        local.Call[RevisionRequest, local.None]   = "cat"
+	CallRestore    local.Call[RevisionRequest, local.None]   = "restore"
+	CallPlanRewind local.Call[RewindRequest, Plan]           = "plan rewind"
+	CallRewind     local.Call[Plan, []files.Problem]         = "rewind"
+	CallAccept     local.Call[string, local.None]            = "accept"
+	CallDiscard    local.Call[string, local.None]            = "discard"
+	CallScrub      local.Call[local.None, files.ScrubReport] = "scrub"
+	CallPin        local.Call[string, local.None]            = "pin"
+	CallUnpin      local.Call[string, local.None]            = "unpin"
+	CallEvict      local.Call[string, int64]                 = "evict"
+	CallConflicts  local.Call[local.None, []files.Conflict]  = "conflicts"
+	CallQuarantine local.Call[local.None, []quarantine.Item] = "quarantine"
+	CallDrop       local.Call[string, local.None]            = "drop"
+	CallProbe      local.Call[local.None, time.Duration]     = "probe"
+)
+
+func (d *Device) calls() local.Mux {
+	mux := local.Mux{}
+	query(d, mux, CallStatus, func(context.Context, local.None, *local.Stream) (Status, error) { return d.Status(), nil })
+	query(d, mux, CallConflicts, func(context.Context, local.None, *local.Stream) ([]files.Conflict, error) {
+		return d.core.Conflicts(), nil
+	})
+	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
+		return d.core.Quarantine().List()
+	})
+	query(d, mux, CallLimits, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
+		return d.SetLimits(limits)
+	})
+	query(d, mux, CallLog, func(ctx context.Context, path string, _ *local.Stream) ([]Version, error) { return d.Log(ctx, path) })
+	query(d, mux, CallPlanRewind, func(ctx context.Context, request RewindRequest, _ *local.Stream) (Plan, error) {
+		return d.PlanRewind(ctx, request)
+	})
+	query(d, mux, CallRewind, func(ctx context.Context, plan Plan, s *local.Stream) ([]files.Problem, error) {
+		return d.Rewind(ctx, plan, s.Progress)
+	})
+	query(d, mux, CallScrub, func(ctx context.Context, _ local.None, s *local.Stream) (files.ScrubReport, error) {
+		return d.core.Scrub(ctx, s.Progress)
+	})
+	query(d, mux, CallEvict, func(_ context.Context, path string, _ *local.Stream) (int64, error) { return d.core.Evict(path) })
+	query(d, mux, CallProbe, func(ctx context.Context, _ local.None, _ *local.Stream) (time.Duration, error) {
+		return d.syncer.Probe(ctx)
+	})
+
+	order(d, mux, CallWait, func(ctx context.Context, _ local.None, _ *local.Stream) error { return d.syncer.Wait(ctx) })
+	order(d, mux, CallPause, func(_ context.Context, paused bool, _ *local.Stream) error {
+		if paused {
+			d.Pause()
+		} else {
+			d.Resume() //nolint:contextcheck // Syncing outlives the command.
+		}
+		return nil
+	})
+	order(d, mux, CallCat, func(ctx context.Context, r RevisionRequest, s *local.Stream) error {
+		return d.Cat(ctx, r.Path, r.Revision, s, s.Progress)
+	})
+	order(d, mux, CallRestore, func(ctx context.Context, r RevisionRequest, _ *local.Stream) error {
+		return d.Restore(ctx, r.Path, r.Revision)
+	})
+	order(d, mux, CallAccept, func(ctx context.Context, path string, _ *local.Stream) error { return d.core.Accept(ctx, path) })
+	order(d, mux, CallDiscard, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Discard(path) })
+	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
+		return d.core.Pin(ctx, path, s.Progress)
+	})
+	order(d, mux, CallUnpin, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Unpin(path) })
+	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.core.Quarantine().Drop(id) })
+	return mux
+}
+
+// query serves a call in step with the mount.
+func query[Request, Reply any](d *Device, mux local.Mux, call local.Call[Request, Reply], serve func(context.Context, Request, *local.Stream) (Reply, error)) {
+	call.Handle(mux, func(ctx context.Context, request Request, stream *local.Stream) (reply Reply, err error) {
+		err = d.settled(ctx, func() error {
+			reply, err = serve(ctx, request, stream)
+			return err
+		})
+		return reply, err
+	})
+}
+
+// order is query for a call that has no reply.
+func order[Request any](d *Device, mux local.Mux, call local.Call[Request, local.None], serve func(context.Context, Request, *local.Stream) error) {
+	query(d, mux, call, func(ctx context.Context, request Request, stream *local.Stream) (local.None, error) {
+		return false, serve(ctx, request, stream)
+	})
+}

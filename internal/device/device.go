@@ -1,0 +1,244 @@
+// Package device assembles the client: a core on a disk, a mount above it, a
+// syncer beside it, and a socket for commands.
+//
+// A state directory holds, besides what the core keeps there:
+//
+//	device.toml    settings
+//	identity.pem   the device's key and certificate
+//	gateways.toml  gateways heard of since enrolment
+//	device.lock    held by the running device
+//	device.sock    where commands reach it
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/device/files"
+	"vouch/internal/device/local"
+	"vouch/internal/device/mount"
+	"vouch/internal/device/syncer"
+	"vouch/internal/disk"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+)
+
+// Config says which device to run. Only State is required; the rest are seams.
+type Config struct {
+	// State is a real directory that Enrol has prepared.
+	State string
+	// Disk holds the files, the index, drafts and quarantine. Nil means State.
+	Disk disk.FS
+	// Unmounted leaves FUSE out. Applications then call Core.
+	Unmounted bool
+	// Processes describes those applications. A mount brings its own.
+	Processes files.Processes
+	// Network is as for rpc.Dialer.
+	Network func(ctx context.Context, address string) (net.Conn, error)
+	Clock   clock.Clock
+	Random  io.Reader
+	Logger  *slog.Logger
+	Build   string
+}
+
+// Device is a running client.
+type Device struct {
+	state       string
+	mountDir    string
+	build       string
+	clock       clock.Clock
+	log         *slog.Logger
+	credentials *identity.Credentials
+	core        *files.Core
+	syncer      *syncer.Syncer
+	mount       *mount.Mount // Nil if unmounted.
+	hidden      string       // A name beneath the mount point.
+	closers     []func() error
+
+	mu       sync.Mutex
+	settings Settings
+}
+
+// Run runs a device until ctx ends or someone unmounts it.
+func Run(ctx context.Context, cfg Config) error {
+	d, err := Open(cfg) //nolint:contextcheck // It ends by Close, in order.
+	if err != nil {
+		return err
+	}
+	var unmounted <-chan struct{}
+	if d.mount != nil {
+		unmounted = d.mount.Ended()
+	}
+	d.log.Info("running", "mount", d.mountDir)
+	select {
+	case <-ctx.Done():
+	case <-unmounted:
+		d.log.Info("unmounted from outside, so stopping")
+	}
+	return d.Close()
+}
+
+// Open starts a device. It needs no network, and returns once files can be used.
+func Open(cfg Config) (*Device, error) {
+	d := &Device{build: cfg.Build, clock: cfg.Clock}
+	if d.clock == nil {
+		d.clock = time.Now
+	}
+	if err := d.open(cfg); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Device) open(cfg Config) (err error) {
+	if d.state, err = filepath.Abs(cfg.State); err != nil {
+		return err
+	}
+	if d.settings, err = LoadSettings(d.state); err != nil {
+		return err
+	}
+	if d.credentials, err = identity.LoadCredentials(d.state); err != nil {
+		return err
+	}
+	d.mountDir, d.log = d.settings.Mount, cmp.Or(cfg.Logger, slog.Default()).With("device", d.Name())
+	lock, err := lockState(d.state, d.mountDir)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, lock.Close)
+	d.syncer = syncer.New(syncer.Config{
+		Gateways: d.knownGateways(), Build: cfg.Build, Logger: d.log, OnGateways: d.rememberGateways,
+		Dialer: rpc.Dialer{Credentials: d.credentials, Network: cfg.Network},
+	})
+	d.syncer.SetLimits(d.settings.UploadLimit.Bytes, d.settings.DownloadLimit.Bytes)
+	if err := d.openCore(cfg); err != nil {
+		return err
+	}
+	d.syncer.Start(d.core)
+	d.closers = append(d.closers, func() error { d.syncer.Pause(); return nil })
+	if d.mount != nil {
+		if err := mount.Clear(d.state, d.mountDir); err != nil {
+			return err
+		}
+		d.hidden = hiddenBy(d.mountDir)
+		if err := d.mount.Serve(d.core); err != nil {
+			return err
+		}
+		d.closers = append(d.closers, d.mount.Close)
+	}
+	return d.startServing()
+}
+
+func (d *Device) openCore(cfg Config) (err error) {
+	coreConfig := files.Config{
+		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes,
+		Clock: d.clock, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
+	}
+	if cfg.Disk == nil {
+		dir, err := disk.Open(d.state)
+		if err != nil {
+			return err
+		}
+		coreConfig.Disk, d.closers = dir, append(d.closers, dir.Close)
+	}
+	if !cfg.Unmounted {
+		d.mount = mount.New(d.state, d.mountDir)
+		coreConfig.Kernel, coreConfig.Processes = d.mount, d.mount
+	}
+	if d.core, err = files.Open(coreConfig); err != nil {
+		return fmt.Errorf("open %s: %w", d.state, err)
+	}
+	d.closers = append(d.closers, d.core.Close)
+	return nil
+}
+
+func (d *Device) startServing() error {
+	listener, err := local.Listen(d.state)
+	if err != nil {
+		return fmt.Errorf("listen for commands: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { local.Serve(ctx, listener, d.calls()) })
+	workers.Go(func() { d.renewCertificate(ctx) })
+	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); return nil })
+	return nil
+}
+
+// Close unmounts, disconnects, and makes everything durable.
+func (d *Device) Close() error {
+	var err error
+	for _, closer := range slices.Backward(d.closers) {
+		err = errors.Join(err, closer())
+	}
+	d.closers = nil
+	return err
+}
+
+// Name returns the name that the device enrolled under.
+func (d *Device) Name() string { return d.credentials.Peer().Name }
+
+// Core returns the file system.
+func (d *Device) Core() *files.Core { return d.core }
+
+// Pause disconnects from the servers until Resume or a restart.
+func (d *Device) Pause() { d.syncer.Pause() }
+
+// Resume undoes Pause.
+func (d *Device) Resume() { d.syncer.Resume() }
+
+// Wait returns once earlier saves are acknowledged, earlier revisions can be
+// read here, and repairs are done.
+func (d *Device) Wait(ctx context.Context) error {
+	return d.settled(ctx, func() error { return d.syncer.Wait(ctx) })
+}
+
+// settled runs a command so that it sees every file closed before it, and
+// applications see its effects as soon as it returns.
+func (d *Device) settled(ctx context.Context, command func() error) error {
+	if d.mount == nil {
+		return command()
+	}
+	if err := d.mount.Settle(ctx); err != nil {
+		return err
+	}
+	err := command()
+	return cmp.Or(err, d.mount.Settle(ctx))
+}
+
+// Status is what `vouch status` shows.
+type Status struct {
+	Device string `json:"device"`
+	Mount  string `json:"mount"`
+	Build  string `json:"build"`
+	syncer.Connection
+	files.Status
+	Folders []string `json:"folders"`
+}
+
+// Status reports on the files and the connection.
+func (d *Device) Status() Status {
+	connection, problems := d.syncer.Status()
+	status := Status{Device: d.Name(), Mount: d.mountDir, Build: d.build, Connection: connection, Status: d.core.Status()}
+	if d.hidden != "" {
+		problems = append(problems, files.Problem{
+			Path:    filepath.Join(d.mountDir, d.hidden),
+			Message: "was put there while Vouch was not running, so it is hidden and not synced: stop Vouch, move it out, and copy it in again",
+		})
+	}
+	status.Problems = append(problems, status.Problems...)
+	for _, folder := range d.core.Subscriptions() {
+		status.Folders = append(status.Folders, folder.Name)
+	}
+	return status
+}

@@ -1,0 +1,120 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"vouch/internal/config"
+	"vouch/internal/disk"
+	"vouch/internal/identity"
+	"vouch/internal/link"
+	"vouch/internal/rpc"
+)
+
+// pendingKeyFile keeps the key of an enrolment in progress. A token binds to
+// the first key it meets, so a retry after a lost reply needs the same one.
+const pendingKeyFile = "enrolling.key"
+
+// Enrol makes stateDir a device of the cluster that issued the token. Its
+// folders will appear under mountDir.
+func Enrol(ctx context.Context, token, stateDir, mountDir string) error {
+	parsed, err := identity.ParseToken(token)
+	if err != nil {
+		return err
+	}
+	state, stateErr := filepath.Abs(stateDir)
+	mount, mountErr := filepath.Abs(mountDir)
+	settings := Settings{Version: settingsVersion, Mount: mount, Gateways: parsed.Gateways}
+	if err := errors.Join(stateErr, mountErr, settings.check(state)); err != nil {
+		return err
+	}
+	if existing, err := identity.LoadCredentials(state); err == nil {
+		return fmt.Errorf("%s already belongs to the device %s: choose another --state", state, existing.Peer().Name)
+	}
+	if hidden := hiddenBy(mount); hidden != "" {
+		return fmt.Errorf("%s already holds %q, which the mount would hide: choose an empty --mount, and copy files in afterwards", mount, hidden)
+	}
+	if err := errors.Join(os.MkdirAll(state, 0o700), os.Chmod(state, 0o700), os.MkdirAll(mount, 0o700)); err != nil {
+		return err
+	}
+	key, err := pendingKey(state)
+	if err != nil {
+		return err
+	}
+	certificate, err := link.Enrol(ctx, rpc.Dialer{Credentials: parsed.Credentials}, parsed.Gateways, identity.PublicKey(key))
+	if err != nil && time.Now().After(parsed.Expiry()) {
+		return fmt.Errorf("the token expired on %s, so ask for a new one: %w", parsed.Expiry().Format(time.DateTime+" MST"), err)
+	} else if err != nil {
+		return fmt.Errorf("enrol: %w", err)
+	}
+	credentials, err := parsed.Redeem(key, certificate)
+	if err != nil {
+		return err
+	}
+	// The credentials go last, since they are what marks the state as taken.
+	if err := config.Save(filepath.Join(state, SettingsFile), settings); err != nil {
+		return err
+	}
+	if err := credentials.Save(state); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(state, pendingKeyFile))
+}
+
+func pendingKey(state string) (ed25519.PrivateKey, error) {
+	path := filepath.Join(state, pendingKeyFile)
+	seed, err := os.ReadFile(path)
+	if len(seed) == ed25519.SeedSize {
+		return ed25519.NewKeyFromSeed(seed), nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	key := identity.NewKey()
+	return key, disk.WritePrivateFile(path, key.Seed())
+}
+
+// hiddenBy names something that mounting on dir would hide, if there is anything.
+func hiddenBy(dir string) string {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			return entry.Name()
+		}
+	}
+	return ""
+}
+
+// renewCertificate keeps the device's certificate fresh until ctx ends.
+func (d *Device) renewCertificate(ctx context.Context) {
+	for {
+		// A clock that is far behind would otherwise never find renewal due.
+		now := d.clock()
+		if d.credentials.DueForRenewal(now) || now.Before(d.credentials.Issued().Add(-24*time.Hour)) {
+			if err := d.renewOnce(ctx); err != nil && ctx.Err() == nil {
+				d.log.Warn("cannot renew the certificate", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(6 * time.Hour):
+		}
+	}
+}
+
+func (d *Device) renewOnce(ctx context.Context) error {
+	certificate, err := d.syncer.Renew(ctx, d.credentials.Peer().Key)
+	if err != nil {
+		return err
+	}
+	if err := d.credentials.Renew(certificate); err != nil {
+		return err
+	}
+	return d.credentials.Save(d.state)
+}

@@ -1,0 +1,272 @@
+package device
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+// Version is one line of a log.
+type Version struct {
+	Revision string    `json:"revision"`
+	Parent   string    `json:"parent"`
+	Device   string    `json:"device"`
+	Size     uint64    `json:"size"`
+	Time     time.Time `json:"time"`
+	Path     string    `json:"path"`
+	Change   string    `json:"change"` // created, edited, moved, attributes, deleted or restored.
+	Deleted  bool      `json:"deleted"`
+	Coming   bool      `json:"coming"` // Saved elsewhere, and not shown here yet.
+}
+
+// location is a path, taken apart for the servers.
+type location struct {
+	folder     uint64
+	folderName string
+	rest       []byte
+}
+
+func (d *Device) locate(path string) (location, error) {
+	name, rest, _ := strings.Cut(path, "/")
+	for _, folder := range d.core.Subscriptions() {
+		if folder.Name == name {
+			return location{folder.Folder, name, []byte(rest)}, nil
+		}
+	}
+	if name == "" {
+		return location{}, fmt.Errorf("name a folder or a file inside %s", d.mountDir)
+	}
+	return location{}, fmt.Errorf("this device has no folder named %q", name)
+}
+
+func (l location) pathOf(rest []byte) string {
+	return strings.TrimSuffix(l.folderName+"/"+string(rest), "/")
+}
+
+// Log returns the revisions of a file, or of everything in a directory, oldest first.
+func (d *Device) Log(ctx context.Context, path string) ([]Version, error) {
+	at, err := d.locate(path)
+	if err != nil {
+		return nil, err
+	}
+	request := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
+	info, inspectErr := d.core.Inspect(path)
+	if inspectErr == nil && len(at.rest) > 0 && info.Shown.GetKind() != wire.Kind_DIRECTORY {
+		request.File = info.File
+	}
+	history, err := d.syncer.History(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(history.Revisions) == 0 && inspectErr != nil {
+		return nil, fmt.Errorf("%s has no history: no such file is known", path)
+	}
+	return versionsOf(history, at, info), nil
+}
+
+func versionsOf(history *wire.HistoryReply, at location, info files.FileInfo) []Version {
+	versions := make([]Version, len(history.Revisions))
+	latest := map[uint64]*wire.Revision{}
+	for i, r := range history.Revisions {
+		versions[i] = Version{
+			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device,
+			Size: r.Content.GetSize(), Time: time.Unix(0, r.TimeNs), Path: at.pathOf(at.rest),
+			Change: changeOf(latest[r.File], r), Deleted: r.Deleted,
+			Coming: info.Coming != nil && r.File == info.File && r.Seq > info.Shown.GetSeq(),
+		}
+		if i < len(history.Paths) {
+			versions[i].Path = at.pathOf(history.Paths[i])
+		}
+		latest[r.File] = r
+	}
+	return versions
+}
+
+// changeOf names what a revision did. The one before is nil if it has expired.
+func changeOf(before, r *wire.Revision) string {
+	switch {
+	case r.Deleted:
+		return "deleted"
+	case len(r.Parent) == 0:
+		return "created"
+	case before.GetDeleted():
+		return "restored"
+	case before == nil || !bytes.Equal(before.ContentId, r.ContentId):
+		return "edited"
+	case !before.Place.EqualVT(r.Place):
+		return "moved"
+	default:
+		return "attributes"
+	}
+}
+
+// revisionOf finds a revision in the history of a path. A prefix of its id is enough.
+func (d *Device) revisionOf(ctx context.Context, path, id string) (location, *wire.Revision, error) {
+	at, err := d.locate(path)
+	if err != nil {
+		return at, nil, err
+	}
+	request := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
+	if info, err := d.core.Inspect(path); err == nil && len(at.rest) > 0 {
+		request.File = info.File
+	}
+	history, err := d.syncer.History(ctx, request)
+	if err != nil {
+		return at, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	found := slices.DeleteFunc(history.Revisions, func(r *wire.Revision) bool {
+		return !strings.HasPrefix(hex.EncodeToString(r.Id), strings.ToLower(id))
+	})
+	switch {
+	case len(found) == 0:
+		return at, nil, fmt.Errorf("%s has no revision %q: `vouch log` lists those that are kept", path, id)
+	case len(found) > 1:
+		return at, nil, fmt.Errorf("%d revisions of %s start with %q: give more of the id", len(found), path, id)
+	case found[0].Deleted:
+		return at, nil, fmt.Errorf("revision %s is the deletion of %s: choose the one before it", id, path)
+	case found[0].Kind == wire.Kind_DIRECTORY:
+		return at, nil, fmt.Errorf("%s is a directory: use `vouch rewind`", path)
+	}
+	return at, found[0], nil
+}
+
+// Cat writes a revision's bytes, or a link's target, from the servers.
+func (d *Device) Cat(ctx context.Context, path, id string, w io.Writer, progress files.Progress) error {
+	at, revision, err := d.revisionOf(ctx, path, id)
+	if err != nil {
+		return err
+	}
+	if revision.Kind == wire.Kind_SYMLINK {
+		_, err := w.Write(revision.Content.LinkTarget)
+		return err
+	}
+	return d.syncer.Download(ctx, at.folder, revision.Content, w, progress)
+}
+
+// Restore saves a revision's content as the file's newest, and returns once it can be read here.
+func (d *Device) Restore(ctx context.Context, path, id string) error {
+	at, revision, err := d.revisionOf(ctx, path, id)
+	if err != nil {
+		return err
+	}
+	// This device's own saves go first, or they would lose a race to the restore.
+	if err := d.Wait(ctx); err != nil {
+		return err
+	}
+	if info, err := d.core.Inspect(path); err == nil && info.Held {
+		return fmt.Errorf("%s is held: run `vouch accept` or `vouch discard` on it first", path)
+	}
+	chain, err := d.syncer.History(ctx, &wire.HistoryRequest{Folder: at.folder, File: revision.File, AfterSeq: revision.Seq})
+	if err != nil {
+		return err
+	}
+	newest := revision
+	if n := len(chain.Revisions); n > 0 {
+		newest = chain.Revisions[n-1]
+	}
+	// A fresh time makes build tools and backups notice the change.
+	attributes := cmp.Or(revision.Attributes, &wire.Attributes{})
+	attributes.MtimeNs = d.clock().UnixNano()
+	op := &wire.Op{
+		Verb: wire.Op_WRITE, File: newest.File, Parent: newest.Id, Kind: revision.Kind,
+		Place: newest.Place, Attributes: attributes, Content: revision.Content,
+	}
+	overtaken, err := d.Rewind(ctx, Plan{at.folder, []Step{{Path: path, Ops: []*wire.Op{op}}}}, nil)
+	if err == nil && len(overtaken) > 0 {
+		err = fmt.Errorf("%s %s", path, overtaken[0].Message)
+	}
+	return err
+}
+
+// RewindRequest says which earlier state to bring back.
+type RewindRequest struct {
+	Path   string
+	To     time.Time // Zero is the moment before Path was deleted.
+	Device string    // If set, undo only what this device did.
+}
+
+// Plan is a rewind that has been worked out but not made.
+type Plan struct {
+	Folder uint64
+	Steps  []Step
+}
+
+// Step is what a rewind does to one path.
+type Step struct {
+	Path    string     `json:"path"`
+	Summary string     `json:"change"`
+	Ops     []*wire.Op `json:"-"`
+}
+
+// PlanRewind works out a rewind, and changes nothing.
+func (d *Device) PlanRewind(ctx context.Context, request RewindRequest) (Plan, error) {
+	at, err := d.locate(request.Path)
+	if err != nil {
+		return Plan{}, err
+	}
+	// This fails if the device is offline, where Wait would wait for ever.
+	if _, err := d.syncer.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{at.folder}}); err != nil {
+		return Plan{}, err
+	}
+	if err := d.Wait(ctx); err != nil {
+		return Plan{}, err
+	}
+	question := &wire.RewindRequest{Folder: at.folder, Path: at.rest, Device: request.Device}
+	if !request.To.IsZero() {
+		question.ToTimeNs = max(request.To.UnixNano(), 1)
+	}
+	steps, err := d.syncer.Rewind(ctx, question)
+	plan := Plan{Folder: at.folder}
+	for _, step := range steps {
+		plan.Steps = append(plan.Steps, Step{at.pathOf(step.Path), step.Summary, step.Ops})
+	}
+	return plan, err
+}
+
+// Rewind commits a plan, and returns once its effect can be read here. It
+// reports the steps that newer changes have overtaken.
+func (d *Device) Rewind(ctx context.Context, plan Plan, progress files.Progress) ([]files.Problem, error) {
+	var overtaken []files.Problem
+	for rest := plan.Steps; len(rest) > 0; {
+		var ops []*wire.Op
+		var paths []string
+		for bytes := 0; len(rest) > 0 && (ops == nil || len(ops)+len(rest[0].Ops) <= wire.MaxCommitOps && bytes < wire.BlockSize); rest = rest[1:] {
+			for _, op := range rest[0].Ops {
+				if len(op.Id) == 0 {
+					op.Id = make([]byte, wire.IDSize)
+					rand.Read(op.Id)
+				}
+				ops, paths, bytes = append(ops, op), append(paths, rest[0].Path), bytes+op.SizeVT()
+			}
+		}
+		outcomes, err := d.syncer.Recommit(ctx, plan.Folder, ops)
+		if err != nil {
+			return overtaken, err
+		}
+		for i, outcome := range outcomes {
+			if why := setbacks[outcome.Result]; why != "" {
+				overtaken = append(overtaken, files.Problem{Path: paths[i], Message: why + outcome.Reason})
+			}
+		}
+		if progress != nil {
+			progress(int64(len(plan.Steps)-len(rest)), int64(len(plan.Steps)))
+		}
+	}
+	return overtaken, d.Wait(ctx)
+}
+
+var setbacks = map[wire.Outcome_Result]string{
+	wire.Outcome_CONFLICT_COPY: "changed meanwhile, so the old version is beside it as a conflict copy. ",
+	wire.Outcome_DROPPED:       "changed meanwhile, and was left alone. ",
+	wire.Outcome_REFUSED:       "was refused: ",
+}

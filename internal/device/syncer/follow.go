@@ -1,0 +1,124 @@
+package syncer
+
+import (
+	"context"
+	"slices"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+// inSession runs a callback of the link, unless the device is paused. What it
+// skips is asked for again on resuming.
+func (s *Syncer) inSession(do func(ctx context.Context)) {
+	s.mu.Lock()
+	run := s.live
+	if run == nil {
+		s.mu.Unlock()
+		return
+	}
+	run.workers.Add(1)
+	s.mu.Unlock()
+	defer run.workers.Done()
+	do(run.ctx)
+}
+
+func (s *Syncer) onWelcome(welcome *wire.Welcome) {
+	s.inSession(func(context.Context) {
+		s.core.SetFolders(welcome.Grants)
+		s.core.SetConnected(true)
+		s.followGranted()
+		select {
+		case <-s.welcomed:
+		default:
+			close(s.welcomed)
+		}
+		if s.cfg.OnGateways != nil {
+			s.cfg.OnGateways(welcome.Gateways)
+		}
+	})
+}
+
+// followGranted makes the subscriptions match the core's folders.
+func (s *Syncer) followGranted() {
+	granted := s.core.Subscriptions()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for folder := range s.followers {
+		if !slices.ContainsFunc(granted, func(g files.Subscription) bool { return g.Folder == folder }) {
+			s.unfollow(folder)
+		}
+	}
+	for _, g := range granted {
+		if s.followers[g.Folder] == nil {
+			s.follow(g.Folder, nil, false)
+		}
+	}
+}
+
+// unfollow needs s.mu held.
+func (s *Syncer) unfollow(folder uint64) {
+	if cancel := s.followers[folder]; cancel != nil {
+		cancel()
+		delete(s.followers, folder)
+		s.link.Unsubscribe(folder)
+	}
+}
+
+// follow subscribes from the core's cursor, in the background so that one
+// folder's snapshot never holds up another's updates. It needs s.mu held.
+func (s *Syncer) follow(folder uint64, failure error, needsSnapshot bool) {
+	s.unfollow(folder)
+	if s.live == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(s.live.ctx)
+	s.followers[folder] = cancel
+	s.live.workers.Go(func() {
+		if failure != nil {
+			s.note(ctx, task{folder, learning}, failure)
+		}
+		for ctx.Err() == nil && (needsSnapshot || s.cursor(folder) == nil) {
+			err := s.core.LearnSnapshot(folder, func(page []byte) (*wire.SnapshotReply, error) {
+				return s.link.SnapshotPage(ctx, &wire.SnapshotRequest{Folder: folder, Page: page})
+			})
+			s.note(ctx, task{folder, learning}, err)
+			if err == nil {
+				break
+			}
+		}
+		cursor := s.cursor(folder)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ctx.Err() == nil {
+			s.link.Subscribe(folder, cursor)
+		}
+	})
+}
+
+func (s *Syncer) cursor(folder uint64) *wire.Cursor {
+	for _, subscription := range s.core.Subscriptions() {
+		if subscription.Folder == folder {
+			return subscription.Cursor
+		}
+	}
+	return nil
+}
+
+func (s *Syncer) onUpdate(update *wire.Update) {
+	s.inSession(func(ctx context.Context) {
+		var err error
+		if !update.NeedsSnapshot {
+			if s.down.pass(ctx, blockBytes(update.Blocks...), true) != nil {
+				return
+			}
+			if err = s.core.Learn(update); err == nil {
+				s.note(ctx, task{update.Folder, learning}, nil)
+				return
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.follow(update.Folder, err, update.NeedsSnapshot)
+	})
+}

@@ -1,0 +1,108 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"vouch/internal/link"
+)
+
+// outageGrace is long enough to move to another gateway, so that an
+// application's read outlasts the move instead of failing.
+const outageGrace = 3 * time.Second
+
+var (
+	errPaused  = errors.New("syncing is paused: run `vouch resume`")
+	errOffline = errors.New("the servers cannot be reached")
+)
+
+// reach turns the link's endless patience into calls that fail when offline.
+type reach struct {
+	mu     sync.Mutex
+	online context.Context // Ends, with the reason, when the servers count as gone.
+	end    context.CancelCauseFunc
+	grace  *time.Timer // Runs during an outage.
+	paused bool
+	why    error
+}
+
+func newReach() *reach {
+	r := &reach{}
+	r.resume()
+	return r
+}
+
+func (r *reach) resume() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paused = false
+	r.restore()
+	r.doubt()
+}
+
+func (r *reach) pause() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paused = true
+	r.restore()
+	r.end(errPaused)
+}
+
+func (r *reach) set(status link.Status) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.why = status.Err
+	switch {
+	case r.paused:
+	case status.Connected:
+		r.restore()
+	case r.grace == nil:
+		r.doubt()
+	}
+}
+
+func (r *reach) restore() {
+	if r.grace != nil {
+		r.grace.Stop()
+		r.grace = nil
+	}
+	if r.online == nil || r.online.Err() != nil {
+		r.online, r.end = context.WithCancelCause(context.Background())
+	}
+}
+
+func (r *reach) doubt() {
+	var grace *time.Timer
+	grace = time.AfterFunc(outageGrace, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.grace != grace {
+			return
+		}
+		if r.why == nil {
+			r.end(errOffline)
+			return
+		}
+		// Not wrapped: the network's errno must not become an application's.
+		r.end(fmt.Errorf("%w: %s", errOffline, r.why.Error()))
+	})
+	r.grace = grace
+}
+
+// whileOnline makes a call that gives up once the device is offline or paused.
+func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
+	r.mu.Lock()
+	online := r.online
+	r.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(online, cancel)()
+	reply, err := call(ctx)
+	if err != nil && online.Err() != nil {
+		err = context.Cause(online)
+	}
+	return reply, err
+}

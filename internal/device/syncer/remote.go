@@ -1,0 +1,114 @@
+package syncer
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/link"
+	"vouch/internal/wire"
+)
+
+// Block implements files.Remote.
+func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	size := wire.BlockSize
+	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
+		block, err := s.link.Get(ctx, request, size)
+		if err != nil {
+			return nil, err
+		}
+		return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxInlineBytes)
+	})
+}
+
+// Heads implements files.Remote.
+func (s *Syncer) Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.HeadsReply, error) {
+		heads, err := s.link.Heads(ctx, request.Folders)
+		return &wire.HeadsReply{Heads: heads}, err
+	})
+}
+
+// Probe times one question to the leaders of this device's folders.
+func (s *Syncer) Probe(ctx context.Context) (time.Duration, error) {
+	request := &wire.HeadsRequest{}
+	for _, folder := range s.core.Subscriptions() {
+		request.Folders = append(request.Folders, folder.Folder)
+	}
+	start := time.Now()
+	_, err := s.Heads(ctx, request)
+	return time.Since(start), err
+}
+
+// History implements files.Remote. The reply holds every page.
+func (s *Syncer) History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
+	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.HistoryReply, error) {
+		return s.link.History(ctx, request)
+	})
+}
+
+// Rewind returns the steps that would bring back an earlier state.
+func (s *Syncer) Rewind(ctx context.Context, request *wire.RewindRequest) ([]*wire.RewindStep, error) {
+	return whileOnline(ctx, s.reach, func(ctx context.Context) ([]*wire.RewindStep, error) {
+		return s.link.Rewind(ctx, request)
+	})
+}
+
+// Renew returns a fresh certificate for the device's key. It waits for a connection.
+func (s *Syncer) Renew(ctx context.Context, publicKey []byte) ([]byte, error) {
+	return s.link.Renew(ctx, publicKey)
+}
+
+// Recommit commits ops whose content the servers hold already. The core hears
+// of them as it would from any other device.
+func (s *Syncer) Recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error) {
+	commit := link.Commit{Folder: folder, Ops: ops, Read: func(hash wire.Hash) ([]byte, error) { return s.supply(folder, hash) }}
+	for _, op := range ops {
+		commit.Inherited = append(commit.Inherited, wire.SplitHashes(op.Content.GetHashes())...)
+	}
+	return whileOnline(ctx, s.reach, func(ctx context.Context) ([]*wire.Outcome, error) {
+		return s.link.Commit(ctx, commit)
+	})
+}
+
+// fetchAhead is how many blocks travel while an earlier one is written.
+const fetchAhead = 4
+
+// Download writes a revision's content from the servers, every block checked.
+func (s *Syncer) Download(ctx context.Context, folder uint64, content *wire.Content, w io.Writer, progress files.Progress) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type fetched struct {
+		data []byte
+		err  error
+	}
+	var window []chan fetched
+	var written int64
+	hashes := wire.SplitHashes(content.GetHashes())
+	for next := 0; next < len(hashes) || len(window) > 0; window = slices.Delete(window, 0, 1) {
+		for ; next < len(hashes) && len(window) < fetchAhead; next++ {
+			want, result := link.Want{Folder: folder, Hash: hashes[next], Size: content.BlockLength(next)}, make(chan fetched, 1)
+			window = append(window, result)
+			go func() {
+				data, err := whileOnline(ctx, s.reach, func(ctx context.Context) ([]byte, error) { return s.link.Fetch(ctx, want) })
+				result <- fetched{data, err}
+			}()
+		}
+		block := <-window[0]
+		if block.err != nil {
+			return block.err
+		}
+		if err := s.down.pass(ctx, len(block.data), false); err != nil {
+			return err
+		}
+		if _, err := w.Write(block.data); err != nil {
+			return err
+		}
+		if written += int64(len(block.data)); progress != nil {
+			progress(written, int64(content.Size))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+// Package syncer carries changes between a device's core and its gateway.
+// The core decides what moves; the syncer decides when, and how fast.
+package syncer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/link"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Config is what a Syncer needs.
+type Config struct {
+	Gateways []string
+	Dialer   rpc.Dialer
+	Build    string
+	Logger   *slog.Logger
+	// OnGateways, if set, hears the cluster's list of gateways on each connection.
+	OnGateways func([]string)
+}
+
+// Syncer is the core's files.Remote, so it is made first, and started once the core is open.
+type Syncer struct {
+	cfg      Config
+	link     *link.Client
+	core     *files.Core
+	up, down *meter
+	putSlots chan struct{}
+	reach    *reach
+	welcomed chan struct{} // Closed once the device has been told its folders.
+
+	// switching makes Pause and Resume take turns.
+	switching sync.Mutex
+	session   *session
+
+	mu        sync.Mutex
+	live      *session // Nil while paused.
+	followers map[uint64]context.CancelFunc
+	problems  map[task]error
+}
+
+// session is the work between a resume and a pause.
+type session struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// task is work on one folder that can fail, and is then tried again.
+type task struct {
+	folder uint64
+	doing  string
+}
+
+// New returns a Syncer that does nothing until Start.
+func New(cfg Config) *Syncer {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	s := &Syncer{
+		cfg: cfg, up: newMeter(), down: newMeter(), reach: newReach(),
+		putSlots:  make(chan struct{}, parallelPuts),
+		welcomed:  make(chan struct{}),
+		followers: map[uint64]context.CancelFunc{},
+		problems:  map[task]error{},
+	}
+	s.link = link.New(link.Config{
+		Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: cfg.Build, Logger: cfg.Logger,
+		OnStatus: s.onStatus, OnWelcome: s.onWelcome, OnUpdate: s.onUpdate,
+		OnIncoming: func(incoming *wire.Incoming) { s.core.Prefetch(incoming) },
+		Supply:     s.supply,
+	})
+	return s
+}
+
+// Start begins syncing. Pause ends it.
+func (s *Syncer) Start(core *files.Core) {
+	s.core = core
+	s.Resume()
+}
+
+// Resume connects, unless the Syncer is running already.
+func (s *Syncer) Resume() {
+	s.switching.Lock()
+	defer s.switching.Unlock()
+	if s.session != nil {
+		return
+	}
+	run := &session{}
+	run.ctx, run.cancel = context.WithCancel(context.Background())
+	s.session = run
+	s.reach.resume()
+	s.mu.Lock()
+	s.live = run
+	s.mu.Unlock()
+	s.followGranted()
+	run.workers.Go(func() { s.link.Run(run.ctx) })
+	run.workers.Go(func() { s.sendCommits(run) })
+	run.workers.Go(func() { s.sendUploads(run) })
+	run.workers.Go(func() { s.reportDamage(run.ctx) })
+}
+
+// Pause disconnects. Once it returns, nothing more is sent or learned.
+func (s *Syncer) Pause() {
+	s.switching.Lock()
+	defer s.switching.Unlock()
+	if s.session == nil {
+		return
+	}
+	s.mu.Lock()
+	s.live = nil
+	for folder := range s.followers {
+		s.unfollow(folder)
+	}
+	s.mu.Unlock()
+	s.session.cancel()
+	s.reach.pause()
+	s.session.workers.Wait()
+	s.session = nil
+	s.core.SetConnected(false)
+}
+
+// SetLimits caps each direction, in bytes a second. Zero is no limit.
+func (s *Syncer) SetLimits(upload, download uint64) {
+	s.up.setLimit(upload)
+	s.down.setLimit(download)
+}
+
+func (s *Syncer) onStatus(status link.Status) {
+	s.reach.set(status)
+	if !status.Connected {
+		s.core.SetConnected(false)
+	}
+}
+
+// Wait is the core's Wait, made patient: it outlasts an outage or a pause, and
+// first lets a device that has just started learn its folders.
+func (s *Syncer) Wait(ctx context.Context) error {
+	select {
+	case <-s.welcomed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		err := s.core.Wait(ctx)
+		if err == nil || !sleep(ctx, 50*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// Connection is how the device stands with the servers.
+type Connection struct {
+	Connected bool   `json:"connected"`
+	Paused    bool   `json:"paused"`
+	Gateway   string `json:"gateway,omitempty"`
+	Offline   string `json:"offline,omitempty"` // Why it is not connected.
+	Denied    bool   `json:"denied,omitempty"`  // The cluster refuses this device.
+	Sent      int64  `json:"sent_bytes"`        // Content moved since the start.
+	Received  int64  `json:"received_bytes"`
+}
+
+// Status reports on the connection, and on work that keeps failing.
+func (s *Syncer) Status() (Connection, []files.Problem) {
+	connection, folders := s.link.Status(), s.core.Subscriptions()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := Connection{
+		Connected: connection.Connected, Paused: s.live == nil, Gateway: connection.Gateway,
+		Denied: link.IsDenied(connection.Err), Sent: s.up.total.Load(), Received: s.down.total.Load(),
+	}
+	if connection.Err != nil {
+		status.Offline = connection.Err.Error()
+	}
+	var problems []files.Problem
+	for _, folder := range folders {
+		for _, doing := range []string{committing, uploading, learning} {
+			if err := s.problems[task{folder.Folder, doing}]; err != nil {
+				problems = append(problems, files.Problem{Path: folder.Name, Message: fmt.Sprintf("cannot %s, and will keep trying: %v", doing, err)})
+			}
+		}
+	}
+	return status, problems
+}
+
+const (
+	committing = "commit saves"
+	uploading  = "upload content"
+	learning   = "apply changes from other devices"
+
+	retryPause = time.Second
+)
+
+// note records how a task went. After a failure it waits before the next try.
+func (s *Syncer) note(ctx context.Context, t task, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	s.mu.Lock()
+	_, known := s.problems[t]
+	delete(s.problems, t)
+	if err != nil {
+		s.problems[t] = err
+	}
+	s.mu.Unlock()
+	if err == nil {
+		return
+	}
+	if !known {
+		s.cfg.Logger.Warn("cannot "+t.doing, "folder", t.folder, "error", err)
+	}
+	sleep(ctx, retryPause)
+}
+
+// sleep reports whether the whole time passed.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+var errNotHeld = errors.New("this device does not hold the block")
+
+func (s *Syncer) supply(folder uint64, hash wire.Hash) ([]byte, error) {
+	if data, held := s.core.LocalBlock(folder, hash); held {
+		return data, nil
+	}
+	return nil, errNotHeld
+}
