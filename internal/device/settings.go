@@ -75,7 +75,11 @@ func within(path, dir string) bool {
 
 // Limits is a change to the settings that a running device takes at once.
 // Each is a number of bytes, or Unchanged.
-type Limits struct{ Upload, Download, Disk int64 }
+type Limits struct {
+	Upload   int64 `json:"upload"`
+	Download int64 `json:"download"`
+	Disk     int64 `json:"disk"`
+}
 
 // Unchanged leaves a limit as it is.
 const Unchanged = -1

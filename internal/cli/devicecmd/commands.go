@@ -1,0 +1,88 @@
+// Package devicecmd holds the commands that people run on a device.
+package devicecmd
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/device/local"
+)
+
+// Commands returns every device command.
+func Commands() []*cobra.Command {
+	commands := []*cobra.Command{
+		enrolCommand(), runCommand(),
+		statusCommand(), waitCommand(), pauseCommand(), resumeCommand(), limitCommand(), doctorCommand(),
+		logCommand(), catCommand(), restoreCommand(), rewindCommand(), conflictsCommand(),
+		acceptCommand(), discardCommand(), scrubCommand(), quarantineCommand(),
+		pinCommand(), unpinCommand(), evictCommand(),
+	}
+	for _, cmd := range commands {
+		cmd.PersistentFlags().String(stateFlag, "", "the device's state `directory` (default: that of the mount in use, then $"+
+			stateVariable+", then ~/.local/state/vouch)")
+		_ = cmd.MarkPersistentFlagDirname(stateFlag)
+	}
+	return commands
+}
+
+// ask makes a call on a device, showing progress if it takes a while.
+func ask[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request) (Reply, error) {
+	return askCounting(cmd, state, call, request, formatBytes)
+}
+
+func askCounting[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
+	line := newLiveLine(cmd.ErrOrStderr())
+	defer line.clear()
+	var pace pace
+	reply, err := call.Do(cmd.Context(), state, request, local.Watcher{
+		Output:   cmd.OutOrStdout(),
+		Progress: func(done, total int64) { line.show(pace.describe(done, total, unit)) },
+	})
+	return reply, explain(state, err)
+}
+
+func explain(state string, err error) error {
+	if errors.Is(err, local.ErrNotRunning) {
+		return fmt.Errorf("%w: start it with `vouch device --state %s`", err, state)
+	}
+	return err
+}
+
+// askDevice is ask for a command that takes no path.
+func askDevice[Request, Reply any](cmd *cobra.Command, call local.Call[Request, Reply], request Request) (reply Reply, err error) {
+	found, err := findDevice(cmd)
+	if err != nil {
+		return reply, err
+	}
+	return ask(cmd, found.state, call, request)
+}
+
+// eachPath makes a command that does the same to each of its arguments.
+func eachPath(do func(cmd *cobra.Command, at target) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		var failures error
+		for _, arg := range args {
+			at, err := findPath(cmd, arg)
+			if err == nil {
+				err = do(cmd, at)
+			}
+			failures = errors.Join(failures, err)
+		}
+		return failures
+	}
+}
+
+// onPaths is eachPath for a call that has no reply.
+func onPaths(call local.Call[string, local.None]) func(*cobra.Command, []string) error {
+	return eachPath(func(cmd *cobra.Command, at target) error {
+		_, err := ask(cmd, at.state, call, at.path)
+		return err
+	})
+}
+
+// tell prints a message, which is not a result.
+func tell(cmd *cobra.Command, format string, args ...any) {
+	fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...)
+}

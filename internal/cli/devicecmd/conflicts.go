@@ -1,0 +1,85 @@
+package devicecmd
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/device"
+	"vouch/internal/device/files"
+)
+
+func conflictsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "conflicts",
+		Short:   "List conflict copies, and resolve them",
+		Example: "  vouch conflicts\n  vouch conflicts resolve cover.psd --keep copy",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		conflicts, err := askDevice(cmd, device.CallConflicts, false)
+		if err != nil {
+			return err
+		}
+		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, conflicts, []string{"COPY", "ORIGINAL"},
+			func(c files.Conflict) []string { return []string{c.Path, c.Original} })
+	}
+	cmd.AddCommand(resolveCommand())
+	return cmd
+}
+
+func resolveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resolve PATH... --keep original|copy",
+		Short: "Keep one side of a conflict",
+		Long: `Keep one side of a conflict. PATH is a conflict copy, or its original.
+The other side stays in the history. To keep both, rename the copy.`,
+		Example: "  vouch conflicts resolve cover.psd --keep original\n  vouch conflicts resolve 'cover (conflict from dev2 2027-01-05 1412).psd' --keep copy",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	sides := []string{"original", "copy"}
+	keep := cmd.Flags().String("keep", "", "the `side` that takes the original's name: original or copy")
+	_ = cmd.RegisterFlagCompletionFunc("keep", cobra.FixedCompletions(sides, cobra.ShellCompDirectiveNoFileComp))
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if !slices.Contains(sides, *keep) {
+			return cliutil.Usagef("say which side to keep: --keep original or --keep copy")
+		}
+		return nil
+	}
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		conflicts, err := ask(cmd, at.state, device.CallConflicts, false)
+		if err != nil {
+			return err
+		}
+		conflicts = slices.DeleteFunc(conflicts, func(c files.Conflict) bool { return c.Path != at.path && c.Original != at.path })
+		switch {
+		case len(conflicts) == 0:
+			return fmt.Errorf("%s is not part of a conflict", at.path)
+		case len(conflicts) > 1 && *keep == "copy":
+			return fmt.Errorf("%s has %d conflict copies: name the one to keep", at.path, len(conflicts))
+		}
+		for _, conflict := range conflicts {
+			if err := resolveConflict(at, conflict, *keep == "copy"); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return cmd
+}
+
+// resolveConflict does through the mount what a person would.
+func resolveConflict(at target, conflict files.Conflict, keepCopy bool) error {
+	switch {
+	case conflict.Original == "":
+		return fmt.Errorf("the original of %s is gone: rename or remove the copy", conflict.Path)
+	case keepCopy:
+		return os.Rename(at.mounted(conflict.Path), at.mounted(conflict.Original))
+	default:
+		return os.Remove(at.mounted(conflict.Path))
+	}
+}

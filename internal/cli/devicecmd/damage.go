@@ -1,0 +1,175 @@
+package devicecmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/device"
+	"vouch/internal/device/files"
+	"vouch/internal/device/quarantine"
+)
+
+func acceptCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "accept PATH...",
+		Short:   "Publish a held or still-open file as it stands",
+		Example: "  vouch accept render.mov",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    onPaths(device.CallAccept),
+	}
+}
+
+func discardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "discard PATH...",
+		Short:   "Quarantine a held file and go back to its last save",
+		Example: "  vouch discard render.mov",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    onPaths(device.CallDiscard),
+	}
+}
+
+func scrubCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "scrub",
+		Short:   "Check every stored file now, and repair it",
+		Long:    "Check every stored file against the write record, past the page cache, and repair it.\nThe exit status is 1 only if damage remains.",
+		Example: "  vouch scrub",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		result, err := askDevice(cmd, device.CallScrub, false)
+		if err != nil {
+			return err
+		}
+		if result.Damaged = append([]files.Problem{}, result.Damaged...); *asJSON {
+			err = cliutil.PrintJSON(cmd.OutOrStdout(), result)
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "Checked %s (%s): %d repaired, %s quarantined.\n",
+				count(result.Files, "file"), formatBytes(result.Bytes), result.Repaired, count(result.Strays, "stray"))
+			printProblems(cmd.OutOrStdout(), result.Damaged)
+		}
+		if len(result.Damaged) > 0 {
+			return fmt.Errorf("damage remains in %s", count(len(result.Damaged), "file"))
+		}
+		return err
+	}
+	return cmd
+}
+
+func quarantineCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "quarantine", Short: "See what the device has set aside"}
+	list := &cobra.Command{Use: "list", Short: "List what is in quarantine, oldest first", Example: "  vouch quarantine list", Args: cobra.NoArgs}
+	asJSON := cliutil.JSONFlag(list)
+	list.RunE = func(cmd *cobra.Command, _ []string) error {
+		items, err := askDevice(cmd, device.CallQuarantine, false)
+		if err != nil {
+			return err
+		}
+		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, items, []string{"ID", "TIME", "SIZE", "PATH", "REASON"}, func(item quarantine.Item) []string {
+			return []string{item.ID, formatTime(item.Time), formatBytes(item.Size), item.Path, item.Reason}
+		})
+	}
+	drop := &cobra.Command{
+		Use: "drop ID...", Short: "Delete items for good", Example: "  vouch quarantine drop 9f2c41d07be3",
+		Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeItems,
+		RunE: func(cmd *cobra.Command, ids []string) (failures error) {
+			for _, id := range ids {
+				_, err := askDevice(cmd, device.CallDrop, id)
+				failures = errors.Join(failures, err)
+			}
+			return failures
+		},
+	}
+	cmd.AddCommand(list, releaseCommand(), drop)
+	return cmd
+}
+
+func completeItems(cmd *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	items, _ := askDevice(cmd, device.CallQuarantine, false)
+	var ids []cobra.Completion
+	for _, item := range items {
+		ids = append(ids, cobra.CompletionWithDesc(item.ID, cliutil.Text(item.Path)))
+	}
+	return ids, cobra.ShellCompDirectiveNoFileComp
+}
+
+func releaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore ID [--to PATH]",
+		Short: "Save an item's bytes back into the folder",
+		Long: `Save an item's bytes under its old name, as a new revision that syncs like any other.
+Look at them first: the list gives their place on disk. The item stays until it is dropped.`,
+		Example: "  vouch quarantine restore 9f2c41d07be3\n  vouch quarantine restore 9f2c41d07be3 --to ~/Desktop/torn.psd",
+		Args:    cobra.ExactArgs(1), ValidArgsFunction: completeItems,
+	}
+	to := cmd.Flags().String("to", "", "save them at this new `path` instead")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		found, err := findDevice(cmd)
+		if err != nil {
+			return err
+		}
+		items, err := ask(cmd, found.state, device.CallQuarantine, false)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(items, func(item quarantine.Item) bool { return item.ID == args[0] })
+		switch {
+		case i < 0:
+			return fmt.Errorf("%q: %w", args[0], quarantine.ErrNotFound)
+		case *to != "" && exists(*to):
+			return fmt.Errorf("%s already exists", *to)
+		case *to == "" && !filepath.IsLocal(items[i].Path):
+			return errors.New("its old name is not known: choose one with --to")
+		case *to == "":
+			*to = found.mounted(items[i].Path)
+		}
+		if err := copyOut(items[i].File, *to); err != nil {
+			return err
+		}
+		tell(cmd, "Saved as %s. When you no longer need the item: vouch quarantine drop %s", cliutil.Text(*to), args[0])
+		return nil
+	}
+	return cmd
+}
+
+// copyOut copies a file, a link or a tree. A file arrives whole or not at all.
+func copyOut(source, destination string) error {
+	info, err := os.Lstat(source)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return os.CopyFS(destination, os.DirFS(source))
+	}
+	if link, err := os.Readlink(source); err == nil {
+		return os.Symlink(link, destination)
+	}
+	kept, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	pending, err := renameio.NewPendingFile(destination,
+		renameio.WithTempDir(filepath.Dir(destination)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer pending.Cleanup() //nolint:errcheck // It has nothing to do after success.
+	if _, err := io.Copy(pending, kept); err != nil {
+		return err
+	}
+	return pending.CloseAtomicallyReplace()
+}

@@ -1,0 +1,180 @@
+package devicecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/device"
+	"vouch/internal/device/local"
+	"vouch/internal/disk"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+)
+
+const (
+	checkTimeout = 3 * time.Second
+	lowSpace     = 256 << 20
+)
+
+// finding is the result of one check. A warning alone does not stop syncing.
+type finding struct {
+	Check  string `json:"check"`
+	Result string `json:"result"`
+	Detail string `json:"detail"`
+}
+
+const (
+	passed = "ok"
+	warned = "warning"
+	failed = "FAILED"
+)
+
+func report(check, result, format string, args ...any) finding {
+	return finding{check, result, fmt.Sprintf(format, args...)}
+}
+
+func doctorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "doctor",
+		Short:   "Explain why this device is not syncing",
+		Long:    "Check, in order, everything that syncing needs, and say what to do about each fault.\nIt works while the device is stopped. The exit status is 1 if a check fails.",
+		Example: "  vouch doctor",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		findings := examine(cmd)
+		row := func(f finding) []string { return []string{f.Check, f.Result, f.Detail} }
+		if err := cliutil.PrintList(cmd.OutOrStdout(), *asJSON, findings, []string{"CHECK", "RESULT", "DETAIL"}, row); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(findings, func(f finding) bool { return f.Result == failed }); i >= 0 {
+			return fmt.Errorf("start with %s: %s", findings[i].Check, findings[i].Detail)
+		}
+		return nil
+	}
+	return cmd
+}
+
+func examine(cmd *cobra.Command) []finding {
+	at, err := findDevice(cmd)
+	var settings device.Settings
+	if err == nil {
+		settings, err = device.LoadSettings(at.state)
+	}
+	if err != nil {
+		return []finding{report("settings", failed, "%v", err)}
+	}
+	findings := []finding{report("settings", passed, "read from %s", at.state)}
+	credentials, err := identity.LoadCredentials(at.state)
+	if err != nil {
+		return append(findings, report("identity", failed, "%v: enrol again with a new token", err))
+	}
+	findings = append(findings, checkIdentity(credentials, time.Now()), checkSpace(at.state))
+	ctx, cancel := context.WithTimeout(cmd.Context(), checkTimeout)
+	defer cancel()
+	status, err := readStatus(ctx, at.state)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		findings = append(findings, report("device", failed, "it does not answer: is it stopped by a signal, or its disk hung?"))
+	case err != nil:
+		findings = append(findings, report("device", failed, "%v", err))
+	default:
+		findings = append(findings, report("device", passed, "running, and mounted on %s", status.Mount))
+	}
+	findings = append(findings, checkGateways(cmd.Context(), credentials, settings.Gateways, status.Connected)...)
+	if err != nil {
+		return findings
+	}
+	if findings = append(findings, checkConnection(status)); status.Connected {
+		findings = append(findings, checkFolders(cmd.Context(), at.state, status))
+	}
+	for _, problem := range status.Problems {
+		findings = append(findings, report("files", warned, "%s: %s", problem.Path, problem.Message))
+	}
+	return findings
+}
+
+func checkIdentity(credentials *identity.Credentials, now time.Time) finding {
+	name, issued := credentials.Peer().Name, credentials.Issued()
+	if now.Before(issued.Add(-time.Hour)) {
+		return report("identity", warned, "%s, but this machine's clock is earlier than its certificate of %s: set the date", name, formatTime(issued))
+	}
+	return report("identity", passed, "%s, with a certificate of %s", name, formatTime(issued))
+}
+
+func checkSpace(state string) finding {
+	dir, err := disk.Open(state)
+	if err != nil {
+		return report("disk", failed, "%v", err)
+	}
+	defer dir.Close()
+	switch space, err := dir.Space(); {
+	case err != nil:
+		return report("disk", failed, "%v", err)
+	case space.Free < lowSpace:
+		return report("disk", warned, "only %s free: make room, or run `vouch evict`", formatBytes(int64(space.Free)))
+	default:
+		return report("disk", passed, "%s free", formatBytes(int64(space.Free)))
+	}
+}
+
+// checkGateways fails only if no gateway can be reached, since one is enough.
+func checkGateways(ctx context.Context, credentials *identity.Credentials, addresses []string, connected bool) []finding {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	findings := make([]finding, len(addresses))
+	var dials sync.WaitGroup
+	for i, address := range addresses {
+		dials.Go(func() {
+			start := time.Now()
+			conn, err := rpc.Dialer{Credentials: credentials}.Dial(ctx, address, identity.Gateway, nil)
+			if err != nil {
+				findings[i] = report("gateway", warned, "%v", err)
+				return
+			}
+			conn.Close()
+			findings[i] = report("gateway", passed, "%s answered in %s", address, time.Since(start).Round(100*time.Microsecond))
+		})
+	}
+	dials.Wait()
+	if !connected && !slices.ContainsFunc(findings, func(f finding) bool { return f.Result == passed }) {
+		findings = append(findings, report("network", failed, "no gateway can be reached: check the network, and `gateways` in %s", device.SettingsFile))
+	}
+	return findings
+}
+
+func checkConnection(status device.Status) finding {
+	switch {
+	case status.Paused:
+		return report("connection", failed, "syncing is paused: run `vouch resume`")
+	case status.Denied:
+		return report("connection", failed, "the cluster refuses this device, so ask an administrator: %s", status.Offline)
+	case !status.Connected:
+		return report("connection", failed, "%s", connection(status))
+	default:
+		return report("connection", passed, "%s", connection(status))
+	}
+}
+
+func checkFolders(ctx context.Context, state string, status device.Status) finding {
+	if len(status.Folders) == 0 {
+		return report("folders", failed, "%s is not a member of any folder: ask an administrator", status.Device)
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	took, err := device.CallProbe.Do(ctx, state, false, local.Watcher{})
+	if err != nil {
+		return report("folders", failed, "the gateway is up but the servers behind it do not answer, so tell an administrator: %v", err)
+	}
+	return report("folders", passed, "%s: the servers answered in %s; %s",
+		strings.Join(status.Folders, ", "), took.Round(100*time.Microsecond), new(traffic).describe(status))
+}

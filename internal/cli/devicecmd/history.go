@@ -1,0 +1,190 @@
+package devicecmd
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/device"
+)
+
+// shortID is how much of a revision's id a table shows. Commands take any unique prefix.
+const shortID = 12
+
+func logCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "log PATH",
+		Short:   "List the revisions of a file or a directory",
+		Long:    "List revisions, oldest first. For a directory, that is of everything in it, deleted files too.",
+		Example: "  vouch log cover.psd\n  vouch log ~/Vouch/shared --json",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		versions, err := ask(cmd, at.state, device.CallLog, at.path)
+		if err != nil {
+			return err
+		}
+		headings := []string{"REVISION", "TIME", "DEVICE", "SIZE", "CHANGE", "PATH"}
+		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, versions, headings, func(v device.Version) []string {
+			if v.Coming {
+				v.Change += " (coming)"
+			}
+			return []string{v.Revision[:shortID], formatTime(v.Time), v.Device, humanize.IBytes(v.Size), v.Change, v.Path}
+		})
+	})
+	return cmd
+}
+
+func revisionFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().StringP("revision", "r", "", "the revision's `id` from vouch log, or its first digits")
+}
+
+func catCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "cat PATH --revision ID",
+		Short:   "Print a revision, fetched from the servers",
+		Example: "  vouch cat notes.md --revision 3f9c01ab | diff - notes.md",
+		Args:    cobra.ExactArgs(1),
+	}
+	revision := revisionFlag(cmd)
+	_ = cmd.MarkFlagRequired("revision")
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		_, err := ask(cmd, at.state, device.CallCat, device.RevisionRequest{Path: at.path, Revision: *revision})
+		return err
+	})
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore PATH [--revision ID]",
+		Short: "Bring back a revision, or a deleted file or tree",
+		Long: `Save an earlier revision's content as a new revision. Without --revision,
+bring back a deleted file or directory as it was just before the deletion.`,
+		Example: "  vouch restore cover.psd --revision 3f9c01ab\n  vouch restore ~/Vouch/shared/deleted-project",
+		Args:    cobra.ExactArgs(1),
+	}
+	revision := revisionFlag(cmd)
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		if cmd.Flags().Changed("revision") {
+			_, err := ask(cmd, at.state, device.CallRestore, device.RevisionRequest{Path: at.path, Revision: *revision})
+			return err
+		}
+		if exists(at.mounted(at.path)) {
+			return cliutil.Usagef("%s is not deleted: name a --revision from `vouch log`, or use `vouch rewind`", at.path)
+		}
+		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path})
+		if err != nil {
+			return err
+		}
+		if len(plan.Steps) == 0 {
+			return fmt.Errorf("no deletion of %s is on record", at.path)
+		}
+		return applyPlan(cmd, at, plan)
+	})
+	return cmd
+}
+
+func rewindCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rewind FOLDER --to TIME [--device NAME]",
+		Short: "Take a folder or a directory back to an earlier time",
+		Long: `Take a folder, or a directory in it, back to an earlier time. It lists the changes
+and asks before making them. A rewind adds revisions and erases none, so another can undo it.
+
+TIME is RFC 3339, a local "2027-01-05 14:30" or "2027-01-05", or an age such as 90m or 3d.`,
+		Example: `  vouch rewind shared --to 2h
+  vouch rewind shared --to "2027-01-05 09:00" --device laptop7 --yes`,
+		Args: cobra.ExactArgs(1),
+	}
+	to := cmd.Flags().String("to", "", "the `time` to go back to")
+	_ = cmd.MarkFlagRequired("to")
+	only := cmd.Flags().String("device", "", "undo only what the device with this `name` did")
+	yes := cmd.Flags().BoolP("yes", "y", false, "make the changes without asking")
+	dryRun := cmd.Flags().BoolP("dry-run", "n", false, "only list the changes")
+	cmd.MarkFlagsMutuallyExclusive("yes", "dry-run")
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		when, err := parseTime(*to, time.Now())
+		if err != nil {
+			return cliutil.Usagef("--to: %w", err)
+		}
+		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path, To: when, Device: *only})
+		if err != nil {
+			return err
+		}
+		row := func(step device.Step) []string { return []string{step.Summary, step.Path} }
+		if err := cliutil.PrintList(cmd.OutOrStdout(), *asJSON, plan.Steps, []string{"CHANGE", "PATH"}, row); err != nil || *dryRun {
+			return err
+		}
+		if len(plan.Steps) == 0 {
+			tell(cmd, "Nothing to undo since %s.", formatTime(when))
+			return nil
+		}
+		if !*yes && !confirm(cmd, fmt.Sprintf("Make %s, going back to %s?", count(len(plan.Steps), "change"), formatTime(when))) {
+			return errors.New("nothing was changed: answer y, or pass --yes")
+		}
+		return applyPlan(cmd, at, plan)
+	})
+	return cmd
+}
+
+func confirm(cmd *cobra.Command, question string) bool {
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(answer))
+	}()
+	select {
+	case answer := <-answers:
+		return answer == "y" || answer == "yes"
+	case <-cmd.Context().Done():
+		return false
+	}
+}
+
+func applyPlan(cmd *cobra.Command, at target, plan device.Plan) error {
+	overtaken, err := askCounting(cmd, at.state, device.CallRewind, plan, humanize.Comma)
+	if err != nil {
+		return err
+	}
+	printProblems(cmd.ErrOrStderr(), overtaken)
+	if len(overtaken) > 0 {
+		return fmt.Errorf("%s could not be made as planned", count(len(overtaken), "change"))
+	}
+	tell(cmd, "Made %s.", count(len(plan.Steps), "change"))
+	return nil
+}
+
+var timeLayouts = []string{
+	time.RFC3339, "2006-01-02 15:04:05Z07:00", time.DateTime, "2006-01-02T15:04:05",
+	"2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly,
+}
+
+// parseTime refuses day-first and month-first dates, which cannot be told apart.
+func parseTime(text string, now time.Time) (time.Time, error) {
+	for _, layout := range timeLayouts {
+		if t, err := time.ParseInLocation(layout, strings.TrimSpace(text), now.Location()); err == nil {
+			return t, nil
+		}
+	}
+	age := strings.ReplaceAll(strings.TrimSuffix(text, "ago"), " ", "")
+	if digits, inDays := strings.CutSuffix(age, "d"); inDays {
+		if days, err := strconv.ParseUint(digits, 10, 16); err == nil {
+			return now.AddDate(0, 0, -int(days)), nil
+		}
+	}
+	if d, err := time.ParseDuration(age); err == nil {
+		return now.Add(-d.Abs()), nil
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time such as \"2027-01-05 14:30\", or an age such as 90m or 3d", text)
+}

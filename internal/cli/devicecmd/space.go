@@ -1,0 +1,97 @@
+package devicecmd
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/config"
+	"vouch/internal/device"
+)
+
+func pinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "pin PATH...",
+		Short:   "Download files and keep them on this device",
+		Example: "  vouch pin ~/Vouch/film/reel2",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    onPaths(device.CallPin),
+	}
+}
+
+func unpinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "unpin PATH...",
+		Short:   "Let pinned files be evicted again",
+		Example: "  vouch unpin ~/Vouch/film/reel2",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    onPaths(device.CallUnpin),
+	}
+}
+
+func evictCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "evict PATH...",
+		Short:   "Free the space of files, keeping them on demand",
+		Long:    "Free the space of files. They stay listed, and reading them fetches what is needed.\nUnsaved and pinned content is never evicted.",
+		Example: "  vouch evict ~/Vouch/film",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: eachPath(func(cmd *cobra.Command, at target) error {
+			freed, err := ask(cmd, at.state, device.CallEvict, at.path)
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: freed %s\n", cliutil.Text(at.mounted(at.path)), formatBytes(freed))
+			}
+			return err
+		}),
+	}
+}
+
+// sizeFlag is a flag written like 2MiB.
+type sizeFlag struct{ bytes *int64 }
+
+func (sizeFlag) String() string { return "" }
+func (sizeFlag) Type() string   { return "size" }
+
+func (f sizeFlag) Set(text string) error {
+	var size config.Size
+	err := size.UnmarshalText([]byte(text))
+	*f.bytes = int64(min(size.Bytes, math.MaxInt64))
+	return err
+}
+
+func limitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "limit",
+		Short:   "Show or set the limits on bandwidth and disk",
+		Long:    "Show or set the limits on bandwidth and disk. They apply at once, and are kept in device.toml.\nZero removes a limit.",
+		Example: "  vouch limit --upload 2MiB --download 10MiB\n  vouch limit --disk 200GiB\n  vouch limit --upload 0",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	change := device.Limits{Upload: device.Unchanged, Download: device.Unchanged, Disk: device.Unchanged}
+	cmd.Flags().Var(sizeFlag{&change.Upload}, "upload", "the most to send each second")
+	cmd.Flags().Var(sizeFlag{&change.Download}, "download", "the most to receive each second")
+	cmd.Flags().Var(sizeFlag{&change.Disk}, "disk", "the most content to keep on this device")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		limits, err := askDevice(cmd, device.CallLimits, change)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return cliutil.PrintJSON(cmd.OutOrStdout(), limits)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "upload    %s\ndownload  %s\ndisk      %s\n",
+			formatLimit(limits.Upload, "/s"), formatLimit(limits.Download, "/s"), formatLimit(limits.Disk, ""))
+		return nil
+	}
+	return cmd
+}
+
+func formatLimit(bytes int64, per string) string {
+	if bytes == 0 {
+		return "no limit"
+	}
+	return formatBytes(bytes) + per
+}

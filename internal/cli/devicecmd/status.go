@@ -1,0 +1,264 @@
+package devicecmd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/device"
+	"vouch/internal/device/files"
+	"vouch/internal/device/local"
+)
+
+const watchEvery = 500 * time.Millisecond
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show what is syncing and what needs attention",
+		Example: "  vouch status\n  vouch status --watch\n  vouch status --json",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	watch := cmd.Flags().BoolP("watch", "w", false, "keep showing progress, rate and time left")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		found, err := findDevice(cmd)
+		if err != nil {
+			return err
+		}
+		if *watch {
+			return watchStatus(cmd, found.state, *asJSON)
+		}
+		status, err := readStatus(cmd.Context(), found.state)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return cliutil.PrintJSON(cmd.OutOrStdout(), status)
+		}
+		printStatus(cmd.OutOrStdout(), status, new(traffic).describe(status))
+		return nil
+	}
+	return cmd
+}
+
+func readStatus(ctx context.Context, state string) (device.Status, error) {
+	status, err := device.CallStatus.Do(ctx, state, false, local.Watcher{})
+	// Scripts expect empty lists, not null.
+	status.Problems, status.Folders = append([]files.Problem{}, status.Problems...), append([]string{}, status.Folders...)
+	return status, explain(state, err)
+}
+
+func watchStatus(cmd *cobra.Command, state string, asJSON bool) error {
+	out, previous := cmd.OutOrStdout(), ""
+	var traffic traffic
+	for {
+		status, err := readStatus(cmd.Context(), state)
+		switch {
+		case cmd.Context().Err() != nil:
+			return nil //nolint:nilerr // An interrupt is how watching ends.
+		case err != nil:
+			return err
+		case asJSON:
+			if err := json.NewEncoder(out).Encode(status); err != nil {
+				return err
+			}
+		case isTerminal(out):
+			fmt.Fprint(out, "\x1b[H\x1b[2J")
+			printStatus(out, status, traffic.describe(status))
+		default:
+			if line := traffic.describe(status); line != previous {
+				fmt.Fprintln(out, time.Now().Format(time.TimeOnly), line)
+				previous = line
+			}
+		}
+		pause(cmd.Context(), watchEvery)
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// traffic describes a series of statuses, with the rates between them.
+type traffic struct{ up, down pace }
+
+func (t *traffic) describe(s device.Status) string {
+	now := time.Now()
+	up, down := t.up.perSecond(now, s.Sent), t.down.perSecond(now, s.Received)
+	var parts []string
+	if !s.Connected {
+		parts = append(parts, connection(s))
+	}
+	if s.Pending > 0 || s.UploadBytes > 0 {
+		parts = append(parts, fmt.Sprintf("uploading %s (%s%s)", count(s.Pending, "save"), formatBytes(s.UploadBytes), outlook(up, s.UploadBytes, formatBytes)))
+	}
+	if s.Incoming > 0 {
+		parts = append(parts, fmt.Sprintf("downloading %s (%s%s)", count(s.Incoming, "file"), formatBytes(s.DownloadBytes), outlook(down, s.DownloadBytes, formatBytes)))
+	}
+	if len(parts) == 0 {
+		return "up to date"
+	}
+	return strings.Join(parts, "; ")
+}
+
+func connection(s device.Status) string {
+	switch {
+	case s.Connected:
+		return "connected to " + cliutil.Text(s.Gateway)
+	case s.Paused:
+		return "paused"
+	case s.Offline != "":
+		return "offline: " + cliutil.Text(s.Offline)
+	default:
+		return "connecting"
+	}
+}
+
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+func printStatus(out io.Writer, s device.Status, activity string) {
+	fmt.Fprintf(out, "%s: %s\n", s.Device, activity)
+	if s.Connected {
+		fmt.Fprintf(out, "  gateway      %s\n", cliutil.Text(s.Gateway))
+	}
+	fmt.Fprintf(out, "  mount        %s\n  folders      %s\n  stored       %s\n",
+		cliutil.Text(s.Mount), cliutil.Text(strings.Join(s.Folders, ", ")), formatBytes(s.StoredBytes))
+	for _, line := range []struct {
+		label  string
+		n      int
+		advice string
+	}{
+		{"open", s.Open, "still being written"},
+		{"held", s.Held, "not uploaded: see `vouch accept` and `vouch discard`"},
+		{"conflicts", s.Conflicts, "see `vouch conflicts`"},
+		{"quarantined", s.Quarantined, "see `vouch quarantine list`"},
+		{"repaired", s.Repaired, "since the device started"},
+	} {
+		if line.n > 0 {
+			fmt.Fprintf(out, "  %-12s %d, %s\n", line.label, line.n, line.advice)
+		}
+	}
+	if len(s.Problems) > 0 {
+		fmt.Fprintln(out)
+	}
+	printProblems(out, s.Problems)
+}
+
+func printProblems(out io.Writer, problems []files.Problem) {
+	for _, problem := range problems {
+		fmt.Fprintf(out, "%s: %s\n", cliutil.Text(problem.Path), cliutil.Text(problem.Message))
+	}
+}
+
+func waitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until this device is in sync",
+		Long: `Wait until every finished save is acknowledged, held or quarantined, every
+revision acknowledged so far can be read here, and repairs are done.`,
+		Example: "  cp report.pdf ~/Vouch/shared/ && vouch wait\n  vouch wait --timeout 10m",
+		Args:    cobra.NoArgs,
+	}
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "give up, with exit status 1, after this long")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *timeout <= 0 {
+			return cliutil.Usagef("--timeout must be above zero")
+		}
+		found, err := findDevice(cmd)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		stop := showTraffic(ctx, cmd, found.state)
+		err = awaitSync(ctx, found.state)
+		stop()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		ctx, cancel = context.WithTimeout(cmd.Context(), time.Second)
+		defer cancel()
+		status, err := readStatus(ctx, found.state)
+		if err != nil {
+			return fmt.Errorf("not in sync after %s: %w", *timeout, err)
+		}
+		printProblems(cmd.ErrOrStderr(), status.Problems)
+		return fmt.Errorf("not in sync after %s: %s", *timeout,
+			strings.Replace(new(traffic).describe(status), "up to date", "waiting for the servers or for a repair", 1))
+	}
+	return cmd
+}
+
+// awaitSync also waits for a device that is starting or restarting.
+func awaitSync(ctx context.Context, state string) error {
+	for ctx.Err() == nil {
+		if _, err := device.CallWait.Do(ctx, state, false, local.Watcher{}); !errors.Is(err, local.ErrNotRunning) && ctx.Err() == nil {
+			return err
+		}
+		pause(ctx, 10*time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func showTraffic(ctx context.Context, cmd *cobra.Command, state string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	line, done := newLiveLine(cmd.ErrOrStderr()), make(chan struct{})
+	go func() {
+		defer close(done)
+		var traffic traffic
+		for pause(ctx, watchEvery); ctx.Err() == nil; pause(ctx, watchEvery) {
+			if status, err := readStatus(ctx, state); err == nil {
+				line.show(traffic.describe(status))
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+		line.clear()
+	}
+}
+
+func pauseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "pause",
+		Short:   "Disconnect from the servers",
+		Long:    "Disconnect from the servers until `vouch resume` or a restart. Files stay usable, and saves queue.",
+		Example: "  vouch pause",
+		Args:    cobra.NoArgs,
+		RunE:    setPaused(true),
+	}
+}
+
+func resumeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "resume",
+		Short:   "Reconnect after a pause",
+		Example: "  vouch resume && vouch wait",
+		Args:    cobra.NoArgs,
+		RunE:    setPaused(false),
+	}
+}
+
+func setPaused(paused bool) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		_, err := askDevice(cmd, device.CallPause, paused)
+		return err
+	}
+}
