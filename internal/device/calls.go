@@ -42,7 +42,7 @@ func (d *Device) calls() local.Mux {
 		return d.core.Conflicts(), nil
 	})
 	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
-		return d.core.Quarantine().List()
+		return d.Quarantine().List()
 	})
 	query(d, mux, CallLimits, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)
@@ -83,7 +83,7 @@ func (d *Device) calls() local.Mux {
 		return d.core.Pin(ctx, path, s.Progress)
 	})
 	order(d, mux, CallUnpin, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Unpin(path) })
-	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.core.Quarantine().Drop(id) })
+	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.Quarantine().Drop(id) })
 	return mux
 }
 

@@ -27,16 +27,20 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/local"
 	"vouch/internal/device/mount"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/syncer"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 )
 
-// Config says which device to run. Only State is required; the rest are seams.
+// Config says which device to run. The product sets State; the rest are seams.
 type Config struct {
-	// State is a real directory that Enrol has prepared.
-	State string
+	// State is a real directory that Enrol has prepared. Without one, the
+	// device has no mount and no socket, and needs the next three fields.
+	State       string
+	Credentials *identity.Credentials
+	Gateways    []string
 	// Disk holds the files, the index, drafts and quarantine. Nil means State.
 	Disk disk.FS
 	// Unmounted leaves FUSE out. Applications then call Core.
@@ -60,6 +64,7 @@ type Device struct {
 	log         *slog.Logger
 	credentials *identity.Credentials
 	core        *files.Core
+	quarantine  *quarantine.Store
 	syncer      *syncer.Syncer
 	mount       *mount.Mount // Nil if unmounted.
 	hidden      string       // A name beneath the mount point.
@@ -90,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 // Open starts a device. It needs no network, and returns once files can be used.
 func Open(cfg Config) (*Device, error) {
-	d := &Device{build: cfg.Build, clock: cfg.Clock}
+	d := &Device{build: cfg.Build, clock: cfg.Clock, credentials: cfg.Credentials}
 	if d.clock == nil {
 		d.clock = time.Now
 	}
@@ -100,26 +105,17 @@ func Open(cfg Config) (*Device, error) {
 	return d, nil
 }
 
-func (d *Device) open(cfg Config) (err error) {
-	if d.state, err = filepath.Abs(cfg.State); err != nil {
-		return err
+func (d *Device) open(cfg Config) error {
+	syncing := syncer.Config{Gateways: cfg.Gateways, Build: cfg.Build}
+	if cfg.State != "" {
+		if err := d.claimState(cfg.State); err != nil {
+			return err
+		}
+		syncing.Gateways, syncing.OnGateways = d.knownGateways(), d.rememberGateways
 	}
-	if d.settings, err = LoadSettings(d.state); err != nil {
-		return err
-	}
-	if d.credentials, err = identity.LoadCredentials(d.state); err != nil {
-		return err
-	}
-	d.mountDir, d.log = d.settings.Mount, cmp.Or(cfg.Logger, slog.Default()).With("device", d.Name())
-	lock, err := lockState(d.state, d.mountDir)
-	if err != nil {
-		return err
-	}
-	d.closers = append(d.closers, lock.Close)
-	d.syncer = syncer.New(syncer.Config{
-		Gateways: d.knownGateways(), Build: cfg.Build, Logger: d.log, OnGateways: d.rememberGateways,
-		Dialer: rpc.Dialer{Credentials: d.credentials, Network: cfg.Network},
-	})
+	d.log = cmp.Or(cfg.Logger, slog.Default()).With("device", d.Name())
+	syncing.Logger, syncing.Dialer = d.log, rpc.Dialer{Credentials: d.credentials, Network: cfg.Network}
+	d.syncer = syncer.New(syncing)
 	d.syncer.SetLimits(d.settings.UploadLimit.Bytes, d.settings.DownloadLimit.Bytes)
 	if err := d.openCore(cfg); err != nil {
 		return err
@@ -136,7 +132,28 @@ func (d *Device) open(cfg Config) (err error) {
 		}
 		d.closers = append(d.closers, d.mount.Close)
 	}
+	if d.state == "" {
+		return nil
+	}
 	return d.startServing()
+}
+
+func (d *Device) claimState(state string) (err error) {
+	if d.state, err = filepath.Abs(state); err != nil {
+		return err
+	}
+	if d.settings, err = LoadSettings(d.state); err != nil {
+		return err
+	}
+	if d.credentials, err = identity.LoadCredentials(d.state); err != nil {
+		return err
+	}
+	d.mountDir = d.settings.Mount
+	lock, err := lockState(d.state, d.mountDir)
+	if err == nil {
+		d.closers = append(d.closers, lock.Close)
+	}
+	return err
 }
 
 func (d *Device) openCore(cfg Config) (err error) {
@@ -151,7 +168,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 		}
 		coreConfig.Disk, d.closers = dir, append(d.closers, dir.Close)
 	}
-	if !cfg.Unmounted {
+	if d.state != "" && !cfg.Unmounted {
 		d.mount = mount.New(d.state, d.mountDir)
 		coreConfig.Kernel, coreConfig.Processes = d.mount, d.mount
 	}
@@ -159,6 +176,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 		return fmt.Errorf("open %s: %w", d.state, err)
 	}
 	d.closers = append(d.closers, d.core.Close)
+	d.quarantine = quarantine.New(coreConfig.Disk, d.clock, cfg.Random)
 	return nil
 }
 
@@ -190,6 +208,9 @@ func (d *Device) Name() string { return d.credentials.Peer().Name }
 
 // Core returns the file system.
 func (d *Device) Core() *files.Core { return d.core }
+
+// Quarantine returns what the device has set aside.
+func (d *Device) Quarantine() *quarantine.Store { return d.quarantine }
 
 // Pause disconnects from the servers until Resume or a restart.
 func (d *Device) Pause() { d.syncer.Pause() }
