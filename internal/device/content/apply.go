@@ -1,0 +1,315 @@
+package content
+
+import (
+	"errors"
+	"os"
+
+	"vouch/internal/device/quarantine"
+	"vouch/internal/device/record"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// Apply makes the version's body hold it, and returns its manifest. That is free
+// for a whole file written in order. An overlay is synced, then applied in place,
+// after any that it is stacked on; close and retire its base first, to spare a
+// copy of each edited block. If the body has moved on or was removed, the
+// version gets a new one: the only case in which the manifest changes. Applying
+// a version again does nothing, even if a later one has been applied since.
+func (v *Version) Apply() (Manifest, error) {
+	if v.isFlat() {
+		return v.Manifest(), nil
+	}
+	defer v.Retain().Close()
+	v.applyMu.Lock()
+	defer v.applyMu.Unlock()
+	if v.isFlat() {
+		return v.Manifest(), nil
+	}
+	if v.base != nil {
+		if _, err := v.base.Apply(); err != nil {
+			return Manifest{}, err
+		}
+	}
+	if err := v.store.Sync(v); err != nil {
+		return Manifest{}, err
+	}
+	applied, err := v.applyInPlace()
+	if err == nil && !applied {
+		err = v.applyToNewBody()
+	}
+	if err != nil {
+		return Manifest{}, err
+	}
+	return v.Manifest(), nil
+}
+
+func (v *Version) applyInPlace() (bool, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	b := v.body
+	if v.base != nil {
+		b = v.base.body
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !v.state.Applied {
+		if v.state.Overlay && (v.state.Forked || b.doomed.Load() || !b.current.EqualVT(v.base.content)) {
+			return false, nil
+		}
+		if err := v.prepare(b); err != nil {
+			return false, err
+		}
+	}
+	// From here a crash is followed by a redo, so the body may be changed.
+	b.current = v.content
+	if err := v.store.journal.Sync(); err != nil {
+		return false, err
+	}
+	if err := v.copyPages(b); err != nil {
+		return false, err
+	}
+	v.becomeFlat(b, true)
+	return true, nil
+}
+
+// prepare saves from a body what its other versions are about to lose.
+func (v *Version) prepare(b *body) error {
+	s := v.store
+	readers, siblings, lasting := v.othersOn(b)
+	for _, reader := range readers {
+		for block := range blockCount(reader) {
+			hash, length := reader.BlockHash(block), reader.BlockLength(block)
+			_, kept := b.kept[hash]
+			if kept || hasBlock(v.content, block, hash) || isHole(reader, block) ||
+				blockStart(block)+int64(length) <= v.state.Current.Intact {
+				continue
+			}
+			data, giveBack := borrow(length)
+			_, err := b.file.read(data, blockStart(block)) // Whoever reads the copy verifies it.
+			if err == nil {
+				err = s.keep(b, hash, data, lasting)
+			}
+			giveBack()
+			if err != nil {
+				return err
+			}
+		}
+	}
+	for _, sibling := range siblings {
+		if err := sibling.log(&record.Entry{Fork: true}); err != nil {
+			return err
+		}
+	}
+	return v.log(&record.Entry{Apply: true, Sealed: v.frozenIn(b)})
+}
+
+// othersOn returns what else is read from a body, the other overlays on it, and
+// whether any of that must survive a power cut.
+func (v *Version) othersOn(b *body) (readers []*wire.Content, siblings []*Version, lasting bool) {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	for other := range b.versions {
+		if !other.flat {
+			continue
+		}
+		opens, before := other.opens, len(siblings)
+		for child := range other.children {
+			if child == v {
+				opens--
+			} else {
+				siblings = append(siblings, child)
+			}
+		}
+		journaled := other.queued() || len(siblings) > before
+		if journaled || opens > 0 {
+			readers, lasting = append(readers, other.content), lasting || journaled
+		}
+	}
+	return readers, siblings, lasting
+}
+
+// keep stores a block beside its body. The caller holds the body's lock.
+func (s *Store) keep(b *body, hash wire.Hash, data []byte, lasting bool) error {
+	file := s.lazy(b.keptPath(hash))
+	defer file.close()
+	err := file.write(data, 0)
+	if err == nil && lasting {
+		err = errors.Join(file.sync(), s.cfg.Disk.SyncDir(draftsDir))
+	}
+	if err == nil {
+		s.noteKept(b, hash)
+	}
+	return err
+}
+
+func (s *Store) noteKept(b *body, hash wire.Hash) {
+	if b.kept == nil {
+		b.kept = map[wire.Hash]struct{}{}
+	}
+	b.kept[hash] = struct{}{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.swept[b] = struct{}{}
+}
+
+// copyPages can be repeated, so long as later versions are then repeated too.
+// It copies rot as it finds it: the block's hash exposes that to any reader.
+func (v *Version) copyPages(b *body) error {
+	file, _, err := b.openToMend()
+	if err != nil {
+		return err
+	}
+	layout := v.state.Current
+	for run := range layout.Runs(0, layout.Size) {
+		switch {
+		case run.Source == record.Zero:
+			// The last page is freed only if the range covers all of it.
+			err = file.PunchHole(run.Offset, pageCeiling(run.End)-run.Offset)
+		case run.Source != record.Base && v.side(run.Source) != b.file:
+			err = copyRun(file, v.side(run.Source), run)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return file.Truncate(layout.Size)
+}
+
+func copyRun(to disk.File, from *lazyFile, run record.Run) error {
+	data, giveBack := borrow(int(run.End - run.Offset))
+	defer giveBack()
+	n, err := from.read(data, run.Offset)
+	if err == nil && n > 0 {
+		_, err = to.WriteAt(data[:n], run.Offset)
+	}
+	return err
+}
+
+func (v *Version) frozenIn(b *body) *record.Frozen {
+	manifest := v.Manifest()
+	manifest.Body = b.id
+	return manifest.frozen()
+}
+
+// becomeFlat needs v.mu.
+func (v *Version) becomeFlat(b *body, unsettled bool) {
+	v.saveSums(b, v.content)
+	s := v.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b != v.body {
+		v.leave()
+		v.join(b)
+	}
+	v.flat, v.manifest.Body, v.unsettled = true, b.id, unsettled
+	v.unstack()
+	s.untidy[v] = struct{}{}
+}
+
+func (v *Version) applyToNewBody() error {
+	s := v.store
+	s.mu.Lock()
+	b := s.body(v.ID())
+	s.mu.Unlock()
+	file, err := s.cfg.Disk.OpenFile(Path(b.id), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := v.copyTo(file); err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
+		return err
+	}
+	if err := v.log(&record.Entry{Apply: true, Settle: true, Sealed: v.frozenIn(b)}); err != nil {
+		return err
+	}
+	// The caller will change this body, so a restart must not copy over it again.
+	if err := s.journal.Sync(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.current, b.hollow = v.content, true
+	b.partial.Store(v.Manifest().Partial)
+	v.becomeFlat(b, false)
+	return nil
+}
+
+// copyTo writes out all that is on this disk, unverified and without the network.
+func (v *Version) copyTo(file disk.File) error {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	size := v.state.GetCurrent().GetSize()
+	if v.flat {
+		size = int64(v.content.Size)
+	}
+	buffer, giveBack := borrow(int(min(blockSize, size)))
+	defer giveBack()
+	for offset := int64(0); offset < size; offset += blockSize {
+		data := buffer[:min(blockSize, size-offset)]
+		if v.readUnverified(data, offset); isZero(data) {
+			continue
+		}
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
+		}
+	}
+	return file.Truncate(size)
+}
+
+// readUnverified needs v.mu. Its bytes go only where they will be verified, or to quarantine.
+func (v *Version) readUnverified(pages []byte, offset int64) {
+	if v.flat {
+		if block := int(offset / blockSize); isHole(v.content, block) {
+			clear(pages)
+		} else {
+			v.readRaw(block, pages, int(offset%blockSize))
+		}
+		return
+	}
+	for run := range v.state.Current.Runs(offset, offset+int64(len(pages))) {
+		switch part := pages[run.Offset-offset : run.End-offset]; {
+		case run.Source >= record.SideA:
+			_, _ = v.side(run.Source).read(part, run.Offset)
+		case run.Source == record.Base && v.base != nil:
+			v.base.mu.RLock()
+			v.base.readUnverified(part, run.Offset)
+			v.base.mu.RUnlock()
+		default:
+			clear(part)
+		}
+	}
+}
+
+// SetAside durably copies what is left of the version to quarantine.
+func (v *Version) SetAside(reason string) (quarantine.Item, error) {
+	defer v.Retain().Close()
+	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, v.copyTo)
+}
+
+// SetAside durably puts what is left of the draft in quarantine, then discards it.
+func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
+	v, s := d.v, d.v.store
+	v.mu.RLock()
+	ended, movable := d.ended, !v.state.Overlay && v.state.Synced == nil
+	v.mu.RUnlock()
+	if ended {
+		return item, ErrEnded
+	}
+	if movable { // That takes no time, and keeps even what the record missed.
+		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason, Path(v.ID()))
+	} else {
+		item, err = v.SetAside(reason)
+	}
+	if err != nil {
+		return item, err
+	}
+	d.Discard()
+	_ = s.journal.Sync() // At worst it is set aside twice.
+	return item, nil
+}

@@ -1,0 +1,199 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/device/record"
+	"vouch/internal/wire"
+)
+
+const (
+	// smallFile is the largest file whose page sums travel in its manifest, and
+	// that is copied rather than overlaid when edited.
+	smallFile       = 256 << 10
+	readAheadBlocks = 4
+)
+
+// body is what the versions of one plain file share.
+type body struct {
+	id      ID
+	file    *lazyFile
+	partial atomic.Bool
+	doomed  atomic.Bool
+
+	mu       sync.RWMutex
+	current  *wire.Content          // What the file should hold. Nil if not known yet.
+	kept     map[wire.Hash]struct{} // Blocks copied out for older versions.
+	hollow   bool                   // The file was missing, so its holes are not rot.
+	incident *incident
+
+	// Under the store's lock.
+	versions map[*Version]struct{}
+	opens    int
+}
+
+func (b *body) release() {
+	if b.opens--; b.opens == 0 {
+		b.file.close()
+	}
+}
+
+func (b *body) keptPath(hash wire.Hash) string { return draftPath(b.id, hash.String()) }
+
+// carriesSums is false for a single page, which its hash checks as narrowly.
+func carriesSums(size int64) bool { return pageSize < size && size <= smallFile }
+
+// readFlat fills pages, which lie within one block, with verified bytes.
+func (v *Version) readFlat(ctx context.Context, pages []byte, offset int64) error {
+	block, within := int(offset/blockSize), int(offset%blockSize)
+	if v.body.partial.Load() && ctx.Err() == nil {
+		v.fetchAhead(block)
+	}
+	if isHole(v.content, block) {
+		clear(pages)
+		return nil
+	}
+	if sums := v.blockSums(block); sums != nil {
+		if v.readRaw(block, pages, within) && sums.Match(within/pageSize, pages) {
+			return nil
+		}
+	} else if v.readWithoutSums(block, pages, within) {
+		return nil
+	}
+	good, err := v.repair(ctx, block)
+	if err == nil {
+		copy(pages, good[within:])
+	}
+	return err
+}
+
+func (v *Version) readWithoutSums(block int, pages []byte, within int) bool {
+	data, giveBack := borrow(v.content.BlockLength(block))
+	defer giveBack()
+	if !v.readWhole(block, data) {
+		return false
+	}
+	copy(pages, data[within:])
+	v.learnSums(block, data)
+	return true
+}
+
+func (v *Version) readWhole(block int, data []byte) bool {
+	return v.readRaw(block, data, 0) && wire.Sum(data) == v.content.BlockHash(block)
+}
+
+// readRaw reads part of a block unverified, and reports whether it was all there.
+func (v *Version) readRaw(block int, p []byte, within int) bool {
+	b, hash := v.body, v.content.BlockHash(block)
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	file, offset := b.file, blockStart(block)
+	if _, kept := b.kept[hash]; kept && !hasBlock(b.current, block, hash) {
+		file, offset = v.store.lazy(b.keptPath(hash)), 0
+		defer file.close()
+	}
+	n, err := file.read(p, offset+int64(within))
+	return err == nil && n == len(p)
+}
+
+// fetchAhead starts on the next blocks once a reader moves from one block to the next.
+func (v *Version) fetchAhead(block int) {
+	next := int64(block) + 1
+	if previous := v.lastRead.Swap(next); previous != int64(block) || block == 0 {
+		if previous != next {
+			v.readAhead.Store(next)
+		}
+		return
+	}
+	end := min(next+readAheadBlocks, int64(blockCount(v.content)))
+	for ahead := max(next, v.readAhead.Swap(end)); ahead < end; ahead++ {
+		v.store.spawn(v, func() {
+			_ = v.checkBlock(v.store.ctx, int(ahead)) // The read that needs it will report any failure.
+		})
+	}
+}
+
+// blockSums returns a block's page sums, or nil if they must be found from its hash.
+func (v *Version) blockSums(block int) record.Sums {
+	hash, length := v.content.BlockHash(block), v.content.BlockLength(block)
+	if sums := record.DecodeSums(v.sums, hash, length); sums != nil {
+		return sums
+	}
+	sums, cached := v.store.sums.Get(hash)
+	if cached || v.content.Size <= smallFile {
+		return sums
+	}
+	file := v.store.lazy(recordPath(v.body.id))
+	defer file.close()
+	slot, giveBack := borrow(record.MaxSumsSize)
+	defer giveBack()
+	_, _ = file.read(slot, int64(block)*record.MaxSumsSize) // An unreadable slot does not decode.
+	if sums = record.DecodeSums(slot, hash, length); sums != nil {
+		v.store.sums.Add(hash, sums)
+	}
+	return sums
+}
+
+// learnSums records the sums of a block that matched its hash.
+func (v *Version) learnSums(block int, data []byte) {
+	if len(data) <= pageSize {
+		return
+	}
+	b, hash, sums := v.body, v.content.BlockHash(block), record.SumPages(data)
+	v.store.sums.Add(hash, sums)
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if v.content.Size > smallFile && hasBlock(b.current, block, hash) {
+		file := v.store.lazy(recordPath(b.id))
+		defer file.close()
+		v.store.writeSums(file, block, hash, sums)
+	}
+}
+
+// writeSums may fail: the sums can be found again from the block's hash.
+func (s *Store) writeSums(file *lazyFile, block int, hash wire.Hash, sums record.Sums) {
+	slot, offset := sums.Encode(hash), int64(block)*record.MaxSumsSize
+	if errors.Is(file.write(slot, offset), fs.ErrNotExist) && s.mkdirs(indexDir, recordsDir) == nil {
+		_ = file.write(slot, offset)
+	}
+}
+
+// Evict frees the space of a version that the servers hold. It becomes partial.
+func (v *Version) Evict() error {
+	defer v.Retain().Close()
+	if !v.isFlat() {
+		return errInUse
+	}
+	s, b := v.store, v.body
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !v.becomePartial() {
+		return errInUse
+	}
+	file, err := b.file.open(0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(0), s.removeFile(recordPath(b.id)))
+}
+
+var errInUse = errors.New("the file has changes that the servers do not hold yet")
+
+func (v *Version) becomePartial() bool {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	for other := range v.body.versions {
+		if other.queued() {
+			return false
+		}
+	}
+	v.manifest.Partial = true
+	v.body.partial.Store(true)
+	return true
+}

@@ -1,0 +1,238 @@
+package content
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"vouch/internal/device/record"
+	"vouch/internal/wire"
+)
+
+// recovery rebuilds what was in flight from the journal.
+type recovery struct {
+	*Store
+	versions map[uint64]*Version
+	order    []*Version
+	reported []Recovered
+}
+
+// Open finishes any interrupted Apply and reports what was in flight, oldest
+// first. Its cost does not depend on what is stored.
+func Open(cfg Config) (*Store, []Recovered, error) {
+	sums, err := lru.New[wire.Hash, record.Sums](cachedBlocks)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &Store{
+		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism),
+		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	r := &recovery{Store: s, versions: map[uint64]*Version{}}
+	if err := r.run(); err != nil {
+		s.cancel()
+		return nil, nil, fmt.Errorf("recover drafts: %w", err)
+	}
+	return s, r.reported, nil
+}
+
+func (r *recovery) run() error {
+	if err := r.mkdirs(bodiesDir, draftsDir); err != nil {
+		return err
+	}
+	if err := r.cfg.Disk.SyncDir("."); err != nil {
+		return err
+	}
+	replayed, err := record.Read(r.cfg.Disk, journalName)
+	if err != nil {
+		return err
+	}
+	var states []*record.Draft
+	for _, draft := range replayed {
+		if err := r.restore(draft); err != nil {
+			return err
+		}
+		states = append(states, draft.Draft)
+	}
+	if err := r.claimFiles(); err != nil {
+		return err
+	}
+	r.journal = record.Resume(r.cfg.Disk, journalName, states)
+	for _, v := range r.order {
+		if v.state.Applied && v.content != nil {
+			_, _ = v.Apply() // It stays readable if this fails, and the caller applies it again.
+		}
+	}
+	return nil
+}
+
+func (r *recovery) restore(replayed *record.Replayed) error {
+	state, wasSealed := replayed.Draft, replayed.Sealed != nil
+	base, baseLost := r.baseOf(state)
+	v := r.layeredVersion(state, base).Retain()
+	r.versions[state.Id], r.order = v, append(r.order, v)
+	v.hasSide = [2]bool{state.Overlay, true}
+	d := &Draft{v: v, scattered: true}
+
+	whole, err := v.verify()
+	if err != nil {
+		return err
+	}
+	whole = whole && !replayed.Rotten && !baseLost
+	if !whole {
+		state.Unseal()
+	}
+	broken := !whole && (state.Synced == nil || replayed.Rotten || baseLost)
+	if !whole && !broken {
+		state.Rewind()
+	}
+	v.distrustCache()
+	if state.Sealed != nil {
+		r.freeze(v)
+	}
+	unwanted := state.Sealed == nil && (state.Download || broken && !v.leftAnything())
+	found := Recovered{ID: v.ID(), Name: v.name, Note: state.Label.GetNote()}
+	switch {
+	case state.Retired || unwanted:
+		// A version that was retired may be linked, and its body is the caller's to remove.
+		if state.Sealed == nil && !state.Overlay && (unwanted || !wasSealed) {
+			r.Remove(v.ID())
+		}
+		state.Retired = true
+		v.Retire()
+		v.Close()
+		return nil
+	case state.Sealed != nil:
+		found.Version = v
+	default:
+		found.Draft, found.Broken = d, broken
+		found.Synced, found.Marked = state.Synced != nil, state.Marked && state.Clean && !broken
+	}
+	r.reported = append(r.reported, found)
+	return nil
+}
+
+// baseOf finds what an overlay reads through. It is lost if it is a save that did not reach the disk.
+func (r *recovery) baseOf(state *record.Draft) (base *Version, lost bool) {
+	if !state.Overlay || state.Settled {
+		return nil, false
+	}
+	if base = r.versions[state.BaseDraft]; base != nil && base.content != nil {
+		return base, false
+	} else if base != nil && !base.state.Download && !base.state.Retired {
+		return nil, true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	manifest := manifestOf(state.Base)
+	base = r.flatVersion(nameOf(state.Label), manifest)
+	if b := base.body; b.current == nil && !state.Forked {
+		b.current = manifest.Content
+	}
+	if manifest.Partial {
+		base.body.partial.Store(true)
+	}
+	return base, false
+}
+
+// verify reports whether every page written since the last sync is as recorded.
+func (v *Version) verify() (bool, error) {
+	if v.state.Clean || v.state.Retired && v.state.Settled {
+		return true, nil
+	}
+	err := v.eachUnsynced(func(*lazyFile, []byte, int64) error { return nil })
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	if err == nil && !v.state.Overlay {
+		err = v.restoreBody()
+	}
+	return err == nil, err
+}
+
+// restoreBody brings back an empty body whose name was never synced.
+func (v *Version) restoreBody() error {
+	if v.state.Retired {
+		return nil
+	}
+	_, _, err := v.body.openToMend()
+	v.body.hollow = false
+	return err
+}
+
+// distrustCache allows for a sync that failed before the crash.
+func (v *Version) distrustCache() {
+	if v.state.Clean {
+		return
+	}
+	v.suspect, v.written[0] = true, !v.state.Overlay
+	for run := range v.state.Current.Runs(0, v.state.Current.Size) {
+		if run.Source >= record.SideA {
+			v.written[run.Source-record.SideA] = true
+		}
+	}
+}
+
+func (v *Version) leftAnything() bool {
+	for _, side := range v.sides {
+		if _, err := v.store.cfg.Disk.Lstat(side.name); !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+	}
+	return v.state.Synced != nil
+}
+
+func (r *recovery) freeze(v *Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	v.manifest = manifestOf(v.state.Sealed)
+	v.content, v.sums = v.manifest.Content, v.manifest.Record
+	v.durable.Store(v.state.Clean)
+	if !v.state.Settled {
+		return
+	}
+	if v.body.id != v.manifest.Body {
+		v.leave()
+		v.join(r.body(v.manifest.Body))
+	}
+	v.flat, v.body.current = true, v.content
+	v.body.partial.Store(v.manifest.Partial)
+	r.untidy[v] = struct{}{} // Its sides may be left.
+}
+
+// claimFiles accounts for every file in the drafts directory.
+func (r *recovery) claimFiles() error {
+	entries, err := r.cfg.Disk.ReadDir(draftsDir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		prefix, suffix, _ := strings.Cut(entry.Name(), ".")
+		id, ok := parseID(prefix)
+		hash, _ := hex.DecodeString(suffix)
+		name := draftPath(id, suffix)
+		// What cannot be moved or removed now is found again at the next start.
+		switch {
+		case !ok:
+		case len(hash) == wire.HashSize:
+			r.noteKept(r.body(id), wire.Hash(hash))
+		case r.versions[uint64(id)] != nil:
+		case suffix == downloadSuffix || r.isEmpty(name):
+			_ = r.removeFile(name)
+		default:
+			_, _ = r.cfg.Quarantine.Move("", "the changed pages of an unfinished edit, whose record did not survive", name)
+		}
+	}
+	return nil
+}
+
+func (s *Store) isEmpty(name string) bool {
+	info, err := s.cfg.Disk.Lstat(name)
+	return err == nil && info.Size() == 0
+}

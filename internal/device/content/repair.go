@@ -1,0 +1,309 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"vouch/internal/device/record"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// maxWholeEvidence is the largest damaged file that goes to quarantine whole.
+// Of a larger one, only the damaged blocks do, at their own offsets.
+const maxWholeEvidence = 64 << 20
+
+// incident gathers the damage found in one body into one quarantine item.
+type incident struct {
+	item   string
+	ranges map[int64]bool // By offset. New damage to one of them is a new incident.
+}
+
+// repair returns a good copy of a block that did not verify, and stores it.
+func (v *Version) repair(ctx context.Context, block int) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	s := v.store
+	var good []byte
+	var err error
+	done := make(chan struct{})
+	// Readers share one fetch, so it must outlive any one of them.
+	started := s.spawn(v, func() {
+		defer close(done)
+		key := fmt.Sprint(v.body.id, block, v.content.BlockHash(block))
+		var shared any
+		shared, err, _ = s.repairs.Do(key, func() (any, error) { return v.fetchAndMend(block) })
+		good = shared.([]byte)
+	})
+	if !started {
+		return nil, fs.ErrClosed
+	}
+	select {
+	case <-done:
+		return good, err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+}
+
+func (v *Version) fetchAndMend(block int) ([]byte, error) {
+	name := v.currentName()
+	good, err := v.store.fetch(v.store.ctx, name, v.content, block)
+	if err != nil {
+		good = v.rebuildEdit(name, block)
+	}
+	if good == nil {
+		err = fmt.Errorf("%q, block %d: %w", name.Path, block, err)
+		if !v.body.partial.Load() {
+			v.store.report(Damage{Name: name, Err: err})
+		}
+		return nil, err
+	}
+	// The reader gets its bytes even if the disk will not take them.
+	item, damaged, err := v.mend(name, block, good)
+	if damaged {
+		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+	}
+	if err == nil {
+		v.learnSums(block, good)
+	}
+	return good, nil
+}
+
+func (s *Store) report(damage Damage) {
+	if s.cfg.Damaged != nil {
+		s.cfg.Damaged(damage)
+	}
+}
+
+func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, block int) ([]byte, error) {
+	if isHole(content, block) {
+		return make([]byte, blockSize), nil
+	}
+	hash := content.BlockHash(block)
+	data, err := s.cfg.Fetch(ctx, name, hash)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if len(data) != content.BlockLength(block) || wire.Sum(data) != hash {
+		return nil, fmt.Errorf("%w: what arrived for block %s is something else", ErrUnavailable, hash)
+	}
+	return data, nil
+}
+
+// rebuildEdit saves an edit that the servers have not seen from rot in pages
+// that it did not change, which the block it started from still has.
+func (v *Version) rebuildEdit(name Name, block int) []byte {
+	sums, hash := v.blockSums(block), v.content.BlockHash(block)
+	if v.state.GetBase() == nil || sums == nil {
+		return nil
+	}
+	base := manifestOf(v.state.Base).Content
+	if block >= blockCount(base) || base.BlockHash(block) == hash {
+		return nil
+	}
+	old, err := v.store.fetch(v.store.ctx, name, base, block)
+	if err != nil {
+		return nil
+	}
+	data := make([]byte, v.content.BlockLength(block))
+	v.readRaw(block, data, 0)
+	for i := range min(len(sums), int(record.PageCount(int64(len(old))))) {
+		if page := record.PageOf(data, i); record.Sum(page) != sums[i] {
+			copy(page, record.PageOf(old, i))
+		}
+	}
+	if wire.Sum(data) != hash {
+		return nil
+	}
+	return data
+}
+
+// mend puts a good block in place, once whatever it replaces is in quarantine.
+func (v *Version) mend(name Name, block int, good []byte) (item string, damaged bool, err error) {
+	s, b, hash := v.store, v.body, v.content.BlockHash(block)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !hasBlock(b.current, block, hash) {
+		return "", false, s.keep(b, hash, good, false)
+	}
+	partial := b.partial.Load()
+	file, size, err := b.openToMend()
+	if err != nil {
+		return "", !partial, err
+	}
+	bad, giveBack := borrow(len(good))
+	defer giveBack()
+	n, unreadable := b.file.read(bad, blockStart(block))
+	if n == len(good) && bytes.Equal(bad, good) {
+		return "", false, nil // Another reader got here first.
+	}
+	rotten := unreadable == nil && (!partial && !b.hollow || !merelyAbsent(bad, good))
+	if rotten {
+		item, err = s.keepEvidence(name, b, size, blockStart(block), blockStart(block)+int64(n))
+	}
+	if err == nil && isZero(good) && unreadable == nil && n == len(good) {
+		err = file.PunchHole(blockStart(block), int64(len(good)))
+	} else if err == nil {
+		_, err = file.WriteAt(good, blockStart(block))
+	}
+	if err == nil && !partial {
+		err = file.Sync()
+	}
+	return item, rotten || !partial, err
+}
+
+func (b *body) openToMend() (disk.File, int64, error) {
+	file, err := b.file.open(os.O_CREATE)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	b.hollow = b.hollow || info.Size() == 0
+	return file, info.Size(), nil
+}
+
+// merelyAbsent reports whether bad is good with holes in it.
+func merelyAbsent(bad, good []byte) bool {
+	if isZero(bad) {
+		return true
+	}
+	for i := range bad {
+		if bad[i] != 0 && bad[i] != good[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// keepEvidence copies a range of a body to quarantine, with the rest of the file if that is modest.
+func (s *Store) keepEvidence(name Name, b *body, size, offset, end int64) (string, error) {
+	justRange := func(to disk.File) error { return copyRange(to, b.file, offset, end) }
+	if open := b.incident; open != nil && !open.ranges[offset] && s.cfg.Quarantine.Amend(open.item, justRange) == nil {
+		open.ranges[offset] = true
+		return open.item, nil
+	}
+	reason := "the stored file changed, and no application wrote to it"
+	fill := func(to disk.File) error { return copyRange(to, b.file, 0, size) }
+	if size > maxWholeEvidence {
+		reason, fill = reason+"; only the changed blocks are kept", justRange
+	}
+	item, err := s.cfg.Quarantine.Keep(name.Path, reason, fill)
+	if err == nil {
+		b.incident = &incident{item.ID, map[int64]bool{offset: true}}
+	}
+	return item.ID, err
+}
+
+// copyRange copies what can be read. Evidence with a gap is better than none.
+func copyRange(to disk.File, from *lazyFile, offset, end int64) error {
+	buffer, giveBack := borrow(smallFile)
+	defer giveBack()
+	for ; offset < end; offset += smallFile {
+		part := buffer[:min(smallFile, end-offset)]
+		_, _ = from.read(part, offset)
+		if _, err := to.WriteAt(part, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Check reads an applied version past the page cache, and repairs it in place or
+// fetches what is absent. pace, if not nil, is called before each block is read.
+func (v *Version) Check(ctx context.Context, pace func(ctx context.Context, bytes int) error) error {
+	defer v.Retain().Close()
+	if !v.isFlat() {
+		return nil
+	}
+	if file, err := v.body.file.open(0); err == nil {
+		if err := file.DropCache(); err != nil {
+			return err
+		}
+	}
+	err := eachBlock(ctx, blockCount(v.content), parallelism, func(ctx context.Context, block int) error {
+		if pace != nil {
+			if err := pace(ctx, v.content.BlockLength(block)); err != nil {
+				return err
+			}
+		}
+		return v.checkBlock(ctx, block)
+	})
+	if err != nil {
+		return err
+	}
+	name := v.currentName()
+	item, err := v.finishCheck(name)
+	if item != "" {
+		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+	}
+	return err
+}
+
+// checkBlock fetches a block unless it is here and good.
+func (v *Version) checkBlock(ctx context.Context, block int) error {
+	if err := ctx.Err(); err != nil || v.isStored(block) {
+		return err
+	}
+	if _, err := v.repair(ctx, block); err != nil {
+		return err
+	}
+	if !v.isStored(block) {
+		return fmt.Errorf("%q, block %d: the disk did not take a good copy", v.currentName().Path, block)
+	}
+	return nil
+}
+
+func (v *Version) isStored(block int) bool {
+	data, giveBack := borrow(v.content.BlockLength(block))
+	defer giveBack()
+	if isHole(v.content, block) {
+		v.readRaw(block, data, 0)
+		return isZero(data) || !v.isCurrent()
+	}
+	if !v.readWhole(block, data) {
+		return false
+	}
+	if v.content.Size > smallFile && v.blockSums(block) == nil {
+		v.learnSums(block, data)
+	}
+	return true
+}
+
+func (v *Version) isCurrent() bool {
+	v.body.mu.RLock()
+	defer v.body.mu.RUnlock()
+	return v.body.current.EqualVT(v.content)
+}
+
+// finishCheck sets the size of a body whose every block was found good.
+func (v *Version) finishCheck(name Name) (item string, err error) {
+	b, want := v.body, int64(v.content.Size)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.current.EqualVT(v.content) {
+		return "", nil
+	}
+	file, size, err := b.openToMend()
+	if err == nil && size > want {
+		item, err = v.store.keepEvidence(name, b, size, want, size)
+	}
+	if err == nil && size != want {
+		err = file.Truncate(want)
+	}
+	if err == nil && (size != want || b.partial.Load()) {
+		err = file.Sync()
+	}
+	if err == nil {
+		b.hollow, b.incident = false, nil
+		b.partial.Store(false)
+	}
+	return item, err
+}

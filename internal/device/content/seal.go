@@ -1,0 +1,244 @@
+package content
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/device/record"
+	"vouch/internal/wire"
+)
+
+// earlyHash is a block's hash, found while the application is still writing.
+type earlyHash struct {
+	unneeded atomic.Bool
+	hash     wire.Hash
+	ok       bool
+}
+
+func (d *Draft) hashEarly(block int) {
+	v, s := d.v, d.v.store
+	early, layout := &earlyHash{}, v.state.Current.Only(int64(block))
+	d.hashing.Add(1)
+	started := s.spawn(v, func() {
+		s.hashers <- struct{}{}
+		if !early.unneeded.Load() && s.ctx.Err() == nil {
+			var err error
+			early.hash, err = v.hashBlock(offline, layout, block)
+			early.ok = err == nil
+		}
+		<-s.hashers
+		d.hashing.Done()
+		if !early.ok {
+			return
+		}
+		if s.cfg.Hashed != nil {
+			s.cfg.Hashed(d, block, early.hash)
+		}
+		v.startSync(block)
+	})
+	if !started {
+		d.hashing.Done()
+		return
+	}
+	if d.hashes == nil {
+		d.hashes = map[int]*earlyHash{}
+	}
+	d.hashes[block] = early
+}
+
+// forgetHashes drops the early hashes of the bytes from offset to end.
+func (d *Draft) forgetHashes(offset, end int64) {
+	for block := int(offset / blockSize); len(d.hashes) > 0 && blockStart(block) < end; block++ {
+		if early := d.hashes[block]; early != nil {
+			early.unneeded.Store(true)
+			delete(d.hashes, block)
+		}
+	}
+}
+
+// hashBlock hashes bytes that it has just checked against the sums taken when they were written.
+func (v *Version) hashBlock(ctx context.Context, layout *record.Layout, block int) (wire.Hash, error) {
+	start := blockStart(block)
+	end := min(start+blockSize, layout.Size)
+	for run := range layout.Runs(start, end) {
+		switch {
+		case run.End < end:
+		case run.Source == record.Base && v.base != nil && end-start == int64(v.base.content.BlockLength(block)):
+			return v.base.content.BlockHash(block), nil
+		case run.Source == record.Zero && end-start == blockSize:
+			return zeroBlock(), nil
+		}
+		break
+	}
+	data, giveBack := borrow(int(end - start))
+	defer giveBack()
+	if err := v.readLayered(ctx, layout, data, start); err != nil {
+		return wire.Hash{}, err
+	}
+	return wire.Sum(data), nil
+}
+
+// ReadBlock returns a block that Config.Hashed announced, or an error if it has changed since.
+func (d *Draft) ReadBlock(ctx context.Context, block int, hash wire.Hash) ([]byte, error) {
+	v := d.v
+	if !v.retainIfNeeded() {
+		return nil, ErrEnded
+	}
+	defer v.Close()
+	data := make([]byte, blockSize)
+	if _, err := d.ReadAt(ctx, data, blockStart(block)); err != nil {
+		return nil, err
+	}
+	if wire.Sum(data) != hash {
+		return nil, fmt.Errorf("block %d was written again", block)
+	}
+	return data, nil
+}
+
+func (v *Version) retainIfNeeded() bool {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	if !v.needed() {
+		return false
+	}
+	v.retain()
+	return true
+}
+
+// Seal ends the draft and returns it as an open version, without any fsync. On
+// failure the draft is unchanged. ErrUnavailable means that a block it edited
+// needs repair first: Mark it, and try again when connected.
+func (d *Draft) Seal(ctx context.Context) (*Version, error) {
+	d.v.mu.Lock()
+	defer d.v.mu.Unlock()
+	if d.ended {
+		return nil, ErrEnded
+	}
+	d.hashing.Wait()
+	content, err := d.hashAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return d.sealAs(content)
+}
+
+func (d *Draft) hashAll(ctx context.Context) (*wire.Content, error) {
+	layout := d.v.state.Current
+	content := &wire.Content{Size: uint64(layout.Size)}
+	content.Hashes = make([]byte, blockCount(content)*wire.HashSize)
+	err := eachBlock(ctx, blockCount(content), parallelism, func(ctx context.Context, block int) (err error) {
+		var hash wire.Hash
+		if early := d.hashes[block]; early != nil && early.ok {
+			hash = early.hash
+		} else {
+			hash, err = d.v.hashBlock(ctx, layout, block)
+		}
+		copy(content.Hashes[block*wire.HashSize:], hash[:])
+		return err
+	})
+	return content, err
+}
+
+// eachBlock calls do for every block, on a few goroutines, until one fails.
+func eachBlock(ctx context.Context, count, workers int, do func(ctx context.Context, block int) error) error {
+	if count == 1 {
+		return do(ctx, 0)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(count, workers) {
+		group.Go(func() error {
+			for block := int(next.Add(1) - 1); block < count; block = int(next.Add(1) - 1) {
+				if err := do(ctx, block); err != nil {
+					next.Store(int64(count))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *Draft) sealAs(content *wire.Content) (*Version, error) {
+	v, s := d.v, d.v.store
+	manifest := Manifest{Content: content, Body: v.body.id, Partial: v.state.Overlay && v.state.Base.Partial}
+	if carriesSums(int64(content.Size)) {
+		if sums := v.layeredSums(0); sums != nil {
+			manifest.Record = sums.Encode(content.BlockHash(0))
+		}
+	}
+	plain := !d.scattered
+	if err := v.log(&record.Entry{Sealed: manifest.frozen(), Apply: plain, Settle: plain}); err != nil {
+		return nil, err
+	}
+	d.ended, d.hashes = true, nil
+	if plain {
+		v.body.mu.Lock()
+		v.body.current = content
+		v.body.mu.Unlock()
+		v.saveSums(v.body, content)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.content, v.sums, v.manifest, v.flat = content, manifest.Record, manifest, plain
+	return v, nil
+}
+
+// layeredSums returns a block's page sums from the record alone, or nil if the base's are lost.
+func (v *Version) layeredSums(block int) record.Sums {
+	layout, start := v.state.Current, blockStart(block)
+	end := min(start+blockSize, layout.Size)
+	sums := make(record.Sums, record.PageCount(end-start))
+	var inherited record.Sums
+	for i := range sums {
+		offset := start + int64(i)*pageSize
+		switch source, sum := layout.Page(offset / pageSize); source {
+		case record.Zero:
+			sums[i] = record.Sum(zeroPage[:min(pageSize, end-offset)])
+		case record.Base:
+			if inherited == nil {
+				if inherited = v.base.recordedSums(block); inherited == nil {
+					return nil
+				}
+			}
+			sums[i] = inherited[i]
+		default:
+			sums[i] = sum
+		}
+	}
+	return sums
+}
+
+func (v *Version) recordedSums(block int) record.Sums {
+	if v == nil {
+		return nil
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if v.flat {
+		return v.blockSums(block)
+	}
+	return v.layeredSums(block)
+}
+
+// saveSums stores the page sums of the blocks that this version brings to a large body.
+func (v *Version) saveSums(b *body, content *wire.Content) {
+	if content.Size <= smallFile {
+		return
+	}
+	file := v.store.lazy(recordPath(b.id))
+	defer file.close()
+	for block := range blockCount(content) {
+		hash := content.BlockHash(block)
+		if isHole(content, block) || v.base != nil && v.base.body == b && hasBlock(v.base.content, block, hash) {
+			continue
+		}
+		if sums := v.layeredSums(block); sums != nil {
+			v.store.writeSums(file, block, hash, sums)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package content
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"vouch/internal/device/record"
+	"vouch/internal/wire"
+)
+
+const (
+	cachedBlocks = 512 // Whose page sums stay in memory: 2 MiB for 2 GiB of files.
+	parallelism  = 4   // Blocks hashed, fetched or checked at once.
+)
+
+// Store is the bytes of one device.
+//
+// Locks are taken in this order: a version's applyMu, its mu, its base's, a body's mu, the store's.
+type Store struct {
+	cfg     Config
+	journal *record.Journal
+	sums    *lru.Cache[wire.Hash, record.Sums]
+	repairs singleflight.Group
+	hashers chan struct{}
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	tidyMu sync.Mutex
+	redo   bool // A sync failed, so what was applied since the last one may be lost.
+
+	mu     sync.Mutex
+	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.
+	untidy map[*Version]struct{} // Applied but not settled, or retired but not forgotten.
+	swept  map[*body]struct{}    // With kept blocks, or doomed.
+}
+
+// Close stops background work and closes files. It syncs nothing.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.background.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.bodies {
+		b.file.close()
+		for v := range b.versions {
+			v.closeSides()
+		}
+	}
+	return s.journal.Close()
+}
+
+// spawn runs work in the background, keeping v open, unless the store is closed.
+func (s *Store) spawn(v *Version, work func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	v.retain()
+	s.background.Go(func() {
+		defer v.Close()
+		work()
+	})
+	return true
+}
+
+// NewID draws an unused id.
+func (s *Store) NewID() ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var random [8]byte
+	if _, err := io.ReadFull(s.cfg.Random, random[:]); err != nil {
+		panic(fmt.Sprintf("the source of randomness failed: %v", err))
+	}
+	return ID(max(1, binary.LittleEndian.Uint64(random[:])))
+}
+
+// Open opens a version that was applied. If its body is missing, reads fetch it,
+// so a file kept on demand needs only a NewID.
+func (s *Store) Open(name Name, manifest Manifest) (*Version, error) {
+	return s.open(name, manifest, false)
+}
+
+// Adopt is Open for a body that was found to hold other content than the index said.
+func (s *Store) Adopt(name Name, manifest Manifest) (*Version, error) {
+	return s.open(name, manifest, true)
+}
+
+func (s *Store) open(name Name, manifest Manifest, adopt bool) (*Version, error) {
+	if manifest.Content == nil {
+		manifest.Content = &wire.Content{}
+	}
+	if manifest.Body == 0 || len(manifest.Content.Hashes) != blockCount(manifest.Content)*wire.HashSize {
+		return nil, fmt.Errorf("open %q: its manifest is malformed", name.Path)
+	}
+	s.mu.Lock()
+	v := s.flatVersion(name, manifest)
+	v.retain()
+	s.mu.Unlock()
+
+	b := v.body
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.current == nil || adopt {
+		b.current = manifest.Content
+		b.partial.Store(manifest.Partial)
+	} else if manifest.Partial {
+		b.partial.Store(true)
+	}
+	return v, nil
+}
+
+func (s *Store) flatVersion(name Name, manifest Manifest) *Version {
+	v := &Version{store: s, name: name, manifest: manifest, content: manifest.Content, sums: manifest.Record, flat: true}
+	v.durable.Store(true)
+	v.join(s.body(manifest.Body))
+	return v
+}
+
+// body finds or makes the state that a body's versions share. The caller holds s.mu.
+func (s *Store) body(id ID) *body {
+	b := s.bodies[id]
+	if b == nil {
+		b = &body{id: id, file: s.lazy(Path(id)), versions: map[*Version]struct{}{}}
+		s.bodies[id] = b
+	}
+	return b
+}
+
+// Remove deletes a body and its record, in the first Tidy after its drafts and
+// versions have all ended. A restart forgets the request.
+func (s *Store) Remove(body ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.body(body)
+	b.doomed.Store(true)
+	s.swept[b] = struct{}{}
+}
+
+// List returns the bodies that no draft or usable version needs, to find leftovers.
+func (s *Store) List() ([]ID, error) {
+	entries, err := s.cfg.Disk.ReadDir(bodiesDir)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var ids []ID
+	for _, entry := range entries {
+		if id, ok := parseID(entry.Name()); ok && s.bodies[id] == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
+
+// Identify hashes a file in the state directory, to compare with revisions that
+// the index forgot. To adopt a file that is no body yet, link it to Path(NewID()).
+func (s *Store) Identify(name string) (Manifest, error) {
+	file, err := s.cfg.Disk.OpenFile(name, os.O_RDONLY, 0)
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := Manifest{Content: &wire.Content{Size: uint64(info.Size())}}
+	buffer, giveBack := borrow(int(min(blockSize, info.Size())))
+	defer giveBack()
+	for block := range blockCount(manifest.Content) {
+		data := buffer[:manifest.Content.BlockLength(block)]
+		if n, err := file.ReadAt(data, blockStart(block)); n < len(data) {
+			return Manifest{}, fmt.Errorf("read %s: %w", name, err)
+		}
+		hash := wire.Sum(data)
+		manifest.Content.Hashes = append(manifest.Content.Hashes, hash[:]...)
+		if carriesSums(info.Size()) {
+			manifest.Record = record.SumPages(data).Encode(hash)
+		}
+	}
+	return manifest, nil
+}

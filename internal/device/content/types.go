@@ -1,0 +1,104 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"vouch/internal/device/quarantine"
+	"vouch/internal/device/record"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+var (
+	// ErrUnavailable means that bytes are damaged or absent here, and could not
+	// be fetched. It wraps the error from Config.Fetch.
+	ErrUnavailable = errors.New("no good copy is available")
+	// ErrDamaged means that bytes which never left this device no longer match their record.
+	ErrDamaged = errors.New("unsaved bytes are damaged")
+	// ErrEnded means that the draft was sealed or discarded.
+	ErrEnded = errors.New("the draft has ended")
+)
+
+// Config connects a store to the rest of the device. The callbacks may be
+// called from any goroutine; only Fetch may block.
+type Config struct {
+	Disk       disk.FS // Rooted at the device's state directory.
+	Quarantine *quarantine.Store
+	Random     io.Reader
+	// Fetch gets a block from the servers, and fails promptly when offline. No
+	// byte is quarantined or overwritten until it succeeds, so a device whose
+	// index may be stale refuses here until it has caught up.
+	Fetch func(ctx context.Context, name Name, hash wire.Hash) ([]byte, error)
+	// Damaged, if set, hears of damage to a version, repaired or not.
+	Damaged func(Damage)
+	// Hashed, if set, hears of each full block of a draft that is still being
+	// written, so that it can be uploaded early.
+	Hashed func(draft *Draft, block int, hash wire.Hash)
+}
+
+// Name says whose bytes these are. The store knows it only as last told.
+type Name struct {
+	Folder, File uint64
+	Path         string // FOLDER/a/b.psd, as quarantine shows it.
+}
+
+// Manifest is what the index keeps about a version.
+type Manifest struct {
+	Content *wire.Content
+	Body    ID // The file that holds it once applied: a whole draft's own id, or its base's body.
+	// Record is the page checksums of a small file: at most 300 bytes. It may be
+	// nil, stale or damaged; reads then check whole blocks against their hashes.
+	Record []byte
+	// Partial marks a file kept on demand. It may be absent or have holes, which
+	// reads fill, with read-ahead.
+	Partial bool
+}
+
+// Damage reports stored bytes that did not match.
+type Damage struct {
+	Name       Name
+	Quarantine string // The item that holds the bad bytes, if there were any to keep.
+	Err        error  // Nil once repaired. Otherwise Check the file again later.
+}
+
+// ID names a body, or a draft and the version that it becomes. It is never zero.
+type ID uint64
+
+// Recovered is a draft or version that was neither discarded nor retired.
+// Exactly one of Draft and Version is set; close or discard it as usual.
+type Recovered struct {
+	ID   ID
+	Name Name
+	Note []byte // As last set before the crash; after a power cut, at least as of the last sync.
+	// Version was sealed or downloaded, and its bytes reached the disk.
+	Version *Version
+	// Draft is unfinished: all that was written if the record vouches for it,
+	// or else what it held at its last Sync. Unfinished downloads are dropped.
+	Draft  *Draft
+	Synced bool // The draft was synced at some point.
+	Marked bool // The draft ends in a Mark: seal it.
+	// Broken means that the record vouches for nothing, and the draft can only be
+	// set aside. Name and Note are empty if they were lost too.
+	Broken bool
+}
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+func (m Manifest) frozen() *record.Frozen {
+	return &record.Frozen{Body: uint64(m.Body), Size: m.Content.Size, Hashes: m.Content.Hashes, Sums: m.Record, Partial: m.Partial}
+}
+
+func manifestOf(f *record.Frozen) Manifest {
+	return Manifest{Content: &wire.Content{Size: f.Size, Hashes: f.Hashes}, Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
+}
+
+func (n Name) label(note []byte) *record.Label {
+	return &record.Label{Folder: n.Folder, File: n.File, Path: []byte(n.Path), Note: note}
+}
+
+func nameOf(label *record.Label) Name {
+	return Name{label.GetFolder(), label.GetFile(), string(label.GetPath())}
+}

@@ -1,0 +1,206 @@
+package record
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"sync"
+
+	"vouch/internal/disk"
+)
+
+// minRewriteSize bounds how much of a journal is history, and so the time to replay it.
+const minRewriteSize = 4 << 20
+
+// Journal is the one log that all of a device's drafts share, so that a small
+// file costs no second file. It is safe for concurrent use.
+type Journal struct {
+	disk disk.FS
+	name string
+
+	syncMu sync.Mutex // One sync at a time: the kernel reports a failure only once.
+	synced uint64
+
+	mu        sync.Mutex
+	file      disk.File
+	drafts    map[uint64]*Draft
+	order     uint64
+	appended  uint64
+	size      int64
+	rewritten int64 // The size just after the last rewrite.
+	unsound   bool  // The file may not match drafts, so the next Sync rewrites it.
+	frame     []byte
+}
+
+// Read replays the journal called name, which need not exist.
+func Read(fsys disk.FS, name string) ([]*Replayed, error) {
+	file, err := fsys.OpenFile(name, os.O_RDONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data); err != nil {
+		return nil, err
+	}
+	return Replay(data)
+}
+
+// Resume replaces the journal called name with one that holds drafts. If the
+// disk refuses, so does each later call until it succeeds: files stay readable.
+func Resume(fsys disk.FS, name string, drafts []*Draft) *Journal {
+	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unsound: true}
+	for _, draft := range drafts {
+		j.drafts[draft.Id], j.order = draft, max(j.order, draft.Order)
+	}
+	_ = j.rewrite()
+	return j
+}
+
+// Begin records a new draft. From now on only Append may change it.
+func (j *Journal) Begin(draft *Draft) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.order++
+	draft.Order = j.order
+	if err := j.write(&Entry{Id: draft.Id, Whole: draft}); err != nil {
+		return err
+	}
+	j.drafts[draft.Id] = draft
+	return nil
+}
+
+// Append writes an entry, which then survives a crash of the program, and folds
+// it into its draft. After an error the draft is unchanged.
+func (j *Journal) Append(entry *Entry) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	draft := j.drafts[entry.Id]
+	if draft == nil {
+		return nil // Forgotten: nothing more about it matters.
+	}
+	entry.Seq = draft.Seq + 1
+	if err := j.write(entry); err != nil {
+		return err
+	}
+	draft.fold(entry)
+	return nil
+}
+
+func (j *Journal) write(entry *Entry) error {
+	if j.file == nil {
+		if err := j.rewrite(); err != nil {
+			return err
+		}
+	}
+	j.frame = appendFrame(j.frame[:0], entry)
+	if _, err := j.file.WriteAt(j.frame, j.size); err != nil {
+		return err
+	}
+	j.size += int64(len(j.frame))
+	j.appended++
+	return nil
+}
+
+// Forget leaves a retired draft out of the next rewrite.
+func (j *Journal) Forget(id uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	delete(j.drafts, id)
+}
+
+// Sync makes every earlier entry durable. Concurrent calls share an fsync.
+func (j *Journal) Sync() error {
+	j.mu.Lock()
+	wanted := j.appended
+	j.mu.Unlock()
+
+	j.syncMu.Lock()
+	defer j.syncMu.Unlock()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.unsound {
+		return j.rewrite()
+	}
+	if j.synced >= wanted {
+		return nil
+	}
+	file, appended := j.file, j.appended
+	j.mu.Unlock()
+	err := file.Sync()
+	j.mu.Lock()
+	if err != nil {
+		// Another fsync would prove nothing. Memory has it all, so write it afresh.
+		return j.rewrite()
+	}
+	j.synced = appended
+	return nil
+}
+
+// Compact rewrites the journal once it is mostly history.
+func (j *Journal) Compact() error {
+	j.syncMu.Lock()
+	defer j.syncMu.Unlock()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.size < max(minRewriteSize, 2*j.rewritten) {
+		return nil
+	}
+	return j.rewrite()
+}
+
+func (j *Journal) rewrite() error {
+	j.unsound = true
+	temporary := j.name + ".new"
+	file, err := j.disk.OpenFile(temporary, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	size, err := j.restate(file)
+	if err == nil {
+		err = j.disk.Rename(temporary, j.name)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if j.file != nil {
+		_ = j.file.Close() // Nothing in it is needed.
+	}
+	j.file, j.size, j.rewritten = file, size, size
+	if err := j.disk.SyncDir(path.Dir(j.name)); err != nil {
+		return err
+	}
+	j.unsound = false
+	return nil
+}
+
+func (j *Journal) restate(file disk.File) (size int64, err error) {
+	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
+	for _, draft := range oldestFirst(j.drafts) {
+		n, _ := out.Write(appendFrame(nil, &Entry{Id: draft.Id, Whole: draft})) // Flush reports it.
+		size += int64(n)
+	}
+	if err := out.Flush(); err != nil {
+		return 0, err
+	}
+	return size, file.Sync()
+}
+
+// Close releases the file without syncing it. The journal must not be used again.
+func (j *Journal) Close() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.file == nil {
+		return nil
+	}
+	return j.file.Close()
+}
