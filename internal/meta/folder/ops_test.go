@@ -179,7 +179,7 @@ func TestConflictNamesFitAndKeepTheExtension(t *testing.T) {
 		w := newWorld(t)
 		base := w.put(stem+".psd", "0")
 		for i := range 30 {
-			w.commit(strings.Repeat("d", 1+i%4*20), w.write(base, fmt.Sprint(i)))
+			w.commit(strings.Repeat("d", 1+i%4*20), w.write(base, fmt.Sprint("edit ", i)))
 		}
 		require.Len(t, w.tree(), 30)
 		for name := range w.tree() {
