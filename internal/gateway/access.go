@@ -39,14 +39,14 @@ type device struct {
 	requests *rate.Limiter
 	inFlight atomic.Int64 // Weighed in bytes.
 	access   atomic.Pointer[access]
-	changed  atomic.Uint64 // Access read before this version is out of date.
+	changes  atomic.Uint64 // Counts the times that its access went out of date.
 	loading  sync.Mutex
 	sessions []*session // Guarded by roster.mu.
 }
 
 // access is what the control group said of a device. It never changes.
 type access struct {
-	version uint64
+	changes uint64 // The device's count before this was read.
 	refusal error
 	grants  []*wire.Grant // In order of folder id.
 }
@@ -60,7 +60,7 @@ func (r *roster) checkLease() error {
 
 // current returns nil if the device's access has to be read again.
 func (d *device) current() *access {
-	if a := d.access.Load(); a != nil && a.version >= d.changed.Load() {
+	if a := d.access.Load(); a != nil && a.changes == d.changes.Load() {
 		return a
 	}
 	return nil
@@ -112,18 +112,18 @@ func (s *Server) loadAccess(ctx context.Context, d *device) (*access, error) {
 		if a := d.current(); a != nil {
 			return a, nil
 		}
-		known := d.changed.Load()
+		changes := d.changes.Load()
 		reply, err := s.meta.Access(ctx, &wire.AccessRequest{Device: d.peer.Name})
 		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			return nil, err
 		}
-		d.access.Store(judge(d.peer, reply, known))
+		d.access.Store(judge(d.peer, reply, changes))
 	}
 }
 
-// judge reads a reply, which is nil for an unknown device, to a request sent after version known.
-func judge(peer identity.Peer, reply *wire.AccessReply, known uint64) *access {
-	a := &access{version: max(known, reply.GetVersion())}
+// judge reads a reply, which is nil for an unknown device.
+func judge(peer identity.Peer, reply *wire.AccessReply, changes uint64) *access {
+	a := &access{changes: changes}
 	switch device := reply.GetDevice(); {
 	case device.GetRevoked():
 		a.refusal = rpc.Errorf(rpc.Denied, "the device %s has been revoked", peer.Name)
@@ -176,7 +176,7 @@ func (r *roster) invalidate(watched *wire.WatchReply) (changed []*device) {
 		changed = append(changed, r.devices[name]...)
 	}
 	for _, d := range changed {
-		d.changed.Store(watched.Version)
+		d.changes.Add(1)
 	}
 	return changed
 }
