@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -64,14 +63,9 @@ func overloaded(retryAfter time.Duration, format string, args ...any) error {
 
 // admit decides on a request before its bytes are read.
 func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), error) {
-	role := conn.Peer().Role
-	if role != identity.Device && role != identity.Enrolling {
+	c, limited := conn.Session.Load().(*session)
+	if !limited {
 		return func() {}, nil
-	}
-	c, err := s.sessionOf(conn)
-	if err != nil {
-		conn.Refuse(err)
-		return nil, err
 	}
 	if limit := sizeLimit(method); bytes > limit {
 		return nil, rpc.Errorf(rpc.Invalid, "a %s request of %d bytes is over the limit of %d", method.Name, bytes, limit)
@@ -87,9 +81,12 @@ func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), er
 		s.load.commits.Add(-commits)
 	}
 	limits := s.cfg.Limits
+	var err error
 	switch {
 	case !c.device.requests.Allow():
 		err = s.refuse("device_rate", "the device is over its limit of %d requests a second", limits.DeviceRate)
+	case method.ID == wire.GatewaySubscribe.ID: // It is over at once, and refusing it would end the connection.
+		return done, nil
 	case held > int64(limits.DeviceBytes) && held > weight:
 		err = s.refuse("device_bytes", "the device is over its limit of %d bytes in flight", limits.DeviceBytes)
 	case commits > 0 && allCommits > int64(limits.Commits):

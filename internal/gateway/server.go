@@ -92,7 +92,7 @@ func Open(cfg Config) (*Server, error) {
 
 // Register adds the gateway's calls, and its admission control, to mux.
 func (s *Server) Register(mux *rpc.Mux) {
-	mux.Admit = s.admit
+	mux.Accept, mux.Admit = s.accept, s.admit
 	wire.GatewayHello.Handle(mux, serve(s, s.hello))
 	wire.GatewaySubscribe.Handle(mux, s.subscribe)
 	wire.GatewayCommit.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.commit))

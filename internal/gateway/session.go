@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -25,22 +26,22 @@ type session struct {
 	subscriptions map[uint64]*subscription
 }
 
-// sessionOf is first called on the connection's reading goroutine.
-func (s *Server) sessionOf(conn *rpc.Conn) (*session, error) {
-	if c, ok := conn.Session.Load().(*session); ok {
-		return c, nil
+// accept gives a session to the connection of a device, or of one that is enrolling.
+func (s *Server) accept(conn *rpc.Conn) error {
+	if role := conn.Peer().Role; role != identity.Device && role != identity.Enrolling {
+		return nil
 	}
 	c := &session{server: s, conn: conn, since: time.Now()}
 	if err := s.roster.enter(c, s.cfg.Limits); err != nil {
 		s.metrics.refused("device_connections")
-		return nil, err
+		return err
 	}
 	conn.Session.Store(c)
 	context.AfterFunc(conn.Context(), func() {
 		s.roster.leave(c)
 		c.dropIf(func(uint64) bool { return true })
 	})
-	return c, nil
+	return nil
 }
 
 // handler serves a device whose standing has been checked.
@@ -118,13 +119,9 @@ func (c *session) enforce(a *access) {
 // subscribe runs on the reading goroutine, so it never waits. It ignores what
 // it may not serve now, because a welcome follows whenever that changes.
 func (s *Server) subscribe(conn *rpc.Conn, request *wire.SubscribeRequest) {
-	c, ok := conn.Session.Load().(*session)
-	if !ok || c.hello.Load() == nil {
+	c := conn.Session.Load().(*session)
+	if c.hello.Load() == nil {
 		conn.Refuse(rpc.Errorf(rpc.Invalid, "a subscription came before the hello"))
-		return
-	}
-	if !c.device.requests.AllowN(time.Now(), 1+min(len(request.Subscriptions)/16, s.cfg.Limits.DeviceRate)) {
-		conn.Refuse(s.refuse("device_rate", "the device is over its limit of %d requests a second", s.cfg.Limits.DeviceRate))
 		return
 	}
 	if len(request.Drop) > 0 {

@@ -17,7 +17,7 @@ type Conn struct {
 	// Session belongs to whoever serves the connection.
 	Session atomic.Value
 
-	socket net.Conn
+	socket *socket
 	tls    *tls.Conn
 	peer   identity.Peer
 	mux    *Mux
@@ -38,6 +38,12 @@ type result struct {
 	err     error
 }
 
+func configure(config *tls.Config) *tls.Config {
+	config.NextProtos = []string{Protocol}
+	config.DynamicRecordSizingDisabled = true // A frame is no use until all of it has arrived.
+	return config
+}
+
 // handshake turns a socket into a Conn, whose reading the caller then starts.
 func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -50,7 +56,7 @@ func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) 
 	if mux == nil {
 		mux = &Mux{}
 	}
-	c := &Conn{socket: secured.NetConn(), tls: secured, peer: peer, mux: mux}
+	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, mux: mux}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
@@ -128,11 +134,7 @@ func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([
 	done := make(chan result, 1)
 	call := c.expect(done)
 	defer c.settle(call, result{})
-	frame, err := encode(header{kind: kindRequest, method: method, call: call}, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.SendWait(ctx, frame); err != nil {
+	if err := c.sendMessage(ctx, header{kind: kindRequest, method: method, call: call}, request); err != nil {
 		return nil, err
 	}
 	select {
@@ -158,6 +160,12 @@ func (c *Conn) expect(done chan<- result) uint32 {
 	}
 	c.waiting[c.lastCall] = done
 	return c.lastCall
+}
+
+func (c *Conn) awaits(call uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.waiting[call] != nil
 }
 
 func (c *Conn) settle(call uint32, r result) {

@@ -34,13 +34,11 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	if network == nil {
 		network = DialTCP
 	}
-	socket, err := network(ctx, address)
+	raw, err := network(ctx, address)
 	if err != nil {
 		return nil, Errorf(Unavailable, "reach the %s server at %s: %v", role, address, err)
 	}
-	config := d.Credentials.ClientTLS(role)
-	config.NextProtos = []string{Protocol}
-	conn, err := handshake(ctx, tls.Client(socket, config), mux)
+	conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), mux)
 	if err != nil {
 		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
 	}

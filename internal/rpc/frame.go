@@ -10,6 +10,8 @@ package rpc
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
+	"sync"
 )
 
 // Protocol is the version that both ends must offer in the TLS handshake.
@@ -44,6 +46,9 @@ func parseHeader(b *[headerSize]byte) (header, error) {
 	if h.kind < kindRequest || h.kind > kindPong {
 		return h, Errorf(Invalid, "unknown frame kind %d", h.kind)
 	}
+	if h.kind >= kindPing && h.length > 0 || h.kind == kindCancel && h.length > 0 {
+		return h, Errorf(Invalid, "a frame of kind %d has no payload", h.kind)
+	}
 	return h, checkLength(int(h.length))
 }
 
@@ -59,7 +64,10 @@ type Frame []byte
 
 // newFrame returns a frame whose payload is still to be filled in.
 func newFrame(h header) Frame {
-	frame := make(Frame, headerSize+int(h.length))
+	return h.put(make(Frame, headerSize+int(h.length)))
+}
+
+func (h header) put(frame Frame) Frame {
 	binary.BigEndian.PutUint32(frame, h.length)
 	frame[4] = byte(h.kind)
 	binary.BigEndian.PutUint16(frame[5:], h.method)
@@ -75,17 +83,73 @@ type message interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
+// Tailed is a reply that ends in many bytes which never change. They are sent
+// from where they lie, without a copy.
+type Tailed interface {
+	// SplitTail returns the message's encoding in two parts.
+	SplitTail() (head, tail []byte)
+}
+
+// packet is a frame on its way out.
+type packet struct {
+	frame    Frame
+	tail     []byte  // The rest of the frame.
+	borrowed *[]byte // What to give back to spare once the frame is written.
+}
+
+// spare keeps buffers for frames that are sent once, by the logarithm of their size.
+var spare [bits.UintSize]sync.Pool
+
+// spareClass leaves room for a block's envelope above each power of two.
+func spareClass(size int) (class, capacity int) {
+	const envelope = 1 << 10
+	class = bits.Len(uint(max(size-envelope-1, 0)))
+	return class, 1<<class + envelope
+}
+
+func (p packet) release() {
+	if p.borrowed != nil {
+		class, _ := spareClass(len(*p.borrowed))
+		spare[class].Put(p.borrowed)
+	}
+}
+
+// pack encodes a frame for one connection.
+func pack(h header, m message) (packet, error) {
+	size := m.SizeVT()
+	if size < recordBytes/4 || size > MaxPayload {
+		frame, err := encode(h, m)
+		return packet{frame: frame}, err
+	}
+	if tailed, ok := m.(Tailed); ok && h.kind == kindReply {
+		head, tail := tailed.SplitTail()
+		h.length = uint32(len(head) + len(tail))
+		return packet{frame: append(h.put(make(Frame, headerSize, headerSize+len(head))), head...), tail: tail}, nil
+	}
+	class, capacity := spareClass(headerSize + size)
+	buffer, ok := spare[class].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, capacity))
+	}
+	frame, err := fill((*buffer)[:headerSize+size], h, m)
+	return packet{frame: frame, borrowed: buffer}, err
+}
+
+// encode makes a frame that many connections can share.
 func encode(h header, m message) (Frame, error) {
 	size := m.SizeVT()
 	if err := checkLength(size); err != nil {
 		return nil, err
 	}
-	h.length = uint32(size)
-	frame := newFrame(h)
+	return fill(make(Frame, headerSize+size), h, m)
+}
+
+func fill(frame Frame, h header, m message) (Frame, error) {
+	h.length = uint32(len(frame) - headerSize)
 	if _, err := m.MarshalToSizedBufferVT(frame[headerSize:]); err != nil {
 		return nil, fmt.Errorf("encode %T: %w", m, err)
 	}
-	return frame, nil
+	return h.put(frame), nil
 }
 
 // decode reads a T. With alias set its byte fields point into payload, which

@@ -104,8 +104,11 @@ func (p Push[Message]) Handle(mux *Mux, receive func(*Conn, *Message)) {
 // Mux holds what one end serves. The zero value serves nothing. Fill it in
 // before any connection uses it.
 type Mux struct {
-	// Admit, if set, may refuse a request before its bytes are kept. It runs on
-	// the reading goroutine. done is called once the handler has returned.
+	// Accept, if set, may refuse a connection that Serve has authenticated.
+	Accept func(conn *Conn) error
+	// Admit, if set, may refuse a request or a push before its bytes are kept;
+	// refusing a push ends the connection. It runs on the reading goroutine.
+	// done is called once the handler has returned.
 	Admit func(conn *Conn, method Method, bytes int) (done func(), err error)
 
 	handlers map[uint16]handler
@@ -125,6 +128,16 @@ func (m *Mux) add(k kind, method Method, serve func(context.Context, *Conn, []by
 		m.handlers = map[uint16]handler{}
 	}
 	m.handlers[method.ID] = handler{method, k, serve}
+}
+
+// admit finds a frame's handler, and leave to run it.
+func (m *Mux) admit(conn *Conn, h header) (found handler, done func(), err error) {
+	found, err = m.find(h, conn.peer)
+	if err != nil || m.Admit == nil {
+		return found, func() {}, err
+	}
+	done, err = m.Admit(conn, found.Method, int(h.length))
+	return found, done, err
 }
 
 func (m *Mux) find(h header, from identity.Peer) (handler, error) {

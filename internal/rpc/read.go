@@ -46,6 +46,10 @@ func (c *Conn) receive(h header) error {
 		return c.receiveRequest(h)
 	case kindPush:
 		return c.receivePush(h)
+	case kindReply, kindError:
+		if farewell := h.call == 0 && h.length <= recordBytes; !farewell && !c.awaits(h.call) {
+			return c.skipPayload(h)
+		}
 	}
 	payload, err := c.readPayload(h)
 	switch {
@@ -65,10 +69,11 @@ func (c *Conn) receive(h header) error {
 }
 
 func (c *Conn) receivePush(h header) error {
-	handler, err := c.mux.find(h, c.peer)
+	handler, done, err := c.mux.admit(c, h)
 	if err != nil {
 		return err
 	}
+	defer done()
 	payload, err := c.readPayload(h)
 	if err == nil {
 		_, err = handler.serve(c.ctx, c, payload)
@@ -77,13 +82,9 @@ func (c *Conn) receivePush(h header) error {
 }
 
 func (c *Conn) receiveRequest(h header) error {
-	handler, refusal := c.mux.find(h, c.peer)
-	done := func() {}
-	if refusal == nil && c.mux.Admit != nil {
-		done, refusal = c.mux.Admit(c, handler.Method, int(h.length))
-	}
+	handler, done, refusal := c.mux.admit(c, h)
 	if refusal != nil {
-		if _, err := io.CopyN(io.Discard, c.tls, int64(h.length)); err != nil {
+		if err := c.skipPayload(h); err != nil {
 			return err
 		}
 		return c.SendWait(c.ctx, errorFrame(h.call, refusal))
@@ -98,33 +99,42 @@ func (c *Conn) receiveRequest(h header) error {
 		defer done()
 		defer c.stopServing(h.call)
 		reply, err := handler.serve(ctx, c, payload)
-		var frame Frame
 		if err == nil {
-			frame, err = encode(header{kind: kindReply, call: h.call}, reply)
+			err = c.sendMessage(ctx, header{kind: kindReply, call: h.call}, reply)
 		}
 		if err != nil {
-			frame = errorFrame(h.call, err)
+			_ = c.SendWait(ctx, errorFrame(h.call, err)) // Fails only once nobody waits for the reply.
 		}
-		_ = c.SendWait(ctx, frame) // Fails only once nobody waits for the reply.
 	}()
 	return nil
 }
 
 func (c *Conn) readPayload(h header) ([]byte, error) {
 	payload := make([]byte, h.length)
+	return payload, c.readInto(payload, len(payload))
+}
+
+func (c *Conn) skipPayload(h header) error {
+	return c.readInto(make([]byte, min(h.length, recordBytes)), int(h.length))
+}
+
+// readInto reads length bytes, going round buffer if that is shorter.
+func (c *Conn) readInto(buffer []byte, length int) error {
 	lastPong := time.Now()
-	for filled := 0; filled < len(payload); {
-		n, err := c.tls.Read(payload[filled:])
-		if filled += n; err != nil && filled < len(payload) {
-			return nil, err
+	for read := 0; read < length; {
+		at := read % len(buffer)
+		c.socket.readAhead = length-read > recordBytes
+		n, err := c.tls.Read(buffer[at:min(len(buffer), at+length-read)])
+		if read += n; err != nil && read < length {
+			return err
 		}
 		c.heard.Store(true)
-		if filled < len(payload) && time.Since(lastPong) > pongWhileReading {
+		if read < length && time.Since(lastPong) > pongWhileReading {
 			lastPong = time.Now()
 			c.enqueue(pongFrame)
 		}
 	}
-	return payload, nil
+	return nil
 }
 
 func (c *Conn) startServing(call uint32) context.Context {

@@ -22,18 +22,17 @@ const (
 // Serve answers connections until ctx ends, then closes the listener and all
 // of them. Handlers may still be returning when it does.
 func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, mux *Mux) error {
-	config := credentials.ServerTLS()
-	config.NextProtos = []string{Protocol}
+	config := configure(credentials.ServerTLS())
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for {
-		socket, err := listener.Accept()
+		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			readers.Go(func() { accept(ctx, tls.Server(socket, config), mux, &readers) })
+			readers.Go(func() { accept(ctx, tls.Server(&socket{Conn: raw}, config), mux, &readers) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -50,6 +49,12 @@ func accept(ctx context.Context, secured *tls.Conn, mux *Mux, readers *sync.Wait
 	if err != nil {
 		slog.Debug("handshake failed", "from", secured.RemoteAddr(), "error", err)
 		return
+	}
+	if conn.mux.Accept != nil {
+		if err := conn.mux.Accept(conn); err != nil {
+			conn.Refuse(err)
+			return
+		}
 	}
 	conn.watch(serverKeepAlive)
 	// A fresh goroutine sheds the large stack that the handshake grew.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"sync"
 )
@@ -15,14 +16,13 @@ var ErrBacklog = &Error{Code: Overloaded, Message: "the peer is not keeping up"}
 // outbox queues frames for a writer that runs only while there are some.
 type outbox struct {
 	mu      sync.Mutex
-	frames  []Frame
+	packets []packet
 	bytes   int // Queued or being written.
 	writing bool
 	drained chan struct{} // Closed when bytes falls; nil if nobody waits.
 }
 
-// Buffers are borrowed for one burst, so that an idle connection holds none.
-var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
 
 // Send queues a frame without blocking, or returns ErrBacklog.
 func (c *Conn) Send(frame Frame) error {
@@ -43,6 +43,18 @@ func (c *Conn) SendWait(ctx context.Context, frame Frame) error {
 	}
 	c.enqueue(frame)
 	return nil
+}
+
+// sendMessage encodes only once there is room, so that waiting senders hold no copies.
+func (c *Conn) sendMessage(ctx context.Context, h header, m message) error {
+	if err := c.WaitForBacklog(ctx, MaxBacklog); err != nil {
+		return err
+	}
+	p, err := pack(h, m)
+	if err == nil {
+		c.enqueuePacket(p)
+	}
+	return err
 }
 
 // Backlog returns how many bytes are not yet handed to the kernel.
@@ -75,36 +87,52 @@ func (c *Conn) WaitForBacklog(ctx context.Context, limit int) error {
 	}
 }
 
-func (c *Conn) enqueue(frame Frame) {
+func (c *Conn) enqueue(frame Frame) { c.enqueuePacket(packet{frame: frame}) }
+
+func (c *Conn) enqueuePacket(p packet) {
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
-	c.out.frames = append(c.out.frames, frame)
-	c.out.bytes += len(frame)
+	c.out.packets = append(c.out.packets, p)
+	c.out.bytes += len(p.frame) + len(p.tail)
 	if !c.out.writing {
 		c.out.writing = true
 		go c.write()
 	}
 }
 
-// write sends everything queued, joining small frames into one TLS record.
 func (c *Conn) write() {
-	buffer := writeBuffers.Get().(*bufio.Writer)
-	buffer.Reset(c.tls)
-	for frames, written := c.out.next(0), 0; frames != nil; frames, written = c.out.next(written), 0 {
-		for _, frame := range frames {
-			_, _ = buffer.Write(frame) // Flush reports the error.
-			written += len(frame)
-		}
-		if err := buffer.Flush(); err != nil {
+	for packets, bytes := c.out.next(0); packets != nil; packets, bytes = c.out.next(bytes) {
+		if err := c.writeBurst(packets, bytes); err != nil {
 			c.fail(err)
 		}
 	}
-	buffer.Reset(nil)
-	writeBuffers.Put(buffer)
+}
+
+// writeBurst joins small frames into one TLS record, and records into one system call.
+func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
+	if bytes > recordBytes {
+		c.socket.cork()
+		defer func() { err = cmp.Or(err, c.socket.uncork()) }()
+	}
+	if only := packets[0]; len(packets) == 1 && only.tail == nil {
+		defer only.release()
+		_, err = c.tls.Write(only.frame)
+		return err
+	}
+	records := recordWriters.Get().(*bufio.Writer)
+	defer recordWriters.Put(records)
+	defer records.Reset(nil)
+	records.Reset(c.tls)
+	for _, p := range packets {
+		_, _ = records.Write(p.frame) // Flush reports the error.
+		_, _ = records.Write(p.tail)
+		p.release()
+	}
+	return records.Flush()
 }
 
 // next accounts for what was written and takes what has been queued since.
-func (o *outbox) next(written int) []Frame {
+func (o *outbox) next(written int) (packets []packet, bytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.bytes -= written
@@ -112,7 +140,7 @@ func (o *outbox) next(written int) []Frame {
 		close(o.drained)
 		o.drained = nil
 	}
-	frames := o.frames
-	o.frames, o.writing = nil, frames != nil
-	return frames
+	packets = o.packets
+	o.packets, o.writing = nil, packets != nil
+	return packets, o.bytes
 }
