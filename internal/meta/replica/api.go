@@ -6,12 +6,12 @@
 package replica
 
 import (
-	"context"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -23,6 +23,13 @@ type Config struct {
 	// Founding is the map that the cluster began with. It is nil on a server
 	// added later, which hosts nothing until SetMap assigns it a group.
 	Founding *wire.ClusterMap
+	// SettingsDir outlives Dir. A marker there tells a wiped disk from a first
+	// start, so that a majority of wiped disks stops a group instead of emptying it.
+	SettingsDir string
+	Dialer      rpc.Dialer
+	// LogBytes is how much of each group's log is kept for a member that is
+	// behind, which otherwise needs a snapshot. Zero means 256 MiB.
+	LogBytes uint64
 	// OpenMachine is called for each hosted group at start, and again whenever
 	// its state is replaced by a snapshot or after damage. The state is valid
 	// only during the call, and is empty in a new group.
@@ -36,7 +43,7 @@ type Config struct {
 type Machine interface {
 	// Apply runs a committed command on every replica. The result goes to the
 	// proposer and to Applied. A refusal is a result: an error means that the
-	// stored state is unreadable, and the host rebuilds it from its peers.
+	// state is unreadable, and the host reopens it, or rebuilds it if damaged.
 	// The command is never modified, so the result may alias it.
 	Apply(tx Tx, index uint64, command []byte) (result any, err error)
 	// Applied gets a run of results, in log order, once View shows their
@@ -89,45 +96,3 @@ type GroupStatus struct {
 	Commit, Applied uint64
 	Problem         string // Why this replica is not serving; empty if it is.
 }
-
-// Host runs this server's replicas. Its methods are safe for concurrent use.
-type Host struct{}
-
-// Open prepares a host. Nothing is served, and no Machine opened, until Run.
-func Open(cfg Config) (*Host, error) { return &Host{}, nil }
-
-// Run serves until ctx is cancelled, then closes everything.
-func (h *Host) Run(ctx context.Context) error { return nil }
-
-// SetMap tells the host the servers' addresses and where each group belongs.
-// Leaders move replicas until each group is on its Group.Servers, and share
-// leadership evenly among those that are not draining. A map no newer than the
-// last is ignored. It never blocks, so a Machine may call it.
-func (h *Host) SetMap(m *wire.ClusterMap) {}
-
-// Propose commits a command and returns what Apply returned for it here. It
-// fails with an *UnavailableError unless this server leads the group, or with
-// the context's error. The caller must not modify the command afterwards.
-func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
-	return nil, nil
-}
-
-// Barrier returns once a quorum has confirmed that this server leads the group
-// and everything committed before the call is applied here, which makes a
-// following View linearizable. Concurrent calls share one round of messages.
-func (h *Host) Barrier(ctx context.Context, group uint32) error { return nil }
-
-// View calls read with a consistent view of the group's applied state. It works
-// on followers too, where it may be behind, but never before the replica has
-// caught up after a start. Keep it short; it may not call the Host.
-func (h *Host) View(group uint32, read func(Reader) error) error { return nil }
-
-// Leader returns the group's leader as far as this server knows, or "".
-func (h *Host) Leader(group uint32) string { return "" }
-
-// Status describes the hosted groups, by id.
-func (h *Host) Status() []GroupStatus { return nil }
-
-// Ready returns nil once every group that belongs here has caught up with a
-// leader, and otherwise says why not.
-func (h *Host) Ready() error { return nil }

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/meta/replica/store"
+)
+
+// applier holds a group's Machine. The group's own goroutine uses it, except
+// that the log writer replaces it when the replica has nothing to apply.
+type applier struct {
+	work    chan applyJob
+	machine Machine
+	leading bool
+}
+
+type applyJob struct {
+	applies  []*consensus.Apply
+	requests []*request // In log order.
+}
+
+func (g *group) applyLoop() {
+	for {
+		select {
+		case job := <-g.work:
+			if err := g.runJob(job); err != nil {
+				g.run.stop(fmt.Errorf("group %d: %w", g.id, err))
+				return
+			}
+			g.run.post(func() { g.finishApplying(job) })
+		case <-g.run.stopped:
+			return
+		}
+	}
+}
+
+// runJob applies entries in as few batches as changes of leadership allow.
+func (g *group) runJob(job applyJob) error {
+	var entries []*pb.Entry
+	caughtUp := false
+	for i, a := range job.applies {
+		entries, caughtUp = append(entries, a.Entries...), caughtUp || a.CaughtUp
+		if a.Leading == g.leading && i < len(job.applies)-1 {
+			continue
+		}
+		if !a.Leading {
+			g.setLeading(false)
+		}
+		var ended []*request
+		if len(entries) > 0 {
+			ended = takeUpTo(&job.requests, entries[len(entries)-1].GetIndex())
+			if err := g.applyEntries(entries, ended, caughtUp); err != nil {
+				return err
+			}
+		}
+		g.setLeading(a.Leading)
+		for _, q := range ended {
+			close(q.done)
+		}
+		entries = nil
+	}
+	return nil
+}
+
+func (g *group) applyEntries(entries []*pb.Entry, requests []*request, caughtUp bool) error {
+	tx := g.run.store.Begin(g.id)
+	defer tx.Close()
+	results := make([]any, 0, len(entries))
+	for _, e := range entries {
+		var result any
+		if command := consensus.Command(e); command != nil {
+			var err error
+			if result, err = g.machine.Apply(tx, e.GetIndex(), command); err != nil {
+				return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+			}
+			results = append(results, result)
+		} else if members := consensus.MembersAfter(e); members != nil {
+			tx.SetMembers(members)
+		}
+		for _, q := range takeUpTo(&requests, e.GetIndex()) {
+			if q.at == consensus.PositionOf(e) {
+				q.result = result
+			} else { // Another leader's entry took its place.
+				q.err = g.unavailable()
+			}
+		}
+	}
+	if err := tx.Commit(entries[0].GetIndex(), consensus.PositionOf(entries[len(entries)-1])); err != nil {
+		return err
+	}
+	if caughtUp {
+		g.readable.Store(true)
+	}
+	if len(results) > 0 {
+		g.run.metrics.applied.Add(float64(len(results)))
+		g.machine.Applied(results)
+	}
+	return nil
+}
+
+func (g *group) setLeading(leading bool) {
+	if leading != g.leading {
+		g.leading = leading
+		g.machine.Leading(leading)
+	}
+}
+
+func (g *group) openMachine() error {
+	state := g.run.store.View(g.id)
+	defer state.Close()
+	machine, err := g.run.cfg.OpenMachine(g.id, state)
+	if err == nil {
+		g.machine = machine
+	}
+	return err
+}
+
+func (g *group) closeMachine() {
+	if g.machine != nil {
+		g.setLeading(false)
+		g.machine.Close()
+		g.machine = nil
+	}
+}
+
+// erase precedes deleting the state.
+func (g *group) erase() {
+	g.closeMachine()
+	g.replacing.Lock()
+	defer g.replacing.Unlock()
+	g.readable.Store(false)
+}
+
+func (g *group) install(snapshot *store.Import) error {
+	defer snapshot.Discard()
+	g.closeMachine()
+	g.replacing.Lock()
+	defer g.replacing.Unlock()
+	if err := snapshot.Install(); err != nil {
+		return err
+	}
+	g.run.metrics.snapshots.Inc()
+	return g.openMachine()
+}
+
+// close waits for the last readers: nothing makes the group readable again.
+func (g *group) close() { g.erase() }
+
+func (g *group) view(read func(*store.State) error) error {
+	g.replacing.RLock()
+	defer g.replacing.RUnlock()
+	if !g.readable.Load() || g.run.store.Err() != nil {
+		return g.unavailable()
+	}
+	state := g.run.store.View(g.id)
+	defer state.Close()
+	err := read(state)
+	if failure := g.run.store.Err(); failure != nil {
+		return g.run.unavailable(g.id, "", failure.Error())
+	}
+	return err
+}

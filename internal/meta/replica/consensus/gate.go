@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"vouch/internal/wire"
+)
+
+// The restart gate. Raft assumes that a replica remembers its votes and its
+// log, and an old disk cannot be told from a good one. So after every start a
+// replica stays out of Raft until all other voters have reported, and then:
+//
+//  1. It enters a term later than any reported. Whatever it promised before,
+//     it promised in an earlier term, and a leader's belief about its log ends
+//     with that term.
+//  2. It takes the most advanced log reported as its floor. Until its own log
+//     reaches the floor, it neither campaigns nor votes for a log below it.
+//
+// This is safe while the replicas that lost data are fewer than a majority.
+
+// finding is what a set of reports amounts to.
+type finding struct {
+	members *wire.RaftMembers // The newest known to be committed.
+	silent  []string          // Those who must still report.
+	lost    []string          // The voters that lost their disks, if too many did.
+	term    uint64
+	floor   Position
+}
+
+// weigh reads the reports, the replica's own among them.
+func weigh(reports map[string]*wire.RaftReport) finding {
+	var f finding
+	for _, report := range reports {
+		f.term = max(f.term, report.Term)
+		if report.Members.GetIndex() > f.members.GetIndex() {
+			f.members = report.Members
+		}
+	}
+	f.floor = Position{f.members.GetTerm(), f.members.GetIndex()}
+	asked := slices.Clone(f.members.GetVoters())
+	for name, report := range reports {
+		// A proposed membership may be in force somewhere, unknown to the reporter.
+		for _, proposed := range report.Proposed {
+			if proposed.Index > f.members.GetIndex() {
+				asked = append(asked, proposed.Voters...)
+			}
+		}
+		if !slices.Contains(f.members.GetVoters(), name) {
+			continue
+		}
+		if report.Lost {
+			f.lost = append(f.lost, name)
+		}
+		// One that does not know itself a voter cannot win with its log, and
+		// need not: no command is proposed while membership is changing.
+		if slices.Contains(report.Members.GetVoters(), name) {
+			f.floor = later(f.floor, Position{report.LastTerm, report.LastIndex})
+		}
+	}
+	slices.Sort(asked)
+	f.silent = slices.DeleteFunc(slices.Compact(asked), func(name string) bool { return reports[name] != nil })
+	if slices.Sort(f.lost); len(f.lost) <= len(f.members.GetVoters())/2 {
+		f.lost = nil
+	}
+	return f
+}
+
+func (f finding) conclusive() bool { return f.members != nil && len(f.silent) == 0 && f.lost == nil }
+
+// gate is a replica's progress through the restart gate.
+type gate struct {
+	inquiry    uint64
+	reports    map[string]*wire.RaftReport
+	finding    finding
+	floor      Position // Zero once reached.
+	firstTerm  uint64
+	caller     string // The last server that treated this replica as a member.
+	overrideAt uint64 // The tick at which to stop waiting for peers; 0 for never.
+}
+
+const (
+	inquiryTicks  = 5
+	overrideTicks = 10
+)
+
+// inquire asks for the reports that are missing, and now and then for fresh
+// ones: a floor may have been overwritten, or the group may have moved on.
+func (r *Replica) inquire() {
+	if r.raft != nil && r.floor == (Position{}) && r.leader != raft.None {
+		return
+	}
+	if r.log.members == nil && r.caller == "" && !slices.Contains(r.placement.Servers, r.Self) {
+		return
+	}
+	peers := slices.Concat(r.finding.silent, r.finding.members.GetVoters(), r.placement.Servers, []string{r.caller})
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != r.Self && peer != "" && (r.reports[peer] == nil || r.ticks%inquiryTicks == 0) {
+			r.effects.Send(peer, &wire.RaftMessage{Inquiry: r.inquiry})
+		}
+	}
+}
+
+func (r *Replica) report(inquiry uint64) *wire.RaftReport {
+	report := &wire.RaftReport{
+		Inquiry: inquiry, Term: r.record.Term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index,
+		Lost: r.record.Lost || r.log.members == nil, Members: r.log.members,
+	}
+	if report.Members == nil {
+		report.Members = r.record.RemovedBy
+	}
+	for _, c := range r.log.changes {
+		if c.Index <= r.record.Commit {
+			report.Members = c.RaftMembers
+		} else {
+			report.Proposed = append(report.Proposed, c.RaftMembers)
+		}
+	}
+	return report
+}
+
+// considerReports acts on what has been reported so far.
+func (r *Replica) considerReports() {
+	r.reports[r.Self] = r.report(r.inquiry)
+	f := weigh(r.reports)
+	r.finding = f
+	overridden := r.overrideAt != 0 && r.ticks >= r.overrideAt
+	switch {
+	case f.members == nil:
+	case !isMember(f.members, r.Self):
+		r.retire(f.members)
+	case !f.conclusive() && !overridden:
+	case r.raft == nil:
+		r.enter(f)
+	case f.floor.Before(r.floor): // Any finding made since the start is sound.
+		r.floor = f.floor
+	}
+	if overridden {
+		r.overrideAt = 0
+	}
+}
+
+func (r *Replica) enter(f finding) {
+	r.floor, r.firstTerm = f.floor, f.term+1
+	r.record.Term, r.record.Vote = r.firstTerm, raft.None
+	// A member removed by this entry may be gone, so do not wait for its vote.
+	if at := (Position{f.members.Term, f.members.Index}); r.log.has(at) {
+		r.record.Commit = max(r.record.Commit, at.Index)
+	}
+	r.record.Lost = r.record.Lost || r.log.members == nil
+	r.recordChanged = true
+	r.startRaft()
+}
+
+// checkFloor lifts the gate's last limits once the log has reached the floor.
+func (r *Replica) checkFloor() {
+	if r.floor != (Position{}) && !r.log.last.Before(r.floor) {
+		r.floor = Position{}
+		r.recordChanged = r.recordChanged || r.record.Lost
+		r.record.Lost = false
+	}
+}
+
+// belowFloor reports whether the gate forbids acting on a message.
+func (r *Replica) belowFloor(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return Position{m.GetLogTerm(), m.GetIndex()}.Before(r.floor)
+	case pb.MsgTimeoutNow:
+		return r.floor != Position{}
+	default:
+		return false
+	}
+}
+
+// retire erases a replica that the group has removed. What is left points
+// stale members to the newer membership.
+func (r *Replica) retire(by *wire.RaftMembers) {
+	readmitted := slices.ContainsFunc(r.log.changes, func(c change) bool { return c.Index > by.Index && isMember(c.RaftMembers, r.Self) })
+	r.caller = ""
+	if r.log.members == nil && r.raft == nil || readmitted || r.busy() || r.leading {
+		return
+	}
+	r.write.Erase, r.write.Drop = true, []Span{wholeLog}
+	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: by}, true
+	r.log.reset(Position{}, nil)
+	r.raft, r.leader, r.state, r.replicated = nil, raft.None, raft.StateFollower, 0
+	r.closeGate()
+}
+
+func (r *Replica) closeGate() {
+	r.gate = gate{inquiry: r.Rand.Uint64() | 1, reports: map[string]*wire.RaftReport{}}
+}
+
+// Override makes a replica that the gate holds back go on with the peers that
+// answer within the next second, and reports whether it was held back. What
+// only the others had is lost.
+func (r *Replica) Override() bool {
+	held := r.hosted() && r.leader == raft.None && (r.raft == nil || r.floor != Position{})
+	if held {
+		clear(r.reports)
+		r.overrideAt = r.ticks + overrideTicks
+	}
+	return held
+}
+
+// gateProblem says why the gate holds the replica back.
+func (r *Replica) gateProblem() string {
+	const wayOut = "; if that data is gone for good, see `vouch admin cluster recover --help`"
+	switch f := r.finding; {
+	case r.raft != nil:
+		return fmt.Sprintf("restarted, and needs a leader that has log entry %d of term %d", r.floor.Index, r.floor.Term) + wayOut
+	case !isMember(f.members, r.Self):
+		return "waiting to be added to the group"
+	case f.lost != nil:
+		return fmt.Sprintf("a majority lost their disks (%s), so acknowledged commits may be missing", strings.Join(f.lost, ", ")) + wayOut
+	default:
+		return fmt.Sprintf("restarted, and cannot trust its disk until it hears from %s", strings.Join(f.silent, " and ")) + wayOut
+	}
+}

@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/meta/replica/store"
+	"vouch/internal/wire"
+)
+
+// group ties one consensus.Replica to the disk, the network and its callers.
+type group struct {
+	id     uint32
+	run    *run
+	status atomic.Pointer[GroupStatus]
+	applier
+
+	// replacing is held to swap the whole state, and shared to read it.
+	replacing sync.RWMutex
+	readable  atomic.Bool
+
+	// The loop's own.
+	replica  *consensus.Replica
+	touched  bool
+	queued   []*request // Commands not yet proposed.
+	proposed []*request // In log order.
+	barriers barriers
+	applies  []*consensus.Apply // Not yet handed to the applier.
+	applying bool
+	offered  *store.Import
+}
+
+// request is a command, or without one a barrier.
+type request struct {
+	ctx     context.Context
+	command []byte
+	at      consensus.Position
+	result  any
+	err     error
+	done    chan struct{}
+}
+
+func (q *request) finish(result any, err error) {
+	q.result, q.err = result, err
+	close(q.done)
+}
+
+// barriers move from one list to the next, many sharing a round of messages.
+type barriers struct {
+	queued, asking, confirmed []*request
+	round, term               uint64
+}
+
+func (r *run) addGroup(id uint32, stored consensus.Stored) (g *group, err error) {
+	var seed [32]byte
+	crand.Read(seed[:])
+	g = &group{id: id, run: r}
+	g.replica, err = consensus.Restore(consensus.Config{
+		Self: r.cfg.Name, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.store.Log(id),
+		RetainBytes: r.cfg.LogBytes, TruncateBytes: r.cfg.LogBytes / 256,
+	}, stored, g)
+	if err == nil && stored.Members != nil {
+		err = g.openMachine()
+	}
+	if err != nil {
+		return nil, err
+	}
+	g.publish()
+	groups := slices.Clone(*r.groups.Load())
+	at, _ := slices.BinarySearchFunc(groups, id, compareID)
+	r.groups.Store(new(slices.Insert(groups, at, g)))
+	g.work = make(chan applyJob, 1)
+	r.tasks.Go(g.applyLoop)
+	return g, nil
+}
+
+// touch has the loop flush the group.
+func (g *group) touch() {
+	if !g.touched {
+		g.touched = true
+		g.run.touched = append(g.run.touched, g)
+	}
+}
+
+func (g *group) enqueue(q *request) {
+	if q.command == nil {
+		g.barriers.queued = append(g.barriers.queued, q)
+	} else {
+		g.queued = append(g.queued, q)
+	}
+	g.touch()
+}
+
+func (g *group) tick(placement consensus.Placement, slowDisk bool) {
+	// Requests outlast the moment between two terms, which is all that a
+	// peer's restart costs, but not a second tick without leadership.
+	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
+	g.replica.Tick(placement, slowDisk)
+	g.replica.Flush()
+	if g.publish(); deposed {
+		g.refuse(&g.proposed)
+		g.refuse(&g.barriers.confirmed)
+	}
+	g.touch()
+}
+
+// flush leaves the group touched if commands are waiting for the disk.
+func (g *group) flush(diskIdle bool) {
+	g.replica.Flush()
+	status := g.replica.Status()
+	if status.Leader != g.status.Load().Leader {
+		g.publish()
+	}
+	b := &g.barriers
+	if b.asking != nil && (b.term != status.Term || !g.replica.Leads()) {
+		b.queued, b.asking = append(b.queued, b.asking...), nil
+	}
+	if !g.replica.Leads() {
+		g.refuse(&g.queued)
+		g.refuse(&b.queued)
+	}
+	if b.queued != nil && b.asking == nil && g.replica.Leading() {
+		b.asking, b.queued, b.round, b.term = b.queued, nil, b.round+1, status.Term
+		g.replica.Confirm(b.round)
+	}
+	if g.queued != nil && diskIdle && g.replica.Accepting() {
+		g.propose()
+	}
+	g.replica.Flush()
+	g.startApplying(status.Applied)
+	g.touched = g.queued != nil && !diskIdle
+}
+
+func (g *group) propose() {
+	queued := slices.DeleteFunc(g.queued, func(q *request) bool { return q.ctx.Err() != nil })
+	if g.queued = nil; len(queued) == 0 {
+		return
+	}
+	commands := make([][]byte, len(queued))
+	for i, q := range queued {
+		commands[i] = q.command
+	}
+	at, err := g.replica.Propose(commands)
+	if err != nil {
+		for _, q := range queued {
+			q.finish(nil, g.run.unavailable(g.id, g.run.cfg.Name, err.Error()))
+		}
+		return
+	}
+	if len(g.proposed) > 0 && g.proposed[len(g.proposed)-1].at.Index >= at.Index {
+		g.refuse(&g.proposed) // From an earlier term, and overwritten since.
+	}
+	for _, q := range queued {
+		q.at = at
+		at.Index++
+	}
+	g.proposed = append(g.proposed, queued...)
+}
+
+func (g *group) refuse(requests *[]*request) {
+	for _, q := range *requests {
+		q.finish(nil, g.unavailable())
+	}
+	*requests = nil
+}
+
+func (g *group) unavailable() error {
+	status := g.status.Load()
+	if status.Problem != "" && status.Leader == "" {
+		return g.run.unavailable(g.id, "", status.Problem)
+	}
+	return g.run.unavailable(g.id, status.Leader, "is not serving here; its leader is "+status.Leader)
+}
+
+func (g *group) publish() {
+	s := g.replica.Status()
+	status := &GroupStatus{g.id, s.Leader, s.Members.GetVoters(), s.Members.GetLearners(), s.Term, s.Commit, s.Applied, notHosted}
+	if s.Hosted {
+		status.Problem = g.replica.Problem()
+	}
+	if s.CaughtUp {
+		g.readable.Store(true)
+	}
+	g.status.Store(status)
+}
+
+// Send implements consensus.Effects.
+func (g *group) Send(to string, m *wire.RaftMessage) {
+	m.Group = g.id
+	g.run.linkTo(to).add(m)
+}
+
+// Write implements consensus.Effects.
+func (g *group) Write(w *consensus.Write) {
+	write := groupWrite{group: g, Write: w}
+	if w.Install != nil {
+		write.snapshot, g.offered = g.offered, nil
+	}
+	g.run.writes = append(g.run.writes, write)
+}
+
+// Apply implements consensus.Effects.
+func (g *group) Apply(a *consensus.Apply) { g.applies = append(g.applies, a) }
+
+// Confirmed implements consensus.Effects.
+func (g *group) Confirmed(round, index uint64) {
+	if b := &g.barriers; round == b.round {
+		for _, q := range b.asking {
+			q.at.Index = index
+		}
+		b.confirmed, b.asking = append(b.confirmed, b.asking...), nil
+	}
+}
+
+// startApplying hands the applier its next job, with the requests that it ends.
+func (g *group) startApplying(applied uint64) {
+	if !g.applying && g.applies != nil {
+		job := applyJob{applies: g.applies}
+		for _, a := range job.applies {
+			if len(a.Entries) > 0 {
+				job.requests = append(job.requests, takeUpTo(&g.proposed, a.Entries[len(a.Entries)-1].GetIndex())...)
+			}
+		}
+		g.applies, g.applying = nil, true
+		g.work <- job
+	}
+	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {
+		q.finish(nil, nil)
+	}
+}
+
+func takeUpTo(requests *[]*request, index uint64) (taken []*request) {
+	n := 0
+	for n < len(*requests) && (*requests)[n].at.Index <= index {
+		n++
+	}
+	taken, *requests = (*requests)[:n:n], (*requests)[n:]
+	return taken
+}
+
+func (g *group) finishApplying(job applyJob) {
+	g.applying = false
+	for _, a := range job.applies {
+		g.replica.Applied(a)
+	}
+	g.touch()
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/meta/replica/store"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	defaultLogBytes = 256 << 20
+	// After a failure the store is reopened, ever less eagerly if it fails
+	// again soon: each return costs the other servers an election.
+	firstRetry, lastRetry = 50 * time.Millisecond, 3 * time.Second
+)
+
+// Host runs this server's replicas. Its methods are safe for concurrent use.
+type Host struct {
+	cfg     Config
+	disk    *store.Disk
+	metrics metrics
+	layout  atomic.Pointer[layout]
+	run     atomic.Pointer[run]
+	outage  atomic.Pointer[string] // Why there is no run.
+	started bool                   // It has had a store.
+}
+
+// Open takes the data directory, which Run releases. Nothing is served, and no
+// Machine opened, until Run.
+func Open(cfg Config) (*Host, error) {
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.LogBytes = cmp.Or(cfg.LogBytes, defaultLogBytes)
+	disk, err := store.Lock(cfg.FS, cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{cfg: cfg, disk: disk, metrics: newMetrics(cfg.Registerer)}
+	h.outage.Store(new("the metadata store is opening"))
+	h.layout.Store(&layout{})
+	h.SetMap(cfg.Founding)
+	return h, nil
+}
+
+// Register serves the calls that hosts make to each other.
+func (h *Host) Register(mux *rpc.Mux) {
+	wire.RaftMessages.Handle(mux, func(conn *rpc.Conn, batch *wire.RaftBatch) {
+		h.SetMap(batch.Map)
+		if r := h.run.Load(); r != nil {
+			r.post(func() { r.receive(conn, batch.Messages) })
+		}
+	})
+	wire.OfferRaftSnapshot.Handle(mux, func(ctx context.Context, conn *rpc.Conn, header *wire.RaftSnapshotHeader) (*wire.Empty, error) {
+		g, err := h.group(header.Group)
+		if err != nil {
+			return nil, err
+		}
+		return &wire.Empty{}, g.receiveSnapshot(ctx, conn, header)
+	})
+	wire.OverrideRestartGate.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.RaftOverrideReply, error) {
+		groups, err := h.Override()
+		return &wire.RaftOverrideReply{Groups: groups}, err
+	})
+}
+
+// Run serves until ctx is cancelled, then closes everything. It outlasts a full
+// or failing disk, and rebuilds a damaged store from its peers.
+func (h *Host) Run(ctx context.Context) error {
+	defer h.disk.Close()
+	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+		began := time.Now()
+		err := h.runOnce(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if errors.Is(err, store.ErrFormat) {
+			return err
+		}
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrGap) {
+			h.metrics.rebuilds.Inc()
+			err = errors.Join(fmt.Errorf("rebuilding from peers: %w", err), h.disk.SetAside())
+		}
+		h.cfg.Logger.Error("the metadata store failed", "error", err)
+		h.outage.Store(new("the metadata store failed: " + err.Error()))
+		if time.Since(began) > lastRetry {
+			pause = firstRetry
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// layout is a cluster map, digested.
+type layout struct {
+	*wire.ClusterMap
+	placements map[uint32]consensus.Placement
+	addresses  map[string]string // Removed servers too: they may still be members.
+}
+
+// SetMap tells the host the servers' addresses and where each group belongs.
+// Leaders move replicas until each group is on its Group.Servers, and share
+// leadership evenly among those that are not draining. Hosts pass the newest
+// map on to each other. A map no newer than the last is ignored. It never
+// blocks, so a Machine may call it.
+func (h *Host) SetMap(m *wire.ClusterMap) {
+	for old := h.layout.Load(); m != nil && (old.ClusterMap == nil || m.Version > old.Version); old = h.layout.Load() {
+		next := &layout{m.CloneVT(), nil, map[string]string{}}
+		next.placements = consensus.Place(next.ClusterMap)
+		for name, address := range old.addresses {
+			next.addresses[name] = address
+		}
+		for _, server := range m.Servers {
+			next.addresses[server.Name] = server.Address
+		}
+		h.layout.CompareAndSwap(old, next)
+	}
+}
+
+func (h *Host) group(id uint32) (*group, error) {
+	r := h.run.Load()
+	if r == nil {
+		return nil, h.unavailable(id, "", *h.outage.Load())
+	}
+	if g := r.lookUp(id); g != nil {
+		return g, nil
+	}
+	return nil, h.unavailable(id, "", notHosted)
+}
+
+const notHosted = "is not hosted here"
+
+func (h *Host) unavailable(group uint32, leader, why string) error {
+	return &UnavailableError{group, leader, fmt.Sprintf("group %d on %s: %s", group, h.cfg.Name, why)}
+}
+
+// Propose commits a command and returns what Apply returned for it here. It
+// fails with an *UnavailableError unless this server leads the group, or with
+// the context's error. The caller must not modify the command afterwards.
+func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
+	if len(command) == 0 || len(command) > MaxCommand {
+		return nil, rpc.Errorf(rpc.Invalid, "a command of %d bytes is empty or over the limit of %d", len(command), MaxCommand)
+	}
+	return h.ask(ctx, group, command)
+}
+
+// MaxCommand is the largest command, in bytes.
+const MaxCommand = 16 << 20
+
+// Barrier returns once a quorum has confirmed that this server leads the group
+// and everything committed before the call is applied here, which makes a
+// following View linearizable. Concurrent calls share one round of messages.
+func (h *Host) Barrier(ctx context.Context, group uint32) error {
+	_, err := h.ask(ctx, group, nil)
+	return err
+}
+
+func (h *Host) ask(ctx context.Context, group uint32, command []byte) (any, error) {
+	g, err := h.group(group)
+	if err != nil {
+		return nil, err
+	}
+	req := &request{ctx: ctx, command: command, done: make(chan struct{})}
+	g.run.post(func() { g.enqueue(req) })
+	select {
+	case <-req.done:
+		return req.result, req.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-g.run.stopped:
+		return nil, h.unavailable(group, "", "the metadata store is closing")
+	}
+}
+
+// View calls read with a consistent view of the group's applied state. It works
+// on followers too, where it may be behind, but never before the replica has
+// caught up after a start. Keep it short; it may not call the Host.
+func (h *Host) View(group uint32, read func(Reader) error) error {
+	g, err := h.group(group)
+	if err != nil {
+		return err
+	}
+	return g.view(func(state *store.State) error { return read(state) })
+}
+
+// Leader returns the group's leader as far as this server knows, or "".
+func (h *Host) Leader(group uint32) string {
+	g, err := h.group(group)
+	if err != nil {
+		return ""
+	}
+	return g.status.Load().Leader
+}
+
+// Status describes the hosted groups, by id.
+func (h *Host) Status() []GroupStatus {
+	var all []GroupStatus
+	if r := h.run.Load(); r != nil {
+		for _, g := range *r.groups.Load() {
+			if status := g.status.Load(); status.Problem != notHosted {
+				all = append(all, *status)
+			}
+		}
+	}
+	return all
+}
+
+// Ready returns nil once every group that belongs here has caught up with a
+// leader, and otherwise says why not.
+func (h *Host) Ready() error {
+	r := h.run.Load()
+	if r == nil {
+		return errors.New(*h.outage.Load())
+	}
+	if r.placedBy.Load() != h.layout.Load() || h.layout.Load().ClusterMap == nil {
+		return errors.New("still learning the cluster map")
+	}
+	for _, g := range *r.groups.Load() {
+		if problem := g.status.Load().Problem; problem != "" && problem != notHosted {
+			return fmt.Errorf("group %d %s", g.id, problem)
+		}
+	}
+	return nil
+}
+
+// Override makes every group that the restart gate has stopped here go on with
+// the peers that still answer, and lists them. Acknowledged commits that only
+// the others held are lost.
+func (h *Host) Override() (groups []uint32, err error) {
+	r := h.run.Load()
+	if r == nil || !r.call(func() {
+		for _, g := range *r.groups.Load() {
+			if g.replica.Override() {
+				groups = append(groups, g.id)
+			}
+		}
+	}) {
+		return nil, errors.New(*h.outage.Load())
+	}
+	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups)
+	return groups, nil
+}

@@ -1,0 +1,195 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/replica"
+)
+
+func running(t *testing.T, servers, groups int, logBytes uint64) *cluster {
+	t.Parallel()
+	c := newCluster(t, servers, groups)
+	for i, s := range c.servers {
+		s.cfg.LogBytes = logBytes
+		c.start(i)
+	}
+	c.awaitReady(0, 1, 2)
+	return c
+}
+
+func TestCommandsReachEveryReplicaAndLeadersSpreadOut(t *testing.T) {
+	c := running(t, 3, 6, 0)
+	c.commitMany(500, 64)
+	c.verify(0, 1, 2)
+	c.eventually(func() error {
+		for group := range uint32(6) {
+			if leader := c.host(0).Leader(group); leader != fmt.Sprint("m", group%3) {
+				return fmt.Errorf("group %d is led by %q", group, leader)
+			}
+		}
+		return nil
+	})
+	c.eventually(func() error {
+		_, err := c.host(0).Propose(t.Context(), 1, make([]byte, 16))
+		if refusal, ok := errors.AsType[*replica.UnavailableError](err); !ok || refusal.Leader != "m1" {
+			return fmt.Errorf("a follower answered %w", err)
+		}
+		return nil
+	})
+}
+
+func TestABarrierSeesEveryEarlierCommit(t *testing.T) {
+	c := running(t, 3, 1, 0)
+	for want := range uint64(60) {
+		if want%20 == 10 {
+			c.servers[want/20].stop()
+			c.start(int(want / 20))
+		}
+		c.commitMany(1, 16)
+		require.NoError(t, c.onLeader(t.Context(), 0, func(host *replica.Host) error {
+			if err := host.Barrier(t.Context(), 0); err != nil {
+				return err
+			}
+			return host.View(0, func(state replica.Reader) error {
+				count, err := readNumber(state, countKey)
+				require.Equal(t, want+1, count)
+				return err
+			})
+		}))
+	}
+}
+
+func TestALeaderAloneConfirmsNothing(t *testing.T) {
+	c := running(t, 3, 1, 0)
+	c.eventually(func() error { return c.host(0).Barrier(t.Context(), 0) })
+	c.servers[1].stop()
+	c.servers[2].stop()
+	require.Error(t, c.host(0).Barrier(t.Context(), 0))
+	_, err := c.host(0).Propose(t.Context(), 0, make([]byte, 16))
+	require.ErrorContains(t, err, "no leader")
+}
+
+func TestOneServerIsACluster(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 2)
+	c.start(0)
+	c.commitMany(100, 64)
+	c.servers[0].stop()
+	c.start(0)
+	c.verify(0)
+}
+
+func TestEachServerReturnsWipedUnderLoad(t *testing.T) {
+	for name, logBytes := range map[string]uint64{"from the log": 0, "from a snapshot": 1 << 10} {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, 3, 3, logBytes)
+			stop := c.load()
+			for i, s := range c.servers {
+				s.stop()
+				c.commitMany(200, 20_000)
+				require.NoError(t, os.RemoveAll(s.cfg.Dir))
+				c.start(i)
+				c.awaitReady(i)
+			}
+			stop()
+			c.verify(0, 1, 2)
+		})
+	}
+}
+
+func TestEachServerReturnsWithAnOldDiskUnderLoad(t *testing.T) {
+	c := running(t, 3, 3, 0)
+	stop := c.load()
+	for i, s := range c.servers {
+		s.stop()
+		require.NoError(t, os.CopyFS(s.cfg.Dir+".old", os.DirFS(s.cfg.Dir)))
+		c.start(i)
+		c.awaitReady(i)
+		c.commitMany(200, 64)
+		s.stop()
+		require.NoError(t, errors.Join(os.RemoveAll(s.cfg.Dir), os.Rename(s.cfg.Dir+".old", s.cfg.Dir)))
+		c.start(i)
+		c.awaitReady(i)
+	}
+	stop()
+	c.verify(0, 1, 2)
+}
+
+// Commits on two servers survive one of them being wiped while the other is down.
+func TestAWipedServerWaitsForTheOneThatHasItsCommits(t *testing.T) {
+	c := running(t, 3, 2, 0)
+	c.servers[2].stop()
+	c.commitMany(50, 64)
+	c.stopAll()
+	require.NoError(t, os.RemoveAll(c.servers[1].cfg.Dir))
+	c.start(1, 2)
+	c.awaitProblem(1, "until it hears from m0;")
+	require.Error(t, c.host(1).View(0, func(replica.Reader) error { return nil }))
+	c.start(0)
+	c.verify(0, 1, 2)
+}
+
+func TestAMajorityOfWipedDisksStopsTheGroupUntilOverridden(t *testing.T) {
+	c := running(t, 3, 2, 0)
+	c.commitMany(50, 64)
+	c.verify(2)
+	c.stopAll()
+	require.NoError(t, errors.Join(os.RemoveAll(c.servers[0].cfg.Dir), os.RemoveAll(c.servers[1].cfg.Dir)))
+	c.start(0, 1, 2)
+	for i := range 3 {
+		c.awaitProblem(i, "a majority lost their disks (m0, m1)")
+	}
+	for i := range 3 {
+		_, err := c.host(i).Override()
+		require.NoError(t, err)
+	}
+	c.commitMany(50, 64)
+	c.verify(0, 1, 2)
+}
+
+func TestTwoServersGoOnWithoutTheThirdWhenOverridden(t *testing.T) {
+	c := running(t, 3, 2, 0)
+	c.commitMany(50, 64)
+	c.stopAll()
+	c.start(0, 1)
+	for i := range 2 {
+		c.awaitProblem(i, "until it hears from m2;")
+		groups, err := c.host(i).Override()
+		require.NoError(t, err)
+		require.Equal(t, []uint32{0, 1}, groups)
+	}
+	c.commitMany(50, 64)
+	c.verify(0, 1)
+}
+
+func TestGroupsMoveToOtherServersAndBackUnderLoad(t *testing.T) {
+	c := running(t, 6, 3, 1<<10)
+	stop := c.load()
+	c.move(0, "m3", "m4", "m5")
+	c.awaitVoters(3, "m3", "m4", "m5")
+	c.eventually(func() error {
+		if left := append(c.host(0).Status(), c.host(1).Status()...); left != nil {
+			return fmt.Errorf("still hosts %+v", left)
+		}
+		return nil
+	})
+	c.move(3, "m0", "m1", "m5")
+	c.awaitVoters(0, "m0", "m1", "m5")
+	stop()
+	c.verify(0, 1, 5)
+}
+
+func TestADeadServerIsReplaced(t *testing.T) {
+	c := running(t, 4, 3, 0)
+	stop := c.load()
+	c.servers[0].stop()
+	c.move(1, "m1", "m2", "m3")
+	c.awaitVoters(3, "m1", "m2", "m3")
+	stop()
+	c.verify(1, 2, 3)
+}

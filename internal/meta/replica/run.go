@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/meta/replica/store"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// A write that takes slowTicks makes the server shed leadership for shunTicks.
+	slowTicks, shunTicks = 5, 50
+	scrubPause           = time.Hour
+	complaintTicks       = 50
+)
+
+// run is the host between one opening of its store and the next failure. To its
+// peers, each run is a restart.
+//
+// One goroutine, the loop, owns every consensus.Replica. One more writes logs
+// for all groups, and one for each group applies.
+type run struct {
+	*Host
+	store   *store.Store
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	stopped <-chan struct{}
+	events  chan func()
+	batches chan []groupWrite
+	sending chan struct{} // Limits the snapshots being sent.
+
+	groups   atomic.Pointer[[]*group] // By id.
+	placedBy atomic.Pointer[layout]
+
+	tasksMu sync.Mutex
+	tasks   sync.WaitGroup
+
+	// The loop's own.
+	touched    []*group
+	writes     []groupWrite
+	writing    bool
+	writeTicks int
+	shunned    int
+	unready    int // Ticks in a row.
+	links      map[string]*link
+	inbound    map[string]*rpc.Conn
+}
+
+type groupWrite struct {
+	group *group
+	*consensus.Write
+	snapshot *store.Import
+}
+
+func newRun(ctx context.Context, h *Host, st *store.Store) *run {
+	r := &run{
+		Host: h, store: st, events: make(chan func(), 4096), batches: make(chan []groupWrite, 1),
+		sending: make(chan struct{}, 3), links: map[string]*link{}, inbound: map[string]*rpc.Conn{},
+	}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	r.stopped = r.ctx.Done()
+	r.groups.Store(&[]*group{})
+	return r
+}
+
+// join counts the caller as using the store, unless the run is over. The caller
+// then owes a call of tasks.Done.
+func (r *run) join() bool {
+	r.tasksMu.Lock()
+	defer r.tasksMu.Unlock()
+	if r.ctx.Err() == nil {
+		r.tasks.Add(1)
+		return true
+	}
+	return false
+}
+
+// post has the loop call do, unless the run ends first.
+func (r *run) post(do func()) {
+	select {
+	case r.events <- do:
+		return
+	default:
+	}
+	select {
+	case r.events <- do:
+	case <-r.stopped:
+	}
+}
+
+// call is post that waits, and reports whether do was called.
+func (r *run) call(do func()) bool {
+	done := make(chan struct{})
+	r.post(func() { do(); close(done) })
+	select {
+	case <-done:
+		return true
+	case <-r.stopped:
+		return false
+	}
+}
+
+func (r *run) lookUp(id uint32) *group {
+	groups := *r.groups.Load()
+	if i, found := slices.BinarySearchFunc(groups, id, compareID); found {
+		return groups[i]
+	}
+	return nil
+}
+
+func compareID(g *group, id uint32) int { return cmp.Compare(g.id, id) }
+
+// serve is the loop.
+func (r *run) serve(stored map[uint32]consensus.Stored) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			failure, ok := cause.(consensus.ReadError)
+			if err = failure; !ok {
+				panic(cause)
+			}
+		}
+	}()
+	for id, s := range stored {
+		if _, err := r.addGroup(id, s); err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+	}
+	r.tasks.Go(r.writeLogs)
+	r.tasks.Go(r.watchStore)
+	r.tasks.Go(r.scrub)
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	r.tick()
+	r.run.Store(r)
+	for {
+		r.flush()
+		select {
+		case do := <-r.events:
+			do()
+			for range len(r.events) {
+				(<-r.events)()
+			}
+		case <-ticker.C:
+			r.tick()
+		case <-r.stopped:
+			return context.Cause(r.ctx)
+		}
+	}
+}
+
+func (r *run) close() {
+	r.outage.Store(new("the metadata store is closing"))
+	r.run.Store(nil)
+	r.tasksMu.Lock()
+	r.stop(nil)
+	r.tasksMu.Unlock()
+	r.tasks.Wait()
+	for _, g := range *r.groups.Load() {
+		g.close()
+	}
+	r.metrics.leading.Set(0)
+}
+
+// need returns a group, making an empty replica if there is none.
+func (r *run) need(id uint32) *group {
+	if g := r.lookUp(id); g != nil {
+		return g
+	}
+	g, err := r.addGroup(id, consensus.Stored{})
+	if err != nil {
+		panic(consensus.ReadError{Err: err})
+	}
+	return g
+}
+
+func (r *run) tick() {
+	if r.shunned--; r.writing {
+		if r.writeTicks++; r.writeTicks >= slowTicks {
+			r.shunned = shunTicks
+		}
+	}
+	layout := r.layout.Load()
+	for id, placement := range layout.placements {
+		if slices.Contains(placement.Servers, r.cfg.Name) {
+			r.need(id)
+		}
+	}
+	leading := 0
+	for _, g := range *r.groups.Load() {
+		g.tick(layout.placements[g.id], r.shunned > 0)
+		if g.replica.Leads() {
+			leading++
+		}
+	}
+	r.metrics.leading.Set(float64(leading))
+	r.placedBy.Store(layout)
+	r.noteReadiness()
+}
+
+func (r *run) noteReadiness() {
+	err := r.Ready()
+	switch {
+	case err != nil:
+		if r.unready++; r.unready%(20*complaintTicks) == complaintTicks {
+			r.cfg.Logger.Warn("metadata is not being served", "why", err)
+		}
+	case r.unready > 0:
+		r.unready = 0
+		r.tasks.Go(func() {
+			if err := r.disk.DropDamaged(); err != nil {
+				r.cfg.Logger.Warn("cannot delete the damaged metadata store", "error", err)
+			}
+		})
+	}
+}
+
+func (r *run) receive(conn *rpc.Conn, messages []*wire.RaftMessage) {
+	from := conn.Peer().Name
+	if current := r.inbound[from]; conn != current {
+		// The gate needs a peer's earlier run to fall silent once a later one speaks.
+		if conn.Context().Err() != nil {
+			return
+		} else if current != nil {
+			current.Close()
+		}
+		r.inbound[from] = conn
+	}
+	for _, m := range messages {
+		g := r.need(m.Group)
+		g.replica.Receive(from, m)
+		g.touch()
+	}
+}
+
+// flush acts on everything that the last events caused: one message to each
+// peer, and one write for all groups.
+func (r *run) flush() {
+	// Proposals wait while the disk is busy, as they would have to anyway, and
+	// so share their messages as well as their fsync.
+	waiting := r.touched[:0]
+	for _, g := range r.touched {
+		if g.flush(!r.writing); g.touched {
+			waiting = append(waiting, g)
+		}
+	}
+	r.touched = waiting
+	for _, link := range r.links {
+		link.flush()
+	}
+	if !r.writing && len(r.writes) > 0 {
+		r.batches <- r.writes
+		r.writes, r.writing, r.writeTicks = nil, true, 0
+	}
+}
+
+func (r *run) writeLogs() {
+	for {
+		select {
+		case batch := <-r.batches:
+			if err := r.write(batch); err != nil {
+				r.stop(err)
+				return
+			}
+			r.post(func() {
+				r.writing = false
+				for _, w := range batch {
+					w.group.replica.Written(w.Write)
+					w.group.touch()
+				}
+			})
+		case <-r.stopped:
+			return
+		}
+	}
+}
+
+func (r *run) write(batch []groupWrite) error {
+	writes := make([]store.GroupWrite, 0, len(batch))
+	for _, w := range batch {
+		if w.Erase {
+			w.group.erase()
+		}
+		if w.Install != nil {
+			// Earlier writes go first: one of them may erase this same group.
+			if err := r.store.Write(writes); err != nil {
+				return err
+			}
+			if err := w.group.install(w.snapshot); err != nil {
+				return err
+			}
+			writes = writes[:0]
+		}
+		writes = append(writes, store.GroupWrite{Group: w.group.id, Write: w.Write})
+	}
+	began := time.Now()
+	err := r.store.Write(writes)
+	r.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+	return err
+}
+
+func (r *run) watchStore() {
+	select {
+	case <-r.store.Failed():
+		r.stop(r.store.Err())
+	case <-r.stopped:
+	}
+}
+
+func (r *run) scrub() {
+	for r.store.Scrub(r.ctx) == nil {
+		select {
+		case <-time.After(scrubPause):
+		case <-r.stopped:
+			return
+		}
+	}
+}

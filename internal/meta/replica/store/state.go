@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/wire"
+)
+
+// State reads one group's machine's keys, which it presents without their prefix.
+type State struct {
+	store *Store
+	from  pebble.Reader
+	group uint32
+}
+
+// View returns the group's state as it is now. Close it afterwards. No snapshot
+// may be installed in the group meanwhile.
+func (s *Store) View(group uint32) *State { return &State{s, s.db.NewSnapshot(), group} }
+
+// Close releases the state.
+func (s *State) Close() { _ = s.from.Close() } // Cannot fail.
+
+func (s *State) key(key []byte) []byte { return slices.Concat(userStart(s.group), key) }
+
+func (s *State) bounds(lower, upper []byte) (_, _ []byte, empty bool) {
+	if upper == nil {
+		return s.key(lower), stateEnd(s.group), false
+	}
+	return s.key(lower), s.key(upper), bytes.Compare(lower, upper) >= 0
+}
+
+// Get returns a copy of the key's value, or nil if the key is absent.
+func (s *State) Get(key []byte) ([]byte, error) {
+	value, err := get(s.from, s.key(key))
+	return value, s.store.check(err)
+}
+
+// Scan visits keys in [lower, upper), ascending.
+func (s *State) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return s.scan(lower, upper, false, visit)
+}
+
+// ScanBack visits keys in [lower, upper), descending.
+func (s *State) ScanBack(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return s.scan(lower, upper, true, visit)
+}
+
+func (s *State) scan(lower, upper []byte, backward bool, visit func(key, value []byte) bool) error {
+	lower, upper, empty := s.bounds(lower, upper)
+	if empty {
+		return nil
+	}
+	return s.store.check(scan(s.from, lower, upper, backward, func(key, value []byte) bool {
+		return visit(key[userKeyOffset:], value)
+	}))
+}
+
+// Tx gathers changes to one group's state, and reads them back.
+type Tx struct {
+	State
+	batch *pebble.Batch
+}
+
+// Begin starts a change. Close it afterwards.
+func (s *Store) Begin(group uint32) *Tx {
+	batch := s.db.NewIndexedBatch()
+	return &Tx{State{s, batch, group}, batch}
+}
+
+// Set stores a value.
+func (t *Tx) Set(key, value []byte) {
+	op := t.batch.SetDeferred(userKeyOffset+len(key), len(value))
+	copy(op.Key[copy(op.Key, userStart(t.group)):], key)
+	copy(op.Value, value)
+	_ = op.Finish() // Batches fail only when committed.
+}
+
+// Delete removes a key.
+func (t *Tx) Delete(key []byte) { _ = t.batch.Delete(t.key(key), nil) }
+
+// DeleteRange removes the keys in [lower, upper).
+func (t *Tx) DeleteRange(lower, upper []byte) {
+	if lower, upper, empty := t.bounds(lower, upper); !empty {
+		_ = t.batch.DeleteRange(lower, upper, nil)
+	}
+}
+
+// SetMembers records an applied change of membership.
+func (t *Tx) SetMembers(members *wire.RaftMembers) { put(t.batch, membersKey(t.group), members) }
+
+// Commit publishes the changes that applied the entries from first to last.
+// They become durable with the next Write; until then the log can redo them.
+func (t *Tx) Commit(first uint64, last consensus.Position) error {
+	if err := t.store.Err(); err != nil { // A machine may have ignored a failed read.
+		return err
+	}
+	_ = t.batch.Merge(appliedKey(t.group), link{first - 1, last.Index, last.Term}.encode(), nil)
+	return t.store.check(t.batch.Commit(pebble.NoSync))
+}

@@ -1,0 +1,236 @@
+// Package store keeps every group's log and state in one Pebble database, so
+// that one fsync serves them all.
+//
+// A Store fails as a whole, and for good: after any write error or any sign of
+// damage, its owner closes it and opens another.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/wire"
+)
+
+const (
+	formatVersion = "1"
+	memTableBytes = 32 << 20
+	cacheBytes    = 256 << 20
+	// minimumFree keeps a nearly full disk from joining only to fail again.
+	minimumFree = 8 << 20
+)
+
+var (
+	// ErrDamaged means that stored bytes are wrong, and only peers can help.
+	ErrDamaged = errors.New("the metadata on this disk is damaged")
+	// ErrFormat means that another version of Vouch wrote the database.
+	ErrFormat = errors.New("the metadata on this disk has an unknown format")
+)
+
+// Disk is a data directory, locked against other processes. It holds:
+//
+//	raft/      the database
+//	incoming/  snapshots being received
+//	damaged/   a damaged database, until its replacement has caught up
+type Disk struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+// Lock takes a data directory, creating it if need be.
+func Lock(files vfs.FS, dir string) (*Disk, error) {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := files.Lock(files.PathJoin(dir, "raft.lock"))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s (is another server using it?): %w", dir, err)
+	}
+	return &Disk{files, dir, lock}, nil
+}
+
+// Close releases the directory.
+func (d *Disk) Close() error { return d.lock.Close() }
+
+func (d *Disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
+
+// SetAside makes the next Open start from nothing. The damaged database is kept
+// for now, in case peers turn out to be worse off; the first such is the best.
+func (d *Disk) SetAside() error {
+	if _, err := d.fs.Stat(d.path("damaged")); err == nil {
+		return d.fs.RemoveAll(d.path("raft"))
+	}
+	return d.fs.Rename(d.path("raft"), d.path("damaged"))
+}
+
+// DropDamaged deletes what SetAside kept.
+func (d *Disk) DropDamaged() error { return d.fs.RemoveAll(d.path("damaged")) }
+
+// Store is an open database.
+type Store struct {
+	disk    *Disk
+	db      *pebble.DB
+	options *pebble.Options
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	writes  uint64
+	spools  atomic.Uint64
+}
+
+// Open opens the database, or makes an empty one.
+func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
+	if err := errors.Join(d.fs.RemoveAll(d.path("incoming")), d.fs.MkdirAll(d.path("incoming"), 0o700)); err != nil {
+		return nil, err
+	}
+	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil && usage.AvailBytes < minimumFree {
+		return nil, fmt.Errorf("%s has only %d bytes free: %w", d.dir, usage.AvailBytes, syscall.ENOSPC)
+	}
+	s = &Store{disk: d}
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.configure(logger)
+	if err := s.open(); err != nil {
+		s.fail(classify(err))
+	}
+	if err := s.Err(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Store) configure(logger *slog.Logger) {
+	s.options = &pebble.Options{
+		FS:                          &fusedFS{s.disk.fs, func() bool { return s.ctx.Err() != nil }, s.fail},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		Merger:                      chainMerger,
+		Logger:                      pebbleLogger{logger},
+		CacheSize:                   cacheBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
+			BackgroundError: func(err error) { s.fail(classify(err)) },
+		},
+	}
+	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	s.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	s.options.EnsureDefaults()
+}
+
+func (s *Store) open() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // Pebble asserts things about its manifest.
+			err = fmt.Errorf("open the database: %v", cause)
+		}
+	}()
+	if s.db, err = pebble.Open(s.disk.path("raft"), s.options); err != nil {
+		return err
+	}
+	version, err := get(s.db, formatKey)
+	if err != nil {
+		return err
+	}
+	if version != nil && string(version) != formatVersion {
+		return fmt.Errorf("%w: version %q, where this program reads %s", ErrFormat, version, formatVersion)
+	}
+	chain, err := readChain(s.db, writesKey)
+	s.writes = chain.to
+	return err
+}
+
+// classify tells damage from trouble that passes. When Pebble cannot make sense
+// of its files, it does not always call that corruption.
+func classify(err error) error {
+	errno, fromSystem := errors.AsType[syscall.Errno](err)
+	passing := fromSystem && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist)
+	if passing || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// check fails the store if a read failed, and returns the store's failure.
+func (s *Store) check(err error) error {
+	if err != nil {
+		s.fail(classify(err))
+	}
+	return s.Err()
+}
+
+// Failed is closed once the store has failed.
+func (s *Store) Failed() <-chan struct{} { return s.ctx.Done() }
+
+// Err says why the store failed, or returns nil.
+func (s *Store) Err() error { return context.Cause(s.ctx) }
+
+// Close releases the database. Nothing may be using it.
+func (s *Store) Close() {
+	if s.db != nil {
+		_ = s.db.Close() // Whatever was acknowledged is already durable.
+	}
+}
+
+// Fresh reports whether nothing was ever written.
+func (s *Store) Fresh() bool { return s.writes == 0 }
+
+// Found gives a fresh store its first groups.
+func (s *Store) Found(groups map[uint32]consensus.Stored) error {
+	batch := s.db.NewBatch()
+	_ = batch.Set(formatKey, []byte(formatVersion), nil) // Batches fail only when committed.
+	for group, stored := range groups {
+		put(batch, groupKey(recordKind, group), stored.Record)
+		put(batch, membersKey(group), stored.Members)
+		_ = batch.Set(appliedKey(group), link{0, stored.Applied.Index, stored.Applied.Term}.encode(), nil)
+	}
+	return s.commitDurably(batch)
+}
+
+// Load returns every group that has a record or a state.
+func (s *Store) Load() (map[uint32]consensus.Stored, error) {
+	groups := map[uint32]consensus.Stored{}
+	var ids []uint32
+	err := scan(s.db, []byte{recordKind}, []byte{recordKind + 1}, false, func(key, _ []byte) bool {
+		ids = append(ids, groupOf(key))
+		return true
+	})
+	for _, group := range ids {
+		if err == nil {
+			groups[group], err = load(s.db, group)
+		}
+	}
+	return groups, s.check(err)
+}
+
+func load(from pebble.Reader, group uint32) (consensus.Stored, error) {
+	chain, err := readChain(from, appliedKey(group))
+	stored := consensus.Stored{Record: &wire.RaftRecord{}, Applied: consensus.Position{Term: chain.term, Index: chain.to}}
+	err = errors.Join(err, getMessage(from, groupKey(recordKind, group), stored.Record))
+	if chain.to != 0 {
+		stored.Members = &wire.RaftMembers{}
+		err = errors.Join(err, getMessage(from, membersKey(group), stored.Members))
+	}
+	return stored, err
+}
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(format, args...)) }
+
+// Fatalf reports a broken invariant, since fusedFS hides write errors.
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
