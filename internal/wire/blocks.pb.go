@@ -708,18 +708,63 @@ func (x *ListBlocksReply) GetKeys() []byte {
 	return nil
 }
 
-// ReclaimReply reports one step of rewriting packs.
+// ReclaimRequest asks for one step of rewriting packs.
+type ReclaimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastPack      uint32                 `protobuf:"varint,1,opt,name=last_pack,json=lastPack,proto3" json:"last_pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimRequest) Reset() {
+	*x = ReclaimRequest{}
+	mi := &file_blocks_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimRequest) ProtoMessage() {}
+
+func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_blocks_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
+func (*ReclaimRequest) Descriptor() ([]byte, []int) {
+	return file_blocks_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReclaimRequest) GetLastPack() uint32 {
+	if x != nil {
+		return x.LastPack
+	}
+	return 0
+}
+
 type ReclaimReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FreedBytes    uint64                 `protobuf:"varint,1,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	LastPack      uint32                 `protobuf:"varint,3,opt,name=last_pack,json=lastPack,proto3" json:"last_pack,omitempty"` // Later packs are left alone, so the work has an end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReclaimReply) Reset() {
 	*x = ReclaimReply{}
-	mi := &file_blocks_proto_msgTypes[11]
+	mi := &file_blocks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +776,7 @@ func (x *ReclaimReply) String() string {
 func (*ReclaimReply) ProtoMessage() {}
 
 func (x *ReclaimReply) ProtoReflect() protoreflect.Message {
-	mi := &file_blocks_proto_msgTypes[11]
+	mi := &file_blocks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +789,7 @@ func (x *ReclaimReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimReply.ProtoReflect.Descriptor instead.
 func (*ReclaimReply) Descriptor() ([]byte, []int) {
-	return file_blocks_proto_rawDescGZIP(), []int{11}
+	return file_blocks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReclaimReply) GetFreedBytes() uint64 {
@@ -761,6 +806,13 @@ func (x *ReclaimReply) GetMore() bool {
 	return false
 }
 
+func (x *ReclaimReply) GetLastPack() uint32 {
+	if x != nil {
+		return x.LastPack
+	}
+	return 0
+}
+
 type BlockStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"` // The block server that asks, if one does.
@@ -772,7 +824,7 @@ type BlockStatusRequest struct {
 
 func (x *BlockStatusRequest) Reset() {
 	*x = BlockStatusRequest{}
-	mi := &file_blocks_proto_msgTypes[12]
+	mi := &file_blocks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +836,7 @@ func (x *BlockStatusRequest) String() string {
 func (*BlockStatusRequest) ProtoMessage() {}
 
 func (x *BlockStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_blocks_proto_msgTypes[12]
+	mi := &file_blocks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +849,7 @@ func (x *BlockStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStatusRequest.ProtoReflect.Descriptor instead.
 func (*BlockStatusRequest) Descriptor() ([]byte, []int) {
-	return file_blocks_proto_rawDescGZIP(), []int{12}
+	return file_blocks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockStatusRequest) GetPeer() string {
@@ -822,24 +874,27 @@ func (x *BlockStatusRequest) GetSeen() *StoreMark {
 }
 
 type BlockStatusReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mark          *StoreMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"`                           // The disk still reaches `seen`.
-	PeerServed    bool                   `protobuf:"varint,3,opt,name=peer_served,json=peerServed,proto3" json:"peer_served,omitempty"` // The asker has been offered all that it should hold from here.
-	MapVersion    uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	Copies        uint64                 `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`
-	LiveBytes     uint64                 `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	StoredBytes   uint64                 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	FreeBytes     uint64                 `protobuf:"varint,8,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Full          bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
-	Settled       bool                   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"` // No repair or rebalancing is outstanding here.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Mark        *StoreMark             `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Intact      bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"`                           // The disk still reaches `seen`.
+	PeerServed  bool                   `protobuf:"varint,3,opt,name=peer_served,json=peerServed,proto3" json:"peer_served,omitempty"` // The asker has been offered all that it should hold from here.
+	MapVersion  uint64                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	Copies      uint64                 `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`
+	LiveBytes   uint64                 `protobuf:"varint,6,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	StoredBytes uint64                 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	FreeBytes   uint64                 `protobuf:"varint,8,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
+	Settled     bool                   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"` // No repair or rebalancing is outstanding here.
+	// Estimates of this server's share, to be summed over the servers.
+	MissingCopies uint64 `protobuf:"varint,11,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"` // Copies that repair has yet to make.
+	LostBlocks    uint64 `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockStatusReply) Reset() {
 	*x = BlockStatusReply{}
-	mi := &file_blocks_proto_msgTypes[13]
+	mi := &file_blocks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +906,7 @@ func (x *BlockStatusReply) String() string {
 func (*BlockStatusReply) ProtoMessage() {}
 
 func (x *BlockStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_blocks_proto_msgTypes[13]
+	mi := &file_blocks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +919,7 @@ func (x *BlockStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockStatusReply.ProtoReflect.Descriptor instead.
 func (*BlockStatusReply) Descriptor() ([]byte, []int) {
-	return file_blocks_proto_rawDescGZIP(), []int{13}
+	return file_blocks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockStatusReply) GetMark() *StoreMark {
@@ -937,6 +992,20 @@ func (x *BlockStatusReply) GetSettled() bool {
 	return false
 }
 
+func (x *BlockStatusReply) GetMissingCopies() uint64 {
+	if x != nil {
+		return x.MissingCopies
+	}
+	return 0
+}
+
+func (x *BlockStatusReply) GetLostBlocks() uint64 {
+	if x != nil {
+		return x.LostBlocks
+	}
+	return 0
+}
+
 // RepairState is what a block server remembers of its repair work.
 type RepairState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1018,7 @@ type RepairState struct {
 
 func (x *RepairState) Reset() {
 	*x = RepairState{}
-	mi := &file_blocks_proto_msgTypes[14]
+	mi := &file_blocks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1030,7 @@ func (x *RepairState) String() string {
 func (*RepairState) ProtoMessage() {}
 
 func (x *RepairState) ProtoReflect() protoreflect.Message {
-	mi := &file_blocks_proto_msgTypes[14]
+	mi := &file_blocks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1043,7 @@ func (x *RepairState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState.ProtoReflect.Descriptor instead.
 func (*RepairState) Descriptor() ([]byte, []int) {
-	return file_blocks_proto_rawDescGZIP(), []int{14}
+	return file_blocks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairState) GetPeers() []*RepairState_Peer {
@@ -1008,7 +1077,7 @@ type RepairState_Peer struct {
 
 func (x *RepairState_Peer) Reset() {
 	*x = RepairState_Peer{}
-	mi := &file_blocks_proto_msgTypes[15]
+	mi := &file_blocks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1089,7 @@ func (x *RepairState_Peer) String() string {
 func (*RepairState_Peer) ProtoMessage() {}
 
 func (x *RepairState_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_blocks_proto_msgTypes[15]
+	mi := &file_blocks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1102,7 @@ func (x *RepairState_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairState_Peer.ProtoReflect.Descriptor instead.
 func (*RepairState_Peer) Descriptor() ([]byte, []int) {
-	return file_blocks_proto_rawDescGZIP(), []int{14, 0}
+	return file_blocks_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *RepairState_Peer) GetName() string {
@@ -1097,15 +1166,18 @@ const file_blocks_proto_rawDesc = "" +
 	"\x11ListBlocksRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\"%\n" +
 	"\x0fListBlocksReply\x12\x12\n" +
-	"\x04keys\x18\x01 \x01(\fR\x04keys\"C\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\"-\n" +
+	"\x0eReclaimRequest\x12\x1b\n" +
+	"\tlast_pack\x18\x01 \x01(\rR\blastPack\"`\n" +
 	"\fReclaimReply\x12\x1f\n" +
 	"\vfreed_bytes\x18\x01 \x01(\x04R\n" +
 	"freedBytes\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"k\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1b\n" +
+	"\tlast_pack\x18\x03 \x01(\rR\blastPack\"k\n" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xb9\x02\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\x81\x03\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1121,7 +1193,10 @@ const file_blocks_proto_rawDesc = "" +
 	"free_bytes\x18\b \x01(\x04R\tfreeBytes\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
 	"\asettled\x18\n" +
-	" \x01(\bR\asettled\"\xaa\x01\n" +
+	" \x01(\bR\asettled\x12%\n" +
+	"\x0emissing_copies\x18\v \x01(\x04R\rmissingCopies\x12\x1f\n" +
+	"\vlost_blocks\x18\f \x01(\x04R\n" +
+	"lostBlocks\"\xaa\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\x12\x18\n" +
@@ -1148,7 +1223,7 @@ func file_blocks_proto_rawDescGZIP() []byte {
 }
 
 var file_blocks_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_blocks_proto_goTypes = []any{
 	(CopyState)(0),              // 0: vouch.CopyState
 	(ProbeRequest_Depth)(0),     // 1: vouch.ProbeRequest.Depth
@@ -1163,11 +1238,12 @@ var file_blocks_proto_goTypes = []any{
 	(*DeleteBlocksReply)(nil),   // 10: vouch.DeleteBlocksReply
 	(*ListBlocksRequest)(nil),   // 11: vouch.ListBlocksRequest
 	(*ListBlocksReply)(nil),     // 12: vouch.ListBlocksReply
-	(*ReclaimReply)(nil),        // 13: vouch.ReclaimReply
-	(*BlockStatusRequest)(nil),  // 14: vouch.BlockStatusRequest
-	(*BlockStatusReply)(nil),    // 15: vouch.BlockStatusReply
-	(*RepairState)(nil),         // 16: vouch.RepairState
-	(*RepairState_Peer)(nil),    // 17: vouch.RepairState.Peer
+	(*ReclaimRequest)(nil),      // 13: vouch.ReclaimRequest
+	(*ReclaimReply)(nil),        // 14: vouch.ReclaimReply
+	(*BlockStatusRequest)(nil),  // 15: vouch.BlockStatusRequest
+	(*BlockStatusReply)(nil),    // 16: vouch.BlockStatusReply
+	(*RepairState)(nil),         // 17: vouch.RepairState
+	(*RepairState_Peer)(nil),    // 18: vouch.RepairState.Peer
 }
 var file_blocks_proto_depIdxs = []int32{
 	3,  // 0: vouch.StoreBlocksRequest.blocks:type_name -> vouch.StampedBlock
@@ -1176,7 +1252,7 @@ var file_blocks_proto_depIdxs = []int32{
 	8,  // 3: vouch.ProbeReply.mark:type_name -> vouch.StoreMark
 	8,  // 4: vouch.BlockStatusRequest.seen:type_name -> vouch.StoreMark
 	8,  // 5: vouch.BlockStatusReply.mark:type_name -> vouch.StoreMark
-	17, // 6: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
+	18, // 6: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
 	8,  // 7: vouch.RepairState.Peer.seen:type_name -> vouch.StoreMark
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
@@ -1196,7 +1272,7 @@ func file_blocks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_blocks_proto_rawDesc), len(file_blocks_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

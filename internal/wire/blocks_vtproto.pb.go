@@ -266,6 +266,23 @@ func (m *ListBlocksReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ReclaimRequest) CloneVT() *ReclaimRequest {
+	if m == nil {
+		return (*ReclaimRequest)(nil)
+	}
+	r := new(ReclaimRequest)
+	r.LastPack = m.LastPack
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReclaimRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ReclaimReply) CloneVT() *ReclaimReply {
 	if m == nil {
 		return (*ReclaimReply)(nil)
@@ -273,6 +290,7 @@ func (m *ReclaimReply) CloneVT() *ReclaimReply {
 	r := new(ReclaimReply)
 	r.FreedBytes = m.FreedBytes
 	r.More = m.More
+	r.LastPack = m.LastPack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -318,6 +336,8 @@ func (m *BlockStatusReply) CloneVT() *BlockStatusReply {
 	r.FreeBytes = m.FreeBytes
 	r.Full = m.Full
 	r.Settled = m.Settled
+	r.MissingCopies = m.MissingCopies
+	r.LostBlocks = m.LostBlocks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -651,6 +671,25 @@ func (this *ListBlocksReply) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *ReclaimRequest) EqualVT(that *ReclaimRequest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LastPack != that.LastPack {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReclaimRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReclaimRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *ReclaimReply) EqualVT(that *ReclaimReply) bool {
 	if this == that {
 		return true
@@ -661,6 +700,9 @@ func (this *ReclaimReply) EqualVT(that *ReclaimReply) bool {
 		return false
 	}
 	if this.More != that.More {
+		return false
+	}
+	if this.LastPack != that.LastPack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -732,6 +774,12 @@ func (this *BlockStatusReply) EqualVT(that *BlockStatusReply) bool {
 		return false
 	}
 	if this.Settled != that.Settled {
+		return false
+	}
+	if this.MissingCopies != that.MissingCopies {
+		return false
+	}
+	if this.LostBlocks != that.LostBlocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1353,6 +1401,44 @@ func (m *ListBlocksReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ReclaimRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReclaimRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReclaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastPack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPack))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ReclaimReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1382,6 +1468,11 @@ func (m *ReclaimReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastPack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPack))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.More {
 		i--
@@ -1486,6 +1577,16 @@ func (m *BlockStatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBlocks))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MissingCopies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCopies))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Settled {
 		i--
@@ -1873,6 +1974,19 @@ func (m *ListBlocksReply) SizeVT() (n int) {
 	return n
 }
 
+func (m *ReclaimRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LastPack != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPack))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ReclaimReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1884,6 +1998,9 @@ func (m *ReclaimReply) SizeVT() (n int) {
 	}
 	if m.More {
 		n += 2
+	}
+	if m.LastPack != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPack))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1946,6 +2063,12 @@ func (m *BlockStatusReply) SizeVT() (n int) {
 	}
 	if m.Settled {
 		n += 2
+	}
+	if m.MissingCopies != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingCopies))
+	}
+	if m.LostBlocks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBlocks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3243,6 +3366,76 @@ func (m *ListBlocksReply) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ReclaimRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReclaimRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReclaimRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPack", wireType)
+			}
+			m.LastPack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ReclaimReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -3311,6 +3504,25 @@ func (m *ReclaimReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPack", wireType)
+			}
+			m.LastPack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3702,6 +3914,44 @@ func (m *BlockStatusReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopies", wireType)
+			}
+			m.MissingCopies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopies |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBlocks", wireType)
+			}
+			m.LostBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5222,6 +5472,76 @@ func (m *ListBlocksReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ReclaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReclaimRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReclaimRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPack", wireType)
+			}
+			m.LastPack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ReclaimReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5290,6 +5610,25 @@ func (m *ReclaimReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.More = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPack", wireType)
+			}
+			m.LastPack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPack |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5685,6 +6024,44 @@ func (m *BlockStatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopies", wireType)
+			}
+			m.MissingCopies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopies |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBlocks", wireType)
+			}
+			m.LostBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,7 +21,7 @@ var (
 	// ListBlocks pages through a server's copies.
 	ListBlocks = rpc.NewCall[ListBlocksRequest, ListBlocksReply](405, "list blocks", blockKeepers...)
 	// ReclaimSpace rewrites a pack that holds deleted blocks.
-	ReclaimSpace = rpc.NewCall[Empty, ReclaimReply](406, "reclaim space", identity.Admin)
+	ReclaimSpace = rpc.NewCall[ReclaimRequest, ReclaimReply](406, "reclaim space", identity.Admin)
 	// BlockStatus is how block servers watch each other, and how people watch them.
 	BlockStatus = rpc.NewCall[BlockStatusRequest, BlockStatusReply](407, "block status", blockKeepers...)
 )

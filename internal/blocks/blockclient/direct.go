@@ -32,8 +32,8 @@ func (c *Client) List(ctx context.Context, on *wire.Server, request *wire.ListBl
 }
 
 // Reclaim calls wire.ReclaimSpace.
-func (c *Client) Reclaim(ctx context.Context, on *wire.Server) (*wire.ReclaimReply, error) {
-	return call(ctx, c, wire.ReclaimSpace, on, &wire.Empty{})
+func (c *Client) Reclaim(ctx context.Context, on *wire.Server, request *wire.ReclaimRequest) (*wire.ReclaimReply, error) {
+	return call(ctx, c, wire.ReclaimSpace, on, request)
 }
 
 // Status calls wire.BlockStatus.

@@ -1,0 +1,105 @@
+package blocks
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"vouch/internal/blocks/pack"
+	"vouch/internal/identity"
+	"vouch/internal/wire"
+)
+
+const (
+	// fetchesAtOnce bounds the memory that repair takes, and its share of the disk.
+	fetchesAtOnce = 16
+	supplyTime    = 10 * time.Second
+)
+
+// fetch gets the blocks that this server lacks from the others, or failing
+// that from devices. Pulling means that a block travels once, however many of
+// its holders ask at the same moment.
+func (s *Server) fetch(ctx context.Context, current *session, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	keys, err := parseProbe(request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, release := current.bind(ctx)
+	defer release()
+	wanted := make([]pack.Block, len(keys))
+	for i, key := range keys {
+		if wanted[i].Key = key; request.Stamps != nil {
+			wanted[i].Stamp = request.Stamps[i]
+		}
+	}
+	if lost := s.pull(ctx, current.store, wanted); len(lost) > 0 {
+		s.askDevices(ctx, lost)
+		s.pull(ctx, current.store, lost)
+	}
+	return current.repairer.Answer(keys, request.Stamps, request.Depth)
+}
+
+// pull returns the blocks for which no server gave a good copy.
+func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Block) (lost []pack.Block) {
+	var mu sync.Mutex
+	var pulls sync.WaitGroup
+	for _, block := range wanted {
+		if ctx.Err() != nil || store.Full() {
+			break
+		}
+		s.fetchSlots <- struct{}{}
+		pulls.Go(func() {
+			defer func() { <-s.fetchSlots }()
+			_, err, _ := s.fetches.Do(string(block.Key.Append(nil)), func() (any, error) { return nil, s.pullOne(ctx, store, block) })
+			if err != nil && ctx.Err() == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				lost = append(lost, block)
+			}
+		})
+	}
+	pulls.Wait()
+	return lost
+}
+
+// pullOne fails only for want of a source. The answer to the fetch shows the rest.
+func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Block) (err error) {
+	if found, _ := store.Look(block.Key); found.State == wire.CopyState_GOOD {
+		return nil
+	}
+	if block.Data, err = s.peers.Get(ctx, block.Key.Folder, block.Key.Hash); err != nil {
+		return err
+	}
+	if _, err := store.Put([]pack.Block{block}); err != nil {
+		s.cfg.Logger.Warn("cannot store a repaired block", "block", block.Key, "error", err)
+	}
+	return nil
+}
+
+// askDevices has every gateway ask its members for blocks, and store what they send.
+func (s *Server) askDevices(ctx context.Context, lost []pack.Block) {
+	s.cfg.Logger.Warn("asking devices for blocks that no server can supply", "blocks", len(lost), "first", lost[0].Key)
+	s.metrics.wanted.Add(float64(len(lost)))
+	hashes := map[uint64][]wire.Hash{}
+	for _, block := range lost {
+		hashes[block.Key.Folder] = append(hashes[block.Key.Folder], block.Key.Hash)
+	}
+	ctx, cancel := context.WithTimeout(ctx, supplyTime)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, server := range s.meta.Map().GetServers() {
+		if server.Role != string(identity.Gateway) {
+			continue
+		}
+		calls.Go(func() {
+			gateway := s.cfg.Dialer.Client(server.Address, identity.Gateway, nil)
+			defer gateway.Close()
+			for folder, wanted := range hashes {
+				if _, err := wire.GatewayWant.Do(ctx, gateway, &wire.Wanted{Folder: folder, Hashes: wire.JoinHashes(wanted)}); err != nil {
+					s.cfg.Logger.Debug("a gateway could not ask for blocks", "gateway", server.Name, "error", err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,182 @@
+package blocks
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"vouch/internal/blocks/pack"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// What may wait for a slow disk before the server refuses more.
+const (
+	maxSmallBacklog = 128 << 20
+	maxLargeBacklog = 1 << 30
+)
+
+// Register adds the server's calls to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	handle(s, mux, wire.StoreBlocks, s.store)
+	handle(s, mux, wire.ReadBlock, s.read)
+	handle(s, mux, wire.ProbeBlocks, s.probe)
+	handle(s, mux, wire.FetchBlocks, s.fetch)
+	handle(s, mux, wire.DeleteBlocks, s.delete)
+	handle(s, mux, wire.ListBlocks, s.list)
+	handle(s, mux, wire.ReclaimSpace, s.reclaim)
+	handle(s, mux, wire.BlockStatus, s.status)
+}
+
+func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, Reply],
+	serve func(context.Context, *session, *Request) (*Reply, error),
+) {
+	call.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Reply, error) {
+		current, err := s.join()
+		if err != nil {
+			return nil, err
+		}
+		defer current.users.Done()
+		reply, err := serve(ctx, current, request)
+		return reply, s.classify(err)
+	})
+}
+
+// bind also ends ctx with the session, for calls that may wait on others.
+func (current *session) bind(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(current.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (s *Server) classify(err error) error {
+	if err == nil {
+		return nil
+	}
+	code := rpc.CodeOf(err)
+	switch {
+	case errors.Is(err, pack.ErrNotFound):
+		code = rpc.NotFound
+	case errors.Is(err, pack.ErrCorrupt):
+		code = rpc.Corrupt
+	case errors.Is(err, pack.ErrFull), errors.Is(err, syscall.ENOSPC):
+		code = rpc.NoSpace
+	}
+	return rpc.Errorf(code, "block server %s: %v", s.cfg.Name, err)
+}
+
+func parseKeys(joined []byte, atLeast, atMost int) ([]wire.BlockKey, error) {
+	if n := len(joined) / wire.BlockKeySize; len(joined)%wire.BlockKeySize != 0 || n < atLeast || n > atMost {
+		return nil, rpc.Errorf(rpc.Invalid, "want %d to %d keys of %d bytes, not %d bytes", atLeast, atMost, wire.BlockKeySize, len(joined))
+	}
+	return wire.SplitKeys(joined), nil
+}
+
+func parseProbe(request *wire.ProbeRequest) ([]wire.BlockKey, error) {
+	keys, err := parseKeys(request.Keys, 0, wire.MaxBlockBatch)
+	if err == nil && request.Stamps != nil && len(request.Stamps) != len(keys) {
+		return nil, rpc.Errorf(rpc.Invalid, "%d stamps for %d keys", len(request.Stamps), len(keys))
+	}
+	return keys, err
+}
+
+func (s *Server) store(_ context.Context, current *session, request *wire.StoreBlocksRequest) (*wire.ProbeReply, error) {
+	blocks := make([]pack.Block, len(request.Blocks))
+	backlog, limit, bytes := &s.smallBacklog, int64(maxSmallBacklog), int64(0)
+	for i, block := range request.Blocks {
+		keys, err := parseKeys(block.Key, 1, 1)
+		if err != nil {
+			return nil, err
+		}
+		blocks[i] = pack.Block{Key: keys[0], Stamp: block.Stamp, Data: block.Data}
+		if bytes += int64(len(block.Data)); len(block.Data) > wire.MaxInlineBytes {
+			backlog, limit = &s.largeBacklog, maxLargeBacklog
+		}
+	}
+	defer backlog.Add(-bytes)
+	if backlog.Add(bytes) > limit {
+		return nil, rpc.Errorf(rpc.Overloaded, "the disk is not keeping up")
+	}
+	start := time.Now()
+	states, err := current.store.Put(blocks)
+	if err == nil {
+		s.metrics.storeSeconds.Observe(time.Since(start).Seconds())
+		s.metrics.storedBytes.Add(float64(bytes))
+	}
+	return &wire.ProbeReply{States: states}, err
+}
+
+func (s *Server) read(_ context.Context, current *session, request *wire.ReadBlockRequest) (*wire.ReadBlockReply, error) {
+	keys, err := parseKeys(request.Key, 1, 1)
+	if err != nil {
+		return nil, err
+	}
+	if request.SmallOnly {
+		if found, err := current.store.Look(keys[0]); err != nil || found.Length > wire.MaxInlineBytes {
+			return &wire.ReadBlockReply{Large: true}, err
+		}
+	}
+	data, err := current.store.Read(keys[0])
+	if err == nil {
+		s.metrics.reads.Inc()
+		s.metrics.readBytes.Add(float64(len(data)))
+	}
+	return &wire.ReadBlockReply{Data: data}, err
+}
+
+func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	keys, err := parseProbe(request)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.probed.Add(float64(len(keys)))
+	return current.repairer.Answer(keys, request.Stamps, request.Depth)
+}
+
+func (s *Server) delete(ctx context.Context, current *session, request *wire.DeleteBlocksRequest) (*wire.DeleteBlocksReply, error) {
+	keys, err := parseKeys(request.Keys, 1, wire.MaxBlockBatch)
+	if err != nil {
+		return nil, err
+	}
+	floors := make([]uint64, len(keys))
+	for i, key := range keys {
+		if floors[i] = request.Floor; wire.ShardOf(key.Folder) != wire.ShardOf(keys[0].Folder) {
+			return nil, rpc.Errorf(rpc.Invalid, "a floor holds for one shard only")
+		}
+	}
+	deleted, err := current.store.Delete(keys, floors, time.Duration(request.GraceNs))
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.collected.Add(float64(deleted))
+	ctx, release := current.bind(ctx)
+	defer release()
+	// The collector is about to forget these blocks.
+	return &wire.DeleteBlocksReply{Copies: uint64(deleted)}, current.store.Flush(ctx)
+}
+
+func (s *Server) list(_ context.Context, current *session, request *wire.ListBlocksRequest) (*wire.ListBlocksReply, error) {
+	after, err := parseKeys(request.After, 0, 1)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := current.store.List(append(after, wire.BlockKey{})[0], wire.MaxBlockBatch)
+	return &wire.ListBlocksReply{Keys: wire.JoinKeys(keys)}, err
+}
+
+func (s *Server) reclaim(ctx context.Context, current *session, request *wire.ReclaimRequest) (*wire.ReclaimReply, error) {
+	reply := &wire.ReclaimReply{LastPack: request.LastPack}
+	if reply.LastPack == 0 {
+		reply.LastPack = current.store.LastPack()
+	}
+	ctx, release := current.bind(ctx)
+	defer release()
+	freed, more, err := current.store.Reclaim(ctx, eagerDeadShare, reply.LastPack)
+	reply.FreedBytes, reply.More = uint64(freed), more
+	return reply, err
+}
+
+func (s *Server) status(_ context.Context, current *session, request *wire.BlockStatusRequest) (*wire.BlockStatusReply, error) {
+	return current.repairer.Status(request)
+}

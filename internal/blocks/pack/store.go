@@ -1,0 +1,322 @@
+// Package pack keeps one server's blocks in append-only files.
+//
+// The packs are the truth, and the only thing that a write waits for. The
+// index is a cache of them: it is replayed after a crash and rebuilt after
+// damage. A deletion leaves no record, so a rebuild may bring garbage back,
+// which collection then finds again.
+package pack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+var (
+	// ErrNotFound means that the store has no copy.
+	ErrNotFound = errors.New("no copy is stored here")
+	// ErrCorrupt means that the store's copy is bad.
+	ErrCorrupt = errors.New("the stored copy is damaged")
+	// ErrFull means that what room is left is kept for rewriting packs.
+	ErrFull = errors.New("the disk is full")
+)
+
+// Store is safe for concurrent use, except that nothing may overlap Close.
+type Store struct {
+	fs       disk.FS
+	now      clock.Clock
+	log      *slog.Logger
+	boot     uint64
+	packSize int64
+	index    *index
+	lanes    [lanes]lane
+	rewrites chan struct{} // Held by whoever is emptying a pack.
+
+	// mu makes each change to the index atomic with the reads that decided it.
+	mu       sync.Mutex
+	packs    map[uint32]*packInfo
+	lastPack uint32
+	mark     mark
+	lastFeed uint64
+	rotFound uint64
+}
+
+// Block is a block to store.
+type Block struct {
+	Key   wire.BlockKey
+	Stamp uint64
+	Data  []byte
+}
+
+// Put returns once the blocks and their stamps are durable. The state of each
+// is GOOD, or BAD if it does not match its hash and so was not stored.
+func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
+	states := make([]wire.CopyState, len(blocks))
+	var records []record
+	for i, block := range blocks {
+		if len(block.Data) > wire.BlockSize || wire.Sum(block.Data) != block.Key.Hash {
+			states[i] = wire.CopyState_BAD
+			continue
+		}
+		states[i] = wire.CopyState_GOOD
+		e, err := s.verify(block.Key)
+		if err != nil {
+			return nil, err
+		}
+		// A higher stamp is written with the data: a stamp alone could lose a
+		// race with a delete, and Put must not fail for that.
+		if e.state() != wire.CopyState_GOOD || e.stamp < block.Stamp {
+			records = append(records, dataRecord(block.Key, block.Stamp, block.Data))
+		}
+	}
+	if len(records) > 0 && s.Full() {
+		return nil, ErrFull
+	}
+	return states, s.write(laneFor(records), records)
+}
+
+func dataRecord(key wire.BlockKey, stamp uint64, data []byte) record {
+	return record{header: header{kind: kindData, key: key, stamp: stamp, length: uint32(len(data))}, data: data}
+}
+
+func stampRecord(key wire.BlockKey, stamp uint64) record {
+	return record{header: header{kind: kindStamp, key: key, stamp: stamp}}
+}
+
+// Full reports whether Put would refuse new blocks.
+func (s *Store) Full() bool {
+	space, err := s.fs.Space()
+	return err == nil && space.Free < 2*uint64(s.packSize)
+}
+
+// Probe reports on copies. With stamps, which has one for each key, a copy is
+// GOOD only if it durably has at least that stamp, so that a delete under an
+// earlier floor either came first or will be refused.
+func (s *Store) Probe(keys []wire.BlockKey, stamps []uint64, depth wire.ProbeRequest_Depth) ([]wire.CopyState, error) {
+	look := s.verify
+	switch depth {
+	case wire.ProbeRequest_INDEX:
+		look = s.index.entry
+	case wire.ProbeRequest_MEDIUM:
+		if err := s.dropCaches(keys); err != nil {
+			return nil, err
+		}
+	}
+	states := make([]wire.CopyState, len(keys))
+	var records []record
+	var stamped []int
+	for i, key := range keys {
+		e, err := look(key)
+		if err != nil {
+			return nil, err
+		}
+		if states[i] = e.state(); states[i] == wire.CopyState_GOOD && stamps != nil && e.stamp < stamps[i] {
+			records, stamped = append(records, stampRecord(key, stamps[i])), append(stamped, i)
+		}
+	}
+	if err := s.write(smallLane, records); err != nil {
+		return nil, err
+	}
+	for _, i := range stamped {
+		e, err := s.index.entry(keys[i])
+		if err != nil {
+			return nil, err
+		}
+		if states[i] = e.state(); e.stamp < stamps[i] {
+			states[i] = wire.CopyState_ABSENT
+		}
+	}
+	return states, nil
+}
+
+// Copy is what the index says of a block.
+type Copy struct {
+	State  wire.CopyState
+	Stamp  uint64
+	Length int
+}
+
+// Look consults only the index.
+func (s *Store) Look(key wire.BlockKey) (Copy, error) {
+	e, err := s.index.entry(key)
+	return Copy{State: e.state(), Stamp: e.stamp, Length: int(e.length)}, err
+}
+
+// Read returns a block's bytes once they match its hash.
+func (s *Store) Read(key wire.BlockKey) ([]byte, error) {
+	data, e, err := s.read(key, nil)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.state() == wire.CopyState_ABSENT:
+		return nil, ErrNotFound
+	case e.state() == wire.CopyState_BAD:
+		return nil, ErrCorrupt
+	}
+	return data, nil
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new([wire.BlockSize]byte) }}
+
+// verify returns a block's entry, having just checked its data.
+func (s *Store) verify(key wire.BlockKey) (entry, error) {
+	if e, err := s.index.entry(key); e.pack == 0 {
+		return e, err
+	}
+	buffer := blockBuffers.Get().(*[wire.BlockSize]byte)
+	defer blockBuffers.Put(buffer)
+	_, e, err := s.read(key, buffer[:])
+	return e, err
+}
+
+// read checks a copy and records the finding. A copy marked rotten is tried
+// again, because some read errors pass.
+func (s *Store) read(key wire.BlockKey, buffer []byte) ([]byte, entry, error) {
+	for {
+		e, err := s.index.entry(key)
+		if e.pack == 0 {
+			return nil, e, err
+		}
+		data, err := s.readAt(key, e, buffer)
+		if err != nil && !isDamage(err) {
+			return nil, e, err
+		}
+		if rotten := err != nil; !rotten && !e.rotten {
+			return data, e, nil
+		} else if e, current, err := s.judge(key, e, rotten); current || err != nil {
+			return data, e, err
+		}
+	}
+}
+
+func (s *Store) readAt(key wire.BlockKey, e entry, buffer []byte) ([]byte, error) {
+	file, _, err := s.open(e.pack)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readData(file, key, e.offset, e.length, buffer)
+}
+
+func (s *Store) open(number uint32) (disk.File, packID, error) {
+	s.mu.Lock()
+	info := s.packs[number]
+	s.mu.Unlock()
+	if info == nil {
+		return nil, packID{}, fs.ErrNotExist
+	}
+	file, err := s.fs.OpenFile(info.id.path(), os.O_RDONLY, 0)
+	return file, info.id, err
+}
+
+// isDamage tells a fault of the medium from one of the moment, such as running out of descriptors.
+func isDamage(err error) bool {
+	for _, damage := range [...]error{errMismatch, io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
+		if errors.Is(err, damage) {
+			return true
+		}
+	}
+	return false
+}
+
+// judge records what a read found, unless the block has moved since.
+func (s *Store) judge(key wire.BlockKey, read entry, rotten bool) (e entry, current bool, err error) {
+	err = s.update(func(c *change) error {
+		if e, err = c.get(key); err != nil {
+			return err
+		}
+		if current = e.pack == read.pack && e.offset == read.offset; !current || e.rotten == rotten {
+			return nil
+		}
+		e.rotten = rotten
+		c.set(key, e)
+		c.announce(key)
+		if rotten {
+			s.rotFound++
+			s.log.Warn("a stored block is damaged", "block", key, "pack", e.pack, "offset", e.offset)
+		}
+		return nil
+	})
+	return e, current, err
+}
+
+func (s *Store) dropCaches(keys []wire.BlockKey) error {
+	dropped := map[uint32]bool{0: true}
+	for _, key := range keys {
+		e, err := s.index.entry(key)
+		if err != nil {
+			return err
+		}
+		if dropped[e.pack] {
+			continue
+		}
+		dropped[e.pack] = true
+		if file, _, err := s.open(e.pack); err == nil { // The read reports a missing pack.
+			if err := errors.Join(file.DropCache(), file.Close()); err != nil {
+				return fmt.Errorf("bypass the page cache: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// Delete removes each copy whose stamp is below its floor, and which has not
+// been stored or stamped within grace. The copies that stay are announced
+// again, so that they are looked at once more. A crash before the next Flush
+// may undo it.
+func (s *Store) Delete(keys []wire.BlockKey, floors []uint64, grace time.Duration) (deleted int, err error) {
+	const step = 256 // Writers wait for each step.
+	for from := 0; from < len(keys) && err == nil; from += step {
+		err = s.update(func(c *change) error {
+			for i := from; i < min(from+step, len(keys)); i++ {
+				e, err := c.get(keys[i])
+				switch {
+				case err != nil:
+					return err
+				case !e.exists():
+				case e.stamp < floors[i] && aged(time.Unix(int64(e.touched), 0), s.now(), grace):
+					c.set(keys[i], entry{})
+					deleted++
+				default:
+					c.announce(keys[i])
+				}
+			}
+			return nil
+		})
+	}
+	return deleted, err
+}
+
+// Flush makes the index durable, which also shortens the next start.
+func (s *Store) Flush(ctx context.Context) error { return s.index.flush(ctx) }
+
+// Usage is how much a store holds.
+type Usage struct {
+	Copies, LiveBytes, StoredBytes, FreeBytes uint64
+	RotFound                                  uint64 // Since it was opened.
+}
+
+// Usage adds up the packs.
+func (s *Store) Usage() Usage {
+	space, _ := s.fs.Space() // Unknown shows as none.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	usage := Usage{FreeBytes: space.Free, RotFound: s.rotFound}
+	for _, info := range s.packs {
+		usage.Copies += uint64(info.copies)
+		usage.LiveBytes += uint64(info.live)
+		usage.StoredBytes += uint64(info.size)
+	}
+	return usage
+}

@@ -1,0 +1,211 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/wire"
+)
+
+const (
+	firstRetry = 250 * time.Millisecond
+	lastRetry  = 30 * time.Second
+	// silenceToIgnore is how long a starting server waits for a peer that is down.
+	silenceToIgnore = 2 * time.Second
+)
+
+// peer is one block server as this one sees it. This server is among them,
+// for the sake of its list of blocks to look at again.
+type peer struct {
+	seen     *wire.StoreMark // Covers every copy of the peer's that was counted.
+	up, full bool
+	heard    time.Time
+	replaced bool // It has been down so long that stand-ins were called for.
+
+	// The walk through what it is owed.
+	owing   bool // The list may have entries.
+	due     time.Time
+	retry   time.Duration
+	after   wire.BlockKey
+	remains bool // This walk has left entries behind, or more came in.
+
+	// The blocks without a good copy that this walk and the last one met.
+	losing, lost float64
+
+	// What stands between its current boot and being caught up from here.
+	awaitsSweep, awaitsWalk bool
+	awaitsFeed              uint64
+	servedUs                bool // It has offered us all that we should hold.
+}
+
+// peer must be called with mu held.
+func (r *Repairer) peer(name string) *peer {
+	p := r.peers[name]
+	if p == nil {
+		p = &peer{heard: r.cfg.Clock(), up: name == r.cfg.Name, owing: true}
+		r.peers[name] = p
+	}
+	return p
+}
+
+func (r *Repairer) isUp(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.peer(name).up
+}
+
+// takers returns who can take a copy at this moment.
+func (r *Repairer) takers() func(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.takersLocked("")
+}
+
+func (r *Repairer) takersLocked(also string) func(name string) bool {
+	can := map[string]bool{}
+	for name, p := range r.peers {
+		can[name] = p.up && !p.full
+	}
+	return func(name string) bool { return can[name] || name == also }
+}
+
+// believe reports whether an answer may be counted: only from a boot that
+// Observe has checked, so that losing what was counted cannot go unnoticed.
+func (r *Repairer) believe(name string, mark *wire.StoreMark, err error) bool {
+	if name == r.cfg.Name {
+		return err == nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.peer(name)
+	if err != nil || p.seen == nil || mark.GetBoot() != p.seen.Boot {
+		p.up = false
+		return false
+	}
+	p.seen = later(p.seen, mark)
+	return true
+}
+
+func later(a, b *wire.StoreMark) *wire.StoreMark {
+	return &wire.StoreMark{Boot: a.Boot, Small: max(a.Small, b.GetSmall()), Large: max(a.Large, b.GetLarge())}
+}
+
+// Observe asks another server how it is, and schedules a sweep if it has lost
+// something or has been away too long. It may run beside Work, and beside an
+// Observe of a different server.
+func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
+	r.mu.Lock()
+	p := r.peer(server.Name)
+	request := &wire.BlockStatusRequest{Peer: r.cfg.Name, PeerBoot: r.boot, Seen: p.seen}
+	r.mu.Unlock()
+	reply, err := r.cfg.Peers.Status(ctx, server, request)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case err != nil || reply.Mark == nil:
+		p.up = false
+		if !p.replaced && r.cfg.Clock().Sub(p.heard).Abs() > r.cfg.ReplaceAfter {
+			r.cfg.Logger.Warn("copying an unreachable server's blocks to others", "server", server.Name, "error", err)
+			p.replaced = true
+			r.sweepFor(server.Name)
+		}
+		return
+	case p.seen != nil && p.seen.Boot == reply.Mark.Boot:
+	case !p.seen.EqualVT(request.Seen):
+		return // More was counted meanwhile, so ask again.
+	default:
+		if !reply.Intact {
+			if p.seen != nil {
+				r.cfg.Logger.Warn("a server has come back without all of its blocks", "server", server.Name)
+			}
+			r.sweepFor(server.Name)
+		}
+		p.seen, p.awaitsFeed, p.awaitsWalk = reply.Mark, r.cfg.Store.FeedEnd(), true
+		p.up = false
+	}
+	if !p.up || p.full && !reply.Full {
+		p.owing, p.remains, p.due, p.retry = true, true, time.Time{}, 0
+	}
+	p.up, p.full, p.heard, p.replaced, p.servedUs = true, reply.Full, r.cfg.Clock(), false, reply.PeerServed
+}
+
+// sweepFor marks the partitions of which a server is a home or a stand-in.
+func (r *Repairer) sweepFor(name string) {
+	layout, canTake := r.cfg.Layout(), r.takersLocked(name)
+	for p := range placement.Partition(placement.Partitions) {
+		if placement.Has(likelyHolders(layout.Writable(p), canTake), name) {
+			r.unswept.raise(p, lost)
+		}
+	}
+	r.peer(name).awaitsSweep = true
+}
+
+// Status answers a peer's Observe, or an administrator.
+func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusReply, error) {
+	store := r.cfg.Store
+	intact, err := store.Reaches(request.Seen)
+	reply := &wire.BlockStatusReply{Mark: store.Mark(), Intact: intact, Full: store.Full(), MapVersion: r.cfg.Layout().Map.GetVersion()}
+	if request.Peer == "" {
+		usage := store.Usage()
+		reply.Copies, reply.LiveBytes, reply.StoredBytes, reply.FreeBytes = usage.Copies, usage.LiveBytes, usage.StoredBytes, usage.FreeBytes
+		reply.MissingCopies, reply.LostBlocks = r.exposure(usage.Copies)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.peers[request.Peer]; p != nil && p.seen.GetBoot() == request.PeerBoot {
+		reply.PeerServed = p.full || !p.awaitsSweep && !p.awaitsWalk && p.awaitsFeed <= r.fed
+	}
+	reply.Settled = r.swept.Map.GetVersion() == reply.MapVersion && !r.unswept.any() && r.fed >= store.FeedEnd()
+	for _, p := range r.peers {
+		reply.Settled = reply.Settled && !p.owing
+	}
+	return reply, err
+}
+
+// CaughtUp says why this server may still lack blocks that it should hold. A
+// peer that stays silent is not waited for, or one dead server would keep the
+// others from ever being ready.
+func (r *Repairer) CaughtUp() error {
+	layout := r.cfg.Layout()
+	if !placement.Has(layout.Servers, r.cfg.Name) {
+		return fmt.Errorf("waiting for a cluster map that lists block server %s", r.cfg.Name)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, server := range layout.Servers {
+		p := r.peer(server.Name)
+		silent := !p.up && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore
+		if !r.caughtUp && server.Name != r.cfg.Name && !p.servedUs && !silent {
+			return fmt.Errorf("catching up from %s", server.Name)
+		}
+	}
+	r.caughtUp = true
+	return nil
+}
+
+// exposure estimates this server's share of the missing copies and lost blocks.
+// A missing copy is noticed by the two servers that remain, so each counts half.
+func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
+	layout := r.cfg.Layout()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	mine, gaps := 0, 0
+	for p := range placement.Partition(placement.Partitions) {
+		if !placement.Has(layout.Homes(p), r.cfg.Name) {
+			continue
+		}
+		mine++
+		gaps += int(max(r.unswept.waiting[p], r.unswept.taken[p]) / lost)
+		for _, home := range layout.Homes(p) {
+			if other := r.peer(home.Name); !other.up && (!other.replaced || len(layout.Servers) <= placement.Copies) {
+				gaps++
+			}
+		}
+	}
+	missing = uint64(math.Ceil(float64(copies) * float64(gaps) / float64(2*max(mine, 1))))
+	return missing, uint64(math.Ceil(r.peer(r.cfg.Name).lost))
+}

@@ -1,0 +1,281 @@
+// Package repair keeps every block of one server at three copies, in the right
+// places. Each server looks after what it holds, so there is no coordinator.
+//
+// A block is looked at only when there is a reason:
+//
+//   - The store announced it: it is new, newly stamped, or rotten.
+//   - A server that was owed it has come back.
+//   - Its partition is being swept, because the map changed, or one of its
+//     servers lost its disk or has been away for long.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vouch/internal/blocks/pack"
+	"vouch/internal/blocks/placement"
+	"vouch/internal/clock"
+	"vouch/internal/wire"
+)
+
+const (
+	batchKeys = 1024
+	// NewsDelay gives a gateway time to deliver the third copy itself.
+	NewsDelay = time.Second
+	stateNote = "repair"
+)
+
+// Peers reaches the block servers, this one included.
+type Peers interface {
+	Probe(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
+	Fetch(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
+	Status(context.Context, *wire.Server, *wire.BlockStatusRequest) (*wire.BlockStatusReply, error)
+}
+
+// Config is what a Repairer needs.
+type Config struct {
+	Name         string
+	Store        *pack.Store
+	Peers        Peers
+	Layout       func() *placement.Layout
+	ReplaceAfter time.Duration
+	Clock        clock.Clock
+	Logger       *slog.Logger
+	// Copied and Dropped count copies made elsewhere, and handed over from here.
+	Copied, Dropped prometheus.Counter
+}
+
+// Repairer looks after one store.
+type Repairer struct {
+	cfg      Config
+	boot     uint64
+	dropping sync.Mutex
+
+	mu       sync.Mutex
+	peers    map[string]*peer
+	swept    *placement.Layout // The layout that unswept accounts for.
+	unswept  sweeps
+	fed      uint64 // How much of the feed is settled.
+	caughtUp bool
+}
+
+// New resumes the work that the store remembers.
+func New(cfg Config) (*Repairer, error) {
+	var state wire.RepairState
+	var cluster wire.ClusterMap
+	raw, err := cfg.Store.Note(stateNote)
+	if err := cmp.Or(err, state.UnmarshalVT(raw), cluster.UnmarshalVT(state.Map)); err != nil {
+		return nil, err
+	}
+	r := &Repairer{cfg: cfg, boot: cfg.Store.Mark().Boot, peers: map[string]*peer{}, swept: placement.New(&cluster)}
+	copy(r.unswept.waiting[:], state.Unswept)
+	r.peer(cfg.Name)
+	for _, saved := range state.Peers {
+		p := r.peer(saved.Name)
+		p.seen, p.awaitsSweep, p.awaitsWalk = saved.Seen, r.unswept.any(), true
+	}
+	return r, nil
+}
+
+// save must come before any record of progress, so that a crash cannot keep
+// the progress and lose the marks that it relied on.
+func (r *Repairer) save() error {
+	r.mu.Lock()
+	state := &wire.RepairState{Unswept: r.unswept.encode()}
+	for _, name := range slices.Sorted(maps.Keys(r.peers)) {
+		state.Peers = append(state.Peers, &wire.RepairState_Peer{Name: name, Seen: r.peers[name].seen})
+	}
+	cluster := r.swept.Map
+	r.mu.Unlock()
+	state.Map, _ = cluster.MarshalVT() // Cannot fail: plain fields only.
+	raw, _ := state.MarshalVT()
+	return r.cfg.Store.SetNote(stateNote, raw)
+}
+
+// Run watches the other servers and works until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watchers.Go(func() { r.watch(ctx) })
+	for ctx.Err() == nil {
+		more, err := r.Work(ctx)
+		if err != nil && ctx.Err() == nil {
+			r.cfg.Logger.Warn("repair failed, and will be tried again", "error", err)
+			sleep(ctx, time.Second)
+		} else if !more {
+			sleep(ctx, 100*time.Millisecond)
+		}
+	}
+}
+
+// watch observes each server on a goroutine of its own, so that a silent one hides no other.
+func (r *Repairer) watch(ctx context.Context) {
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	var busy sync.Map
+	for ; ctx.Err() == nil; sleep(ctx, 50*time.Millisecond) {
+		for _, server := range r.cfg.Layout().Servers {
+			if _, taken := busy.LoadOrStore(server.Name, true); taken || server.Name == r.cfg.Name {
+				continue
+			}
+			observers.Go(func() {
+				defer busy.Delete(server.Name)
+				r.Observe(ctx, server)
+				if r.isUp(server.Name) && r.CaughtUp() == nil {
+					sleep(ctx, 400*time.Millisecond)
+				}
+			})
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// Work does one batch of each kind of work, and reports whether more is ready.
+func (r *Repairer) Work(ctx context.Context) (more bool, err error) {
+	layout := r.cfg.Layout()
+	if layout.Map == nil {
+		return false, nil
+	}
+	r.followMap(layout)
+	full := r.cfg.Store.Full()
+	r.mu.Lock()
+	r.peer(r.cfg.Name).full = full
+	names := slices.Sorted(maps.Keys(r.peers))
+	r.mu.Unlock()
+	note := func(again bool, failure error) { more, err = more || again, cmp.Or(err, failure) }
+	note(r.followFeed(ctx))
+	note(r.sweep(ctx))
+	for _, name := range names {
+		note(r.pay(ctx, name, placement.Has(layout.Servers, name)))
+	}
+	return more, err
+}
+
+// attend settles keys, and records what is left to do about them.
+func (r *Repairer) attend(ctx context.Context, keys []wire.BlockKey) (errands, error) {
+	owed, err := r.settle(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	for name := range owed {
+		p := r.peer(name)
+		if !p.owing {
+			p.due = r.cfg.Clock().Add(firstRetry)
+		}
+		p.owing, p.remains = true, true
+	}
+	r.mu.Unlock()
+	if err := r.save(); err != nil {
+		return nil, err
+	}
+	for name, blocks := range owed {
+		if err := r.cfg.Store.Owe(name, keysOf(blocks)); err != nil {
+			return nil, err
+		}
+	}
+	return owed, nil
+}
+
+func keysOf(blocks []*block) []wire.BlockKey {
+	keys := make([]wire.BlockKey, len(blocks))
+	for i, b := range blocks {
+		keys[i] = b.key
+	}
+	return keys
+}
+
+func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
+	news, err := r.cfg.Store.News(pack.Repair, NewsDelay, batchKeys)
+	if err == nil && len(news.Keys) > 0 {
+		if _, err = r.attend(ctx, news.Keys); err == nil {
+			err = r.cfg.Store.Pass(pack.Repair, news.Through)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.fed = news.Through
+	return len(news.Keys) >= batchKeys, nil
+}
+
+func (r *Repairer) sweep(ctx context.Context) (more bool, err error) {
+	r.mu.Lock()
+	more = r.unswept.any()
+	r.mu.Unlock()
+	if !more {
+		return false, nil
+	}
+	keys, err := r.nextSweep()
+	if err == nil {
+		_, err = r.attend(ctx, keys)
+	}
+	r.finishSweep(err != nil)
+	return true, cmp.Or(err, r.save())
+}
+
+// pay settles the next batch of what a server is owed. One that has left the
+// map is not waited for: its blocks have other homes now.
+func (r *Repairer) pay(ctx context.Context, name string, inMap bool) (more bool, err error) {
+	r.mu.Lock()
+	p := r.peer(name)
+	wait := p.due.Sub(r.cfg.Clock())
+	available := name == r.cfg.Name || !inMap || p.up && !p.full
+	ready, after := p.owing && available && (wait <= 0 || wait > lastRetry), p.after
+	if ready && after == (wire.BlockKey{}) {
+		p.remains = false
+	}
+	r.mu.Unlock()
+	if !ready {
+		return false, nil
+	}
+	keys, err := r.cfg.Store.Owed(name, after, batchKeys)
+	if err != nil {
+		return false, err
+	}
+	more = len(keys) == batchKeys
+	if after = (wire.BlockKey{}); more {
+		after = keys[len(keys)-1]
+	}
+	owed, err := r.attend(ctx, keys)
+	if err != nil {
+		return false, err
+	}
+	still, losing := map[wire.BlockKey]bool{}, 0.0
+	for _, b := range owed[name] {
+		if len(b.good) == 0 && !still[b.key] {
+			losing += 1.0 / placement.Copies // Each holder of a bad copy counts it.
+		}
+		still[b.key] = true
+	}
+	if err := r.cfg.Store.Forgive(name, slices.DeleteFunc(keys, func(key wire.BlockKey) bool { return still[key] })); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.after, p.losing = after, p.losing+losing; !more {
+		p.lost, p.losing = p.losing, 0
+		p.owing, p.awaitsWalk = p.remains, false
+		if p.retry = min(max(2*p.retry, firstRetry), lastRetry); !p.owing {
+			p.retry = 0
+		}
+		p.due = r.cfg.Clock().Add(p.retry)
+	}
+	return more, nil
+}

@@ -1,0 +1,77 @@
+package blocks
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vouch/internal/blocks/pack"
+	"vouch/internal/collect"
+	"vouch/internal/wire"
+)
+
+const (
+	// A pack is rewritten once this share of it is dead: routinely, and when an
+	// administrator asks or the disk is full.
+	routineDeadShare = 0.3
+	eagerDeadShare   = 0.02
+	// flushEvery bounds the replay after a crash when blocks are few and large.
+	flushEvery = 30 * time.Second
+	// minScrubCharge paces small blocks by the seeks that they cost.
+	minScrubCharge = 16 << 10
+)
+
+// every runs work until ctx ends, resting after each run.
+func (s *Server) every(ctx context.Context, rest time.Duration, what string, work func() error) {
+	for ctx.Err() == nil {
+		if err := work(); err != nil && ctx.Err() == nil {
+			s.cfg.Logger.Warn(what+" failed, and will be tried again", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(rest):
+		}
+	}
+}
+
+func (s *Server) scrub(ctx context.Context, store *pack.Store) {
+	limiter := rate.NewLimiter(rate.Limit(s.cfg.ScrubRate), 2*wire.BlockSize)
+	pace := func(bytes int) error {
+		s.metrics.scrubbedBytes.Add(float64(bytes))
+		return limiter.WaitN(ctx, max(bytes, minScrubCharge))
+	}
+	s.every(ctx, s.cfg.ScrubPause, "the scrub", func() error {
+		for {
+			if ended, err := store.Scrub(ctx, pace); ended || err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (s *Server) flush(ctx context.Context, store *pack.Store) {
+	s.every(ctx, flushEvery, "flushing the index", func() error { return store.Flush(ctx) })
+}
+
+// collect looks only at what changed: blocks that were stored here a grace
+// period ago, and blocks whose last revision has expired.
+func (s *Server) collect(ctx context.Context, store *pack.Store) {
+	collector := collect.Collector{Meta: s.meta, Blocks: s.peers}
+	s.every(ctx, s.cfg.CollectEvery, "collection", func() error {
+		return cmp.Or(collector.Step(ctx, s.cfg.Name, store, s.cfg.Grace), store.TrimFeed(), reclaim(ctx, store))
+	})
+}
+
+func reclaim(ctx context.Context, store *pack.Store) error {
+	for last := store.LastPack(); ; {
+		share := routineDeadShare
+		if store.Full() {
+			share = eagerDeadShare
+		}
+		if _, found, err := store.Reclaim(ctx, share, last); !found || err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,244 @@
+// Package collect removes blocks that no retained revision names, and checks
+// that the rest are all there.
+//
+// It is safe without clocks, however long anyone is paused:
+//
+//  1. The collector raises the shard's floor. From then on the shard refuses
+//     any commit whose blocks were stamped lower.
+//  2. It then asks which blocks are unreferenced.
+//  3. Its deletes carry that floor, and a server obeys only for a copy that is
+//     stamped lower.
+//
+// A commit before step 1 is seen by step 2. A commit after it has stamped two
+// copies at the floor or higher, so step 3 spares them; had the delete come
+// first, the stamp would have failed and the block would have been sent again.
+package collect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/wire"
+)
+
+// DefaultGrace is how long a block may wait for its commit before it counts as garbage.
+const DefaultGrace = time.Hour
+
+// Metadata is the part of metaclient.Client that collection uses.
+type Metadata interface {
+	FetchMap(ctx context.Context) (*wire.ClusterMap, error)
+	Epoch(ctx context.Context, shard uint32) (uint64, error)
+	RaiseFloor(ctx context.Context, shard uint32) (uint64, error)
+	Expire(ctx context.Context, shard uint32) error
+	Unreferenced(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error)
+	Retained(ctx context.Context, shard uint32, after wire.BlockKey) (keys []wire.BlockKey, more bool, err error)
+	Released(ctx context.Context, shard uint32) (keys []wire.BlockKey, through uint64, err error)
+	ForgetReleased(ctx context.Context, shard uint32, through uint64) error
+}
+
+// Servers is the part of blockclient.Client that collection uses.
+type Servers interface {
+	Probe(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
+	Fetch(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
+	Delete(context.Context, *wire.Server, *wire.DeleteBlocksRequest) (*wire.DeleteBlocksReply, error)
+	List(context.Context, *wire.Server, *wire.ListBlocksRequest) (*wire.ListBlocksReply, error)
+	Reclaim(context.Context, *wire.Server, *wire.ReclaimRequest) (*wire.ReclaimReply, error)
+}
+
+// Collector holds no state, and any number may run at once.
+type Collector struct {
+	Meta   Metadata
+	Blocks Servers
+}
+
+// Report is what a collection did.
+type Report struct {
+	Examined      uint64 `json:"examined"` // Copies.
+	DeletedCopies uint64 `json:"deleted_copies"`
+	FreedBytes    uint64 `json:"freed_bytes"`
+	// Unreachable servers keep their garbage until a later collection.
+	Unreachable []string `json:"unreachable"`
+}
+
+// Whole expires what is due, examines every copy on every server, and rewrites
+// packs. Blocks stored or stamped within grace are spared.
+func (c Collector) Whole(ctx context.Context, grace time.Duration) (Report, error) {
+	r, err := c.begin(ctx, grace)
+	if err != nil {
+		return Report{}, err
+	}
+	for _, shard := range r.shards {
+		if err := c.Meta.Expire(ctx, shard); err != nil {
+			return r.summary(), fmt.Errorf("expire revisions in shard %d: %w", shard, err)
+		}
+		if err := r.takeReleased(ctx, shard); err != nil {
+			return r.summary(), err
+		}
+	}
+	for _, server := range r.layout.Servers {
+		if err := r.examineAll(ctx, server); err != nil {
+			return r.summary(), err
+		}
+	}
+	for _, server := range r.layout.Servers {
+		r.reclaim(ctx, server)
+	}
+	return r.summary(), ctx.Err()
+}
+
+// round is one collection. It raises each shard's floor at most once, and only
+// on finding garbage, since that makes the commits in flight confirm again.
+type round struct {
+	Collector
+	layout *placement.Layout
+	shards []uint32
+	grace  time.Duration
+	floors map[uint32]uint64
+	failed map[string]error // Servers are given up for the rest of the round.
+	report Report
+}
+
+// begin starts a round.
+func (c Collector) begin(ctx context.Context, grace time.Duration) (*round, error) {
+	cluster, err := c.Meta.FetchMap(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster map: %w", err)
+	}
+	return &round{
+		Collector: c, layout: placement.New(cluster), shards: metaclient.Shards(cluster), grace: grace,
+		floors: map[uint32]uint64{}, failed: map[string]error{},
+	}, nil
+}
+
+// summary returns what the round has done so far.
+func (r *round) summary() Report {
+	report := r.report
+	report.Unreachable = append([]string{}, slices.Sorted(maps.Keys(r.failed))...)
+	return report
+}
+
+// shardsOf shares out the shards' queues of released blocks among the block servers.
+func (r *round) shardsOf(server string) []uint32 {
+	servers := r.layout.Servers
+	return slices.DeleteFunc(slices.Clone(r.shards), func(shard uint32) bool {
+		return len(servers) == 0 || servers[int(shard)%len(servers)].Name != server
+	})
+}
+
+// takeReleased collects the blocks whose last revision has expired. A page
+// stays queued until each of its homes has been told.
+func (r *round) takeReleased(ctx context.Context, shard uint32) error {
+	for {
+		keys, through, err := r.Meta.Released(ctx, shard)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		if told, err := r.collect(ctx, shard, keys, ""); err != nil || !told {
+			return err
+		}
+		if err := r.Meta.ForgetReleased(ctx, shard, through); err != nil {
+			return err
+		}
+	}
+}
+
+// examine collects whichever of one server's copies are garbage.
+func (r *round) examine(ctx context.Context, holder string, keys []wire.BlockKey) error {
+	byShard := map[uint32][]wire.BlockKey{}
+	for _, key := range keys {
+		byShard[wire.ShardOf(key.Folder)] = append(byShard[wire.ShardOf(key.Folder)], key)
+	}
+	for _, shard := range r.shards {
+		if _, err := r.collect(ctx, shard, byShard[shard], holder); err != nil {
+			return err
+		}
+	}
+	r.report.Examined += uint64(len(keys))
+	if err := r.failed[holder]; err != nil {
+		return errors.Join(errHolder, err)
+	}
+	return nil
+}
+
+var errHolder = errors.New("the server that holds the blocks did not answer")
+
+func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
+	for request := (&wire.ListBlocksRequest{}); r.failed[server.Name] == nil; {
+		reply, err := r.Blocks.List(ctx, server, request)
+		keys := wire.SplitKeys(reply.GetKeys())
+		if r.note(server, err); len(keys) == 0 {
+			break
+		}
+		if err := r.examine(ctx, server.Name, keys); err != nil && !errors.Is(err, errHolder) {
+			return err
+		}
+		request = &wire.ListBlocksRequest{After: keys[len(keys)-1].Append(nil)}
+	}
+	return nil
+}
+
+// collect deletes the garbage among keys from its homes and from holder, and
+// reports whether they all heard. A copy elsewhere is on its way to a home,
+// where it will be examined as new.
+func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey, holder string) (told bool, err error) {
+	told = true
+	for keys := range slices.Chunk(keys, wire.MaxBlockBatch) {
+		garbage, floor, err := r.condemn(ctx, shard, keys)
+		if err != nil {
+			return false, fmt.Errorf("find the garbage in shard %d: %w", shard, err)
+		}
+		for _, server := range r.layout.Servers {
+			request := &wire.DeleteBlocksRequest{Floor: floor, GraceNs: int64(r.grace)}
+			for _, key := range garbage {
+				if server.Name == holder || placement.Has(r.layout.Homes(placement.PartitionOf(key.Hash)), server.Name) {
+					request.Keys = key.Append(request.Keys)
+				}
+			}
+			if len(request.Keys) > 0 && r.failed[server.Name] == nil {
+				reply, err := r.Blocks.Delete(ctx, server, request)
+				r.note(server, err)
+				r.report.DeletedCopies += reply.GetCopies()
+			}
+			told = told && (len(request.Keys) == 0 || r.failed[server.Name] == nil)
+		}
+	}
+	return told, nil
+}
+
+// condemn returns the keys that were unreferenced after the floor was raised.
+func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey) (garbage []wire.BlockKey, floor uint64, err error) {
+	garbage, err = r.Meta.Unreferenced(ctx, shard, keys)
+	if floor = r.floors[shard]; err != nil || len(garbage) == 0 || floor != 0 {
+		return garbage, floor, err
+	}
+	if floor, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
+		return nil, 0, err
+	}
+	r.floors[shard] = floor
+	garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)
+	return garbage, floor, err
+}
+
+func (r *round) reclaim(ctx context.Context, server *wire.Server) {
+	for request := (&wire.ReclaimRequest{}); r.failed[server.Name] == nil; {
+		reply, err := r.Blocks.Reclaim(ctx, server, request)
+		r.report.FreedBytes += reply.GetFreedBytes()
+		if r.note(server, err); !reply.GetMore() {
+			return
+		}
+		request = &wire.ReclaimRequest{LastPack: reply.LastPack}
+	}
+}
+
+func (r *round) note(server *wire.Server, err error) {
+	if err != nil {
+		r.failed[server.Name] = cmp.Or(r.failed[server.Name], err)
+	}
+}

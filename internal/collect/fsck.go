@@ -1,0 +1,196 @@
+package collect
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/wire"
+)
+
+const (
+	// fsckBatch keeps a call short even if every block in it is a full one.
+	fsckBatch = 64
+	// thirdCopyTime is allowed for a copy that was still in flight.
+	thirdCopyTime = 250 * time.Millisecond
+)
+
+// Health counts retained blocks. One block can be in several counts.
+type Health struct {
+	Blocks          uint64 `json:"blocks"`
+	Missing         uint64 `json:"missing"`          // No good copy.
+	Corrupt         uint64 `json:"corrupt"`          // At least one bad copy.
+	UnderReplicated uint64 `json:"under_replicated"` // Fewer than three good copies.
+	// The copies on an unreachable server do not count.
+	Unreachable []string `json:"unreachable"`
+	// Lost names the first few missing blocks, as folder id and hash.
+	Lost []string `json:"lost,omitempty"`
+}
+
+// OK reports whether every block has three good copies and no bad one.
+func (h Health) OK() bool { return h.Missing+h.Corrupt+h.UnderReplicated == 0 }
+
+func (h *Health) count(f *finding) {
+	if f.count(wire.CopyState_GOOD) == 0 {
+		if h.Missing++; len(h.Lost) < 100 {
+			h.Lost = append(h.Lost, f.key.String())
+		}
+	}
+	if f.count(wire.CopyState_BAD) > 0 {
+		h.Corrupt++
+	}
+	if f.count(wire.CopyState_GOOD) < placement.Copies {
+		h.UnderReplicated++
+	}
+}
+
+// finding is the state of one block's copies, by server.
+type finding struct {
+	key    wire.BlockKey
+	copies map[string]wire.CopyState
+}
+
+func (f *finding) count(state wire.CopyState) (n int) {
+	for _, found := range f.copies {
+		if found == state {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *finding) healthy() bool {
+	return f.count(wire.CopyState_GOOD) >= placement.Copies && f.count(wire.CopyState_BAD) == 0
+}
+
+// Fsck reads every copy of every retained block from the medium. With repair it
+// heals what it can, from other servers or from devices, and reports the rest.
+func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
+	r, err := c.begin(ctx, 0)
+	if err != nil {
+		return Health{}, err
+	}
+	var health Health
+	for _, shard := range r.shards {
+		for after, more := (wire.BlockKey{}), true; more; {
+			var keys []wire.BlockKey
+			if keys, more, err = c.Meta.Retained(ctx, shard, after); err != nil {
+				return health, fmt.Errorf("list the blocks of shard %d: %w", shard, err)
+			} else if len(keys) == 0 {
+				break
+			}
+			sick, err := r.check(ctx, shard, keys, repair)
+			if err != nil {
+				return health, err
+			}
+			for _, f := range sick {
+				health.count(f)
+			}
+			health.Blocks, after = health.Blocks+uint64(len(keys)), keys[len(keys)-1]
+		}
+	}
+	health.Unreachable = r.summary().Unreachable
+	return health, ctx.Err()
+}
+
+// check returns the blocks among keys that are still retained, and not healthy.
+func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
+	sick := make([]*finding, len(keys))
+	for i, key := range keys {
+		sick[i] = &finding{key: key, copies: map[string]wire.CopyState{}}
+	}
+	r.ask(ctx, sick, r.Blocks.Probe, 0, func(*finding, string) bool { return true })
+	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) == 0 {
+		return nil, nil
+	}
+	if repair {
+		epoch, err := r.Meta.Epoch(ctx, shard)
+		if err != nil {
+			return nil, err
+		}
+		r.heal(ctx, sick, epoch)
+	}
+	if len(r.failed) == 0 {
+		time.Sleep(thirdCopyTime)
+	}
+	// Without repair a bad copy stays in the report, even if its server has healed it since.
+	r.ask(ctx, sick, r.Blocks.Probe, 0, func(f *finding, server string) bool {
+		return f.copies[server] == wire.CopyState_ABSENT || repair && f.copies[server] == wire.CopyState_BAD
+	})
+	return r.stillRetained(ctx, shard, slices.DeleteFunc(sick, (*finding).healthy))
+}
+
+// heal has each bad copy replaced, and then works down each block's servers until three have it.
+func (r *round) heal(ctx context.Context, sick []*finding, epoch uint64) {
+	r.ask(ctx, sick, r.Blocks.Fetch, epoch, func(f *finding, server string) bool { return f.copies[server] == wire.CopyState_BAD })
+	for rank := range r.layout.Servers {
+		r.ask(ctx, sick, r.Blocks.Fetch, epoch, func(f *finding, server string) bool {
+			order, good := r.layout.Writable(placement.PartitionOf(f.key.Hash)), f.count(wire.CopyState_GOOD)
+			return rank < len(order) && order[rank].Name == server && f.copies[server] == wire.CopyState_ABSENT &&
+				good < placement.Copies && (good > 0 || rank < placement.Copies)
+		})
+	}
+}
+
+func (r *round) stillRetained(ctx context.Context, shard uint32, sick []*finding) ([]*finding, error) {
+	expired := map[wire.BlockKey]bool{}
+	for some := range slices.Chunk(sick, wire.MaxBlockBatch) {
+		keys, err := r.Meta.Unreferenced(ctx, shard, keysOf(some))
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			expired[key] = true
+		}
+	}
+	return slices.DeleteFunc(sick, func(f *finding) bool { return expired[f.key] }), nil
+}
+
+func keysOf(findings []*finding) []wire.BlockKey {
+	keys := make([]wire.BlockKey, len(findings))
+	for i, f := range findings {
+		keys[i] = f.key
+	}
+	return keys
+}
+
+// ask calls every server at once, each about the blocks that wanted picks for
+// it, and records the answers.
+func (r *round) ask(ctx context.Context, findings []*finding,
+	call func(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error),
+	stamp uint64, wanted func(f *finding, server string) bool,
+) {
+	questions := map[*wire.Server][]*finding{}
+	for _, server := range r.layout.Servers {
+		for _, f := range findings {
+			if r.failed[server.Name] == nil && wanted(f, server.Name) {
+				questions[server] = append(questions[server], f)
+			}
+		}
+	}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for server := range questions {
+		calls.Go(func() {
+			for some := range slices.Chunk(questions[server], fsckBatch) {
+				reply, err := call(ctx, server, &wire.ProbeRequest{
+					Keys: wire.JoinKeys(keysOf(some)), Stamps: slices.Repeat([]uint64{stamp}, len(some)), Depth: wire.ProbeRequest_MEDIUM,
+				})
+				mu.Lock()
+				if r.note(server, err); err == nil {
+					for i, f := range some {
+						f.copies[server.Name] = reply.States[i]
+					}
+				}
+				mu.Unlock()
+				if err != nil {
+					return
+				}
+			}
+		})
+	}
+}
