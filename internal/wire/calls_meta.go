@@ -21,7 +21,7 @@ var (
 var (
 	MetaLocate   = rpc.NewCall[LocateRequest, LocateReply](200, "meta.locate", metaAnyNode...)
 	MetaClock    = rpc.NewCall[Empty, ClockReply](201, "meta.clock", identity.Meta)
-	MetaReport   = rpc.NewCall[Empty, MetaStatus](202, "meta.status", identity.Admin)
+	MetaReport   = rpc.NewCall[Empty, MetaStatus](202, "meta.status", identity.Admin, identity.Meta)
 	MetaActivity = rpc.NewCall[ActivityRequest, ActivityReply](203, "meta.activity", identity.Admin)
 )
 

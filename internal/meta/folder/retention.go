@@ -35,19 +35,16 @@ func (s shard) datePeriod(period uint64, timeNs int64) {
 
 // Chores says which of a leader's retention commands would do something.
 type Chores struct {
-	EndPeriod  bool // Something was recorded in the current period.
-	DatePeriod bool
-	Expire     bool
+	EndPeriod bool // Something has been recorded that no date covers.
+	Expire    bool
 }
 
 // Due returns the chores at a time that need only be roughly right.
 func Due(r kv.Reader, now time.Time) (_ Chores, err error) {
 	defer kv.Catch(&err)
 	state := shardState(r)
-	current := kv.Table(queueTag).Number(state.Period)
 	return Chores{
-		EndPeriod:  exists(r, current, current.End()),
-		DatePeriod: state.DatedPeriod < state.Period,
+		EndPeriod: exists(r, kv.Table(queueTag).Number(state.DatedPeriod), kv.Table(queueTag).End()),
 		Expire: exists(r, kv.Table(dateTag), ripeDates(now.UnixNano())) ||
 			exists(r, expiryStart(state), kv.Table(queueTag).Number(state.Horizon)),
 	}, nil

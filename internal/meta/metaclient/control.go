@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"sync"
 	"time"
 
@@ -49,14 +50,25 @@ func (c *Client) ReportIncidents(ctx context.Context, report *wire.IncidentRepor
 	return err
 }
 
-// Change applies an administrator's edit, drawing its id if it has none.
+// Change applies an administrator's edit, drawing its id if it has none. One of
+// over wire.MaxChangeItems is applied in parts, each whole or not at all.
 func (c *Client) Change(ctx context.Context, change *wire.Change) (*wire.ChangeReply, error) {
 	if len(change.Id) == 0 {
 		change = change.CloneVT()
 		change.Id = make([]byte, wire.IDSize)
 		_, _ = rand.Read(change.Id) // It never fails.
 	}
-	return call(ctx, c, wire.ControlGroup, bulk, wire.MetaChange, change)
+	whole, done := &wire.ChangeReply{}, 0
+	for _, part := range change.Split() {
+		reply, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaChange, part)
+		if err != nil && done > 0 {
+			return nil, fmt.Errorf("after applying the first %d of %d items: %w", done, change.Items(), err)
+		} else if err != nil {
+			return nil, err
+		}
+		whole.Folders, done = append(whole.Folders, reply.Folders...), done+part.Items()
+	}
+	return whole, nil
 }
 
 // Note adds an action that is no Change, such as a rewind, to the audit log.

@@ -1,0 +1,219 @@
+package control
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"vouch/internal/identity"
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// auditedItems is how many items of each kind an audit entry spells out.
+const auditedItems = 50
+
+// edit stages a change, so that a refusal halfway leaves nothing behind.
+type edit struct {
+	*machine
+	clusterMap *wire.ClusterMap
+	folders    map[string]*wire.Folder
+	devices    map[string]*wire.Device // Everyone whose access changes.
+	created    []*wire.Folder
+	writes     []func()
+	actions    []string
+}
+
+func (m *machine) change(change *wire.Change) error {
+	if err := change.Check(); err != nil {
+		return invalid(err)
+	}
+	replyKey := kv.Table(replyTag).Raw(change.Id)
+	if done := kv.Get(m.tx, replyKey); done != nil {
+		m.Reply = kv.Decode[wire.ChangeReply](replyKey, done[1:])
+		return nil
+	}
+	e := &edit{machine: m, clusterMap: loadMap(m.tx), folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}}
+	for _, stage := range []func() error{
+		func() error { return each(e, change.PutServers, e.putServer) },
+		func() error { return each(e, change.RemoveServers, e.removeServer) },
+		e.reassign,
+		func() error { return each(e, change.CreateFolders, e.createFolder) },
+		func() error { return each(e, change.AddDevices, e.addDevice) },
+		func() error { return each(e, change.Memberships, e.setMembership) },
+		func() error { return each(e, change.RevokeDevices, e.revoke) },
+	} {
+		if err := stage(); err != nil {
+			return err
+		}
+	}
+	for _, write := range e.writes {
+		write()
+	}
+	m.Reply = &wire.ChangeReply{Folders: e.created}
+	reply, _ := m.Reply.MarshalVT() // It cannot fail.
+	m.tx.Set(replyKey, append([]byte{Format}, reply...))
+	m.record(m.command.Actor, e.actions, slices.Sorted(maps.Keys(e.devices)))
+	return nil
+}
+
+// each stages every item. stage returns what the audit log should say.
+func each[T any](e *edit, items []T, stage func(T) (string, error)) error {
+	for i, item := range items {
+		action, err := stage(item)
+		if err != nil {
+			return err
+		}
+		if i < auditedItems {
+			e.actions = append(e.actions, action)
+		}
+	}
+	if len(items) > auditedItems {
+		e.actions = append(e.actions, fmt.Sprintf("and %d more like those", len(items)-auditedItems))
+	}
+	return nil
+}
+
+func (e *edit) later(write func()) { e.writes = append(e.writes, write) }
+
+func (e *edit) putServer(server *wire.Server) (string, error) {
+	servers, err := withServer(e.clusterMap.Servers, server)
+	if err != nil {
+		return "", invalid(err)
+	}
+	e.clusterMap.Servers, e.Map = servers, e.clusterMap
+	return fmt.Sprintf("set %s server %s at %s in zone %q %s", server.Role, server.Name, server.Address, server.Zone, strings.ToLower(server.State.String())), nil
+}
+
+func (e *edit) removeServer(name string) (string, error) {
+	i := slices.IndexFunc(e.clusterMap.Servers, func(s *wire.Server) bool { return s.Name == name })
+	if i < 0 {
+		return "", rpc.Errorf(rpc.NotFound, "there is no server %q", name)
+	}
+	e.clusterMap.Servers, e.Map = slices.Delete(e.clusterMap.Servers, i, i+1), e.clusterMap
+	return "remove server " + name, nil
+}
+
+func (e *edit) reassign() error {
+	if e.Map == nil {
+		return nil
+	}
+	groups, err := Assign(e.Map.Servers, e.Map.Groups, len(e.Map.Groups[0].Servers))
+	if err != nil {
+		return invalid(err)
+	}
+	e.Map.Groups = groups
+	e.Map.Version++
+	e.later(func() { kv.Save(e.tx, kv.Table(mapTag), e.Map) })
+	return nil
+}
+
+// checkFolderName is strict, since the name is a directory on every member.
+func checkFolderName(name string) error {
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
+		return fmt.Errorf("the folder name %q must be UTF-8, with no control characters and no spaces around it", name)
+	}
+	return wire.CheckName([]byte(name))
+}
+
+func (e *edit) folder(name string) *wire.Folder {
+	if e.folders[name] == nil {
+		if id := kv.Get(e.tx, named(folderTag, name)); id != nil {
+			e.folders[name] = &wire.Folder{Id: kv.LastNumber(id), Name: name}
+		}
+	}
+	return e.folders[name]
+}
+
+func (e *edit) createFolder(name string) (string, error) {
+	if err := checkFolderName(name); err != nil {
+		return "", invalid(err)
+	}
+	if e.folder(name) != nil {
+		return "", rpc.Errorf(rpc.Exists, "the folder %q already exists", name)
+	}
+	shards := e.clusterMap.Groups[1:]
+	shard := shards[e.state.Totals.Folders%uint64(len(shards))].Id
+	e.state.Totals.Folders++
+	folder := &wire.Folder{Id: wire.FolderID(shard, uint32(e.state.Totals.Folders)), Name: name}
+	e.folders[name], e.created = folder, append(e.created, folder)
+	e.later(func() {
+		e.tx.Set(named(folderTag, name), number(folder.Id))
+		e.tx.Set(kv.Table(folderNameTag).Number(folder.Id), []byte(name))
+	})
+	return fmt.Sprintf("create folder %q", name), nil
+}
+
+func (e *edit) device(name string) *wire.Device {
+	if e.devices[name] == nil {
+		if device := loadDevice(e.tx, name); device != nil {
+			e.devices[name] = device
+		}
+	}
+	return e.devices[name]
+}
+
+// addDevice also gives a new token to a device that never enrolled, and lets a
+// replacement take over a revoked device's name and folders.
+func (e *edit) addDevice(added *wire.Device) (string, error) {
+	if err := identity.CheckName(added.Name); err != nil {
+		return "", invalid(err)
+	}
+	if len(added.PublicKey)+len(added.TokenKey) != ed25519.PublicKeySize || len(added.PublicKey) != 0 && len(added.TokenKey) != 0 || added.Revoked {
+		return "", rpc.Errorf(rpc.Invalid, "the device %s needs either a token's key or its own", added.Name)
+	}
+	old := e.device(added.Name)
+	if enrolled(old) {
+		return "", rpc.Errorf(rpc.Exists, "the device %s is already enrolled: revoke it first to reuse its name", added.Name)
+	}
+	e.replaceDevice(old, added)
+	return "add device " + added.Name, nil
+}
+
+func (e *edit) revoke(name string) (string, error) {
+	old := e.device(name)
+	if old == nil {
+		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
+	}
+	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true})
+	return "revoke device " + name, nil
+}
+
+func (e *edit) replaceDevice(old, device *wire.Device) {
+	recount(e.state.Totals, old, device)
+	e.devices[device.Name] = device
+	e.later(func() { kv.Save(e.tx, named(deviceTag, device.Name), device) })
+}
+
+func (e *edit) setMembership(m *wire.Membership) (string, error) {
+	folder := e.folder(m.Folder)
+	switch _, known := wire.Permission_name[int32(m.Permission)]; {
+	case !known:
+		return "", rpc.Errorf(rpc.Invalid, "unknown permission %d", m.Permission)
+	case folder == nil:
+		return "", rpc.Errorf(rpc.NotFound, "there is no folder %q", m.Folder)
+	case e.device(m.Device) == nil:
+		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", m.Device)
+	}
+	e.later(func() {
+		grant, member := grantsKey(m.Device).Number(folder.Id), membersKey(folder.Id).Raw([]byte(m.Device))
+		if m.Permission == wire.Permission_NONE {
+			e.tx.Delete(grant)
+			e.tx.Delete(member)
+			return
+		}
+		kv.Save(e.tx, grant, &wire.Grant{Folder: folder, Permission: m.Permission})
+		e.tx.Set(member, []byte{byte(m.Permission)})
+	})
+	return fmt.Sprintf("give %s %s access to %q", m.Device, accessWords[m.Permission], m.Folder), nil
+}
+
+var accessWords = [...]string{wire.Permission_NONE: "no", wire.Permission_READ: "read", wire.Permission_WRITE: "write"}
+
+func grantsKey(device string) kv.Key  { return kv.Table(grantTag).Name(device) }
+func membersKey(folder uint64) kv.Key { return kv.Table(memberTag).Number(folder) }

@@ -1,0 +1,143 @@
+// Package control is the control group's state machine: servers, folders,
+// devices and who may use what. It is deterministic, and off the commit path.
+//
+// Its keys, with their values:
+//
+//	S                   ControlState
+//	M                   ClusterMap
+//	f name              a folder's id
+//	F id                a folder's name
+//	d name              Device
+//	g device 0 folder   Grant
+//	m folder device     a member's permission
+//	c version           the devices whose access that version changed
+//	x id                the ChangeReply, for a retry
+//	a version           AuditEntry
+//	i number            Incident
+//	j device 0 ordinal  the number of one of the device's incidents
+//	k device 0 id       an incident that is already recorded
+//	h device            DeviceHealth
+package control
+
+import (
+	"fmt"
+	"strings"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Format is the version of the commands and of the keys.
+const Format = 1
+
+const (
+	stateTag          = 'S'
+	mapTag            = 'M'
+	folderTag         = 'f'
+	folderNameTag     = 'F'
+	deviceTag         = 'd'
+	grantTag          = 'g'
+	memberTag         = 'm'
+	changedTag        = 'c'
+	replyTag          = 'x'
+	auditTag          = 'a'
+	incidentTag       = 'i'
+	deviceIncidentTag = 'j'
+	seenIncidentTag   = 'k'
+	healthTag         = 'h'
+)
+
+// watchedVersions is how far behind a watcher can be and still get a list.
+const watchedVersions = 16384
+
+func named(tag byte, name string) kv.Key { return kv.Table(tag).Raw([]byte(name)) }
+
+func number(n uint64) []byte { return kv.Key(nil).Number(n) }
+
+// Result is what one command did.
+type Result struct {
+	Refusal error // If set, nothing changed.
+	Reply   *wire.ChangeReply
+	Map     *wire.ClusterMap // Set if it changed.
+}
+
+// Apply runs one command. It fails only if the state cannot be read.
+func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
+	defer kv.Catch(&err)
+	if command.Format != Format {
+		return nil, fmt.Errorf("a control command has format %d, and this build reads format %d", command.Format, Format)
+	}
+	m := &machine{Result: &Result{}, tx: tx, command: command, state: loadState(tx)}
+	switch {
+	case command.Found != nil:
+		m.found(command.Found)
+	case command.Change != nil:
+		m.Refusal = m.change(command.Change)
+	case command.Certify != nil:
+		m.Refusal = m.certify(command.Certify)
+	case command.Incidents != nil:
+		m.recordIncidents(command.Incidents.Incidents)
+	case command.Note != nil:
+		m.record(command.Actor, []string{command.Note.Action}, nil)
+	}
+	if m.Refusal != nil {
+		return &Result{Refusal: m.Refusal}, nil
+	}
+	kv.Save(tx, kv.Table(stateTag), m.state)
+	return m.Result, nil
+}
+
+type machine struct {
+	*Result
+	tx      kv.Tx
+	command *wire.ControlCommand
+	state   *wire.ControlState
+}
+
+func loadState(r kv.Reader) *wire.ControlState {
+	state := kv.Load[wire.ControlState](r, kv.Table(stateTag))
+	if state == nil {
+		return &wire.ControlState{Format: Format, Totals: &wire.Totals{}}
+	}
+	if state.Format != Format {
+		kv.Fail("the control group is stored in format %d, and this build reads format %d", state.Format, Format)
+	}
+	return state
+}
+
+func loadMap(r kv.Reader) *wire.ClusterMap { return kv.Load[wire.ClusterMap](r, kv.Table(mapTag)) }
+
+func loadDevice(r kv.Reader, name string) *wire.Device {
+	return kv.Load[wire.Device](r, named(deviceTag, name))
+}
+
+// Map returns the cluster map, or nil before the cluster is founded.
+func Map(r kv.Reader) (_ *wire.ClusterMap, err error) {
+	defer kv.Catch(&err)
+	return loadMap(r), nil
+}
+
+func (m *machine) found(founding *wire.ClusterMap) {
+	if loadMap(m.tx) == nil {
+		m.Map = founding
+		kv.Save(m.tx, kv.Table(mapTag), founding)
+		m.record(m.command.Actor, []string{"found the cluster"}, nil)
+	}
+}
+
+// record begins a new version, for the audit log and for watchers.
+func (m *machine) record(actor string, actions, changedDevices []string) {
+	m.state.Version++
+	version := m.state.Version
+	entry := &wire.AuditEntry{Version: version, TimeNs: m.command.TimeNs, Actor: actor, Actions: actions}
+	kv.Save(m.tx, kv.Table(auditTag).Number(version), entry)
+	if len(changedDevices) != 0 {
+		m.tx.Set(kv.Table(changedTag).Number(version), []byte(strings.Join(changedDevices, "\x00")))
+	}
+	if version > watchedVersions {
+		m.tx.Delete(kv.Table(changedTag).Number(version - watchedVersions))
+	}
+}
+
+func invalid(err error) error { return rpc.Errorf(rpc.Invalid, "%v", err) }

@@ -1,0 +1,97 @@
+package control
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"math"
+	"slices"
+	"strings"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// listedDevices is the longest list of changed devices that a watcher gets.
+const listedDevices = 200_000
+
+func enrolled(d *wire.Device) bool { return len(d.GetPublicKey()) != 0 && !d.Revoked }
+
+func recount(totals *wire.Totals, old, device *wire.Device) {
+	count := func(total *uint64, before, after bool) {
+		if after && !before {
+			*total++
+		} else if before && !after {
+			*total--
+		}
+	}
+	count(&totals.Devices, old != nil, true)
+	count(&totals.Enrolled, enrolled(old), enrolled(device))
+	count(&totals.Revoked, old.GetRevoked(), device.Revoked)
+}
+
+// certify decides whether a device's key may be signed, and spends its token.
+func (m *machine) certify(request *wire.CertificateRequest) error {
+	device := loadDevice(m.tx, request.Device)
+	byToken := len(request.PresentedKey) != 0 && bytes.Equal(request.PresentedKey, device.GetTokenKey())
+	switch {
+	case len(request.PublicKey) != ed25519.PublicKeySize:
+		return rpc.Errorf(rpc.Invalid, "a public key must be %d bytes", ed25519.PublicKeySize)
+	case device == nil:
+		return rpc.Errorf(rpc.Denied, "the cluster has no device %q", request.Device)
+	case device.Revoked:
+		return rpc.Errorf(rpc.Denied, "the device %s is revoked", device.Name)
+	case bytes.Equal(request.PublicKey, device.PublicKey) && (byToken || bytes.Equal(request.PresentedKey, device.PublicKey)):
+		return nil // A renewal, or an enrolment whose reply was lost.
+	case !byToken:
+		return rpc.Errorf(rpc.Denied, "that is not the current token or key of %s", device.Name)
+	case enrolled(device):
+		return rpc.Errorf(rpc.Denied, "the token for %s has already been used", device.Name)
+	}
+	device.PublicKey = request.PublicKey
+	m.state.Totals.Enrolled++
+	kv.Save(m.tx, named(deviceTag, device.Name), device)
+	m.record(device.Name, []string{"enrol device " + device.Name}, []string{device.Name})
+	return nil
+}
+
+// Access returns a device and its grants. A revoked device has none.
+func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err error) {
+	defer kv.Catch(&err)
+	reply := &wire.AccessReply{Device: loadDevice(r, request.Device), Version: loadState(r).Version}
+	if reply.Device == nil {
+		return nil, rpc.Errorf(rpc.NotFound, "there is no device %q", request.Device)
+	}
+	if grants := grantsKey(request.Device); !reply.Device.Revoked {
+		kv.Scan(r, grants, grants.End(), func(key, value []byte) bool {
+			reply.Grants = append(reply.Grants, kv.Decode[wire.Grant](key, value))
+			return true
+		})
+	}
+	return reply, nil
+}
+
+// Changes returns what a watcher has yet to hear.
+func Changes(r kv.Reader, request *wire.WatchRequest) (_ *wire.WatchReply, err error) {
+	defer kv.Catch(&err)
+	reply := &wire.WatchReply{Version: loadState(r).Version}
+	if m := loadMap(r); m.GetVersion() > request.MapVersion {
+		reply.Map = m
+	}
+	switch after := request.AfterVersion; {
+	case after == math.MaxUint64 || after == reply.Version:
+	case after == 0 || after > reply.Version || reply.Version-after > watchedVersions:
+		reply.EverythingChanged = true
+	default:
+		var changed []string
+		kv.Scan(r, kv.Table(changedTag).Number(after+1), kv.Table(changedTag).End(), func(_, names []byte) bool {
+			changed = append(changed, strings.Split(string(names), "\x00")...)
+			return len(changed) <= listedDevices
+		})
+		if reply.EverythingChanged = len(changed) > listedDevices; !reply.EverythingChanged {
+			slices.Sort(changed)
+			reply.ChangedDevices = slices.Compact(changed)
+		}
+	}
+	return reply, nil
+}
