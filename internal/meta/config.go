@@ -17,6 +17,8 @@ type Config struct {
 	Name string
 	Dir  string // May be empty, old or rotten at any start.
 	FS   vfs.FS // The real disk if nil.
+	// SettingsDir outlives Dir. A marker there tells a wiped disk from a first start.
+	SettingsDir string
 	// Founding is the map that the cluster began with, as control.Found makes
 	// it. It is nil on a server added later, which learns the map from Seeds.
 	Founding   *wire.ClusterMap

@@ -1,0 +1,226 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/identity"
+	"vouch/internal/meta/control"
+	"vouch/internal/meta/kv"
+	"vouch/internal/meta/replica"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const maxNoteBytes = 4096
+
+// controlGroup is the control group's machine. It outlives the host's
+// reopening of it, since it caches nothing but a signal for watchers.
+type controlGroup struct {
+	server  *Server
+	founded atomic.Bool
+
+	mu      sync.Mutex
+	changed chan struct{}
+}
+
+func (s *Server) openControl(r replica.Reader) (replica.Machine, error) {
+	m, err := control.Map(r)
+	s.learn(m)
+	return &s.control, err
+}
+
+func (g *controlGroup) Apply(tx replica.Tx, _ uint64, encoded []byte) (any, error) {
+	var command wire.ControlCommand
+	if err := command.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	return control.Apply(tx, &command)
+}
+
+func (g *controlGroup) Applied(results []any) {
+	for _, result := range results {
+		g.server.learn(result.(*control.Result).Map)
+	}
+	g.wake()
+}
+
+func (g *controlGroup) Leading(bool) { g.wake() }
+
+func (g *controlGroup) Close() {}
+
+func (g *controlGroup) wake() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	close(g.changed)
+	g.changed = make(chan struct{})
+}
+
+func (g *controlGroup) nextChange() <-chan struct{} {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.changed
+}
+
+func (s *Server) registerControlCalls(mux *rpc.Mux) {
+	wire.MetaWatch.Handle(mux, s.watch)
+	wire.MetaChange.Handle(mux, s.change)
+	wire.MetaCertificate.Handle(mux, s.certificate)
+	wire.MetaRenew.Handle(mux, s.renew)
+	wire.MetaAccess.Handle(mux, controlRead(s, control.Access))
+	wire.MetaListDevices.Handle(mux, controlRead(s, control.Devices))
+	wire.MetaListFolders.Handle(mux, controlRead(s, control.Folders))
+	wire.MetaListMembers.Handle(mux, controlRead(s, control.Members))
+	wire.MetaListIncidents.Handle(mux, controlRead(s, control.Incidents))
+	wire.MetaListAudit.Handle(mux, controlRead(s, control.Audit))
+	wire.MetaOverview.Handle(mux, controlRead(s, func(r kv.Reader, _ *wire.Empty) (*wire.Overview, error) {
+		return control.Overview(r, s.now())
+	}))
+	wire.MetaIncidents.Handle(mux, func(ctx context.Context, conn *rpc.Conn, report *wire.IncidentReport) (*wire.Empty, error) {
+		for part := range slices.Chunk(report.Incidents, wire.MaxCommitOps) {
+			if _, err := s.decide(ctx, conn, &wire.ControlCommand{Incidents: &wire.IncidentReport{Incidents: part}}); err != nil {
+				return nil, err
+			}
+		}
+		return &wire.Empty{}, nil
+	})
+	wire.MetaNote.Handle(mux, func(ctx context.Context, conn *rpc.Conn, note *wire.AuditNote) (*wire.Empty, error) {
+		if len(note.Action) > maxNoteBytes {
+			return nil, rpc.Errorf(rpc.Invalid, "a note of %d bytes is over the limit of %d", len(note.Action), maxNoteBytes)
+		}
+		_, err := s.decide(ctx, conn, &wire.ControlCommand{Note: note})
+		return &wire.Empty{}, err
+	})
+}
+
+// found puts the founding map into the control group, ahead of its first use.
+func (s *Server) found(ctx context.Context) error {
+	if s.control.founded.Load() {
+		return nil
+	}
+	m, err := confirmedView(ctx, s, wire.ControlGroup, control.Map)
+	if err == nil && m == nil {
+		if s.cfg.Founding == nil {
+			return errors.New("the control group is empty, and this server did not found the cluster")
+		}
+		command := &wire.ControlCommand{Format: control.Format, TimeNs: s.now().UnixNano(), Actor: s.cfg.Name, Found: s.cfg.Founding}
+		_, err = propose[control.Result](ctx, s, wire.ControlGroup, command)
+	}
+	s.control.founded.Store(err == nil)
+	return err
+}
+
+func controlRead[Request, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {
+	return func(ctx context.Context, _ *rpc.Conn, request Request) (Reply, error) {
+		return readControl(ctx, s, func(r kv.Reader) (Reply, error) { return read(r, request) })
+	}
+}
+
+func readControl[Reply any](ctx context.Context, s *Server, read func(kv.Reader) (Reply, error)) (none Reply, _ error) {
+	if err := s.found(ctx); err != nil {
+		return none, err
+	}
+	return confirmedView(ctx, s, wire.ControlGroup, read)
+}
+
+// decide commits a command in the caller's name. A refusal is an error.
+func (s *Server) decide(ctx context.Context, caller *rpc.Conn, command *wire.ControlCommand) (*control.Result, error) {
+	if err := s.found(ctx); err != nil {
+		return nil, err
+	}
+	command.Format, command.TimeNs, command.Actor = control.Format, s.now().UnixNano(), caller.Peer().Name
+	result, err := propose[control.Result](ctx, s, wire.ControlGroup, command)
+	if err != nil {
+		return nil, err
+	}
+	return result, result.Refusal
+}
+
+func (s *Server) watch(ctx context.Context, _ *rpc.Conn, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	changes := func(r kv.Reader) (*wire.WatchReply, error) { return control.Changes(r, request) }
+	wait, cancel := context.WithTimeout(ctx, wire.WatchWait)
+	defer cancel()
+	for wait.Err() == nil && s.host.Leader(wire.ControlGroup) == s.cfg.Name {
+		changed := s.control.nextChange()
+		reply, err := view(s, wire.ControlGroup, changes)
+		if err != nil || reply.Version == 0 || reply.Map != nil || reply.Version != request.AfterVersion && request.AfterVersion != math.MaxUint64 {
+			break
+		}
+		select {
+		case <-changed:
+		case <-wait.Done():
+		}
+	}
+	return readControl(ctx, s, changes)
+}
+
+func (s *Server) change(ctx context.Context, conn *rpc.Conn, change *wire.Change) (*wire.ChangeReply, error) {
+	if err := change.Check(); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	if err := s.checkRemovals(ctx, change.RemoveServers); err != nil {
+		return nil, err
+	}
+	result, err := s.decide(ctx, conn, &wire.ControlCommand{Change: change})
+	if err != nil {
+		return nil, err
+	}
+	s.cfg.Logger.Info("cluster changed", "by", conn.Peer().Name, "items", change.Items())
+	return result.Reply, nil
+}
+
+// checkRemovals refuses to remove servers that a group still needs for its
+// majority. The map says where groups should be; only the servers know where
+// they are.
+func (s *Server) checkRemovals(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	statuses, err := s.peers.Status(ctx)
+	if err != nil {
+		return err
+	}
+	staying := map[string]bool{}
+	for _, status := range statuses {
+		staying[status.Server] = !slices.Contains(names, status.Server)
+	}
+	for _, status := range statuses {
+		for _, group := range status.Groups {
+			left := slices.DeleteFunc(slices.Clone(group.Voters), func(name string) bool { return !staying[name] })
+			if group.Leader == status.Server && 2*len(left) <= len(group.Voters) {
+				return rpc.Errorf(rpc.Invalid, "group %d is still on %v and would lose its majority: drain first, and wait for it to move", group.Group, group.Voters)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Server) certificate(ctx context.Context, conn *rpc.Conn, request *wire.CertificateRequest) (*wire.CertificateReply, error) {
+	if _, err := s.decide(ctx, conn, &wire.ControlCommand{Certify: request}); err != nil {
+		return nil, err
+	}
+	return s.sign(identity.Peer{Role: identity.Device, Name: request.Device, Key: request.PublicKey})
+}
+
+// renew serves administrators, and servers for as long as they are in the map.
+func (s *Server) renew(ctx context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.CertificateReply, error) {
+	m, err := readControl(ctx, s, control.Map)
+	if err != nil {
+		return nil, err
+	}
+	peer := conn.Peer()
+	listed := slices.ContainsFunc(m.Servers, func(s *wire.Server) bool { return s.Name == peer.Name && s.Role == string(peer.Role) })
+	if !listed && peer.Role != identity.Admin {
+		return nil, rpc.Errorf(rpc.Denied, "%s is not in the cluster map", peer)
+	}
+	return s.sign(peer)
+}
+
+func (s *Server) sign(peer identity.Peer) (*wire.CertificateReply, error) {
+	certificate, err := s.cfg.Authority.Sign(peer, s.now())
+	return &wire.CertificateReply{Certificate: certificate}, err
+}

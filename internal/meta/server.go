@@ -1,0 +1,202 @@
+// Package meta is the metadata server. It runs the control group and the
+// shards on a replica host, and answers the calls that metaclient makes.
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/meta/replica"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Server is one metadata server.
+type Server struct {
+	cfg     Config
+	host    *replica.Host
+	peers   *metaclient.Client // Also holds the newest map that this server knows.
+	metrics *metrics
+	control controlGroup
+	rewinds rewinds
+	// clockError is what to add to this server's clock, in nanoseconds.
+	clockError atomic.Int64
+
+	mu     sync.Mutex
+	shards map[uint32]*shardMachine
+}
+
+// Open prepares a server. Nothing is served until Run.
+func Open(cfg Config) (*Server, error) {
+	if cfg.Authority == nil {
+		return nil, errors.New("a metadata server needs the cluster's signing key")
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}}
+	s.control.server, s.control.changed = s, make(chan struct{})
+	var err error
+	s.host, err = replica.Open(replica.Config{
+		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Dialer: cfg.Dialer,
+		OpenMachine: s.openMachine, Logger: cfg.Logger, Registerer: cfg.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.peers = metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer})
+	s.peers.Learn(cfg.Founding)
+	return s, nil
+}
+
+// Register adds the server's calls to mux.
+func (s *Server) Register(mux *rpc.Mux) {
+	s.host.Register(mux)
+	wire.MetaLocate.Handle(mux, s.locate)
+	wire.MetaReport.Handle(mux, s.status)
+	wire.MetaActivity.Handle(mux, s.activity)
+	wire.MetaClock.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.ClockReply, error) {
+		return &wire.ClockReply{TimeNs: s.cfg.Clock().UnixNano()}, nil
+	})
+	s.registerShardCalls(mux)
+	s.registerControlCalls(mux)
+}
+
+// Run serves until ctx ends, then closes everything.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.peers.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.host.Run(ctx) })
+	tasks.Go(func() error { return s.followMap(ctx) })
+	tasks.Go(func() error { return every(ctx, choreInterval, s.doChores) })
+	tasks.Go(func() error { return every(ctx, clockInterval, s.checkClock) })
+	return tasks.Wait()
+}
+
+// Ready returns nil once the server has caught up, and otherwise says why not.
+func (s *Server) Ready() error { return s.host.Ready() }
+
+func every(ctx context.Context, interval time.Duration, work func(context.Context)) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			work(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// followMap is how a server outside the control group learns where it belongs.
+func (s *Server) followMap(ctx context.Context) error {
+	for ctx.Err() == nil {
+		request := &wire.WatchRequest{AfterVersion: math.MaxUint64, MapVersion: s.peers.Map().GetVersion()}
+		if _, err := s.peers.Watch(ctx, request); err != nil && ctx.Err() == nil {
+			return err
+		}
+		s.learn(s.peers.Map())
+	}
+	return nil
+}
+
+func (s *Server) learn(m *wire.ClusterMap) {
+	if m != nil {
+		s.peers.Learn(m)
+		s.host.SetMap(m)
+	}
+}
+
+func (s *Server) openMachine(group uint32, state replica.Reader) (replica.Machine, error) {
+	if group == wire.ControlGroup {
+		return s.openControl(state)
+	}
+	return s.openShard(group, state)
+}
+
+func (s *Server) locate(_ context.Context, _ *rpc.Conn, request *wire.LocateRequest) (*wire.LocateReply, error) {
+	reply := &wire.LocateReply{}
+	if m := s.peers.Map(); m.GetVersion() > request.MapVersion {
+		reply.Map = m
+	}
+	group := s.groupStatus(request.Group)
+	reply.Leader, reply.Term = group.Leader, group.Term
+	if group.Leader == "" && (group.Problem != "" || len(group.Voters) != 0) {
+		reply.Problem = s.cfg.Name + ": " + cmp.Or(group.Problem, "no leader: a majority of the group's servers must be up and in touch")
+	}
+	return reply, nil
+}
+
+// groupStatus is empty for a group that is not hosted here.
+func (s *Server) groupStatus(group uint32) replica.GroupStatus {
+	for _, status := range s.host.Status() {
+		if status.Group == group {
+			return status
+		}
+	}
+	return replica.GroupStatus{}
+}
+
+func (s *Server) status(context.Context, *rpc.Conn, *wire.Empty) (*wire.MetaStatus, error) {
+	status := &wire.MetaStatus{Server: s.cfg.Name, TimeNs: s.cfg.Clock().UnixNano()}
+	if err := s.Ready(); err != nil {
+		status.Problem = err.Error()
+	}
+	for _, g := range s.host.Status() {
+		status.Groups = append(status.Groups, &wire.GroupStatus{
+			Group: g.Group, Leader: g.Leader, Voters: g.Voters, Learners: g.Learners,
+			Term: g.Term, Commit: g.Commit, Applied: g.Applied, Problem: g.Problem,
+		})
+	}
+	return status, nil
+}
+
+// redirect turns the host's refusal into one that tells a client where to go.
+func redirect(err error) error {
+	if refusal, ok := errors.AsType[*replica.UnavailableError](err); ok && refusal.Leader != "" {
+		return &rpc.Error{Code: rpc.NotLeader, Message: err.Error(), Leader: refusal.Leader}
+	}
+	return err
+}
+
+// propose commits a command and returns what its machine made of it.
+func propose[Result any](ctx context.Context, s *Server, group uint32, command interface{ MarshalVT() ([]byte, error) }) (*Result, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.host.Propose(ctx, group, encoded)
+	if err != nil {
+		return nil, redirect(err)
+	}
+	return result.(*Result), nil
+}
+
+// view reads this replica's state, which may be behind.
+func view[Reply any](s *Server, group uint32, read func(kv.Reader) (Reply, error)) (reply Reply, err error) {
+	err = s.host.View(group, func(r replica.Reader) error {
+		reply, err = read(r)
+		return err
+	})
+	return reply, redirect(err)
+}
+
+// confirmedView reads state that shows everything acknowledged before the call.
+func confirmedView[Reply any](ctx context.Context, s *Server, group uint32, read func(kv.Reader) (Reply, error)) (reply Reply, err error) {
+	if err := s.host.Barrier(ctx, group); err != nil {
+		return reply, redirect(err)
+	}
+	return view(s, group, read)
+}

@@ -1,0 +1,192 @@
+package meta
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/meta/folder"
+	"vouch/internal/meta/replica"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	eventBytes        = 1 << 20
+)
+
+// shardMachine runs one shard's state machine, and tells followers what it did.
+type shardMachine struct {
+	server *Server
+	id     uint32
+
+	mu        sync.Mutex
+	epoch     uint64
+	resign    context.CancelFunc // Set while this server leads.
+	followers map[*rpc.Conn]chan error
+	recent    recentActivity
+}
+
+func (s *Server) openShard(id uint32, r replica.Reader) (replica.Machine, error) {
+	state, err := folder.State(r)
+	if err != nil {
+		return nil, err
+	}
+	m := &shardMachine{server: s, id: id, epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards[id] = m
+	return m, nil
+}
+
+func (s *Server) shard(id uint32) *shardMachine {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shards[id]
+}
+
+func (s *Server) ledShards() []*shardMachine {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.shards)), func(m *shardMachine) bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.resign == nil
+	})
+}
+
+func (m *shardMachine) Close() {
+	m.server.mu.Lock()
+	defer m.server.mu.Unlock()
+	if m.server.shards[m.id] == m {
+		delete(m.server.shards, m.id)
+	}
+}
+
+func (m *shardMachine) Apply(tx replica.Tx, _ uint64, encoded []byte) (any, error) {
+	var command wire.ShardCommand
+	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, err
+	}
+	return folder.Apply(tx, &command)
+}
+
+func (m *shardMachine) Applied(results []any) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var commits []*wire.FolderCommit
+	size := 0
+	for _, applied := range results {
+		result := applied.(*folder.Result)
+		m.epoch = result.State.Epoch
+		for _, commit := range result.Commits {
+			m.recent.count(commit)
+			if len(m.followers) == 0 {
+				continue
+			}
+			commits = append(commits, commit)
+			if size += commit.SizeVT(); size >= eventBytes {
+				m.push(commits)
+				commits, size = nil, 0
+			}
+		}
+	}
+	if len(commits) != 0 {
+		m.push(commits)
+	}
+}
+
+// push sends one event to every follower. One that cannot take it is dropped,
+// since events are never skipped. The caller holds the lock.
+func (m *shardMachine) push(commits []*wire.FolderCommit) {
+	frame, encodeErr := wire.MetaEvent.Encode(&wire.ShardEvent{Shard: m.id, Epoch: m.epoch, Commits: commits})
+	for conn := range m.followers {
+		err := encodeErr
+		if err == nil {
+			err = conn.Send(frame)
+		}
+		if err != nil {
+			m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d dropped a follower: %v", m.id, err))
+		}
+	}
+}
+
+func (m *shardMachine) drop(conn *rpc.Conn, why error) {
+	if ended := m.followers[conn]; ended != nil {
+		ended <- why
+		delete(m.followers, conn)
+	}
+}
+
+func (m *shardMachine) Leading(leading bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.resign != nil {
+		m.resign()
+		m.resign = nil
+	}
+	for conn := range m.followers {
+		m.drop(conn, m.notLeading())
+	}
+	if leading {
+		var term context.Context
+		term, m.resign = context.WithCancel(context.Background())
+		go func() { _ = every(term, heartbeatInterval, m.heartbeat) }()
+	}
+}
+
+func (m *shardMachine) notLeading() error {
+	return rpc.Errorf(rpc.NotLeader, "%s does not lead shard %d", m.server.cfg.Name, m.id)
+}
+
+// heartbeat tells followers that they have every commit so far. Only a quorum
+// can say so: a deposed leader would have them serve stale folders for ever.
+func (m *shardMachine) heartbeat(term context.Context) {
+	m.mu.Lock()
+	followed := len(m.followers) != 0
+	m.mu.Unlock()
+	if !followed || m.server.host.Barrier(term, m.id) != nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if term.Err() == nil {
+		m.push(nil)
+	}
+}
+
+// follow pushes events to conn until ctx ends or this server stops leading.
+func (m *shardMachine) follow(ctx context.Context, conn *rpc.Conn) error {
+	ended := make(chan error, 1)
+	if err := m.addFollower(conn, ended); err != nil {
+		return err
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.followers[conn] == ended {
+		delete(m.followers, conn)
+	}
+	return ctx.Err()
+}
+
+func (m *shardMachine) addFollower(conn *rpc.Conn, ended chan error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.resign == nil {
+		return m.notLeading()
+	}
+	m.drop(conn, rpc.Errorf(rpc.Unavailable, "shard %d is being followed again", m.id))
+	if err := wire.MetaEvent.Send(conn, &wire.ShardEvent{Shard: m.id, Epoch: m.epoch, Started: true}); err != nil {
+		return err
+	}
+	m.followers[conn] = ended
+	return nil
+}

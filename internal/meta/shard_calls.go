@@ -1,0 +1,132 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/meta/folder"
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+func (s *Server) registerShardCalls(mux *rpc.Mux) {
+	wire.MetaCommit.Handle(mux, s.commit)
+	wire.MetaFollow.Handle(mux, s.follow)
+	wire.MetaHeads.Handle(mux, s.heads)
+	wire.MetaLog.Handle(mux, folderRead(s, folder.Log))
+	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
+	wire.MetaHistory.Handle(mux, folderRead(s, folder.History))
+	wire.MetaRewind.Handle(mux, s.rewind)
+
+	wire.MetaEpoch.Handle(mux, shardRead(s, func(r kv.Reader, _ *wire.ShardRequest) (*wire.EpochReply, error) {
+		state, err := folder.State(r)
+		return &wire.EpochReply{Epoch: state.GetEpoch()}, err
+	}))
+	wire.MetaUnreferenced.Handle(mux, shardRead(s, func(r kv.Reader, request *wire.KeysRequest) (*wire.KeysReply, error) {
+		keys := wire.SplitKeys(request.Keys)
+		for _, key := range keys {
+			// Another shard's block would look unreferenced here, and be deleted.
+			if err := checkOwner(request.Shard, key.Folder); err != nil {
+				return nil, err
+			}
+		}
+		keys, err := folder.Unreferenced(r, keys)
+		return &wire.KeysReply{Keys: wire.JoinKeys(keys)}, err
+	}))
+	wire.MetaRetained.Handle(mux, shardRead(s, func(r kv.Reader, request *wire.KeysRequest) (*wire.KeysReply, error) {
+		if len(request.Keys) != wire.BlockKeySize {
+			return nil, rpc.Errorf(rpc.Invalid, "a page of retained blocks starts after exactly one key")
+		}
+		return folder.Retained(r, wire.ReadKey(request.Keys))
+	}))
+	wire.MetaReleased.Handle(mux, shardRead(s, func(r kv.Reader, _ *wire.ShardRequest) (*wire.KeysReply, error) {
+		return folder.Released(r)
+	}))
+	wire.MetaRaiseFloor.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.ShardRequest) (*wire.EpochReply, error) {
+		result, err := s.command(ctx, request.Shard, &wire.ShardCommand{RaiseFloor: true})
+		if err != nil {
+			return nil, err
+		}
+		return &wire.EpochReply{Epoch: result.State.Epoch}, nil
+	})
+	wire.MetaForget.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.ForgetRequest) (*wire.Empty, error) {
+		_, err := s.command(ctx, request.Shard, &wire.ShardCommand{ForgetReleased: request.Through})
+		return &wire.Empty{}, err
+	})
+	wire.MetaExpire.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *wire.ShardRequest) (*wire.Empty, error) {
+		return &wire.Empty{}, s.expire(ctx, request.Shard)
+	})
+}
+
+var errNotAShard = rpc.Errorf(rpc.Invalid, "the control group holds no folders")
+
+func checkOwner(shard uint32, folder uint64) error {
+	if wire.ShardOf(folder) != shard {
+		return rpc.Errorf(rpc.Invalid, "folder %x is not in shard %d", folder, shard)
+	}
+	return nil
+}
+
+func (s *Server) command(ctx context.Context, shard uint32, command *wire.ShardCommand) (*folder.Result, error) {
+	if shard == wire.ControlGroup {
+		return nil, errNotAShard
+	}
+	command.Format = folder.Format
+	return propose[folder.Result](ctx, s, shard, command)
+}
+
+func readShard[Reply any](ctx context.Context, s *Server, shard uint32, read func(kv.Reader) (Reply, error)) (none Reply, _ error) {
+	if shard == wire.ControlGroup {
+		return none, errNotAShard
+	}
+	return confirmedView(ctx, s, shard, read)
+}
+
+func shardRead[Request interface{ GetShard() uint32 }, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {
+	return func(ctx context.Context, _ *rpc.Conn, request Request) (Reply, error) {
+		return readShard(ctx, s, request.GetShard(), func(r kv.Reader) (Reply, error) { return read(r, request) })
+	}
+}
+
+func folderRead[Request interface{ GetFolder() uint64 }, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {
+	return func(ctx context.Context, _ *rpc.Conn, request Request) (Reply, error) {
+		return readShard(ctx, s, wire.ShardOf(request.GetFolder()), func(r kv.Reader) (Reply, error) { return read(r, request) })
+	}
+}
+
+func (s *Server) commit(ctx context.Context, _ *rpc.Conn, batch *wire.CommitBatch) (*wire.CommitBatchReply, error) {
+	for _, commit := range batch.Commits {
+		if err := checkOwner(batch.Shard, commit.Folder); err != nil {
+			return nil, err
+		}
+	}
+	start := time.Now()
+	result, err := s.command(ctx, batch.Shard, &wire.ShardCommand{TimeNs: s.now().UnixNano(), Commits: batch.Commits})
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.committed(result.Replies, time.Since(start))
+	return &wire.CommitBatchReply{Replies: result.Replies}, nil
+}
+
+func (s *Server) heads(ctx context.Context, _ *rpc.Conn, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	if len(request.Folders) == 0 {
+		return &wire.HeadsReply{}, nil
+	}
+	shard := wire.ShardOf(request.Folders[0])
+	for _, id := range request.Folders {
+		if err := checkOwner(shard, id); err != nil {
+			return nil, err
+		}
+	}
+	return readShard(ctx, s, shard, func(r kv.Reader) (*wire.HeadsReply, error) { return folder.Heads(r, request) })
+}
+
+func (s *Server) follow(ctx context.Context, conn *rpc.Conn, request *wire.FollowRequest) (*wire.Empty, error) {
+	m := s.shard(request.Shard)
+	if m == nil {
+		return nil, rpc.Errorf(rpc.NotLeader, "%s does not host shard %d", s.cfg.Name, request.Shard)
+	}
+	return nil, m.follow(ctx, conn)
+}
