@@ -1,0 +1,137 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/collect"
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const adminFile = "admin.toml"
+
+type adminSettings struct {
+	Meta []string `toml:"meta" comment:"Metadata servers to learn the cluster from. One that answers is enough."`
+}
+
+// Admin is an administrator's access to a running cluster. Calls retry until
+// their context ends.
+type Admin struct {
+	Dir       string
+	Authority *identity.Authority
+	Dialer    rpc.Dialer
+	Meta      *metaclient.Client
+	Blocks    *blockclient.Client
+}
+
+// OpenAdmin reads an administrator's directory. It dials when first needed.
+func OpenAdmin(dir string) (*Admin, error) {
+	var settings adminSettings
+	if err := config.Load(filepath.Join(dir, adminFile), &settings); err != nil {
+		return nil, fmt.Errorf("not an administrator's directory: %w", err)
+	}
+	credentials, err := identity.LoadCredentials(dir)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := identity.LoadAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	a := &Admin{Authority: authority, Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir}
+	// Holding the authority, an administrator needs no server to renew.
+	if err := credentials.RenewIfDue(context.Background(), dir, a.signOwn); err != nil {
+		return nil, err
+	}
+	a.Meta = metaclient.New(metaclient.Config{Seeds: settings.Meta, Dialer: a.Dialer})
+	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map})
+	return a, nil
+}
+
+func (a *Admin) signOwn(context.Context) ([]byte, error) {
+	return a.Authority.Sign(a.Dialer.Credentials.Peer(), time.Now())
+}
+
+// Close ends the connections.
+func (a *Admin) Close() {
+	a.Blocks.Close()
+	a.Meta.Close()
+}
+
+// Change applies one edit, whole or not at all.
+func (a *Admin) Change(ctx context.Context, change *wire.Change) error {
+	_, err := a.Meta.Change(ctx, change)
+	return err
+}
+
+// AddAdmin writes credentials under another name, which the audit log then shows.
+func (a *Admin) AddAdmin(ctx context.Context, name, home string) error {
+	if err := errors.Join(identity.CheckName(name), checkVacant(home)); err != nil {
+		return err
+	}
+	if err := a.Meta.Note(ctx, "add administrator "+name); err != nil {
+		return err
+	}
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return err
+	}
+	return writeAdmin(home, name, a.Authority, Addresses(m, identity.Meta))
+}
+
+// AddDevices registers devices and returns a one-time token for each. Doing it
+// again for a device that has not enrolled, or is revoked, replaces its token.
+func (a *Admin) AddDevices(ctx context.Context, names []string, valid time.Duration, memberships []*wire.Membership) ([]string, error) {
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	gateways := Addresses(m, identity.Gateway)
+	if len(gateways) == 0 {
+		return nil, errors.New("the cluster has no gateway for a device to enrol through")
+	}
+	change, tokens := &wire.Change{Memberships: memberships}, make([]string, len(names))
+	for i, name := range names {
+		token, err := a.Authority.NewToken(name, gateways, time.Now().Add(valid))
+		if err != nil {
+			return nil, err
+		}
+		if tokens[i], err = token.Encode(); err != nil {
+			return nil, err
+		}
+		change.AddDevices = append(change.AddDevices, &wire.Device{Name: name, TokenKey: token.Credentials.Peer().Key})
+	}
+	return tokens, a.Change(ctx, change)
+}
+
+func findServer(m *wire.ClusterMap, name string) *wire.Server {
+	if i := slices.IndexFunc(m.Servers, func(s *wire.Server) bool { return s.Name == name }); i >= 0 {
+		return m.Servers[i]
+	}
+	return nil
+}
+
+// DeviceState says where a device is in its life: invited, enrolled or revoked.
+func DeviceState(d *wire.Device) string {
+	switch {
+	case d.Revoked:
+		return "revoked"
+	case len(d.PublicKey) == 0:
+		return "invited"
+	}
+	return "enrolled"
+}
+
+// Collector collects and checks blocks as this administrator.
+func (a *Admin) Collector() collect.Collector {
+	return collect.Collector{Meta: a.Meta, Blocks: a.Blocks}
+}

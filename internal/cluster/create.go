@@ -1,0 +1,156 @@
+// Package cluster is the administrator's side of a cluster: it makes each
+// server's settings and identity, and changes who may use what.
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/meta/control"
+	"vouch/internal/node"
+	"vouch/internal/wire"
+)
+
+// AdminName names the first administrator, and the directory of their credentials.
+const AdminName = "admin"
+
+// Plan describes a new cluster.
+type Plan struct {
+	Shards  int          `toml:"shards"` // Fixed for the cluster's life.
+	Servers []ServerPlan `toml:"servers"`
+}
+
+// ServerPlan describes one server. Name, Role and Address are required.
+type ServerPlan struct {
+	Name    string        `toml:"name"`
+	Role    identity.Role `toml:"role"`
+	Address string        `toml:"address"` // What everyone else dials.
+	Zone    string        `toml:"zone"`    // Servers that fail together share one.
+	Listen  string        `toml:"listen"`  // By default, Address's port on every interface.
+	HTTP    string        `toml:"http"`    // By default, the next port on loopback.
+	Data    string        `toml:"data"`    // By default, "data" beside the settings.
+}
+
+// Create writes dir/admin, and a directory for each server, to be copied to
+// its machine. The cluster forms when its metadata servers first start.
+func Create(dir string, plan Plan) error {
+	var servers []*wire.Server
+	for _, server := range plan.Servers {
+		if err := server.check(filepath.Join(dir, server.Name)); err != nil {
+			return err
+		}
+		servers = append(servers, server.entry())
+	}
+	founding, err := control.Found(servers, cmp.Or(plan.Shards, control.DefaultShards))
+	if err != nil {
+		return err
+	}
+	if err := checkVacant(filepath.Join(dir, AdminName)); err != nil {
+		return err
+	}
+	authority, err := identity.NewAuthority(time.Now())
+	if err != nil {
+		return err
+	}
+	seeds := Addresses(founding, identity.Meta)
+	for _, server := range plan.Servers {
+		home := filepath.Join(dir, server.Name)
+		if err := server.write(home, authority, seeds); err != nil {
+			return err
+		}
+		if server.Role == identity.Meta {
+			if err := node.SaveFounding(home, founding); err != nil {
+				return err
+			}
+		}
+	}
+	return writeAdmin(filepath.Join(dir, AdminName), AdminName, authority, seeds)
+}
+
+// Addresses lists the active servers of one role.
+func Addresses(m *wire.ClusterMap, role identity.Role) (addresses []string) {
+	for _, server := range m.GetServers() {
+		if server.Role == string(role) && server.State == wire.Server_ACTIVE {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
+func (s ServerPlan) check(home string) error {
+	var wrong error
+	switch {
+	case s.Name == AdminName:
+		wrong = errors.New("that name belongs to the administrator's directory")
+	case s.Role != identity.Meta && s.Role != identity.Block && s.Role != identity.Gateway:
+		wrong = fmt.Errorf("role = %q must be meta, block or gateway", s.Role)
+	default:
+		wrong = cmp.Or(identity.CheckName(s.Name), node.CheckAddress("address", s.Address),
+			node.CheckAddress("listen", s.settings(nil).Listen), node.CheckAddress("http", s.settings(nil).HTTP), checkVacant(home))
+	}
+	if wrong != nil {
+		return fmt.Errorf("server %q: %w", s.Name, wrong)
+	}
+	return nil
+}
+
+// checkVacant keeps a repeated command from replacing keys that are in use.
+func checkVacant(dir string) error {
+	if _, err := os.Lstat(filepath.Join(dir, identity.CredentialsFile)); err == nil {
+		return fmt.Errorf("%s already holds an identity", dir)
+	}
+	return nil
+}
+
+func (s ServerPlan) entry() *wire.Server {
+	return &wire.Server{Name: s.Name, Role: string(s.Role), Address: s.Address, Zone: s.Zone}
+}
+
+func (s ServerPlan) settings(seeds []string) node.Settings {
+	_, port, _ := net.SplitHostPort(s.Address) // check reports a bad address.
+	number, _ := strconv.Atoi(port)
+	return node.Settings{
+		Listen: cmp.Or(s.Listen, ":"+port),
+		HTTP:   cmp.Or(s.HTTP, "127.0.0.1:"+strconv.Itoa(number+1)),
+		Data:   cmp.Or(s.Data, "data"),
+		Meta:   seeds,
+	}
+}
+
+func (s ServerPlan) write(home string, authority *identity.Authority, seeds []string) error {
+	if s.Role == identity.Meta {
+		if err := authority.Save(home); err != nil {
+			return err
+		}
+	}
+	if err := s.settings(seeds).Save(home); err != nil {
+		return err
+	}
+	return issue(home, authority, s.Role, s.Name)
+}
+
+func writeAdmin(home, name string, authority *identity.Authority, seeds []string) error {
+	if err := authority.Save(home); err != nil {
+		return err
+	}
+	if err := config.Save(filepath.Join(home, adminFile), adminSettings{Meta: seeds}); err != nil {
+		return err
+	}
+	return issue(home, authority, identity.Admin, name)
+}
+
+func issue(home string, authority *identity.Authority, role identity.Role, name string) error {
+	credentials, err := authority.Issue(role, name, time.Now())
+	if err != nil {
+		return err
+	}
+	return credentials.Save(home)
+}

@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/wire"
+)
+
+// AddServer writes a new server's directory at home and puts it on the map.
+// Work moves to it once it is started.
+func (a *Admin) AddServer(ctx context.Context, server ServerPlan, home string) error {
+	if err := server.check(home); err != nil {
+		return err
+	}
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return err
+	}
+	if findServer(m, server.Name) != nil {
+		return fmt.Errorf("the cluster already has a server named %s", server.Name)
+	}
+	if err := server.write(home, a.Authority, Addresses(m, identity.Meta)); err != nil {
+		return err
+	}
+	if err := a.changeServers(ctx, &wire.Change{PutServers: []*wire.Server{server.entry()}}); err != nil {
+		os.Remove(filepath.Join(home, identity.CredentialsFile)) // So that the command can be repeated.
+		return err
+	}
+	return nil
+}
+
+// SetServerState starts or stops moving work off a server.
+func (a *Admin) SetServerState(ctx context.Context, name string, state wire.Server_State) error {
+	server, err := a.server(ctx, name)
+	if err != nil {
+		return err
+	}
+	server = server.CloneVT()
+	server.State = state
+	return a.changeServers(ctx, &wire.Change{PutServers: []*wire.Server{server}})
+}
+
+// RemoveServer takes a server off the map. Unless it is dead, it must have
+// been drained, so that removing it costs no copy of anything.
+func (a *Admin) RemoveServer(ctx context.Context, name string, dead bool) error {
+	if !dead {
+		if left, err := a.LeftToDrain(ctx, name); err != nil {
+			return fmt.Errorf("%w; if it is gone for good, add --dead", err)
+		} else if left != "" {
+			return fmt.Errorf("%s still holds %s; drain it first", name, left)
+		}
+	}
+	return a.changeServers(ctx, &wire.Change{RemoveServers: []string{name}})
+}
+
+// LeftToDrain describes what a server still holds, or is empty if nothing.
+func (a *Admin) LeftToDrain(ctx context.Context, name string) (string, error) {
+	server, err := a.server(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	count, what := 0, ""
+	switch identity.Role(server.Role) {
+	case identity.Block:
+		status, err := a.Blocks.Status(ctx, server, &wire.BlockStatusRequest{})
+		if err != nil {
+			return "", err
+		}
+		count, what = int(status.Copies), "copies of blocks"
+	case identity.Meta:
+		statuses, err := a.Meta.Status(ctx)
+		if err != nil {
+			return "", err
+		}
+		count, what = groupsHeld(name, a.Meta.Map(), statuses), "metadata replicas"
+	}
+	if count == 0 {
+		return "", nil
+	}
+	return fmt.Sprintf("%d %s", count, what), nil
+}
+
+// groupsHeld counts the groups whose leader does not say that it has let name go.
+func groupsHeld(name string, m *wire.ClusterMap, statuses []*wire.MetaStatus) int {
+	released := map[uint32]bool{}
+	for _, status := range statuses {
+		for _, group := range status.Groups {
+			if group.Leader == status.Server && !slices.Contains(group.Voters, name) {
+				released[group.Group] = true
+			}
+		}
+	}
+	return len(m.GetGroups()) - len(released)
+}
+
+func (a *Admin) server(ctx context.Context, name string) (*wire.Server, error) {
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if server := findServer(m, name); server != nil {
+		return server, nil
+	}
+	return nil, fmt.Errorf("the cluster has no server named %q", name)
+}
+
+// changeServers also refreshes this administrator's seeds, which would
+// otherwise all go stale as metadata servers are replaced.
+func (a *Admin) changeServers(ctx context.Context, change *wire.Change) error {
+	if err := a.Change(ctx, change); err != nil {
+		return err
+	}
+	m, err := a.Meta.FetchMap(ctx)
+	if err != nil {
+		return err
+	}
+	return config.Save(filepath.Join(a.Dir, adminFile), adminSettings{Meta: Addresses(m, identity.Meta)})
+}
