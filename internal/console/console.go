@@ -1,0 +1,118 @@
+// Package console serves the administrator's web pages. It is a client of the
+// cluster like any admin command, so it is off the commit path.
+package console
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"html/template"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/hashicorp/golang-lru/v2/expirable"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/cluster"
+	"vouch/internal/rpc"
+)
+
+//go:embed pages static
+var assets embed.FS
+
+const (
+	pageSize    = 100
+	pageTimeout = 15 * time.Second
+)
+
+var pages = template.Must(template.New("").Funcs(template.FuncMap{
+	"name":  func(name []byte) string { return cliutil.Text(string(name)) },
+	"text":  cliutil.Text,
+	"date":  func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
+	"ago":   func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
+	"size":  humanize.IBytes,
+	"count": func(n uint64) string { return humanize.Comma(int64(n)) },
+	"state": cluster.DeviceState,
+	"raw":   func(b []byte) string { return string(b) },
+}).ParseFS(assets, "pages/*.html"))
+
+type console struct {
+	admin    *cluster.Admin
+	door     *door
+	watch    *watcher
+	previews *expirable.LRU[string, *preview]
+}
+
+// Serve runs the console on listener until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, admin *cluster.Admin, password string) error {
+	c := &console{
+		admin: admin, door: newDoor(password), watch: newWatcher(admin),
+		previews: expirable.NewLRU[string, *preview](8, nil, time.Hour),
+	}
+	go c.watch.run(ctx)
+	server := &http.Server{Handler: c.routes(), ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (c *console) routes() http.Handler {
+	private := http.NewServeMux()
+	private.Handle("GET /{$}", page("overview", c.overview))
+	private.Handle("GET /live", page("live", c.overview))
+	private.Handle("GET /devices", page("devices", c.devices))
+	private.Handle("GET /device", page("device", c.device))
+	private.Handle("POST /revoke", page("device", c.revoke))
+	private.Handle("GET /folders", page("folders", c.folders))
+	private.Handle("GET /folder", page("folder", c.folder))
+	private.Handle("GET /history", page("history", c.history))
+	private.Handle("GET /rewind", page("rewind", c.previewRewind))
+	private.Handle("POST /rewind", page("rewound", c.rewind))
+	private.Handle("GET /audit", page("audit", c.audit))
+	private.HandleFunc("POST /logout", c.door.logout)
+
+	public := http.NewServeMux()
+	public.Handle("GET /static/", http.FileServerFS(assets))
+	public.HandleFunc("POST /login", c.door.login)
+	public.Handle("/", c.door.guard(private))
+	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(public, 64<<10))
+}
+
+// page renders the named template with what load returns.
+func page(name string, load func(context.Context, *http.Request) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), pageTimeout)
+		defer cancel()
+		data, err := load(ctx, r)
+		switch rpc.CodeOf(err) {
+		case rpc.OK:
+			render(w, http.StatusOK, name, data)
+		case rpc.NotFound:
+			render(w, http.StatusNotFound, "error", err.Error())
+		case rpc.Invalid:
+			render(w, http.StatusBadRequest, "error", err.Error())
+		default:
+			render(w, http.StatusServiceUnavailable, "error", err.Error())
+		}
+	})
+}
+
+func render(w http.ResponseWriter, status int, name string, data any) {
+	var body bytes.Buffer
+	if err := pages.ExecuteTemplate(&body, name, data); err != nil {
+		slog.Error("cannot render a page", "page", name, "error", err)
+		http.Error(w, "the page could not be rendered", http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; form-action 'self'")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = body.WriteTo(w) // A browser that has left needs no answer.
+}

@@ -1,0 +1,71 @@
+package console
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/cluster"
+	"vouch/internal/wire"
+)
+
+const (
+	sampleEvery = 2 * time.Second
+	keptPoints  = 150
+	listed      = 10
+)
+
+// sample is the cluster at one moment. Fleet and Activity are nil if nobody answered.
+type sample struct {
+	At       time.Time
+	Health   cluster.Health
+	Fleet    *wire.Overview
+	Activity *wire.ActivityReply
+	Points   []point // Oldest first, ending at this moment.
+}
+
+// watcher samples the cluster at a steady pace, however many pages are open.
+type watcher struct {
+	admin  *cluster.Admin
+	first  chan struct{}
+	latest atomic.Pointer[sample]
+}
+
+func newWatcher(admin *cluster.Admin) *watcher {
+	return &watcher{admin: admin, first: make(chan struct{})}
+}
+
+func (w *watcher) run(ctx context.Context) {
+	w.latest.Store(w.take(ctx))
+	close(w.first)
+	for ticks := time.Tick(sampleEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		before, now := w.latest.Load(), w.take(ctx)
+		kept := before.Points[max(0, len(before.Points)-keptPoints+1):]
+		now.Points = append(append(now.Points, kept...), between(before, now))
+		w.latest.Store(now)
+	}
+}
+
+func (w *watcher) take(ctx context.Context) *sample {
+	s := &sample{At: time.Now()}
+	brief, cancel := context.WithTimeout(ctx, sampleEvery)
+	defer cancel()
+	var asking sync.WaitGroup
+	// Health explains any failure of the other two.
+	asking.Go(func() { s.Fleet, _ = w.admin.Meta.Overview(brief) })
+	asking.Go(func() { s.Activity, _ = w.admin.Meta.Activity(brief, &wire.ActivityRequest{Limit: listed}) })
+	s.Health = w.admin.Health(ctx)
+	asking.Wait()
+	return s
+}
+
+func (w *watcher) current() *sample {
+	<-w.first
+	return w.latest.Load()
+}
