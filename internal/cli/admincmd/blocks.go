@@ -1,0 +1,91 @@
+package admincmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/cluster"
+	"vouch/internal/collect"
+)
+
+func gcCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "gc",
+		Short: "Run one whole collection now",
+		Long:  "Remove blocks that no retained revision names, and give their space back. Servers also do this by themselves, bit by bit.",
+		Args:  cobra.NoArgs,
+	}
+	grace := cmd.Flags().Duration("grace", collect.DefaultGrace, "spare blocks this new; 0 is safe, but uploads in progress may have to resend")
+	asJSON := cliutil.JSONFlag(cmd)
+	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
+		defer showElapsed(cmd, "Collecting")()
+		report, err := admin.Collector().Whole(ctx, *grace)
+		if err != nil {
+			return err
+		}
+		warnUnreachable(cmd, report.Unreachable)
+		if *asJSON {
+			return cliutil.PrintJSON(cmd.OutOrStdout(), report)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Examined %d copies, deleted %d, freed %s.\n", report.Examined, report.DeletedCopies, humanize.IBytes(report.FreedBytes))
+		return err
+	})
+}
+
+func fsckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "fsck",
+		Short:   "Read every copy of every retained block; exit 1 unless each has three good ones",
+		Example: "  vouch admin fsck --repair",
+		Args:    cobra.NoArgs,
+	}
+	repair := cmd.Flags().Bool("repair", false, "heal first, and report what remains")
+	asJSON := cliutil.JSONFlag(cmd)
+	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
+		defer showElapsed(cmd, "Checking")()
+		health, err := admin.Collector().Fsck(ctx, *repair)
+		if err != nil {
+			return err
+		}
+		warnUnreachable(cmd, health.Unreachable)
+		if *asJSON {
+			err = cliutil.PrintJSON(cmd.OutOrStdout(), health)
+		} else {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d blocks: %d missing, %d with a corrupt copy, %d with fewer than three good copies.\n",
+				health.Blocks, health.Missing, health.Corrupt, health.UnderReplicated)
+		}
+		if err == nil && !health.OK() {
+			err = errors.New("some blocks lack three good copies")
+		}
+		return err
+	})
+}
+
+func warnUnreachable(cmd *cobra.Command, servers []string) {
+	if len(servers) > 0 {
+		cmd.PrintErrf("Not reached, so not counted: %s\n", strings.Join(servers, ", "))
+	}
+}
+
+// showElapsed gives signs of life until stop is called.
+func showElapsed(cmd *cobra.Command, doing string) (stop func()) {
+	ctx, stop := context.WithCancel(cmd.Context())
+	go func() {
+		for began := time.Now(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(5 * time.Second):
+				cmd.PrintErrf("%s: %v so far\n", doing, time.Since(began).Round(time.Second))
+			}
+		}
+	}()
+	return stop
+}
