@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// giveUp is when a save counts as never having arrived, which fails the run.
+const giveUp = 5 * time.Minute
+
+// Figure is one measurement.
+type Figure struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+}
+
+// Scenario is one kind of work. Options can replace its Devices and Size.
+type Scenario struct {
+	Name, About   string
+	Devices, Size int
+	play          func(ctx context.Context, s *system, size int) ([]Figure, error)
+}
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{"mixed", "2,000 saves at 100 a second, then 4,000 flat out; skewed files, sizes around a median", 4, 8 << 10, mixed},
+	{"pair", "200 lone saves", 2, 16 << 10, loneSaves},
+	{"team", "200 lone saves", 20, 16 << 10, loneSaves},
+	{"large", "one new file, from its first write", 2, 1 << 30, largeFile},
+	{"edit", "five 4 KiB edits in place", 2, 1 << 30, smallEdits},
+	{"many", "10,000 files in 100 directories, from the first write", 2, 4 << 10, manyFiles},
+}
+
+func fresh(size int) []byte {
+	content := make([]byte, size)
+	crand.Read(content)
+	return content
+}
+
+// write saves as an application does, in calls of at most 1 MiB.
+func (s save) write(folder string) error {
+	file, err := os.Create(filepath.Join(folder, s.name))
+	for rest := s.content; err == nil && len(rest) > 0; rest = rest[min(len(rest), 1<<20):] {
+		_, err = file.Write(rest[:min(len(rest), 1<<20)])
+	}
+	return errors.Join(err, file.Close())
+}
+
+// deliver saves on one device, and returns the time from its close to the last arrival.
+func (s *system) deliver(ctx context.Context, saved save, writer int) (time.Duration, error) {
+	if err := saved.write(s.folders[writer]); err != nil {
+		return 0, err
+	}
+	closed := time.Now()
+	arrived, err := s.lastArrival(ctx, saved, writer)
+	return arrived.Sub(closed), err
+}
+
+func loneSaves(ctx context.Context, s *system, size int) ([]Figure, error) {
+	var took latencies
+	for i := range 200 {
+		time.Sleep(50*time.Millisecond + rand.N(100*time.Millisecond))
+		d, err := s.deliver(ctx, save{name: fmt.Sprint("save", i), content: fresh(size)}, rand.N(len(s.folders)))
+		if err != nil {
+			return nil, err
+		}
+		took.add(d)
+	}
+	return []Figure{{"p50_ms", took.percentile(50)}, {"p99_ms", took.percentile(99)}}, nil
+}
+
+func largeFile(ctx context.Context, s *system, size int) ([]Figure, error) {
+	saved := save{name: "large", content: fresh(size)}
+	began := time.Now()
+	if err := saved.write(s.folders[0]); err != nil {
+		return nil, err
+	}
+	written := time.Since(began)
+	arrived, err := s.lastArrival(ctx, saved, 0)
+	return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
+}
+
+func smallEdits(ctx context.Context, s *system, size int) ([]Figure, error) {
+	saved := save{name: "edited", content: fresh(size)}
+	if _, err := s.deliver(ctx, saved, 0); err != nil {
+		return nil, err
+	}
+	var took latencies
+	var most int64
+	for range 5 {
+		time.Sleep(2 * time.Second)
+		edit := fresh(min(size, 4<<10))
+		saved.changed = rand.N(size - len(edit) + 1)
+		copy(saved.content[saved.changed:], edit)
+		moved, err := s.busiestLink(func() error {
+			file, err := os.OpenFile(filepath.Join(s.folders[0], saved.name), os.O_WRONLY, 0)
+			if err == nil {
+				_, err = file.WriteAt(edit, int64(saved.changed))
+			}
+			// The clock starts before the close, so that work done there counts.
+			closing := time.Now()
+			if err := errors.Join(err, file.Close()); err != nil {
+				return err
+			}
+			arrived, err := s.lastArrival(ctx, saved, 0)
+			took.add(arrived.Sub(closing))
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		most = max(most, moved)
+	}
+	return []Figure{{"p50_ms", took.percentile(50)}, {"max_ms", took.percentile(100)}, {"link_kib", float64(most) / 1024}}, nil
+}
+
+func manyFiles(ctx context.Context, s *system, size int) ([]Figure, error) {
+	saves := make([]save, 10000)
+	for i := range saves {
+		saves[i] = save{name: fmt.Sprintf("dir%d/file%d", i/100, i), content: fresh(size)}
+	}
+	began := time.Now()
+	for i, saved := range saves {
+		if i%100 == 0 {
+			if err := os.Mkdir(filepath.Join(s.folders[0], filepath.Dir(saved.name)), 0o755); err != nil {
+				return nil, err
+			}
+		}
+		if err := saved.write(s.folders[0]); err != nil {
+			return nil, err
+		}
+	}
+	written := time.Since(began)
+	arrived, err := allArrived(ctx, saves, s.folders[1:])
+	return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
+}
+
+// allArrived returns once every save has been read back in every folder. The
+// reading counts, but is spread out so that it is not what gets measured.
+func allArrived(ctx context.Context, saves []save, folders []string) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, saved := range saves {
+		for _, folder := range folders {
+			group.Go(func() error {
+				_, err := saved.await(ctx, folder)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	return time.Now(), err
+}
+
+// unevenSize draws from a log-normal curve: one save in a hundred is over 40 times the median.
+func unevenSize(median int) int {
+	return min(1+int(float64(median)*math.Exp(1.6*rand.NormFloat64())), 16<<20)
+}
+
+func mixed(ctx context.Context, s *system, median int) ([]Figure, error) {
+	took, err := s.openLoop(ctx, 2000, 100, median)
+	if err != nil {
+		return nil, err
+	}
+	rate, err := s.flatOut(ctx, 4000, median)
+	return []Figure{{"p50_ms", took.percentile(50)}, {"p99_ms", took.percentile(99)}, {"commits_per_s", rate}}, err
+}
+
+// openLoop starts saves at random moments, whether or not earlier ones have
+// arrived. A file whose last save is still travelling is left alone, and a new
+// one made, since a product may skip content that has been superseded.
+func (s *system) openLoop(ctx context.Context, count int, perSecond float64, median int) (*latencies, error) {
+	var took latencies
+	var travelling sync.Map
+	group, ctx := errgroup.WithContext(ctx)
+	popular := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, 999)
+	due := time.Now()
+	for i := 0; i < count && ctx.Err() == nil; i++ {
+		due = due.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
+		file := int(popular.Uint64())
+		saved := save{name: fmt.Sprint("doc", file), content: fresh(unevenSize(median))}
+		time.Sleep(time.Until(due))
+		if _, busy := travelling.LoadOrStore(saved.name, true); busy {
+			saved.name = fmt.Sprint("new", i)
+		}
+		group.Go(func() error {
+			defer travelling.Delete(saved.name)
+			d, err := s.deliver(ctx, saved, file%len(s.folders))
+			took.add(d)
+			return err
+		})
+	}
+	return &took, group.Wait()
+}
+
+// flatOut has every device save new files as fast as it can, and returns how
+// many a second reached everyone.
+func (s *system) flatOut(ctx context.Context, count, median int) (float64, error) {
+	saves := make([]save, count)
+	for i := range saves {
+		saves[i] = save{name: fmt.Sprint("burst", i), content: fresh(unevenSize(median))}
+	}
+	began := time.Now()
+	var writers errgroup.Group
+	for device, folder := range s.folders {
+		writers.Go(func() (err error) {
+			for i := device; i < count && err == nil; i += len(s.folders) {
+				err = saves[i].write(folder)
+			}
+			return err
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		return 0, err
+	}
+	arrived, err := allArrived(ctx, saves, s.folders)
+	return float64(count) / arrived.Sub(began).Seconds(), err
+}
