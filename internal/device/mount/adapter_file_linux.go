@@ -13,11 +13,19 @@ import (
 // openFlags are the flags of open that matter to the core.
 const openFlags = unix.O_ACCMODE | os.O_APPEND | os.O_CREATE | os.O_EXCL | os.O_TRUNC | os.O_SYNC
 
+// coherentDirectWrites is a protocol version from which the kernel drops cached
+// pages after a direct write, so that readers cannot be left with old bytes.
+const coherentDirectWrites = 45
+
 func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 	// A node's content changes only through the mount, so its pages stay good.
 	out.Fh, out.OpenFlags = uint64(handle), fuse.FOPEN_KEEP_CACHE
 	if flags&unix.O_ACCMODE == unix.O_RDONLY && flags&(unix.O_TRUNC|unix.O_CREAT) == 0 {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	// The core's own writes fill a page cache already. Skipping this one saves a copy.
+	if flags&unix.O_ACCMODE == unix.O_WRONLY && a.minorVersion.Load() >= coherentDirectWrites {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,11 +33,13 @@ type adapter struct {
 	core      *files.Core
 	processes *processes
 	owner     fuse.Owner
+	// minorVersion is the kernel's version of the protocol.
+	minorVersion atomic.Uint32
 }
 
 func newAdapter(ctx context.Context, core *files.Core, processes *processes) *adapter {
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
-	return &adapter{fuse.NewDefaultRawFileSystem(), ctx, core, processes, owner}
+	return &adapter{RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, owner: owner}
 }
 
 func status(err error) fuse.Status {

@@ -63,7 +63,7 @@ func (v *invalidator) signal() {
 	}
 }
 
-func (v *invalidator) run(l *loop) {
+func (v *invalidator) sendNotices(l *loop) {
 	defer close(v.stopped)
 	for {
 		select {
@@ -84,8 +84,8 @@ func (v *invalidator) run(l *loop) {
 	}
 }
 
-// drain returns once the notices queued so far have been sent.
-func (v *invalidator) drain(ctx context.Context) error {
+// drainNotices returns once the notices queued so far have been sent.
+func (v *invalidator) drainNotices(ctx context.Context) error {
 	done := make(chan struct{})
 	v.mu.Lock()
 	v.drained = append(v.drained, done)
@@ -101,7 +101,7 @@ func (v *invalidator) drain(ctx context.Context) error {
 	}
 }
 
-func (v *invalidator) stop() {
+func (v *invalidator) stopNotices() {
 	close(v.stopping)
 	<-v.stopped
 }

@@ -34,6 +34,7 @@ const (
 	opRead      = 15
 	opRelease   = 18
 	opFsync     = 20
+	opInit      = 26
 	opFsyncdir  = 30
 	opCreate    = 35
 	opInterrupt = 36
@@ -50,6 +51,7 @@ var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 type loop struct {
 	device   int // Non-blocking.
 	bell     int // An eventfd that wakes the reader.
+	adapter  *adapter
 	protocol *fuse.ProtocolServer
 
 	// turn is odd while the reader is answering. Whoever makes it even again
@@ -70,7 +72,7 @@ type loop struct {
 	workers  sync.WaitGroup
 }
 
-func startLoop(device int, protocol *fuse.ProtocolServer) (*loop, error) {
+func startLoop(device int, adapter *adapter) (*loop, error) {
 	if err := unix.SetNonblock(device, true); err != nil {
 		return nil, err
 	}
@@ -79,7 +81,7 @@ func startLoop(device int, protocol *fuse.ProtocolServer) (*loop, error) {
 		return nil, err
 	}
 	l := &loop{
-		device: device, bell: bell, protocol: protocol,
+		device: device, bell: bell, adapter: adapter, protocol: fuse.NewProtocolServer(adapter, &options),
 		watch:    make(chan struct{}, 1),
 		released: make(chan struct{}),
 		barriers: make(chan chan (<-chan struct{}), 64),
@@ -112,6 +114,8 @@ func (l *loop) serve(request, reply []byte) bool {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	var after chan struct{}
 	switch header.Opcode {
+	case opInit:
+		l.adapter.minorVersion.Store((*fuse.InitIn)(unsafe.Pointer(header)).Minor)
 	case opInterrupt:
 		// Declined for good: Go programs and shells are signalled all the
 		// time, and do not expect EINTR from a disk.

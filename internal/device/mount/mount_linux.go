@@ -13,6 +13,20 @@ import (
 	"vouch/internal/device/files"
 )
 
+var options = fuse.MountOptions{
+	Name:                     fsName,
+	MaxWrite:                 maxTransfer,
+	MaxBackground:            maxBackground,
+	ExplicitDataCacheControl: true,
+	EnableSymlinkCaching:     true,
+	// KILLPRIV_V2 spares a request before every write. No file here is setuid.
+	ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+	// Writes that bypassed the core would go unrecorded.
+	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	// The core recovers from a crash, but not from a half-made change.
+	PanicHandler: func(cause any) fuse.Status { panic(cause) },
+}
+
 // Mount is one mount point. It is the core's files.Kernel and files.Processes.
 type Mount struct {
 	*invalidator
@@ -37,25 +51,12 @@ func (m *Mount) Serve(core *files.Core) error {
 		return fmt.Errorf("mount %s: %w", m.dir, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	protocol := fuse.NewProtocolServer(newAdapter(ctx, core, m.processes), &fuse.MountOptions{
-		Name:                     fsName,
-		MaxWrite:                 maxTransfer,
-		MaxBackground:            maxBackground,
-		ExplicitDataCacheControl: true,
-		EnableSymlinkCaching:     true,
-		// KILLPRIV_V2 spares a request before every write. No file here is setuid.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
-		// Writes that bypassed the core would go unrecorded.
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-		// The core recovers from a crash, but not from a half-made change.
-		PanicHandler: func(cause any) fuse.Status { panic(cause) },
-	})
-	if m.loop, err = startLoop(device, protocol); err != nil {
+	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.processes)); err != nil {
 		cancel()
 		return errors.Join(err, detach(m.dir), unix.Close(device))
 	}
 	m.cancel = cancel
-	m.loop.workers.Go(func() { m.invalidator.run(m.loop) })
+	m.loop.workers.Go(func() { m.sendNotices(m.loop) })
 	if err := declinePolling(m.dir); err != nil {
 		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
 	}
@@ -80,7 +81,7 @@ func (m *Mount) Settle(ctx context.Context) error {
 	if err := m.loop.awaitReleases(ctx); err != nil {
 		return err
 	}
-	return m.invalidator.drain(ctx)
+	return m.drainNotices(ctx)
 }
 
 // Ended is closed when the mount stops serving, as after someone unmounts it.
@@ -91,11 +92,11 @@ func (m *Mount) Close() error {
 	m.cancel()
 	var err error
 	// The invalidator may be waiting for a lock that only an answer frees.
-	m.invalidator.stop()
+	m.stopNotices()
 	if m.loop.awaitReleases(context.Background()) == nil {
 		m.loop.stop()
 		err = detach(m.dir)
 	}
-	m.processes.close()
+	m.forgetThreads()
 	return errors.Join(err, m.loop.close())
 }

@@ -31,7 +31,7 @@ func newProcesses() *processes {
 	return &processes{stats: stats, owners: owners}
 }
 
-func (p *processes) close() {
+func (p *processes) forgetThreads() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stats.Purge()

@@ -1,0 +1,75 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const echo Call[string, []string] = "echo"
+
+// serve listens deeper than a socket's address can reach.
+func serve(t *testing.T, handler func(context.Context, string, *Stream) ([]string, error)) (state string, stop func()) {
+	t.Helper()
+	state = filepath.Join(t.TempDir(), strings.Repeat("deep", 50))
+	require.NoError(t, os.Mkdir(state, 0o700))
+	listener, err := Listen(state)
+	require.NoError(t, err)
+	mux := Mux{}
+	echo.Handle(mux, handler)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() { Serve(ctx, listener, mux); close(done) }()
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return state, stop
+}
+
+func TestCallCarriesBytesOutputAndErrors(t *testing.T) {
+	state, stop := serve(t, func(_ context.Context, name string, stream *Stream) ([]string, error) {
+		if name == "" {
+			return nil, errors.New("no name")
+		}
+		stream.Progress(1, 2)
+		_, err := stream.Write([]byte("output"))
+		return []string{name}, err
+	})
+	var output strings.Builder
+	var progress [2]int64
+	reply, err := echo.Do(t.Context(), state, "\xff\n", Watcher{&output, func(done, total int64) { progress = [2]int64{done, total} }})
+	require.NoError(t, err)
+	require.Equal(t, []string{"\xff\n"}, reply)
+	require.Equal(t, "output", output.String())
+	require.Equal(t, [2]int64{1, 2}, progress)
+
+	_, err = echo.Do(t.Context(), state, "", Watcher{})
+	require.EqualError(t, err, "no name")
+	_, err = Call[None, None]("newer").Do(t.Context(), state, false, Watcher{})
+	require.ErrorContains(t, err, "another version")
+
+	info, err := os.Stat(filepath.Join(state, socketName))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+	stop()
+	_, err = echo.Do(t.Context(), state, "x", Watcher{})
+	require.ErrorIs(t, err, ErrNotRunning)
+}
+
+func TestHangingUpCancelsTheHandler(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	cancelled := make(chan struct{})
+	state, _ := serve(t, func(ctx context.Context, _ string, _ *Stream) ([]string, error) {
+		hangUp()
+		<-ctx.Done()
+		close(cancelled)
+		return nil, ctx.Err()
+	})
+	_, err := echo.Do(ctx, state, "x", Watcher{})
+	require.ErrorIs(t, err, context.Canceled)
+	<-cancelled
+}
