@@ -31,7 +31,7 @@ func (r *Replica) takeReady(ready raft.Ready) {
 		r.record.Term, r.record.Vote, r.record.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		r.write.Install = r.offered
+		r.write.Install, r.installing = r.offered, true
 		r.restartLog(Position{r.offered.Term, r.offered.Index}, r.offered.Members)
 	}
 	if len(ready.Entries) > 0 {
@@ -140,7 +140,7 @@ func (r *Replica) issueWrite() {
 func (r *Replica) Written(w *Write) {
 	r.writing--
 	if w.Install != nil {
-		r.offered = nil
+		r.installing = false
 	}
 	r.release(w)
 }
@@ -194,7 +194,7 @@ func (r *Replica) trimLog() {
 	l := &r.log
 	l.evict(r.replicated, cacheBytes)
 	start := l.start().Index
-	if l.bytes < r.TruncateBytes || l.last.Index == start || r.offered != nil {
+	if l.bytes < r.TruncateBytes || l.last.Index == start || r.installing {
 		return
 	}
 	average := max(1, l.bytes/(l.last.Index-start))

@@ -94,7 +94,7 @@ func (r *Replica) inquire() {
 	if r.raft != nil && r.floor == (Position{}) && r.leader != raft.None {
 		return
 	}
-	if r.log.members == nil && r.caller == "" && !slices.Contains(r.placement.Servers, r.Self) {
+	if !r.hosted() && r.caller == "" {
 		return
 	}
 	peers := slices.Concat(r.finding.silent, r.finding.members.GetVoters(), r.placement.Servers, []string{r.caller})
@@ -139,6 +139,7 @@ func (r *Replica) considerReports() {
 		r.enter(f)
 	case f.floor.Before(r.floor): // Any finding made since the start is sound.
 		r.floor = f.floor
+		r.checkFloor()
 	}
 	if overridden {
 		r.overrideAt = 0

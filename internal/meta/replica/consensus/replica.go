@@ -62,6 +62,7 @@ type Replica struct {
 	inquiries     []report // To answer in the next Flush.
 	deferred      []addressed
 	offered       *wire.RaftSnapshotHeader
+	installing    bool
 	writing       int
 	newest        *Write // The last one issued.
 	applying      int
@@ -184,7 +185,7 @@ func (r *Replica) step(m *pb.Message) {
 // replica wants it, a Write installs it. It returns false if the replica cannot
 // decide yet, and the offer should be repeated.
 func (r *Replica) ReceiveSnapshot(from string, h *wire.RaftSnapshotHeader) bool {
-	if r.Flush(); r.raft == nil || r.applying > 0 || r.offered != nil {
+	if r.Flush(); r.raft == nil || r.applying > 0 || r.installing {
 		return false
 	}
 	r.names[idOf(from)], r.offered = from, h
@@ -192,9 +193,8 @@ func (r *Replica) ReceiveSnapshot(from string, h *wire.RaftSnapshotHeader) bool 
 		Type: pb.MsgSnap.Enum(), From: new(idOf(from)), To: new(r.id), Term: new(h.LeaderTerm),
 		Snapshot: snapshotAt(Position{h.Term, h.Index}, h.Members),
 	})
-	if r.Flush(); r.log.applied.Index != h.Index || r.log.members != h.Members {
-		r.offered = nil
-	}
+	r.Flush()
+	r.offered = nil
 	return true
 }
 
@@ -238,7 +238,7 @@ func (r *Replica) busy() bool { return r.writing > 0 || r.applying > 0 }
 
 // caughtUp reports whether all that was committed before this start is applied.
 func (r *Replica) caughtUp() bool {
-	return r.raft != nil && r.log.applied.Term >= r.firstTerm && r.offered == nil
+	return r.raft != nil && r.log.applied.Term >= r.firstTerm && !r.installing
 }
 
 func (r *Replica) hosted() bool {

@@ -51,7 +51,7 @@ type Disk struct {
 
 // Lock takes a data directory, creating it if need be.
 func Lock(files vfs.FS, dir string) (*Disk, error) {
-	if err := files.MkdirAll(dir, 0o700); err != nil {
+	if err := makeDirDurably(files, dir); err != nil {
 		return nil, err
 	}
 	lock, err := files.Lock(files.PathJoin(dir, "raft.lock"))
@@ -59,6 +59,20 @@ func Lock(files vfs.FS, dir string) (*Disk, error) {
 		return nil, fmt.Errorf("lock %s (is another server using it?): %w", dir, err)
 	}
 	return &Disk{files, dir, lock}, nil
+}
+
+func makeDirDurably(files vfs.FS, dir string) error {
+	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(makeDirDurably(files, files.PathDir(dir)), files.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	parent, err := files.OpenDir(files.PathDir(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // Close releases the directory.
