@@ -175,6 +175,8 @@ func (r *roster) invalidate(watched *wire.WatchReply) (changed []*device) {
 	for _, name := range watched.ChangedDevices {
 		changed = append(changed, r.devices[name]...)
 	}
+	// A token has no access to lose, and its own enrolment must not cut it off before the reply.
+	changed = slices.DeleteFunc(changed, func(d *device) bool { return d.peer.Role != identity.Device })
 	for _, d := range changed {
 		d.changes.Add(1)
 	}

@@ -1,0 +1,204 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blocks"
+	"vouch/internal/gateway"
+	"vouch/internal/identity"
+	"vouch/internal/meta"
+	"vouch/internal/meta/control"
+	"vouch/internal/meta/metaclient"
+	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
+)
+
+// patience is far longer than anything should take: these tests check what happens, not how fast.
+const patience = 40 * time.Second
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// cluster is real servers in this process, on loopback.
+type cluster struct {
+	rpctest.Trust
+	t        *testing.T
+	ctx      context.Context
+	servers  []*wire.Server
+	gateways []*gatewayNode
+	admin    *metaclient.Client
+	folder   uint64
+}
+
+type gatewayNode struct {
+	address  string
+	metrics  *prometheus.Registry
+	upstream *cable // To the other servers.
+	stop     func()
+}
+
+type server interface {
+	Register(*rpc.Mux)
+	Run(context.Context) error
+	Ready() error
+}
+
+func startCluster(t *testing.T, limits gateway.Limits) *cluster {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	t.Cleanup(cancel)
+	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx}
+	var listeners []net.Listener
+	var seeds []string
+	for i, role := range strings.Fields("meta meta meta block block block gateway gateway") {
+		listeners = append(listeners, rpctest.Listen(t))
+		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: fmt.Sprint(i)})
+		if role == "meta" {
+			seeds = append(seeds, c.servers[i].Address)
+		}
+	}
+	founding, err := control.Found(c.servers, 2)
+	require.NoError(t, err)
+	var started []server
+	for i, spec := range c.servers {
+		dialer, node := c.Dialer(identity.Role(spec.Role), spec.Name), &gatewayNode{address: spec.Address}
+		var s server
+		switch spec.Role {
+		case "meta":
+			s, err = meta.Open(meta.Config{Name: spec.Name, Dir: t.TempDir(), Founding: founding, Seeds: seeds, Authority: c.Authority, Dialer: dialer, Logger: quiet})
+		case "block":
+			s, err = blocks.Open(blocks.Config{Name: spec.Name, Dir: t.TempDir(), Seeds: seeds, Dialer: dialer, Logger: quiet})
+		default:
+			node.metrics, node.upstream = prometheus.NewRegistry(), &cable{}
+			dialer.Network = node.upstream.dial
+			s, err = gateway.Open(gateway.Config{Name: spec.Name, Seeds: seeds, Dialer: dialer, Limits: limits, Logger: quiet, Registerer: node.metrics})
+			c.gateways = append(c.gateways, node)
+		}
+		require.NoError(t, err)
+		node.stop, started = run(t, s, listeners[i], dialer.Credentials), append(started, s)
+	}
+	for _, s := range started {
+		c.eventually(func() bool { return s.Ready() == nil })
+	}
+	c.admin = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: c.Dialer(identity.Admin, "admin")})
+	t.Cleanup(c.admin.Close)
+	c.folder = c.change(&wire.Change{CreateFolders: []string{"shared"}}).Folders[0].Id
+	return c
+}
+
+func run(t *testing.T, s server, listener net.Listener, credentials *identity.Credentials) (stop func()) {
+	var mux rpc.Mux
+	s.Register(&mux)
+	stopServing := rpctest.Serve(t, listener, credentials, &mux)
+	stopRunning := background(t, func(ctx context.Context) { _ = s.Run(ctx) })
+	return func() { stopServing(); stopRunning() }
+}
+
+func background(t *testing.T, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func (c *cluster) change(change *wire.Change) *wire.ChangeReply {
+	reply, err := c.admin.Change(c.ctx, change)
+	require.NoError(c.t, err)
+	return reply
+}
+
+func (c *cluster) permit(device string, permission wire.Permission) {
+	c.change(&wire.Change{Memberships: []*wire.Membership{{Folder: "shared", Device: device, Permission: permission}}})
+}
+
+func (c *cluster) head() uint64 {
+	reply, err := c.admin.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{c.folder}})
+	require.NoError(c.t, err)
+	return reply.Heads[0].GetSeq()
+}
+
+func (c *cluster) eventually(condition func() bool) {
+	c.t.Helper()
+	require.Eventually(c.t, condition, patience, 5*time.Millisecond)
+}
+
+// count sums a gateway's counter or gauge over its labels.
+func (g *gatewayNode) count(name string) (sum int) {
+	families, _ := g.metrics.Gather()
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "vouch_gateway_"+name {
+				sum += int(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+			}
+		}
+	}
+	return sum
+}
+
+// cable is a node's network. It counts bytes, and can stall or refuse some addresses.
+type cable struct {
+	sent, received atomic.Int64
+	stalled        atomic.Pointer[func(address string) bool]
+	only           atomic.Pointer[string]
+}
+
+func (c *cable) stall(which func(address string) bool) { c.stalled.Store(&which) }
+
+func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
+	if only := c.only.Load(); only != nil && *only != address {
+		return nil, net.ErrClosed
+	}
+	conn, err := rpc.DialTCP(ctx, address)
+	return &cabled{Conn: conn, cable: c, address: address}, err
+}
+
+type cabled struct {
+	net.Conn
+	cable   *cable
+	address string
+	closed  atomic.Bool
+}
+
+func (c *cabled) wait() {
+	for stalled := c.cable.stalled.Load(); stalled != nil && (*stalled)(c.address) && !c.closed.Load(); stalled = c.cable.stalled.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (c *cabled) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.wait()
+	c.cable.received.Add(int64(n))
+	return n, err
+}
+
+func (c *cabled) Write(b []byte) (int, error) {
+	c.wait()
+	c.cable.sent.Add(int64(len(b)))
+	return c.Conn.Write(b)
+}
+
+func (c *cabled) Close() error {
+	c.closed.Store(true)
+	return c.Conn.Close()
+}
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
