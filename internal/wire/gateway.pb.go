@@ -705,6 +705,7 @@ type GetBlockRequest struct {
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"` // Catch-up and repair give way to live saves.
 	Base          []byte                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`              // A block that the device holds. The reply may be a patch to it.
+	Size          uint32                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`             // The block's length, which spares a small one a bulk connection. Zero if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +766,13 @@ func (x *GetBlockRequest) GetBase() []byte {
 		return x.Base
 	}
 	return nil
+}
+
+func (x *GetBlockRequest) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // Wanted names blocks that have no good copy on a server.
@@ -1320,14 +1328,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12\x16\n" +
-	"\x06device\x18\x06 \x01(\tR\x06device\"q\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\"\x85\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1e\n" +
 	"\n" +
 	"background\x18\x03 \x01(\bR\n" +
 	"background\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\fR\x04base\"8\n" +
+	"\x04base\x18\x04 \x01(\fR\x04base\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\rR\x04size\"8\n" +
 	"\x06Wanted\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\":\n" +

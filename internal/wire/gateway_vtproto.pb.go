@@ -314,6 +314,7 @@ func (m *GetBlockRequest) CloneVT() *GetBlockRequest {
 	r := new(GetBlockRequest)
 	r.Folder = m.Folder
 	r.Background = m.Background
+	r.Size = m.Size
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -954,6 +955,9 @@ func (this *GetBlockRequest) EqualVT(that *GetBlockRequest) bool {
 		return false
 	}
 	if string(this.Base) != string(that.Base) {
+		return false
+	}
+	if this.Size != that.Size {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1930,6 +1934,11 @@ func (m *GetBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Size != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Base) > 0 {
 		i -= len(m.Base)
 		copy(dAtA[i:], m.Base)
@@ -2750,6 +2759,9 @@ func (m *GetBlockRequest) SizeVT() (n int) {
 	l = len(m.Base)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Size != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4585,6 +4597,25 @@ func (m *GetBlockRequest) UnmarshalVT(dAtA []byte) error {
 				m.Base = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
+			}
+			m.Size = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Size |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7604,6 +7635,25 @@ func (m *GetBlockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Base = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
+			}
+			m.Size = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Size |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
