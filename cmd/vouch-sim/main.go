@@ -14,6 +14,13 @@ import (
 var commands = []func() *cobra.Command{
 	// Keep this list in alphabetical order.
 	benchCommand,
+	checkCommand,
+	deviceCommand,
+	loadCommand,
+	machineCommand,
+	prepareCommand,
+	runCommand,
+	serverCommand,
 }
 
 func main() {

@@ -73,6 +73,7 @@ type Timing struct {
 	// Queued means that its own device was away. ToLast runs from its return.
 	Queued bool
 	Full   bool // A full device made it.
+	Racing bool
 }
 
 // Race is how one round of racers on one file ended.
@@ -211,7 +212,7 @@ func (q *inquiry) timeSaves() {
 		}
 		timing := Timing{
 			Due: save.Due, Committed: Never, Lag: save.Started.Sub(save.Due), ToLast: Infinite,
-			Kind: save.Kind, Size: save.Size, Members: int32(len(q.folder.Members)), Full: !save.light(),
+			Kind: save.Kind, Size: save.Size, Members: int32(len(q.folder.Members)), Full: !save.light(), Racing: save.Race != 0,
 		}
 		if q.landed[i] != unmatched {
 			e, from := &q.entries[q.landed[i]], save.Due

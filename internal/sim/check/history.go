@@ -80,7 +80,7 @@ type Save struct {
 	Finished     Time // Fsynced and closed. Unset if it failed, or the power did.
 
 	// Only a light device knows its op, and what it was told.
-	Op     wire.ID
+	Op     wire.ID // Or the revision that it was told the op became.
 	Told   Time
 	Result wire.Outcome_Result
 	Seq    uint32

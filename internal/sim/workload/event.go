@@ -61,6 +61,9 @@ func (k EventKind) needsDisk() bool   { return k == BitFlip || k == RewindTime |
 // HitsServers reports whether events of this kind have a role.
 func (k EventKind) HitsServers() bool { return slices.Contains(serverEvents, k) }
 
+// HarmsDevices reports whether an event's victims are devices that it harms.
+func (k EventKind) HarmsDevices() bool { return k.hitsDevices() && k != Race }
+
 // Disconnects reports whether a device that is hit is away while it lasts.
 func (k EventKind) Disconnects() bool { return k == PowerCut || k == StaleIndex || k == Offline }
 

@@ -167,3 +167,6 @@ func (p *Plan) drawContent(rng *rand.Rand, sizes lottery) Content {
 func (p *Plan) isDark(device int, at time.Duration) bool {
 	return slices.ContainsFunc(p.dark[device], func(h Hit) bool { return h.From <= at && at < h.To })
 }
+
+// FolderName names a folder on the servers.
+func FolderName(folder int) string { return fmt.Sprint("folder", folder) }

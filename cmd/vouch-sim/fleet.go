@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/cli/cliutil"
+	"vouch/internal/sim/fleet"
+	"vouch/internal/sim/report"
+	"vouch/internal/sim/workload"
+)
+
+// fullPerCore bounds the full devices that a workload gets without asking.
+const fullPerCore = 16
+
+// workloadFlags adapt a workload file to the machines at hand.
+type workloadFlags struct {
+	scale float64
+	full  int
+}
+
+func (f *workloadFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply devices, folders, save rate and device-event counts")
+	cmd.Flags().IntVar(&f.full, "full", -1, "how many devices are full, whatever the workload says")
+}
+
+func (f *workloadFlags) load(path string, machines int) (workload.Workload, error) {
+	if !(f.scale > 0 && f.scale <= 1e6) {
+		return workload.Workload{}, cliutil.Usagef("--scale must be above 0, not %g", f.scale)
+	}
+	w, err := workload.Load(path)
+	if err != nil {
+		return w, err
+	}
+	if w = w.Scale(f.scale); f.full >= 0 {
+		w.Full = &f.full
+	}
+	w = w.ChooseFull(machines * fullPerCore * max(runtime.NumCPU(), 4))
+	if err := w.Check(); err != nil {
+		return w, fmt.Errorf("%s, as scaled: %w", path, err)
+	}
+	return w, nil
+}
+
+func runCommand() *cobra.Command {
+	var flags workloadFlags
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD.toml --dir DIR",
+		Short: "Start a cluster and a fleet on this machine, play a workload and check every promise",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags.add(cmd)
+	dir, asJSON := dirFlag(cmd), cliutil.JSONFlag(cmd)
+	metas := cmd.Flags().Int("meta", 3, "metadata servers")
+	blocks := cmd.Flags().Int("block", 4, "block servers")
+	gateways := cmd.Flags().Int("gateway", 0, "gateways (default: one for every 5,000 devices, and at least two)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *metas < 1 || *blocks < 2 || *gateways < 0 {
+			return cliutil.Usagef("a cluster needs at least one metadata server, two block servers and one gateway")
+		}
+		w, err := flags.load(args[0], 1)
+		if err != nil {
+			return err
+		}
+		if *gateways == 0 {
+			*gateways = max(fleet.ProcessesFor(w.Devices), 2)
+		}
+		layout, err := fleet.OnOneMachine(w, *metas, *blocks, *gateways)
+		if err != nil {
+			return err
+		}
+		kit := filepath.Join(*dir, "kit")
+		if err := fleet.Claim(*dir); err != nil {
+			return err
+		}
+		if err := layout.Prepare(kit); err != nil {
+			return err
+		}
+		return playMachine(cmd, kit, fleet.Loopback, *dir, *asJSON)
+	}
+	return cmd
+}
+
+func dirFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("dir", "", "an empty directory for data, logs and the report")
+	_ = cmd.MarkFlagRequired("dir") // It exists.
+	return dir
+}
+
+func prepareCommand() *cobra.Command {
+	var flags workloadFlags
+	var hosts fleet.Hosts
+	cmd := &cobra.Command{
+		Use:   "prepare WORKLOAD.toml --dir KIT --meta HOSTS --block HOSTS --gateway HOSTS --load HOSTS",
+		Short: "Write the kit that many machines need to play one workload",
+		Long:  "Write the kit that many machines need to play one workload. Copy it to each, and run\n`vouch-sim machine` there. Name a host twice to give it two processes.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags.add(cmd)
+	dir := dirFlag(cmd)
+	for name, list := range map[string]*[]string{"meta": &hosts.Meta, "block": &hosts.Block, "gateway": &hosts.Gateway, "load": &hosts.Load} {
+		cmd.Flags().StringSliceVar(list, name, nil, "the host of each "+name+" process")
+	}
+	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
+	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
+	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with `vouch-sim server KIT/NAME/server.toml`")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
+			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
+		}
+		w, err := flags.load(args[0], len(hosts.Load))
+		if err != nil {
+			return err
+		}
+		layout := fleet.OnHosts(w, hosts, *port)
+		layout.OwnServers, layout.Cluster.Shards = *own, *shards
+		return layout.Prepare(*dir)
+	}
+	return cmd
+}
+
+func machineCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "machine KIT HOST --dir DIR",
+		Short: "Play one host's share of a prepared run; the first load host prints the report",
+		Args:  cobra.ExactArgs(2),
+	}
+	dir, asJSON := dirFlag(cmd), cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := fleet.Claim(*dir); err != nil {
+			return err
+		}
+		return playMachine(cmd, args[0], args[1], *dir, *asJSON)
+	}
+	return cmd
+}
+
+func playMachine(cmd *cobra.Command, kitDir, host, dir string, asJSON bool) error {
+	kit, err := fleet.OpenKit(kitDir)
+	if err != nil {
+		return err
+	}
+	if err := fleet.RunMachine(cmd.Context(), kit, host, dir, cmd.ErrOrStderr()); err != nil || !kit.Leads(host) {
+		return err
+	}
+	return judge(cmd, kit, dir, asJSON)
+}
+
+func checkCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "check DIR", Short: "Check a finished run's history again, and print its report", Args: cobra.ExactArgs(1)}
+	kitDir, asJSON := cmd.Flags().String("kit", "", "the run's kit (default DIR/kit)"), cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		kit, err := fleet.OpenKit(cmp.Or(*kitDir, filepath.Join(args[0], "kit")))
+		if err != nil {
+			return err
+		}
+		return judge(cmd, kit, args[0], *asJSON)
+	}
+	return cmd
+}
+
+// judge checks a run's records, and writes its report in every form.
+func judge(cmd *cobra.Command, kit *fleet.Kit, dir string, asJSON bool) error {
+	records, err := report.ReadRecords(filepath.Join(dir, fleet.RecordsDir))
+	if err != nil {
+		return err
+	}
+	r := report.Build(kit.Plan, records, kit.OwnServers)
+	writeJSON, show := func(w io.Writer) error { return cliutil.PrintJSON(w, r) }, r.WriteText
+	if asJSON {
+		show = writeJSON
+	}
+	page := filepath.Join(dir, "report.html")
+	err = errors.Join(show(cmd.OutOrStdout()), writeFile(filepath.Join(dir, "report.json"), writeJSON), writeFile(page, r.WriteHTML))
+	fmt.Fprintln(cmd.ErrOrStderr(), "Latency over time:", page)
+	if len(r.Violations) > 0 {
+		err = errors.Join(err, errors.New(r.Violations[0]))
+	}
+	return err
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"vouch/internal/sim/fleet"
+	"vouch/internal/sim/fleet/full"
+)
+
+// These are the processes that a run starts for itself.
+
+func serverCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "server SETTINGS", Short: "Run one server of a kit", Args: cobra.ExactArgs(1)}
+	supervised := cmd.Flags().Bool("supervised", false, "end with standard input")
+	partitionable := cmd.Flags().Bool("partitionable", false, "let standard input cut the network")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var orders io.Reader
+		if *supervised {
+			orders = cmd.InOrStdin()
+		}
+		return fleet.RunServer(cmd.Context(), args[0], orders, *partitionable)
+	}
+	return cmd
+}
+
+func loadCommand() *cobra.Command {
+	return &cobra.Command{Use: "load KIT INDEX DIR", Hidden: true, Args: cobra.ExactArgs(3), RunE: func(cmd *cobra.Command, args []string) error {
+		index, err := strconv.Atoi(args[1])
+		if err != nil {
+			return err
+		}
+		kit, err := fleet.OpenKit(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		go func() {
+			defer cancel()
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // It ends with the parent.
+		}()
+		return fleet.RunLoad(ctx, kit, index, args[2])
+	}}
+}
+
+func deviceCommand() *cobra.Command {
+	return &cobra.Command{Use: full.Command, Hidden: true, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		return full.Main(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+	}}
+}

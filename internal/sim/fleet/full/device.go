@@ -1,0 +1,245 @@
+package full
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"vouch/internal/disk"
+	"vouch/internal/identity"
+	"vouch/internal/sim/check"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/fleet/child"
+	"vouch/internal/sim/workload"
+)
+
+// Command is the subcommand that must run Main.
+const Command = "device"
+
+func stateDir(dir string) string { return filepath.Join(dir, "state") }
+
+// Config describes one full device.
+type Config struct {
+	Setup
+	Credentials *identity.Credentials
+	Recorder    *check.Recorder
+	// OnStart hears of each process, and OnCrash of one that ended unbidden.
+	OnStart func(pid int)
+	OnCrash func(error)
+}
+
+// Device runs a full device's process, through all its lives. Suffer and
+// Recover must not overlap each other; everything else may.
+type Device struct {
+	Config
+	oldIndex *faultdisk.Snapshot
+	stale    bool // The index is to be rolled back before the next life.
+	// How many events keep it switched off, and offline.
+	dark, offline int
+
+	mu       sync.Mutex
+	life     *life
+	waiting  []order // For the process, or for the next one.
+	sending  bool
+	receipts int
+	asked    map[int]chan struct{}
+}
+
+type life struct {
+	*child.Process
+	orders *gob.Encoder
+	ending bool // Guarded by Device.mu.
+}
+
+// New returns a device that has not started.
+func New(cfg Config) *Device { return &Device{Config: cfg, asked: map[int]chan struct{}{}} }
+
+// Start gives the device its directory and its first life.
+func (d *Device) Start(context.Context) error {
+	if err := os.MkdirAll(stateDir(d.Dir), 0o700); err != nil {
+		return err
+	}
+	if err := d.Credentials.Save(d.Dir); err != nil {
+		return err
+	}
+	return d.spawn()
+}
+
+func (d *Device) spawn() error {
+	process, err := child.Start(filepath.Join(d.Dir, "log"), d.listen, Command)
+	if err != nil {
+		return err
+	}
+	d.OnStart(process.PID())
+	l := &life{Process: process, orders: gob.NewEncoder(process.In)}
+	if err := l.orders.Encode(d.Setup); err != nil {
+		return err
+	}
+	d.Life++
+	go func() {
+		if <-process.Exited; process.Failure() != nil {
+			d.OnCrash(fmt.Errorf("device %d: %w", d.Number, process.Failure()))
+		}
+	}()
+	d.mu.Lock()
+	d.life = l
+	d.mu.Unlock()
+	d.give()
+	return nil
+}
+
+func (d *Device) listen(out io.Reader) {
+	decoder := gob.NewDecoder(out)
+	for n := (note{}); decoder.Decode(&n) == nil; n = (note{}) {
+		if n.History != nil {
+			d.Recorder.Record(func(h *check.History) { h.Merge(n.History) })
+		}
+		d.mu.Lock()
+		if answered := d.asked[n.Receipt]; answered != nil {
+			close(answered)
+			delete(d.asked, n.Receipt)
+		}
+		d.mu.Unlock()
+	}
+}
+
+// give queues orders, so that a slow device holds up nobody else's saves.
+func (d *Device) give(orders ...order) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.waiting = append(d.waiting, orders...); !d.sending {
+		d.sending = true
+		go d.sendWaiting()
+	}
+}
+
+func (d *Device) sendWaiting() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for len(d.waiting) > 0 && !d.life.ending {
+		o, l := d.waiting[0], d.life
+		d.waiting, l.ending = d.waiting[1:], switchesOff(o.Suffer)
+		d.mu.Unlock()
+		_ = l.orders.Encode(o) // OnCrash tells of a process that is gone.
+		d.mu.Lock()
+	}
+	d.sending = false
+}
+
+func switchesOff(kind workload.EventKind) bool {
+	return kind == workload.PowerCut || kind == workload.StaleIndex
+}
+
+func (d *Device) current() *life {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.life
+}
+
+// Save has the application make a save. It does not wait.
+func (d *Device) Save(save workload.Save, due check.Time) { d.give(order{Save: save, Due: due}) }
+
+// BackUpIndex copies the index, for a stale_index event to bring back.
+func (d *Device) BackUpIndex() error {
+	return d.onDisk(func(state *faultdisk.Disk) (err error) {
+		for range 5 { // A file can vanish while the client runs.
+			if d.oldIndex, err = state.Snapshot("index"); err == nil {
+				break
+			}
+		}
+		return err
+	})
+}
+
+func (d *Device) onDisk(act func(*faultdisk.Disk) error) error {
+	state, err := disk.Open(stateDir(d.Dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(act(faultdisk.New(state, 0)), state.Close())
+}
+
+// Suffer begins an event.
+func (d *Device) Suffer(kind workload.EventKind) {
+	d.stale = d.stale || kind == workload.StaleIndex
+	if kind == workload.Offline {
+		d.offline++
+	}
+	if switchesOff(kind) {
+		if d.dark++; d.dark > 1 {
+			return
+		}
+	}
+	d.give(order{Suffer: kind})
+}
+
+// Recover ends an event.
+func (d *Device) Recover(kind workload.EventKind) {
+	if kind == workload.Offline {
+		if d.offline--; d.offline == 0 {
+			d.give(order{Resume: true})
+		}
+	}
+	if !switchesOff(kind) {
+		return
+	}
+	if d.dark--; d.dark == 0 {
+		if err := d.restart(); err != nil {
+			d.OnCrash(fmt.Errorf("restart device %d: %w", d.Number, err))
+		}
+	}
+}
+
+func (d *Device) restart() error {
+	<-d.current().Exited
+	if d.stale {
+		if err := d.onDisk(func(state *faultdisk.Disk) error { return state.Restore(d.oldIndex) }); err != nil {
+			return err
+		}
+	}
+	if d.stale = false; d.offline > 0 {
+		d.give(order{Suffer: workload.Offline})
+	}
+	return d.spawn()
+}
+
+var errEnded = errors.New("the device's process ended")
+
+func (d *Device) ask(ctx context.Context, q question) error {
+	answered := make(chan struct{})
+	d.mu.Lock()
+	d.receipts++
+	receipt, l := d.receipts, d.life
+	d.asked[receipt] = answered
+	d.mu.Unlock()
+	d.give(order{Ask: q, Receipt: receipt})
+	select {
+	case <-answered:
+		return nil
+	case <-l.Exited:
+		return errEnded
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Flush returns once every save so far is acknowledged.
+func (d *Device) Flush(ctx context.Context) error { return d.Sync(ctx) }
+
+// Sync is Flush, and also waits for every revision acknowledged before the call.
+func (d *Device) Sync(ctx context.Context) error { return d.ask(ctx, askSync) }
+
+// Inspect records what every file and the quarantine hold.
+func (d *Device) Inspect(ctx context.Context) error { return d.ask(ctx, askInspect) }
+
+// Close ends the process, and returns once its last records are in.
+func (d *Device) Close() {
+	if l := d.current(); l != nil {
+		l.Stop()
+	}
+}

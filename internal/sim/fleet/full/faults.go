@@ -1,0 +1,89 @@
+package full
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/workload"
+)
+
+// suffer carries out an event, and reports whether it ends the process.
+func (p *process) suffer(kind workload.EventKind) (over bool, _ error) {
+	switch kind {
+	case workload.PowerCut:
+		return true, errors.Join(p.tear(), p.disk.CutPower())
+	case workload.StaleIndex:
+		p.disk.Kill()
+		return true, p.disk.Settle()
+	case workload.Offline:
+		p.client.Pause()
+	case workload.RewindTime:
+		p.skew.Add(-int64(rewindBy))
+		return false, p.disk.ShiftTimes(".", -rewindBy)
+	case workload.BitFlip:
+		return false, p.flipBit()
+	}
+	return false, nil
+}
+
+func (p *process) anyFolder() (int, bool) {
+	folders := slices.Sorted(maps.Values(p.Folders))
+	if len(folders) == 0 {
+		return 0, false
+	}
+	return folders[p.rand.IntN(len(folders))], true
+}
+
+// tear leaves some files truncated and half written, for the power cut to find.
+func (p *process) tear() error {
+	folder, ok := p.anyFolder()
+	if !ok {
+		return nil
+	}
+	a, err := p.launch(folder)
+	if err != nil {
+		return err
+	}
+	names, err := a.list()
+	for i, pick := range p.rand.Perm(len(names))[:min(len(names), tornFiles)] {
+		f, openErr := a.open(names[pick], os.O_WRONLY|os.O_TRUNC)
+		if openErr != nil {
+			continue // Someone has just moved it.
+		}
+		half := workload.Content{Size: min(f.attr.Size/2+16, 1<<20), Seed: p.rand.Uint64()}
+		if err = errors.Join(err, f.write(half.Block(0), 0)); i == 0 {
+			err = errors.Join(err, a.core.Sync(f.handle))
+		}
+	}
+	return err
+}
+
+// flipBit damages a stored file. Half the time an application then reads it;
+// otherwise it waits for a later save, or for the last reading of the run.
+func (p *process) flipBit() error {
+	folder, ok := p.anyFolder()
+	if !ok {
+		return nil
+	}
+	names, err := p.disk.Files(path.Join("files", workload.FolderName(folder)))
+	if len(names) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	name := names[p.rand.IntN(len(names))]
+	p.keep(filepath.Join(stateDir(p.Dir), name), true)
+	_, err = p.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: faultdisk.Anywhere})
+	if err != nil && !errors.Is(err, faultdisk.ErrNothingToDamage) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("flip a bit: %w", err)
+	}
+	if p.rand.IntN(2) == 0 {
+		p.spotCheck(arrival{folder, path.Base(name)})
+	}
+	return nil
+}

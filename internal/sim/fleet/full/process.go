@@ -1,0 +1,312 @@
+// Package full is a simulated device that runs the whole client, in a process
+// of its own, on real files behind a faulty disk. A simulated application calls
+// the client's file system directly, so no mount is needed.
+package full
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/device"
+	"vouch/internal/device/files"
+	"vouch/internal/disk"
+	"vouch/internal/identity"
+	"vouch/internal/sim/check"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/workload"
+	"vouch/internal/wire"
+)
+
+const (
+	// SyncDelay is what a sync costs. Devices that share a machine would not share its disk in real life.
+	SyncDelay = time.Millisecond
+
+	reportInterval = time.Second
+	rewindBy       = 400 * 24 * time.Hour
+	// Files up to this size are read as they arrive. The rest are read at the end.
+	spotCheckBytes = 16 << 20
+	tornFiles      = 2
+)
+
+// Setup is what a device's process is told first.
+type Setup struct {
+	Number   int
+	Life     uint16
+	Seed     uint64
+	Dir      string
+	Gateways []string
+	Folders  map[uint64]int // Numbers by id.
+	Offset   time.Duration  // As for check.Recorder.
+}
+
+// order is one instruction to the process. They are carried out in order.
+type order struct {
+	Save    workload.Save
+	Due     check.Time
+	Suffer  workload.EventKind
+	Resume  bool
+	Ask     question
+	Receipt int // Sent back once the question is answered.
+}
+
+type question int
+
+const (
+	askSync question = iota + 1
+	askInspect
+)
+
+// note is what the process sends back.
+type note struct {
+	History *check.History
+	Receipt int
+}
+
+// process is one life of a device.
+type process struct {
+	Setup
+	ctx       context.Context
+	rand      *rand.Rand
+	disk      *faultdisk.Disk
+	client    *device.Device
+	recorder  check.Recorder
+	processes processes
+	skew      atomic.Int64
+	arrivals  chan arrival
+	racers    map[string]*app
+
+	sending sync.Mutex
+	notes   *gob.Encoder
+}
+
+type arrival struct {
+	folder int
+	name   string
+}
+
+// Main is a device's process. It ends with its input, or with a power cut.
+func Main(ctx context.Context, in io.Reader, out io.Writer) error {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)) // Hundreds of these share a machine.
+	p := &process{ctx: ctx, notes: gob.NewEncoder(out), arrivals: make(chan arrival, 256), racers: map[string]*app{}}
+	decoder := gob.NewDecoder(in)
+	if err := decoder.Decode(&p.Setup); err != nil {
+		return err
+	}
+	if err := p.boot(); err != nil {
+		return err
+	}
+	defer p.send(0)
+	orders := make(chan order)
+	go func() {
+		defer close(orders)
+		for o := (order{}); decoder.Decode(&o) == nil; o = (order{}) {
+			orders <- o
+		}
+	}()
+	for reports := time.Tick(reportInterval); ; {
+		select {
+		case o, more := <-orders:
+			if !more {
+				return nil
+			}
+			if over, err := p.obey(o); over || err != nil {
+				return err
+			}
+		case a := <-p.arrivals:
+			p.spotCheck(a)
+		case <-reports:
+			p.send(0)
+		}
+	}
+}
+
+func (p *process) boot() error {
+	p.rand, p.recorder.Offset = rand.New(rand.NewPCG(p.Seed, uint64(p.Number)<<16|uint64(p.Life))), p.Offset
+	p.processes.alive = map[files.Process]bool{}
+	credentials, err := identity.LoadCredentials(p.Dir)
+	if err != nil {
+		return err
+	}
+	state, err := disk.Open(stateDir(p.Dir))
+	if err != nil {
+		return err
+	}
+	p.disk = faultdisk.New(state, p.rand.Uint64())
+	p.disk.SyncDelay = SyncDelay
+	p.client, err = device.Open(device.Config{
+		Disk: p.disk.Boot(), Credentials: credentials, Gateways: p.Gateways, Processes: &p.processes,
+		Clock: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
+	})
+	return err
+}
+
+func (p *process) send(receipt int) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	_ = p.notes.Encode(note{p.recorder.Take(), receipt}) // Without a parent, the input ends too.
+}
+
+func (p *process) saw(folder uint64, step check.Step, seq uint64, print uint32) {
+	p.recorder.Saw(p.Folders[folder], check.Sighting{Device: int32(p.Number), Life: p.Life, Step: step, Seq: uint32(seq), Print: print})
+}
+
+// Learned implements files.Observer.
+func (p *process) Learned(folder uint64, r *wire.Revision) {
+	p.saw(folder, check.Learned, r.Seq, check.Print(r))
+}
+
+// Snapshotted implements files.Observer.
+func (p *process) Snapshotted(folder uint64, at *wire.Cursor) {
+	p.saw(folder, check.Skipped, at.GetSeq(), 0)
+}
+
+// Shown implements files.Observer.
+func (p *process) Shown(folder uint64, r *wire.Revision) {
+	p.saw(folder, check.Shown, r.Seq, check.Print(r))
+	if !r.Deleted && r.Content.GetSize() <= spotCheckBytes {
+		select {
+		case p.arrivals <- arrival{p.Folders[folder], string(r.Place.Name)}:
+		default:
+		}
+	}
+}
+
+func (p *process) obey(o order) (over bool, err error) {
+	switch {
+	case o.Ask == askSync:
+		go p.sync(o.Receipt)
+	case o.Ask == askInspect:
+		defer p.send(o.Receipt)
+		return false, p.inspect()
+	case o.Resume:
+		p.client.Resume()
+	case o.Suffer != "":
+		return p.suffer(o.Suffer)
+	default:
+		return false, p.save(o.Save, o.Due)
+	}
+	return false, nil
+}
+
+func (p *process) launch(folder int) (*app, error) {
+	attr, err := p.client.Core().Resolve(workload.FolderName(folder))
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", workload.FolderName(folder), err)
+	}
+	return &app{ctx: p.ctx, core: p.client.Core(), process: p.processes.start(), folder: attr.Node}, nil
+}
+
+func (p *process) quit(a *app) {
+	a.core.Forget(a.folder, 1)
+	p.processes.end(a.process)
+}
+
+func tempName(save workload.Save) string {
+	return fmt.Sprintf("%s.%x%s", save.Name, save.Content.Seed, check.TempSuffix)
+}
+
+func (p *process) save(save workload.Save, due check.Time) (err error) {
+	a, started := p.racers[save.Name], p.recorder.Now()
+	if delete(p.racers, save.Name); a == nil {
+		if a, err = p.launch(save.Folder); err != nil {
+			return err
+		}
+	}
+	if save.Kind == workload.Open {
+		p.racers[save.Name] = a
+		a.base, _ = a.read(save.Name) // If this fails, the save reads again.
+		return nil
+	}
+	defer p.quit(a)
+	save = save.Adapt(a.has)
+	record := check.Save{Device: int32(p.Number), Kind: save.Kind, Name: save.Target(), Race: int32(save.Race), Due: due, Started: started}
+	if err := a.perform(save, &record); err != nil {
+		slog.Warn("a save failed", "kind", save.Kind, "folder", save.Folder, "name", save.Name, "error", err)
+	} else {
+		record.Finished = p.recorder.Now()
+	}
+	p.recorder.Saved(save.Folder, record)
+	return nil
+}
+
+// spotCheck reads a file as an application would, for the checker to judge.
+func (p *process) spotCheck(at arrival) {
+	a, err := p.launch(at.folder)
+	if err != nil {
+		return
+	}
+	defer p.quit(a)
+	if digest, err := a.read(at.name); err == nil { // It may be gone already.
+		p.recorder.Read(at.folder, check.Read{Device: int32(p.Number), Name: at.name, Content: digest})
+	}
+}
+
+// sync answers once every earlier save is acknowledged and every earlier revision is here.
+func (p *process) sync(receipt int) {
+	core := p.client.Core()
+	for ; p.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if len(core.Subscriptions()) < len(p.Folders) || p.client.Wait(p.ctx) != nil {
+			continue
+		}
+		// What was learned before a wait is applied after it.
+		if learned := core.Subscriptions(); p.client.Wait(p.ctx) == nil {
+			for _, folder := range learned {
+				p.saw(folder.Folder, check.Synced, folder.Cursor.GetSeq(), 0)
+			}
+			p.send(receipt)
+			return
+		}
+	}
+}
+
+// inspect reads every file, and all that is in quarantine.
+func (p *process) inspect() error {
+	for _, folder := range p.Folders {
+		a, err := p.launch(folder)
+		if err != nil {
+			return err
+		}
+		names, err := a.list()
+		if err != nil {
+			return err
+		}
+		tree := check.Tree{Device: int32(p.Number), Files: map[string]check.Digest{}}
+		for _, name := range names {
+			if tree.Files[name], err = a.read(name); err != nil {
+				slog.Warn("a last read failed", "folder", folder, "name", name, "error", err)
+			}
+		}
+		p.quit(a)
+		p.recorder.Record(func(h *check.History) { h.Folder(folder).Trees = append(h.Folder(folder).Trees, tree) })
+	}
+	if problems := p.client.Status().Problems; len(problems) > 0 {
+		slog.Info("status at the end", "problems", problems)
+	}
+	items, err := p.client.Quarantine().List()
+	for _, item := range items {
+		p.keep(item.File, false)
+	}
+	return err
+}
+
+func (p *process) keep(path string, damaged bool) {
+	file, err := os.Open(path)
+	if err != nil {
+		return // It then excuses nothing.
+	}
+	defer file.Close()
+	if digest, err := scan(file, 64<<10, skim); err == nil {
+		p.recorder.Record(func(h *check.History) {
+			h.Kept = append(h.Kept, check.Kept{Device: int32(p.Number), Content: digest, Damaged: damaged})
+		})
+	}
+}

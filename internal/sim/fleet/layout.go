@@ -1,0 +1,184 @@
+// Package fleet plays a workload on a real cluster and a fleet of simulated
+// devices, on one machine or many, and has the history checked.
+//
+// Each machine runs a Machine process, which starts that machine's servers and
+// load processes. A load process holds light devices and starts full ones. All
+// derive the same plan, and meet only before and after the run.
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"vouch/internal/cluster"
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/sim/workload"
+)
+
+const (
+	layoutFile    = "fleet.toml"
+	layoutVersion = 1
+	// devicesPerProcess leaves room under a limit of 20,000 open files for bulk
+	// connections, and for the devices of a gateway that dies.
+	devicesPerProcess = 5000
+	// Loopback is the one machine of a run that needs no others.
+	Loopback = "127.0.0.1"
+)
+
+// Layout says what is played, and where each part runs.
+type Layout struct {
+	Version  int               `toml:"version"`
+	Workload workload.Workload `toml:"workload"`
+	Cluster  cluster.Plan      `toml:"cluster"`
+	// Loads names the machine of each load process. The first hosts the rendezvous.
+	Loads      []string `toml:"loads"`
+	Rendezvous string   `toml:"rendezvous"`
+	// OwnServers leaves starting the servers, and harming them, to someone else.
+	// Updates may then be late without breaking a promise, but must all arrive.
+	OwnServers bool `toml:"own_servers"`
+}
+
+// Hosts lists a machine for each server of each role, and for each load process.
+type Hosts struct{ Meta, Block, Gateway, Load []string }
+
+// ProcessesFor returns how many gateways, and load processes, a fleet needs on one machine.
+func ProcessesFor(devices int) int { return (devices + devicesPerProcess - 1) / devicesPerProcess }
+
+// OnOneMachine lays a run out on free loopback ports.
+func OnOneMachine(w workload.Workload, metas, blocks, gateways int) (Layout, error) {
+	plan, err := cluster.LocalPlan(metas, blocks, gateways)
+	if err != nil {
+		return Layout{}, err
+	}
+	spare, err := cluster.FreeAddresses(2*len(plan.Servers) + 1)
+	if err != nil {
+		return Layout{}, err
+	}
+	spare = slices.DeleteFunc(spare, func(address string) bool {
+		return slices.ContainsFunc(plan.Servers, func(s cluster.ServerPlan) bool { return s.Address == address || s.HTTP == address })
+	})
+	return Layout{Workload: w, Cluster: plan, Loads: slices.Repeat([]string{Loopback}, ProcessesFor(w.Devices)), Rendezvous: spare[0]}, nil
+}
+
+// OnHosts lays a run out on the given machines, each using ports from firstPort up.
+func OnHosts(w workload.Workload, hosts Hosts, firstPort int) Layout {
+	used := map[string]int{}
+	address := func(host string) string {
+		used[host] += 2 // A server's HTTP port follows its own.
+		return net.JoinHostPort(host, strconv.Itoa(firstPort+used[host]-2))
+	}
+	layout := Layout{Workload: w, Loads: hosts.Load}
+	for i, list := range [][]string{hosts.Meta, hosts.Block, hosts.Gateway} {
+		for n, host := range list {
+			role, at := workload.Roles[i], address(host)
+			_, port, _ := net.SplitHostPort(at)
+			number, _ := strconv.Atoi(port)
+			layout.Cluster.Servers = append(layout.Cluster.Servers, cluster.ServerPlan{
+				Name: fmt.Sprint(role, n+1), Role: role, Address: at, HTTP: net.JoinHostPort(Loopback, strconv.Itoa(number+1)),
+			})
+		}
+	}
+	layout.Rendezvous = address(hosts.Load[0])
+	return layout
+}
+
+// Prepare writes a kit: the layout, and a new cluster's settings and keys.
+func (l Layout) Prepare(kit string) error {
+	if l.OwnServers && slices.ContainsFunc(l.Workload.Events, func(e workload.Event) bool { return e.Kind.HitsServers() }) {
+		return errors.New("a workload cannot harm servers that the run did not start")
+	}
+	if err := cluster.Create(kit, l.Cluster); err != nil {
+		return err
+	}
+	l.Version = layoutVersion
+	return config.Save(filepath.Join(kit, layoutFile), l)
+}
+
+// Kit is a prepared run.
+type Kit struct {
+	Layout
+	Dir  string
+	Plan *workload.Plan
+}
+
+// OpenKit reads what Prepare wrote.
+func OpenKit(dir string) (*Kit, error) {
+	k := &Kit{Dir: dir}
+	if err := config.Load(filepath.Join(dir, layoutFile), &k.Layout); err != nil {
+		return nil, err
+	}
+	if k.Version != layoutVersion || k.Workload.Full == nil || len(k.Loads) == 0 {
+		return nil, fmt.Errorf("%s was not prepared by this build", dir)
+	}
+	if err := k.Workload.Check(); err != nil {
+		return nil, err
+	}
+	servers := map[identity.Role]int{}
+	for _, server := range k.Cluster.Servers {
+		servers[server.Role]++
+	}
+	k.Plan = workload.NewPlan(k.Workload, servers)
+	return k, nil
+}
+
+func hostOf(server cluster.ServerPlan) string {
+	host, _, _ := net.SplitHostPort(server.Address) // Prepare checked it.
+	return host
+}
+
+// Machines lists the machines that must each run a Machine.
+func (l Layout) Machines() []string {
+	machines := slices.Clone(l.Loads)
+	for _, server := range l.Cluster.Servers {
+		if !l.OwnServers {
+			machines = append(machines, hostOf(server))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(machines)))
+}
+
+func (l Layout) parties() (parties []string) {
+	for _, host := range l.Machines() {
+		parties = append(parties, machineParty(host))
+	}
+	for index := range l.Loads {
+		parties = append(parties, loadParty(index))
+	}
+	return parties
+}
+
+func machineParty(host string) string { return "machine-" + host }
+func loadParty(index int) string      { return fmt.Sprint("load", index+1) }
+
+func (l Layout) servers(role identity.Role) []cluster.ServerPlan {
+	return slices.DeleteFunc(slices.Clone(l.Cluster.Servers), func(s cluster.ServerPlan) bool { return s.Role != role })
+}
+
+func (k *Kit) adminDir() string { return filepath.Join(k.Dir, cluster.AdminName) }
+
+// claimFile marks a directory as a run's own.
+const claimFile = "vouch-sim.run"
+
+// Claim readies a directory for a run. It removes what an earlier run left
+// there, and refuses to touch anything else that is in the way.
+func Claim(dir string) error {
+	entries, _ := os.ReadDir(dir) // MkdirAll reports a real problem.
+	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return !runsOwn.MatchString(e.Name()) })
+	if _, err := os.Stat(filepath.Join(dir, claimFile)); err != nil && len(entries) > 0 {
+		return fmt.Errorf("%s already holds %s: a run needs a directory of its own", dir, entries[0].Name())
+	}
+	err := os.MkdirAll(dir, 0o700)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(dir, claimFile), nil, 0o600))
+}
+
+var runsOwn = regexp.MustCompile(`^(kit|devices|records|(meta|block|gateway)\d+|load\d+\.log|report\.(json|html))$`)

@@ -1,0 +1,293 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/cluster"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/sim/check"
+	"vouch/internal/sim/fleet/full"
+	"vouch/internal/sim/fleet/light"
+	"vouch/internal/sim/workload"
+	"vouch/internal/wire"
+)
+
+const (
+	// setupTimeout bounds each step before and after the run.
+	setupTimeout = 10 * time.Minute
+	// Once the last save is made, devices have this long to finish, plus the length of the run.
+	drainTimeout = time.Minute
+
+	changeBatch   = 2000
+	baseBytes     = 1 << 30
+	readBackBytes = 256 << 20 // For each load process. fsck reads the rest.
+)
+
+// simulated is a light or a full device.
+type simulated interface {
+	Start(context.Context) error
+	Save(save workload.Save, due check.Time)
+	Suffer(workload.EventKind)
+	Recover(workload.EventKind)
+	Flush(context.Context) error
+	Sync(context.Context) error
+	Inspect(context.Context) error
+	Close()
+}
+
+// load is one process's share of the fleet: every nth device, and every nth folder to keep.
+type load struct {
+	part
+	index   int
+	dir     string
+	folders []*light.Folder
+	blocks  light.Blocks
+	devices map[int]simulated
+	keeper  light.Keeper
+}
+
+// RunLoad is a load process. Its full devices live in dir.
+func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
+	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}, blocks: light.Blocks{Limit: baseBytes}}
+	l.meter.watch("light devices", loadParty(index), os.Getpid())
+	return l.takePart(ctx, loadParty(index), l.run)
+}
+
+func (l *load) owns(number int) bool { return number%len(l.Loads) == l.index }
+
+func (l *load) run(ctx context.Context) error {
+	fleetCtx, stopFleet := context.WithCancel(ctx)
+	closeFleet := func() {
+		stopFleet()
+		_ = l.everyDevice(context.WithoutCancel(ctx), len(l.devices), func(d simulated, _ context.Context) error { d.Close(); return nil })
+	}
+	defer closeFleet()
+	if err := l.setUp(ctx, fleetCtx); err != nil {
+		return err
+	}
+	l.play(ctx)
+	for _, step := range []struct {
+		wait  func(simulated, context.Context) error
+		phase string
+	}{{simulated.Flush, phaseSaved}, {simulated.Sync, phaseDrained}} {
+		patient, cancel := context.WithTimeout(ctx, drainTimeout+l.Plan.Duration.Duration)
+		l.tryEveryDevice(patient, step.wait)
+		if cancel(); l.reach(ctx, step.phase) != nil {
+			return context.Cause(ctx)
+		}
+	}
+	patient, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	l.tryEveryDevice(patient, simulated.Inspect)
+	closeFleet()
+	var budget atomic.Int64
+	budget.Store(readBackBytes)
+	err := l.everyFolder(patient, func(ctx context.Context, f *light.Folder) error { return l.keeper.Audit(ctx, f, &budget, deviceNumber) })
+	if err != nil {
+		return fmt.Errorf("read the logs back: %w", err)
+	}
+	return l.reach(ctx, phaseAudited)
+}
+
+func (l *load) setUp(run, fleetCtx context.Context) error {
+	if err := l.reach(run, phaseServing); err != nil {
+		return err
+	}
+	release, err := l.meet(run, phaseFounded, nil)
+	if err != nil {
+		return err
+	}
+	var ids []uint64
+	if err := json.Unmarshal(release.Message, &ids); err != nil {
+		return err
+	}
+	for number, id := range ids {
+		l.folders = append(l.folders, &light.Folder{Number: number, ID: id})
+	}
+	ctx, cancel := context.WithTimeout(run, setupTimeout)
+	defer cancel()
+	if err := l.enrol(ctx, run, fleetCtx); err != nil {
+		return fmt.Errorf("enrol devices: %w", err)
+	}
+	if err := l.everyFolder(ctx, l.fill); err != nil {
+		return fmt.Errorf("fill folders: %w", err)
+	}
+	if err := l.reach(run, phaseFilled); err != nil {
+		return err
+	}
+	if err := l.everyDevice(ctx, 8*runtime.GOMAXPROCS(0), l.connect); err != nil {
+		return fmt.Errorf("connect devices: %w", err)
+	}
+	if err := l.backUpIndexes(); err != nil {
+		return err
+	}
+	return l.awaitStart(run)
+}
+
+func (l *load) fill(ctx context.Context, f *light.Folder) error {
+	l.recorder.Record(func(h *check.History) {
+		for _, member := range l.Plan.Shares[f.Number].Members {
+			h.Folder(f.Number).Members = append(h.Folder(f.Number).Members, int32(member))
+		}
+	})
+	return l.keeper.Fill(ctx, f, l.Plan.Preload(f.Number))
+}
+
+func (*load) connect(d simulated, ctx context.Context) error {
+	if err := d.Start(ctx); err != nil {
+		return err
+	}
+	return d.Sync(ctx)
+}
+
+func (l *load) backUpIndexes() error {
+	for _, hit := range l.Plan.Hits {
+		for _, victim := range hit.Victims {
+			if d, ok := l.devices[victim].(*full.Device); ok && hit.Kind == workload.StaleIndex {
+				if err := d.BackUpIndex(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func deviceName(number int) string { return fmt.Sprint("dev", number) }
+
+func deviceNumber(name string) int32 {
+	number, err := strconv.Atoi(strings.TrimPrefix(name, "dev"))
+	if err != nil {
+		return check.Keeper
+	}
+	return int32(number)
+}
+
+// enrol registers this process's devices in bulk, with certificates signed on the spot.
+func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
+	admin, err := cluster.OpenAdmin(l.adminDir())
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	var gateways []string
+	for _, server := range l.servers(identity.Gateway) {
+		gateways = append(gateways, server.Address)
+	}
+	foldersOf := map[int][]*light.Folder{}
+	for number, share := range l.Plan.Shares {
+		for _, member := range share.Members {
+			if l.owns(member) {
+				foldersOf[member] = append(foldersOf[member], l.folders[number])
+			}
+		}
+	}
+	var devices []*wire.Device
+	var memberships []*wire.Membership
+	issue := func(name string, folders []*light.Folder) (light.Config, error) {
+		credentials, err := admin.Authority.Issue(identity.Device, name, time.Now())
+		if err != nil {
+			return light.Config{}, err
+		}
+		devices = append(devices, &wire.Device{Name: name, PublicKey: credentials.Peer().Key})
+		for _, f := range folders {
+			memberships = append(memberships, &wire.Membership{Folder: workload.FolderName(f.Number), Device: name, Permission: wire.Permission_WRITE})
+		}
+		return light.Config{Dialer: rpc.Dialer{Credentials: credentials}, Gateways: gateways, Folders: folders, Blocks: &l.blocks, Recorder: &l.recorder}, nil
+	}
+	for number := l.index; number < l.Plan.Devices; number += len(l.Loads) {
+		cfg, err := issue(deviceName(number), foldersOf[number])
+		if err != nil {
+			return err
+		}
+		cfg.Number = number
+		l.devices[number] = l.newDevice(fleetCtx, cfg)
+	}
+	keeper, err := issue(fmt.Sprint("keeper", l.index), l.keptFolders())
+	if err != nil {
+		return err
+	}
+	var changes []*wire.Change
+	for batch := range slices.Chunk(devices, changeBatch) {
+		changes = append(changes, &wire.Change{AddDevices: batch})
+	}
+	for batch := range slices.Chunk(memberships, changeBatch) {
+		changes = append(changes, &wire.Change{Memberships: batch})
+	}
+	for _, change := range changes {
+		if err := admin.Change(ctx, change); err != nil {
+			return err
+		}
+	}
+	keeper.Folders, keeper.Blocks = nil, &light.Blocks{} // It must not read back from memory.
+	l.keeper = light.NewKeeper(keeperCtx, keeper)
+	return nil
+}
+
+func (l *load) newDevice(ctx context.Context, cfg light.Config) simulated {
+	if !l.Plan.IsFull(cfg.Number) {
+		return light.New(ctx, cfg)
+	}
+	name, numbers := deviceName(cfg.Number), map[uint64]int{}
+	for _, f := range cfg.Folders {
+		numbers[f.ID] = f.Number
+	}
+	return full.New(full.Config{
+		Setup: full.Setup{
+			Number: cfg.Number, Seed: uint64(l.Plan.Seed), Dir: filepath.Join(l.dir, name),
+			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset,
+		},
+		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, OnCrash: l.crashed,
+		OnStart: func(pid int) { l.meter.watch("full devices", name, pid) },
+	})
+}
+
+func (l *load) keptFolders() []*light.Folder {
+	return slices.DeleteFunc(slices.Clone(l.folders), func(f *light.Folder) bool { return !l.owns(f.Number) })
+}
+
+func (l *load) everyFolder(ctx context.Context, do func(context.Context, *light.Folder) error) error {
+	return inParallel(ctx, 32, l.keptFolders(), func(f *light.Folder, ctx context.Context) error { return do(ctx, f) })
+}
+
+func (l *load) everyDevice(ctx context.Context, limit int, do func(simulated, context.Context) error) error {
+	return inParallel(ctx, limit, slices.Collect(maps.Values(l.devices)), do)
+}
+
+// tryEveryDevice carries on past a device that fails, which the checker will notice.
+func (l *load) tryEveryDevice(ctx context.Context, do func(simulated, context.Context) error) {
+	var failed atomic.Int64
+	_ = l.everyDevice(ctx, 512, func(d simulated, ctx context.Context) error {
+		if do(d, ctx) != nil {
+			failed.Add(1)
+		}
+		return nil
+	})
+	if failed.Load() > 0 {
+		slog.Warn("some devices did not finish", "count", failed.Load())
+	}
+}
+
+func inParallel[T any](ctx context.Context, limit int, items []T, do func(T, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(limit, 1))
+	for _, item := range items {
+		group.Go(func() error { return do(item, ctx) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,249 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/cluster"
+	"vouch/internal/node"
+	"vouch/internal/sim/fleet/child"
+	"vouch/internal/sim/fleet/rendezvous"
+	"vouch/internal/sim/report"
+	"vouch/internal/sim/workload"
+)
+
+const (
+	// RecordsDir, in the first load machine's directory, gets every part's record.
+	RecordsDir   = "records"
+	readyTimeout = 3 * time.Minute
+)
+
+// machine is one machine's share of a run.
+type machine struct {
+	part
+	host, dir string
+	servers   []*server
+	admin     *cluster.Admin // Only on the first load machine.
+}
+
+// RunMachine plays one machine's share of a run, keeping its data in dir. When
+// it returns on the first load machine, dir holds the records of them all.
+func RunMachine(ctx context.Context, kit *Kit, host, dir string, progress io.Writer) error {
+	if !slices.Contains(kit.Machines(), host) {
+		return fmt.Errorf("the kit has nothing for %s: its machines are %s", host, strings.Join(kit.Machines(), ", "))
+	}
+	m := &machine{part: part{Kit: kit, meter: newMeter()}, host: host, dir: dir}
+	began := time.Now()
+	m.onPhase = func(phase string) {
+		fmt.Fprintf(progress, "%6.1fs  %s\n", time.Since(began).Seconds(), strings.ReplaceAll(phase, "-", " "))
+	}
+	if kit.Leads(host) {
+		stop, err := m.hostRendezvous()
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.Go(func() error { return m.takePart(ctx, machineParty(host), m.run) })
+	for index, at := range kit.Loads {
+		if at == host {
+			loads.Go(func() error { return m.runLoad(ctx, index) })
+		}
+	}
+	return loads.Wait()
+}
+
+// Leads reports whether a machine hosts the rendezvous and gathers the records.
+func (l Layout) Leads(host string) bool { return host == l.Loads[0] }
+
+func (m *machine) hostRendezvous() (stop func(), err error) {
+	records := filepath.Join(m.dir, RecordsDir)
+	if err := os.MkdirAll(records, 0o700); err != nil {
+		return nil, err
+	}
+	if m.admin, err = cluster.OpenAdmin(m.adminDir()); err != nil {
+		return nil, err
+	}
+	address := m.Rendezvous
+	if m.host != Loopback {
+		address = address[strings.LastIndex(address, ":"):]
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		rendezvous.Serve(ctx, listener, m.admin.Dialer.Credentials, m.parties(), records)
+	}()
+	return func() { cancel(); <-served; m.admin.Close() }, nil
+}
+
+func (m *machine) runLoad(ctx context.Context, index int) error {
+	name := loadParty(index)
+	process, err := child.Start(filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.dir, "devices"))
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		process.Stop()
+		return nil
+	case <-process.Exited:
+	}
+	if err := process.Failure(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (m *machine) run(ctx context.Context) error {
+	defer func() {
+		for _, s := range m.servers {
+			s.stop()
+		}
+	}()
+	if err := errors.Join(m.startServers(), m.awaitServers(ctx)); err != nil {
+		return err
+	}
+	if err := m.reach(ctx, phaseServing); err != nil {
+		return err
+	}
+	folders, err := m.createFolders(ctx)
+	if err != nil {
+		return fmt.Errorf("create folders: %w", err)
+	}
+	if _, err := m.meet(ctx, phaseFounded, folders); err != nil {
+		return err
+	}
+	if err := m.reach(ctx, phaseFilled); err != nil {
+		return err
+	}
+	m.meter.beforeDevices()
+	if err := m.awaitStart(ctx); err != nil {
+		return err
+	}
+	if err := m.play(ctx); err != nil {
+		return err
+	}
+	if err := m.awaitServers(ctx); err != nil {
+		m.crashed(err)
+	}
+	if err := m.reach(ctx, phaseSaved, phaseDrained); err != nil {
+		return err
+	}
+	if err := m.checkBlocks(ctx); err != nil {
+		return fmt.Errorf("fsck: %w", err)
+	}
+	return m.reach(ctx, phaseAudited)
+}
+
+func (m *machine) startServers() error {
+	for _, role := range workload.Roles {
+		for number, plan := range m.Layout.servers(role) {
+			if m.OwnServers || hostOf(plan) != m.host {
+				continue
+			}
+			s := &server{ServerPlan: plan, machine: m, home: filepath.Join(m.dir, plan.Name), events: map[workload.EventKind]int{}}
+			s.hits = slices.DeleteFunc(slices.Clone(m.Plan.Hits), func(h workload.Hit) bool { return h.Role != role || !slices.Contains(h.Victims, number) })
+			if err := os.CopyFS(s.home, os.DirFS(filepath.Join(m.Dir, plan.Name))); err != nil {
+				return err
+			}
+			m.servers = append(m.servers, s)
+			s.mu.Lock()
+			err := s.start()
+			if s.mu.Unlock(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *machine) awaitServers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return inParallel(ctx, len(m.servers), m.servers, func(s *server, ctx context.Context) error {
+		if err := node.AwaitReady(ctx, "http://"+s.HTTP+"/ready"); err != nil {
+			return fmt.Errorf("%s, whose log is in %s: %w", s.Name, s.home, err)
+		}
+		return nil
+	})
+}
+
+func (m *machine) play(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { m.measure(ctx); return nil })
+	group.Go(func() error { m.countWork(ctx); return nil })
+	group.Go(func() error { m.collect(ctx); return nil })
+	for _, s := range m.servers {
+		group.Go(func() error { return s.suffer(ctx) })
+	}
+	return group.Wait()
+}
+
+// countWork records how busy the machine was, and how far its servers' counters rose.
+func (m *machine) countWork(ctx context.Context) {
+	m.sleepUntil(ctx, 0)
+	busy, total := machineTime()
+	before := m.scrape(ctx)
+	m.sleepUntil(ctx, m.Plan.Duration.Duration)
+	laterBusy, laterTotal := machineTime()
+	counters := map[string]float64{}
+	for key, value := range m.scrape(ctx) {
+		if value >= before[key] { // Otherwise the server restarted, and counts from zero.
+			value -= before[key]
+		}
+		counters[key.counter] += value
+	}
+	roles := []string{}
+	for _, s := range m.servers {
+		roles = append(roles, string(s.Role))
+	}
+	if slices.Contains(m.Loads, m.host) {
+		roles = append(roles, "load")
+	}
+	m.note(func(r *report.Record) {
+		r.Counters = counters
+		r.Machine = &report.Machine{Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: (laterBusy - busy) / max(laterTotal-total, 1e-9)}
+	})
+}
+
+type counterKey struct{ server, counter string }
+
+// scrape reads Vouch's own counters from each server that answers.
+func (m *machine) scrape(ctx context.Context) map[counterKey]float64 {
+	counters, client := map[counterKey]float64{}, http.Client{Timeout: time.Second}
+	for _, s := range m.servers {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.HTTP+"/metrics", nil)
+		response, err := client.Do(request)
+		if err != nil {
+			continue
+		}
+		text, _ := io.ReadAll(response.Body) // Part is better than none.
+		response.Body.Close()
+		for _, match := range counterLine.FindAllStringSubmatch(string(text), -1) {
+			counters[counterKey{s.Name, match[1]}], _ = strconv.ParseFloat(match[2], 64)
+		}
+	}
+	return counters
+}
+
+var counterLine = regexp.MustCompile(`(?m)^(vouch_\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)$`)

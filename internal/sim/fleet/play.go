@@ -1,0 +1,110 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/sim/check"
+	"vouch/internal/sim/workload"
+)
+
+// step is the beginning or the end of an event, for one victim.
+type step struct {
+	workload.Hit
+	at   time.Duration
+	ends bool
+}
+
+// timeline orders one victim's steps. At one instant all begin before any ends,
+// so that events which coincide take effect together, the harsher first.
+func timeline(hits []workload.Hit) (steps []step) {
+	for _, hit := range hits {
+		steps = append(steps, step{hit, hit.From, false}, step{hit, hit.To, true})
+	}
+	rank := func(s step) int {
+		switch {
+		case s.ends:
+			return 2
+		case s.Kind == workload.PowerCut:
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.at, b.at), rank(a)-rank(b)) })
+	return steps
+}
+
+// play makes this process's saves when they are due, and harms its devices.
+func (l *load) play(ctx context.Context) {
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	playing.Go(func() { l.measure(ctx) })
+	hits := map[int][]workload.Hit{}
+	for _, hit := range l.Plan.Hits {
+		for _, victim := range hit.Victims {
+			if hit.Kind.HarmsDevices() && l.owns(victim) {
+				hits[victim] = append(hits[victim], hit)
+			}
+		}
+	}
+	for victim := range hits {
+		playing.Go(func() { l.harm(ctx, victim, timeline(hits[victim])) })
+	}
+	for save := range l.Plan.AllSaves() {
+		if l.owns(save.Device) {
+			if !l.sleepUntil(ctx, save.Due) {
+				return
+			}
+			l.devices[save.Device].Save(save, l.start.Add(save.Due))
+		}
+	}
+}
+
+func (l *load) harm(ctx context.Context, victim int, steps []step) {
+	device, away := l.devices[victim], 0
+	var outages []check.Outage // Those that the device has yet to recover from.
+	for i, s := range steps {
+		if !l.sleepUntil(ctx, s.at) {
+			return
+		}
+		if !s.ends {
+			l.injected()
+			device.Suffer(s.Kind)
+		} else {
+			device.Recover(s.Kind)
+		}
+		switch {
+		case !s.Kind.Disconnects():
+		case !s.ends:
+			away++
+		default:
+			away--
+			outages = append(outages, check.Outage{
+				Span:   check.Span{From: l.start.Add(s.From), To: l.start.Add(s.To)},
+				Device: int32(victim), Event: s.Number, ForgotIndex: s.Kind == workload.StaleIndex,
+			})
+		}
+		if away == 0 && len(outages) > 0 {
+			l.awaitRecovery(ctx, device, outages, steps[i+1:])
+			outages = nil
+		}
+	}
+}
+
+// awaitRecovery records when a device is in sync again, or else is next harmed.
+func (l *load) awaitRecovery(ctx context.Context, device simulated, outages []check.Outage, later []step) {
+	limit := l.Plan.Duration.Duration + drainTimeout
+	if len(later) > 0 {
+		limit = later[0].at
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.start.Add(limit).Sub(l.recorder.Now()))
+	defer cancel()
+	_ = device.Sync(ctx) // Giving up counts as taking until now.
+	for i := range outages {
+		outages[i].Recovered = l.recorder.Now()
+	}
+	l.recorder.Record(func(h *check.History) { h.Outages = append(h.Outages, outages...) })
+}

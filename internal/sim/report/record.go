@@ -1,0 +1,74 @@
+// Package report turns the records of a run into a verdict and figures.
+package report
+
+import (
+	"bufio"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/collect"
+	"vouch/internal/sim/check"
+)
+
+// Record is what one process of a run hands in.
+type Record struct {
+	Start   check.Time
+	History *check.History
+	Usage   []Usage
+	Machine *Machine
+	// Counters says how far the servers' own counters rose during the run.
+	Counters    map[string]float64
+	Faults      int
+	Collections int
+	Blocks      *collect.Health
+	Crashes     []string
+}
+
+// Usage is what one server, load process or full device used. Memory is resident.
+type Usage struct {
+	Role       string
+	CPUSeconds float64
+	EmptyBytes int64 // Before any device connected.
+	IdleBytes  int64 // With all connected, before any save.
+	PeakBytes  int64
+}
+
+// Machine is how busy one machine was during the run, from 0 to 1.
+type Machine struct {
+	Roles string
+	Cores int
+	Busy  float64
+}
+
+// ReadRecords reads every record in a directory.
+func ReadRecords(dir string) ([]*Record, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("%s holds no records: the run did not finish", dir)
+	}
+	records := make([]*Record, len(entries))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, entry := range entries {
+		group.Go(func() error {
+			file, err := os.Open(filepath.Join(dir, entry.Name()))
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := gob.NewDecoder(bufio.NewReader(file)).Decode(&records[i]); err != nil {
+				return fmt.Errorf("%s: %w", file.Name(), err)
+			}
+			return nil
+		})
+	}
+	return records, group.Wait()
+}

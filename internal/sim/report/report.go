@@ -1,0 +1,268 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/collect"
+	"vouch/internal/sim/check"
+	"vouch/internal/sim/workload"
+)
+
+// Report is the result of a run. docs/simulation.md explains each key.
+type Report struct {
+	Devices struct {
+		Full  int `json:"full"`
+		Light int `json:"light"`
+	} `json:"devices"`
+	Folders        int     `json:"folders"`
+	Seconds        float64 `json:"duration_s"`
+	Saves          int     `json:"saves"`
+	CommitsPerS    float64 `json:"commits_per_s"`
+	DeliveriesPerS float64 `json:"deliveries_per_s"`
+	MeanFileBytes  int64   `json:"mean_file_bytes"`
+	PreloadCap     int64   `json:"preload_cap_bytes"`
+
+	SaveToLast   Latency      `json:"save_to_last_ms"`
+	ByFolderSize []Group      `json:"by_folder_size"`
+	ByFileSize   []Group      `json:"by_file_size"`
+	SmallFiles   []Group      `json:"small_files_by_folder_size"`
+	ByKind       []Group      `json:"by_kind"`
+	ByAuthor     []Group      `json:"by_author"`
+	Queued       Latency      `json:"queued_while_away_ms"`
+	Lag          Latency      `json:"generator_lag_ms"`
+	ClockError   Milliseconds `json:"clock_error_ms"`
+	Over10s      int          `json:"over_10_s"`
+
+	Undelivered    int             `json:"undelivered"`
+	FaultsInjected int             `json:"faults_injected"`
+	Poisoned       int             `json:"poisoned"`
+	Lost           int             `json:"lost"`
+	SetAside       int             `json:"set_aside"`
+	Failed         int             `json:"failed_saves"`
+	Dropped        int             `json:"dropped"`
+	ConflictCopies int             `json:"conflict_copies"`
+	Races          Races           `json:"races"`
+	Collections    int             `json:"collections"`
+	Blocks         *collect.Health `json:"blocks"`
+	Violations     []string        `json:"violations"`
+
+	Events   []Event            `json:"events"`
+	Roles    []Role             `json:"roles"`
+	Machines []Machines         `json:"machines"`
+	Counters map[string]float64 `json:"server_counters"`
+	Timeline []Moment           `json:"timeline"`
+}
+
+// Races sums up the rounds of race events.
+type Races struct {
+	Rounds int `json:"rounds"`
+	// Clean rounds had one winner, and a conflict copy for every other racer.
+	Clean  int     `json:"one_winner"`
+	Copies int     `json:"conflict_copies"`
+	ToLast Latency `json:"save_to_last_ms"`
+}
+
+// Event is how the fleet fared during an event and its aftermath.
+type Event struct {
+	Name       string  `json:"name"`
+	From       float64 `json:"from_s"`
+	To         float64 `json:"to_s"`
+	SmallSaves Latency `json:"small_saves_ms"`
+	// Recovery runs from the event's end until each victim was in sync.
+	Recovery Latency `json:"recovery_ms"`
+}
+
+// Role is what the processes of one role used.
+type Role struct {
+	Name         string  `json:"role"`
+	Processes    int     `json:"processes"`
+	Cores        float64 `json:"cores"`
+	BusiestCores float64 `json:"busiest_cores"`
+	CPUPerCommit float64 `json:"cpu_us_per_commit"`
+	EmptyBytes   int64   `json:"empty_bytes"`
+	IdleBytes    int64   `json:"idle_bytes"`
+	PeakBytes    int64   `json:"peak_bytes"`
+}
+
+// Machines is how busy the machines with the same roles were.
+type Machines struct {
+	Roles   string  `json:"roles"`
+	Count   int     `json:"count"`
+	Cores   int     `json:"cores"`
+	Busy    float64 `json:"busy"`
+	Busiest float64 `json:"busiest"`
+}
+
+// Moment is the saves that were due in one second, and how many were committed in it.
+type Moment struct {
+	Second    int `json:"second"`
+	Committed int `json:"committed"`
+	Latency
+}
+
+// aftermath is how long after an event its effects are still put down to it.
+const aftermath = 10 * time.Second
+
+// Build checks the records of a run. With lateAllowed, faults unknown to the
+// plan may have delayed any update until the run's end.
+func Build(plan *workload.Plan, records []*Record, lateAllowed bool) *Report {
+	r, start := &Report{Counters: map[string]float64{}}, records[0].Start
+	history := &check.History{Partitions: partitions(plan, start)}
+	if lateAllowed {
+		history.Partitions = append(history.Partitions, check.Span{From: start, To: start.Add(plan.Duration.Duration)})
+	}
+	var crashes []string
+	for _, record := range records {
+		history.Merge(record.History)
+		record.History = nil // A large run cannot afford two copies.
+		r.FaultsInjected, r.Collections = r.FaultsInjected+record.Faults, r.Collections+record.Collections
+		r.Blocks, crashes = cmp.Or(r.Blocks, record.Blocks), append(crashes, record.Crashes...)
+		for name, value := range record.Counters {
+			r.Counters[name] += value
+		}
+	}
+	result := check.Check(history)
+	r.Violations = result.Violations()
+	for _, crash := range crashes[:min(len(crashes), 20)] {
+		r.Violations = append(r.Violations, "a process failed: "+crash)
+	}
+	r.Devices.Full, r.Devices.Light = *plan.Full, plan.Devices-*plan.Full
+	r.Folders, r.Seconds, r.PreloadCap, r.ClockError = len(plan.Shares), plan.Duration.Seconds(), plan.PreloadCap, milliseconds(history.ClockError)
+	r.Undelivered, r.Poisoned, r.Lost, r.SetAside = result.Undelivered, result.Poisoned, result.Lost, result.SetAside
+	r.Failed, r.Dropped, r.ConflictCopies = result.Unfinished, result.Dropped, result.ConflictCopies
+	r.Saves = len(result.Timings) + result.Dropped + result.SetAside
+	r.addRates(result.Timings, start, plan.Duration.Duration)
+	r.Queued = toLast(result.Timings, func(t *check.Timing) bool { return t.Queued })
+	live := keep(result.Timings, func(t *check.Timing) bool { return !t.Queued || t.ToLast == check.Infinite })
+	r.addLatencies(live)
+	r.addTimeline(live, start)
+	r.addRaces(result.Races, live)
+	for _, hit := range plan.Hits {
+		r.Events = append(r.Events, describe(hit, start, live, history.Outages))
+	}
+	r.addUsage(records)
+	return r
+}
+
+// partitions lists when promise 4 allows delay: while a server is cut off, or
+// more than one is out of action. Losing just one is no excuse.
+func partitions(plan *workload.Plan, start check.Time) (spans []check.Span) {
+	disables := func(h workload.Hit) bool { return h.Kind.HitsServers() && h.Kind != workload.Rot }
+	for _, hit := range plan.Hits {
+		overlaps := func(other workload.Hit) bool {
+			return other.Number != hit.Number && disables(other) && other.From <= hit.To && hit.From <= other.To
+		}
+		if disables(hit) && (hit.Kind == workload.Partition || len(hit.Victims) > 1 || slices.ContainsFunc(plan.Hits, overlaps)) {
+			spans = append(spans, check.Span{From: start.Add(hit.From), To: start.Add(hit.To)})
+		}
+	}
+	return spans
+}
+
+// addRates divides by the time that the commits took, if that was longer than the run.
+func (r *Report) addRates(timings []check.Timing, start check.Time, duration time.Duration) {
+	var commits, deliveries, files, bytes int64
+	r.Timeline = make([]Moment, (duration+time.Second-1)/time.Second)
+	for _, t := range timings {
+		if t.Committed != check.Never {
+			commits, deliveries, duration = commits+1, deliveries+int64(t.Deliveries), max(duration, t.Committed.Sub(start))
+			if second := int(t.Committed.Sub(start) / time.Second); second >= 0 && second < len(r.Timeline) {
+				r.Timeline[second].Committed++
+			}
+		}
+		if t.Kind.Writes() {
+			files, bytes = files+1, bytes+t.Size
+		}
+	}
+	r.CommitsPerS, r.DeliveriesPerS = float64(commits)/duration.Seconds(), float64(deliveries)/duration.Seconds()
+	r.MeanFileBytes = bytes / max(files, 1)
+}
+
+func (r *Report) addLatencies(timings []check.Timing) {
+	same := func(name string) string { return name }
+	r.SaveToLast = toLast(timings, func(*check.Timing) bool { return true })
+	r.Over10s = toLast(timings, func(t *check.Timing) bool { return t.ToLast > check.Deadline }).Count
+	r.ByFolderSize = groupBy(timings, members, membersName)
+	r.ByFileSize = groupBy(keep(timings, func(t *check.Timing) bool { return t.Kind.Writes() }), sizeClass, sizeName)
+	r.SmallFiles = groupBy(keep(timings, func(t *check.Timing) bool { return t.Size <= SmallFile }), members, membersName)
+	r.ByKind = groupBy(timings, func(t *check.Timing) string { return string(t.Kind) }, same)
+	r.ByAuthor = groupBy(timings, func(t *check.Timing) string { return map[bool]string{true: "from full", false: "from light"}[t.Full] }, same)
+	lags := make([]time.Duration, len(timings))
+	for i := range timings {
+		lags[i] = timings[i].Lag
+	}
+	r.Lag = summarize(lags)
+}
+
+func (r *Report) addTimeline(timings []check.Timing, start check.Time) {
+	seconds := make([][]time.Duration, len(r.Timeline))
+	for _, t := range timings {
+		second := min(int(t.Due.Sub(start)/time.Second), len(seconds)-1)
+		seconds[second] = append(seconds[second], t.ToLast)
+	}
+	for second := range seconds {
+		r.Timeline[second].Second, r.Timeline[second].Latency = second, summarize(seconds[second])
+	}
+}
+
+func (r *Report) addRaces(races map[int32]*check.Race, timings []check.Timing) {
+	for _, race := range races {
+		if r.Races.Rounds, r.Races.Copies = r.Races.Rounds+1, r.Races.Copies+race.Copies; race.Winners == 1 {
+			r.Races.Clean++
+		}
+	}
+	r.Races.ToLast = toLast(timings, func(t *check.Timing) bool { return t.Racing })
+}
+
+func describe(hit workload.Hit, start check.Time, timings []check.Timing, outages []check.Outage) Event {
+	event := Event{Name: string(hit.Kind), From: hit.From.Seconds(), To: hit.To.Seconds()}
+	switch {
+	case hit.Kind == workload.Burst:
+		event.Name += fmt.Sprintf(" ×%g", hit.Factor)
+	case hit.Role != "":
+		event.Name += fmt.Sprintf(" %d %s", len(hit.Victims), hit.Role)
+	case len(hit.Victims) > 0:
+		event.Name += fmt.Sprintf(" %d", len(hit.Victims))
+	}
+	from, to := start.Add(hit.From-time.Second), start.Add(hit.To+aftermath)
+	event.SmallSaves = toLast(timings, func(t *check.Timing) bool { return t.Size <= SmallFile && t.Due >= from && t.Due < to })
+	var recoveries []time.Duration
+	for _, outage := range outages {
+		if outage.Event == hit.Number {
+			recoveries = append(recoveries, outage.Recovered.Sub(outage.To))
+		}
+	}
+	event.Recovery = summarize(recoveries)
+	return event
+}
+
+func (r *Report) addUsage(records []*Record) {
+	roles, machines := map[string]Role{}, map[string]Machines{}
+	for _, record := range records {
+		for _, usage := range record.Usage {
+			role, cores := roles[usage.Role], usage.CPUSeconds/r.Seconds
+			roles[usage.Role] = Role{
+				Name: usage.Role, Processes: role.Processes + 1, Cores: role.Cores + cores, BusiestCores: max(role.BusiestCores, cores),
+				CPUPerCommit: (role.Cores + cores) * 1e6 / max(r.CommitsPerS, 1),
+				EmptyBytes:   role.EmptyBytes + usage.EmptyBytes, IdleBytes: role.IdleBytes + usage.IdleBytes, PeakBytes: role.PeakBytes + usage.PeakBytes,
+			}
+		}
+		if m := record.Machine; m != nil {
+			kind := machines[m.Roles]
+			machines[m.Roles] = Machines{
+				Roles: m.Roles, Count: kind.Count + 1, Cores: kind.Cores + m.Cores,
+				Busy: (kind.Busy*float64(kind.Count) + m.Busy) / float64(kind.Count+1), Busiest: max(kind.Busiest, m.Busy),
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(roles)) {
+		r.Roles = append(r.Roles, roles[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(machines)) {
+		r.Machines = append(r.Machines, machines[name])
+	}
+}

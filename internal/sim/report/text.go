@@ -1,0 +1,62 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"vouch/internal/cli/cliutil"
+)
+
+// WriteText writes the report for people.
+func (r *Report) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+	row := func(name string, l Latency) { line("%s\t%d\t%s\t%s\t%s", name, l.Count, l.P50, l.P99, l.Max) }
+	line("%d full and %d light devices in %d folders, for %g s", r.Devices.Full, r.Devices.Light, r.Folders, r.Seconds)
+	line("%d saves of %s on average: %.0f commits/s, %.0f deliveries/s", r.Saves, humanize.Bytes(uint64(r.MeanFileBytes)), r.CommitsPerS, r.DeliveriesPerS)
+
+	line("\nSave to last, ms (clock error %.2f)\tsaves\tp50\tp99\tmax", float64(r.ClockError))
+	row("all", r.SaveToLast)
+	for _, group := range slices.Concat(r.ByFolderSize, r.ByFileSize, r.ByKind, r.ByAuthor) {
+		row("  "+group.Name, group.Latency)
+	}
+	for _, group := range r.SmallFiles {
+		row("up to 1 MiB, "+group.Name, group.Latency)
+	}
+	for _, event := range r.Events {
+		if row(fmt.Sprintf("up to 1 MiB, around %s at %g s", event.Name, event.From), event.SmallSaves); event.Recovery.Count > 0 {
+			row("  its devices back in sync", event.Recovery)
+		}
+	}
+	if r.Races.Rounds > 0 {
+		row(fmt.Sprintf("racers (%d of %d rounds had one winner)", r.Races.Clean, r.Races.Rounds), r.Races.ToLast)
+	}
+	if r.Queued.Count > 0 {
+		row("made while away, from the return", r.Queued)
+	}
+	row("of which, starting late", r.Lag)
+
+	line("\nRole\tprocesses\tcores\tbusiest\tµs/commit\tidle memory\tpeak memory")
+	for _, role := range r.Roles {
+		line("%s\t%d\t%.2f\t%.2f\t%.0f\t%s\t%s", role.Name, role.Processes, role.Cores, role.BusiestCores, role.CPUPerCommit,
+			humanize.IBytes(uint64(role.IdleBytes)), humanize.IBytes(uint64(role.PeakBytes)))
+	}
+	line("\nMachines\tcount\tcores\tbusy\tbusiest")
+	for _, m := range r.Machines {
+		line("%s\t%d\t%d\t%.0f%%\t%.0f%%", m.Roles, m.Count, m.Cores, 100*m.Busy, 100*m.Busiest)
+	}
+
+	line("\n%d faults, %d collections: %d poisoned, %d lost, %d undelivered, %d over 10 s", r.FaultsInjected, r.Collections, r.Poisoned, r.Lost, r.Undelivered, r.Over10s)
+	line("%d conflict copies, %d saves dropped, %d failed, %d set aside", r.ConflictCopies, r.Dropped, r.Failed, r.SetAside)
+	if len(r.Violations) == 0 {
+		line("Every promise was kept.")
+	}
+	for _, violation := range r.Violations {
+		line("BROKEN: %s", cliutil.Text(violation))
+	}
+	return w.Flush()
+}
