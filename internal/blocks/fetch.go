@@ -71,7 +71,7 @@ func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Bloc
 		return err
 	}
 	if _, err := store.Put([]pack.Block{block}); err != nil {
-		s.cfg.Logger.Warn("cannot store a repaired block", "block", block.Key, "error", err)
+		s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
 	}
 	return nil
 }

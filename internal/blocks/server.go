@@ -9,8 +9,10 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/blocks/pack"
@@ -36,6 +38,7 @@ type Server struct {
 	peers   *blockclient.Client
 	metrics *metrics
 
+	complaints rate.Sometimes
 	fetches    singleflight.Group
 	fetchSlots chan struct{}
 	// The bytes of small and of large blocks that wait for the disk.
@@ -70,7 +73,7 @@ func open(cfg Config, meta metadata) (*Server, error) {
 		}
 		cfg.FS = dir
 	}
-	s := &Server{cfg: cfg, meta: meta, fetchSlots: make(chan struct{}, fetchesAtOnce)}
+	s := &Server{cfg: cfg, meta: meta, fetchSlots: make(chan struct{}, fetchesAtOnce), complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	s.peers = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: meta.Map})
 	s.metrics = newMetrics(cfg.Registerer, s.figures)
 	return s, nil

@@ -54,6 +54,14 @@ func lockIndex(files vfs.FS, dir string, log *slog.Logger) (*index, error) {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	// The data directory may be new too. One above it that cannot be opened was not made here.
+	for _, name := range []string{files.PathDir(dir), files.PathDir(files.PathDir(dir))} {
+		if parent, err := files.OpenDir(name); err == nil {
+			if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+				return nil, err
+			}
+		}
+	}
 	lock, err := pebble.LockDirectory(dir, files)
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another block server may be using: %w", dir, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"vouch/internal/blocks/placement"
@@ -136,12 +137,12 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 // sweepFor marks the partitions of which a server is a home or a stand-in.
 func (r *Repairer) sweepFor(name string) {
 	layout, canTake := r.cfg.Layout(), r.takersLocked(name)
-	for p := range placement.Partition(placement.Partitions) {
+	for _, p := range r.occupied() {
 		if placement.Has(likelyHolders(layout.Writable(p), canTake), name) {
 			r.unswept.raise(p, lost)
 		}
 	}
-	r.peer(name).awaitsSweep = true
+	r.peer(name).awaitsSweep = r.unswept.any()
 }
 
 // Status answers a peer's Observe, or an administrator.
@@ -193,8 +194,12 @@ func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
 	layout := r.cfg.Layout()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	lostBlocks = uint64(math.Ceil(r.peer(r.cfg.Name).lost))
+	if !r.unswept.any() && !slices.ContainsFunc(layout.Servers, func(s *wire.Server) bool { return !r.peer(s.Name).up }) {
+		return 0, lostBlocks
+	}
 	mine, gaps := 0, 0
-	for p := range placement.Partition(placement.Partitions) {
+	for _, p := range r.occupied() {
 		if !placement.Has(layout.Homes(p), r.cfg.Name) {
 			continue
 		}
@@ -207,5 +212,5 @@ func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
 		}
 	}
 	missing = uint64(math.Ceil(float64(copies) * float64(gaps) / float64(2*max(mine, 1))))
-	return missing, uint64(math.Ceil(r.peer(r.cfg.Name).lost))
+	return missing, lostBlocks
 }

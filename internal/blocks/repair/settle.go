@@ -17,8 +17,9 @@ const callBytes = 64 << 20
 // block is a local copy, and what is known of the others.
 type block struct {
 	pack.Copy
-	key  wire.BlockKey
-	good map[string]bool
+	key   wire.BlockKey
+	good  map[string]bool
+	tried []*wire.Server // Those asked to fetch it.
 }
 
 func (b *block) partition() placement.Partition { return placement.PartitionOf(b.key.Hash) }
@@ -85,23 +86,37 @@ func (r *Repairer) survey(ctx context.Context, layout *placement.Layout, blocks 
 	r.ask(ctx, layout, questions, r.cfg.Peers.Probe, wire.ProbeRequest_INDEX, false)
 }
 
+// spread has copies made. A server that fails to take one, whatever it says of
+// its health, is owed it, and the next server stands in.
 func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks []*block, owed errands) {
-	fetches, canTake := errands{}, r.takers()
-	for _, b := range blocks {
-		fetch, owe := plan(layout.Writable(b.partition()), b.good, canTake)
-		fetches.add(b, fetch...)
-		owed.add(b, owe...)
-	}
-	r.ask(ctx, layout, fetches, r.cfg.Peers.Fetch, wire.ProbeRequest_INDEX, true)
-	for name, asked := range fetches {
-		for _, b := range asked {
-			if b.good[name] {
-				r.cfg.Copied.Inc()
-			} else {
-				// The next try may need another server, so it does not wait for this one.
+	for len(blocks) > 0 && ctx.Err() == nil {
+		fetches, canTake := errands{}, r.takers()
+		var again []*block
+		for _, b := range blocks {
+			// With no copy to make more from, asking further servers is no use.
+			sourceless := len(b.good) == 0 && len(b.tried) > 0
+			fetch, owe := plan(layout.Writable(b.partition()), b.good, func(name string) bool {
+				return canTake(name) && !sourceless && !placement.Has(b.tried, name)
+			})
+			switch {
+			case len(fetch) > 0:
+				fetches.add(b, fetch...)
+				b.tried, again = append(b.tried, fetch...), append(again, b)
+			case len(b.good) == 0:
 				owed[r.cfg.Name] = append(owed[r.cfg.Name], b)
+			default:
+				owed.add(b, owe...)
 			}
 		}
+		r.ask(ctx, layout, fetches, r.cfg.Peers.Fetch, wire.ProbeRequest_INDEX, true)
+		for name, asked := range fetches {
+			for _, b := range asked {
+				if b.good[name] {
+					r.cfg.Copied.Inc()
+				}
+			}
+		}
+		blocks = again
 	}
 }
 

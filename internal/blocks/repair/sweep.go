@@ -36,6 +36,23 @@ func (s *sweeps) encode() []byte {
 	return all[:]
 }
 
+// occupied lists the partitions that may have blocks here. A block that comes
+// later is on the feed, so it needs no sweep.
+func (r *Repairer) occupied() (partitions []placement.Partition) {
+	const few = placement.Partitions / 4
+	keys, err := r.cfg.Store.List(wire.BlockKey{}, few)
+	if err == nil && len(keys) < few {
+		for _, key := range keys {
+			partitions = append(partitions, placement.PartitionOf(key.Hash))
+		}
+		return slices.Compact(partitions)
+	}
+	for p := range placement.Partition(placement.Partitions) {
+		partitions = append(partitions, p)
+	}
+	return partitions
+}
+
 // nextSweep returns about a batch of keys from the most urgent partitions.
 func (r *Repairer) nextSweep() (keys []wire.BlockKey, err error) {
 	s := &r.unswept
@@ -101,7 +118,7 @@ func (r *Repairer) followMap(layout *placement.Layout) {
 	if r.swept = layout; slices.EqualFunc(before.Servers, layout.Servers, (*wire.Server).EqualVT) {
 		return
 	}
-	for p := range placement.Partition(placement.Partitions) {
+	for _, p := range r.occupied() {
 		r.unswept.raise(p, urgencyOfChange(before, layout, p))
 	}
 	for _, p := range r.peers {
