@@ -142,13 +142,13 @@ func (c *cluster) eventually(condition func() bool, what string) {
 	require.Eventually(c.t, condition, time.Minute, 10*time.Millisecond, what)
 }
 
-func (c *cluster) leader(group uint32) (leader *node) {
+func (c *cluster) shardLeader() (leader *node) {
 	c.eventually(func() bool {
 		statuses, err := c.admin.Status(c.ctx)
 		require.NoError(c.t, err)
 		for _, status := range statuses {
 			for _, g := range status.Groups {
-				if g.Group == group && g.Leader == status.Server {
+				if g.Group == 1 && g.Leader == status.Server {
 					leader = c.nodes[g.Leader]
 				}
 			}

@@ -100,7 +100,7 @@ func TestCommitsAndEventsSurviveTheLeader(t *testing.T) {
 					for _, n := range c.nodes {
 						c.eventually(func() bool { return n.server.Ready() == nil }, "ready")
 					}
-					fail(c.leader(1))
+					fail(c.shardLeader())
 				}
 				began := time.Now()
 				require.EqualValues(t, i+1, c.commit(folder, create(fmt.Sprint(i), "x")).Seq)
@@ -138,7 +138,7 @@ func TestRetentionNeedsAMajoritysClocks(t *testing.T) {
 				c := newCluster(t, 1)
 				folder, old := c.newFolder("shared"), create("a", "old")
 				c.commit(folder, old)
-				victim := c.leader(1)
+				victim := c.shardLeader()
 				other := c.nodes[map[bool]string{true: "meta2", false: "meta1"}[victim.Name == "meta1"]]
 				if wrong == "follower" {
 					victim = other
@@ -181,7 +181,7 @@ func TestRetentionNeedsAMajoritysClocks(t *testing.T) {
 func TestAWrongLeaderClockIsOutvotedOnRevisions(t *testing.T) {
 	c := newCluster(t, 1)
 	folder := c.newFolder("shared")
-	c.leader(1).skew.Store(int64(365 * day))
+	c.shardLeader().skew.Store(int64(365 * day))
 	c.eventually(func() bool {
 		outcome := c.commit(folder, create("a"+fmt.Sprint(time.Now().UnixNano()), "x"))
 		history, err := c.gateway.History(c.ctx, &wire.HistoryRequest{Folder: folder, Revision: outcome.Revision})
@@ -240,7 +240,7 @@ func TestRolesAndBadRequestsAreRefused(t *testing.T) {
 	require.Equal(t, rpc.Denied, code(c.gateway.Change(c.ctx, &wire.Change{CreateFolders: []string{"mine"}})))
 	require.Equal(t, rpc.Denied, code(c.gateway.RaiseFloor(c.ctx, 1)))
 	require.Equal(t, rpc.Denied, code(c.client(identity.Block, "block1").Log(c.ctx, &wire.LogRequest{Folder: folder})))
-	device := c.trust.Dialer(identity.Device, "dev1").Client(c.leader(1).Address, identity.Meta, nil)
+	device := c.trust.Dialer(identity.Device, "dev1").Client(c.shardLeader().Address, identity.Meta, nil)
 	defer device.Close()
 	require.Equal(t, rpc.Denied, code(wire.MetaLog.Do(c.ctx, device, &wire.LogRequest{Folder: folder})))
 	require.Equal(t, rpc.Denied, code(wire.MetaCommit.Do(c.ctx, device, &wire.CommitBatch{Shard: 1})))

@@ -124,6 +124,7 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.Folder = m.Folder
 	r.File = m.File
 	r.AfterSeq = m.AfterSeq
+	r.WithConflictCopies = m.WithConflictCopies
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -402,6 +403,9 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 		return false
 	}
 	if this.AfterSeq != that.AfterSeq {
+		return false
+	}
+	if this.WithConflictCopies != that.WithConflictCopies {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -800,6 +804,16 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithConflictCopies {
+		i--
+		if m.WithConflictCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AfterSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSeq))
 		i--
@@ -1168,6 +1182,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	}
 	if m.AfterSeq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSeq))
+	}
+	if m.WithConflictCopies {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1886,6 +1903,26 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithConflictCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithConflictCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3108,6 +3145,26 @@ func (m *HistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithConflictCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithConflictCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

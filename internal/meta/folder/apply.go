@@ -163,6 +163,14 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 			w.raise(next.Place.Directory, node.Height+1)
 		}
 	}
+	if winner := previous.GetConflictOf(); winner != next.ConflictOf {
+		if winner != 0 {
+			w.tx.Delete(w.copiesKey(winner).Number(next.File))
+		}
+		if next.ConflictOf != 0 {
+			w.tx.Set(w.copiesKey(next.ConflictOf).Number(next.File), present)
+		}
+	}
 	for _, hash := range subtract(next.Content.GetHashes(), previous.GetContent().GetHashes()) {
 		w.tx.Set(w.blockKey(hash), encodeCount(w.references(hash)+1))
 	}

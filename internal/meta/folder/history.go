@@ -39,14 +39,14 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 		if node == nil {
 			return nil, rpc.Errorf(rpc.NotFound, "the folder has no record of that file")
 		}
-		v.scanChain(file, node.Seq, request.AfterSeq, add)
+		v.scanChain(file, request, add)
 	default:
 		found, err := v.lookup(path)
 		if err != nil {
 			return nil, err
 		}
 		if len(found) != 0 && !isDirectory(found[0]) {
-			v.scanChain(found[0].File, found[0].Seq, request.AfterSeq, add)
+			v.scanChain(found[0].File, request, add)
 			break
 		}
 		v.scanLog(request.AfterSeq, func(entry *wire.LogEntry) bool {
@@ -59,14 +59,29 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 	return reply, nil
 }
 
-func (v view) scanChain(file, head, after uint64, visit func(*wire.Revision) bool) {
-	more := head > after
-	kv.Scan(v, kv.After(v.chainKey(file).Number(after)), v.chainKey(file).End(), func(key, _ []byte) bool {
-		more = visit(v.entry(kv.LastNumber(key)).Revision)
-		return more
-	})
-	if more {
-		visit(v.entry(head).Revision)
+func (v view) scanChain(file uint64, request *wire.HistoryRequest, visit func(*wire.Revision) bool) {
+	files := []uint64{file}
+	if request.WithConflictCopies {
+		files = append(files, v.numbers(v.copiesKey(file))...)
+	}
+	var positions []uint64
+	for _, file := range files {
+		_, node := v.node(file)
+		if node.Seq <= request.AfterSeq {
+			continue
+		}
+		positions = append(positions, node.Seq)
+		enough := len(positions) + pageRevisions
+		kv.Scan(v, kv.After(v.chainKey(file).Number(request.AfterSeq)), v.chainKey(file).End(), func(key, _ []byte) bool {
+			positions = append(positions, kv.LastNumber(key))
+			return len(positions) < enough
+		})
+	}
+	slices.Sort(positions)
+	for _, seq := range positions {
+		if !visit(v.entry(seq).Revision) {
+			return
+		}
 	}
 }
 
@@ -87,7 +102,7 @@ func (v view) lookup(path []byte) (found []*wire.Revision, _ error) {
 			if file := v.occupant(place); file != 0 {
 				files = append(files, file)
 			}
-			files = append(files, v.graves(v.gravesKey(place))...)
+			files = append(files, v.numbers(v.gravesKey(place))...)
 		}
 		directories = files
 	}

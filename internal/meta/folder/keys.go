@@ -11,6 +11,7 @@
 //	n folder dir name          the living file with that name
 //	t folder dir name 0 file   a file that lies deleted there
 //	h folder file seq          a replaced revision that is still retained
+//	c folder file copy         a conflict copy of the file
 //	o folder id                Memo, for an op or a revision
 //	b folder hash              how many runs of retained revisions name the block
 //	q period folder [id]       a log, or a memo, that expiry has to visit
@@ -34,6 +35,7 @@ const (
 	nameTag     = 'n'
 	graveTag    = 't'
 	chainTag    = 'h'
+	copyTag     = 'c'
 	memoTag     = 'o'
 	blockTag    = 'b'
 	queueTag    = 'q'
@@ -60,6 +62,7 @@ func (v view) blockKey(hash wire.Hash) kv.Key {
 	return v.table(blockTag).Raw(hash[:])
 }
 func (v view) chainKey(file uint64) kv.Key      { return v.table(chainTag).Number(file) }
+func (v view) copiesKey(file uint64) kv.Key     { return v.table(copyTag).Number(file) }
 func (v view) namesKey(directory uint64) kv.Key { return v.table(nameTag).Number(directory) }
 func (v view) nameKey(p *wire.Place) kv.Key     { return v.namesKey(p.Directory).Raw(p.Name) }
 func (v view) gravesKey(p *wire.Place) kv.Key {
@@ -120,13 +123,13 @@ func (v view) children(directory uint64, visit func(file uint64) bool) {
 	kv.Scan(v, names, names.End(), func(_, value []byte) bool { return visit(kv.LastNumber(value)) })
 }
 
-// graves lists the deleted files whose keys begin with prefix.
-func (v view) graves(prefix kv.Key) (files []uint64) {
+// numbers lists the files or positions that end the keys with a prefix.
+func (v view) numbers(prefix kv.Key) (found []uint64) {
 	kv.Scan(v, prefix, prefix.End(), func(key, _ []byte) bool {
-		files = append(files, kv.LastNumber(key))
+		found = append(found, kv.LastNumber(key))
 		return true
 	})
-	return files
+	return found
 }
 
 // memo recalls an op or a revision, with the fields that storage left out.

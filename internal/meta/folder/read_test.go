@@ -184,3 +184,18 @@ func TestRewindRefusesExpiredHistory(t *testing.T) {
 	_, err := Rewind(w.View(), &wire.RewindRequest{Folder: testFolder, ToTimeNs: before.UnixNano()}, wire.ID{})
 	require.ErrorContains(t, err, "has expired")
 }
+
+func TestHistoryCanIncludeConflictCopies(t *testing.T) {
+	w := newWorld(t)
+	base := w.put("a", "0")
+	winner := w.apply(w.write(base, "1"))
+	loser := w.write(base, "2")
+	w.do("dev2", loser, wire.Outcome_CONFLICT_COPY)
+	w.put("unrelated", "u")
+	w.apply(w.write(winner, "3"))
+	w.apply(w.write(queued(loser), "4"))
+	reply, err := History(w.View(), &wire.HistoryRequest{Folder: testFolder, Path: []byte("a"), AfterSeq: 1, WithConflictCopies: true})
+	require.NoError(t, err)
+	copied := []byte("a" + copyOfDev2)
+	require.Equal(t, [][]byte{[]byte("a"), copied, []byte("a"), copied}, reply.Paths)
+}

@@ -131,6 +131,7 @@ func (e *expiry) log(v view) (done bool) {
 				e.drop(v, r, nil)
 				e.tx.Delete(v.nodeKey(r.File))
 				e.tx.Delete(v.placeKey(r))
+				e.tx.Delete(v.copiesKey(r.ConflictOf).Number(r.File))
 			}
 		}
 		state.Expired, state.ExpiredTimeNs = &wire.Cursor{Seq: r.Seq, Revision: r.Id}, r.TimeNs

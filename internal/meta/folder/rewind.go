@@ -135,7 +135,7 @@ func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
 }
 
 func (v view) gravesBelow(directory uint64) (graves []*wire.Revision) {
-	for _, file := range v.graves(v.table(graveTag).Number(directory)) {
+	for _, file := range v.numbers(v.table(graveTag).Number(directory)) {
 		r := v.head(file)
 		if graves = append(graves, r); isDirectory(r) {
 			graves = append(graves, v.gravesBelow(file)...)
