@@ -41,12 +41,12 @@ func weigh(reports map[string]*wire.RaftReport) finding {
 			f.members = report.Members
 		}
 	}
-	f.floor = Position{f.members.GetTerm(), f.members.GetIndex()}
+	f.floor = setAt(f.members)
 	asked := slices.Clone(f.members.GetVoters())
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
-			if proposed.Index > f.members.GetIndex() {
+			if setAt(f.members).Before(setAt(proposed)) {
 				asked = append(asked, proposed.Voters...)
 			}
 		}
@@ -133,7 +133,7 @@ func (r *Replica) considerReports() {
 	switch {
 	case f.members == nil:
 	case !isMember(f.members, r.Self):
-		r.retire(f.members)
+		r.retire(f)
 	case !f.conclusive() && !overridden:
 	case r.raft == nil:
 		r.enter(f)
@@ -150,7 +150,7 @@ func (r *Replica) enter(f finding) {
 	r.floor, r.firstTerm = f.floor, f.term+1
 	r.record.Term, r.record.Vote = r.firstTerm, raft.None
 	// A member removed by this entry may be gone, so do not wait for its vote.
-	if at := (Position{f.members.Term, f.members.Index}); r.log.has(at) {
+	if at := setAt(f.members); r.log.has(at) {
 		r.record.Commit = max(r.record.Commit, at.Index)
 	}
 	r.record.Lost = r.record.Lost || r.log.members == nil
@@ -181,14 +181,16 @@ func (r *Replica) belowFloor(m *pb.Message) bool {
 
 // retire erases a replica that the group has removed. What is left points
 // stale members to the newer membership.
-func (r *Replica) retire(by *wire.RaftMembers) {
-	readmitted := slices.ContainsFunc(r.log.changes, func(c change) bool { return c.Index > by.Index && isMember(c.RaftMembers, r.Self) })
+func (r *Replica) retire(f finding) {
+	readmitted := slices.ContainsFunc(r.log.changes, func(c change) bool {
+		return c.Index > f.members.Index && c.Term >= f.floor.Term && isMember(c.RaftMembers, r.Self)
+	})
 	r.caller = ""
 	if r.log.members == nil && r.raft == nil || readmitted || r.busy() || r.leading {
 		return
 	}
 	r.write.Erase, r.write.Drop = true, []Span{wholeLog}
-	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: by}, true
+	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: f.members}, true
 	r.log.reset(Position{}, nil)
 	r.raft, r.leader, r.state, r.replicated = nil, raft.None, raft.StateFollower, 0
 	r.closeGate()

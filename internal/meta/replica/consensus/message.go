@@ -95,6 +95,8 @@ func isMember(m *wire.RaftMembers, name string) bool {
 	return slices.Contains(m.GetVoters(), name) || slices.Contains(m.GetLearners(), name)
 }
 
+func setAt(m *wire.RaftMembers) Position { return Position{m.GetTerm(), m.GetIndex()} }
+
 func everyone(m *wire.RaftMembers) []string { return slices.Concat(m.GetVoters(), m.GetLearners()) }
 
 func confState(m *wire.RaftMembers) *pb.ConfState {

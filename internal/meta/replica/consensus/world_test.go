@@ -119,6 +119,7 @@ type node struct {
 	run         int
 	heardRun    map[*node]int
 	pausedUntil time.Duration
+	held        []func()
 	writeDone   time.Duration
 	applyDone   time.Duration
 	writing     int
@@ -141,8 +142,10 @@ func (n *node) later(delay time.Duration, do func()) {
 	n.after(delay, func() {
 		switch {
 		case n.run != run || n.replica == nil:
-		case n.now < n.pausedUntil:
-			n.later(n.pausedUntil-n.now, do)
+		case n.now < n.pausedUntil || n.held != nil:
+			if n.held = append(n.held, do); len(n.held) == 1 {
+				n.resumeLater(run)
+			}
 		default:
 			do()
 			if n.calm || n.rand.IntN(3) > 0 { // Otherwise it shares the next event's flush.
@@ -153,6 +156,24 @@ func (n *node) later(delay time.Duration, do func()) {
 	})
 }
 
+// resumeLater runs what a pause held up, in order.
+func (n *node) resumeLater(run int) {
+	n.after(max(0, n.pausedUntil-n.now), func() {
+		if n.run != run || n.replica == nil {
+			return
+		} else if n.now < n.pausedUntil {
+			n.resumeLater(run)
+			return
+		}
+		for _, do := range n.held {
+			do()
+		}
+		n.held = nil
+		n.replica.Flush()
+		n.check()
+	})
+}
+
 func (n *node) start() {
 	if n.replica != nil {
 		return
@@ -160,7 +181,7 @@ func (n *node) start() {
 	n.trace("%s starts", n.name)
 	n.run++
 	n.heardRun, n.asked, n.startedAt = map[*node]int{}, map[uint64]uint64{}, n.committed
-	n.writing, n.writeDone, n.applyDone, n.pausedUntil = 0, 0, 0, 0
+	n.writing, n.writeDone, n.applyDone, n.pausedUntil, n.held = 0, 0, 0, 0, nil
 	var err error
 	n.replica, err = consensus.Restore(consensus.Config{
 		Self: n.name, Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Log: n.readLog, TruncateBytes: 500, RetainBytes: 4000,
@@ -250,9 +271,9 @@ func (n *node) Write(w *consensus.Write) {
 	})
 }
 
-// onDisk queues a step of the log writer. A pause keeps the order.
+// onDisk queues a step of the log writer.
 func (n *node) onDisk(do func()) {
-	n.writeDone = max(n.writeDone, n.now, n.pausedUntil) + 1 + n.delay()/2
+	n.writeDone = max(n.writeDone, n.now) + 1 + n.delay()/2
 	n.later(n.writeDone-n.now, do)
 }
 
@@ -274,7 +295,7 @@ func (n *node) store(d *image, w *consensus.Write) {
 }
 
 func (n *node) Apply(a *consensus.Apply) {
-	n.applyDone = max(n.applyDone, n.now, n.pausedUntil) + 1 + n.delay()
+	n.applyDone = max(n.applyDone, n.now) + 1 + n.delay()
 	n.later(n.applyDone-n.now, func() {
 		n.change(func(d *image) {
 			for _, e := range a.Entries {
