@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -13,7 +12,6 @@ import (
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/config"
-	"vouch/internal/demo"
 	"vouch/internal/sim/bench"
 )
 
@@ -31,7 +29,7 @@ func benchCommand() *cobra.Command {
 		cmd.Long += fmt.Sprintf("\n  %-6s %2d devices, %7s: %s", s.Name, s.Devices, humanize.IBytes(uint64(s.Size)), s.About)
 	}
 	flags := cmd.Flags()
-	programs := flags.StringArray("vouch", nil, "a vouch `executable` to time (repeatable; default: build one from this source tree)")
+	programs := flags.StringArray("vouch", nil, "a vouch `executable` to time (repeatable; default: this version)")
 	syncthing := flags.String("syncthing", "", "also time this Syncthing 2 `executable`")
 	dir := flags.String("dir", os.TempDir(), "a `directory` on the disk to use")
 	runs := flags.Int("runs", 1, "how many times to run each")
@@ -46,11 +44,15 @@ func benchCommand() *cobra.Command {
 			return cliutil.Usagef("--devices must be at least 2")
 		}
 		if len(*programs) == 0 {
-			program, remove, err := buildVouch()
+			scratch, err := os.MkdirTemp(*dir, "vouch-")
 			if err != nil {
 				return err
 			}
-			defer remove()
+			defer os.RemoveAll(scratch)
+			program, err := linkAsVouch(scratch)
+			if err != nil {
+				return err
+			}
 			*programs = []string{program}
 		}
 		if len(names) == 0 {
@@ -98,18 +100,4 @@ func printFigures(out io.Writer, asJSON bool, scenario, product string, figures 
 	}
 	_, err := fmt.Fprintln(out, line)
 	return err
-}
-
-// buildVouch compiles vouch into a temporary directory.
-func buildVouch() (program string, remove func(), err error) {
-	dir, err := os.MkdirTemp("", "vouch-build-")
-	if err != nil {
-		return "", nil, err
-	}
-	program, remove = filepath.Join(dir, "vouch"), func() { os.RemoveAll(dir) }
-	if err := demo.Build(program, false); err != nil {
-		remove()
-		return "", nil, fmt.Errorf("%w\nRun this inside Vouch's source tree, or name an executable with --vouch", err)
-	}
-	return program, remove, nil
 }

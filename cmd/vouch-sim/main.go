@@ -21,9 +21,11 @@ var commands = []func() *cobra.Command{
 	prepareCommand,
 	runCommand,
 	serverCommand,
+	tourCommand,
 }
 
 func main() {
+	actAsVouch()
 	root := &cobra.Command{Use: "vouch-sim", Short: "Fault injection, simulated fleets and the promise checker for Vouch"}
 	for _, command := range commands {
 		root.AddCommand(command())

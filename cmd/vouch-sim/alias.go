@@ -1,0 +1,30 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+
+	"vouch/internal/cli"
+	"vouch/internal/cli/cliutil"
+)
+
+// actAsVouch makes this program be vouch when it is run under that name, so it
+// can start a demo of its own version with no other file at hand.
+func actAsVouch() {
+	if filepath.Base(os.Args[0]) == "vouch" {
+		os.Exit(cliutil.Main(cli.Root()))
+	}
+}
+
+// linkAsVouch gives this program that name in dir.
+func linkAsVouch(dir string) (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	link, err := filepath.Abs(filepath.Join(dir, "vouch"))
+	if err != nil {
+		return "", err
+	}
+	return link, os.Symlink(self, link)
+}
