@@ -1,0 +1,76 @@
+# Drafts, and what survives a crash
+
+## The problem
+
+Five things had to hold together:
+
+1. The last finished save stays whole until the next one is finished.
+2. A save that was fsynced and closed survives any crash, and an unfinished file comes back as it was at its last fsync.
+3. A queued upload, and a program that has the file open, keep reading their version while newer ones arrive.
+4. A 4 KiB edit of a 1 GiB file costs about the edit, for the writer and for each receiver.
+5. A small file costs no fsync and no second file. On this class of disk 1,000 small files took 631 ms with
+   an fsync each and 59 ms with one `syncfs`; creating a file costs about 40 µs, as much as all our other work on it.
+
+Except where figures are given, the options below were weighed on paper and only the chosen one was built.
+
+## Where the record of a draft lives
+
+| Option | Verdict |
+|---|---|
+| A log file beside each draft | Doubles the cost of a small file |
+| A log created only at the first fsync | After a crash of the client, nothing vouches for a small unfinished file, or even names it |
+| A pool of reusable log files | A slot cannot be reused until its save is durable elsewhere, so an untar empties the pool |
+| In the index | The index is what gets rolled back and deleted, and work not yet uploaded is what cannot be fetched again |
+| **One journal for all drafts** | One more `pwrite` for each write. Chosen |
+
+Sharing a file means sharing its rot, so each frame stands alone and a reader finds the next one by its magic.
+Skipping a bad frame is dangerous by itself: lose the entry for one page of an overlay, keep the mark that
+follows, and recovery publishes a file that nobody wrote. So each draft numbers its entries, and a gap ends its
+history. A gap can be a torn tail or rot. Nothing follows a draft's sync entry until the journal is durable, so
+any entry after a sync after a gap proves rot, and the draft goes to quarantine instead of quietly going back in time.
+
+The journal is rewritten from memory, not from its own file. That is also the answer to a failed fsync, after
+which the file's contents prove nothing.
+
+## Two sides
+
+Overwriting a page after an fsync can tear it, which would lose the fsynced state. An undo log needs an fsync
+before each such overwrite. Instead a draft has two sparse files, and a page that was synced on one side is next
+written on the other. No write waits, and the last sync is always intact. An append to a synced last page stays
+where it is, since a torn sector still holds the old prefix; without that exception a log that is fsynced after
+each line would scatter half its pages. A file written in order never has a second side.
+
+## Older versions
+
+An edit of a large file is an overlay, copied into the plain file only after the overlay and a journal entry
+saying so are durable. Recovery repeats the copy. What about those who still need the old bytes?
+
+| Option | Verdict |
+|---|---|
+| Leave overlays stacked until nobody needs their base | Offline, or under a long-lived reader, the plain file stops being the last save, and reads slow with depth |
+| Reverse overlays, page by page | Cheapest in bytes. But redo and undo exist together during a copy, and recovery has to order them |
+| **Copy out each overwritten block, named by its hash** | Costs 4 MiB for each edited block, only while someone needs it. Chosen |
+
+The deciding argument was that a block named by its hash checks itself. If the bookkeeping about where a block
+lives is ever wrong, the result is a fetch or an error, never a wrong byte. An append copies nothing. The price
+is paid by a large file edited many times offline: each queued save keeps the blocks that the next one changed.
+
+Files up to 256 KiB are copied whole to be edited. That is cheaper than an overlay's extra syncs.
+
+## Bodies never move
+
+The first interface installed each version at its path under `files/`, and kept a hard link for as long as it was
+queued. That made every call depend on the caller holding a path still, and made the inode number the file's
+identity. Keeping each file for good as `store/ID`, with `files/` as hard links to it, removed paths from this
+layer altogether. It also means that deleting or replacing a file under `files/` destroys nothing.
+
+## Failed syncs
+
+After a failed fsync Linux marks the pages clean, and the next fsync succeeds without writing them. So a draft
+whose sync failed reads its unsynced pages back, checks them and writes them again before it syncs once more.
+A draft recovered after a crash is treated the same way, because the failure may have died with the process.
+
+## Limits
+
+A draft holds five bytes of memory for each page written, 1.25 MiB for each GiB, until its save is acknowledged.
+Holes cost nothing.
