@@ -2,8 +2,9 @@ package gateway
 
 import (
 	"bytes"
-	"math"
+	"context"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
@@ -15,10 +16,10 @@ const (
 	smallCacheBytes   = 64 << 20
 	riderCacheBytes   = 64 << 20
 	passingCacheBytes = 64 << 20
+	unusedTime        = 3 * time.Second
+	hotUnusedTime     = time.Hour
 	// crowd is how many subscribers here make a folder's large blocks worth keeping.
-	crowd = 4
-	// entryOverhead is roughly the memory of an entry apart from its data.
-	entryOverhead = 400
+	crowd         = 4
 	maxRiderBytes = wire.BlockSize // In one update.
 	// receipts covers a quarter of a terabyte of uploads in progress.
 	receiptCount = 1 << 16
@@ -80,9 +81,17 @@ func (c *cache) add(key blockKey, block *wire.Block, members int) {
 	}
 }
 
-// addRider copies block, which would otherwise keep its whole frame alive.
+// expire keeps an idle gateway small, until ctx ends. Only a crowd comes back for a block after long.
+func (c *cache) expire(ctx context.Context) {
+	for pause(ctx, time.Second) {
+		for _, s := range []*shelf{c.small, c.riders, c.passing} {
+			s.expire(unusedTime)
+		}
+		c.hot.expire(hotUnusedTime)
+	}
+}
+
 func (c *cache) addRider(folder uint64, block *wire.Block) {
-	block = block.CloneVT()
 	key := blockKey{folder: folder, hash: wire.Hash(block.Hash)}
 	c.riders.add(key, block)
 	if block.Patch != nil {
@@ -137,47 +146,4 @@ func (c *cache) takeReceipt(folder uint64, d *device, hash wire.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.receipts.Remove(receipt{folder, hash, d})
-}
-
-// shelf drops its least recently used blocks to stay within a number of bytes.
-type shelf struct {
-	mu     sync.Mutex
-	blocks *simplelru.LRU[blockKey, *wire.Block]
-	room   int
-}
-
-func newShelf(bytes int) *shelf {
-	s := &shelf{room: bytes}
-	s.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, block *wire.Block) { s.room += weigh(block) })
-	return s
-}
-
-func weigh(block *wire.Block) int {
-	const rangeBytes = 64
-	return cap(block.Data) + rangeBytes*len(block.Patch.GetRanges()) + entryOverhead
-}
-
-func (s *shelf) get(key blockKey) *wire.Block {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	block, _ := s.blocks.Get(key)
-	return block
-}
-
-func (s *shelf) take(key blockKey) *wire.Block {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	block, _ := s.blocks.Peek(key)
-	s.blocks.Remove(key)
-	return block
-}
-
-func (s *shelf) add(key blockKey, block *wire.Block) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.blocks.Remove(key)
-	s.blocks.Add(key, block)
-	for s.room -= weigh(block); s.room < 0; {
-		s.blocks.RemoveOldest()
-	}
 }

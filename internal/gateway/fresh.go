@@ -13,6 +13,7 @@ const (
 	// staleAfter is several missed heartbeats, or two missed watches.
 	staleAfter     = 1200 * time.Millisecond
 	freshnessCheck = 200 * time.Millisecond
+	starvedLag     = 50 * time.Millisecond
 	peerPatience   = 250 * time.Millisecond
 	// shedInterval is how often devices that have stayed are told again to move.
 	shedInterval = 3 * time.Second
@@ -65,7 +66,11 @@ func (s *Server) failsDevice(a *access) bool {
 func (s *Server) watchFreshness() {
 	var before []uint32
 	var shed time.Time
-	for pause(s.life, freshnessCheck) {
+	for slept := time.Now(); pause(s.life, freshnessCheck); slept = time.Now() {
+		if time.Since(slept) > freshnessCheck+starvedLag {
+			// The silence may be this process's own. Shedding all its devices would only sink the next gateway.
+			continue
+		}
 		_, stale := s.freshness()
 		now := s.freshElsewhere(stale)
 		// Twice in a row, because a peer may hear of a new leader a moment sooner.

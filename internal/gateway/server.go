@@ -18,6 +18,7 @@ import (
 
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/clock"
+	"vouch/internal/heap"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -118,6 +119,8 @@ func (s *Server) Register(mux *rpc.Mux) {
 func (s *Server) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	s.workers.Go(s.watchFreshness)
+	s.workers.Go(func() { s.cache.expire(s.life) })
+	s.workers.Go(func() { heap.TrimWhenQuiet(s.life) })
 	s.watchControl()
 	s.meta.Close()
 	s.blocks.Close()

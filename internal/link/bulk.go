@@ -48,7 +48,7 @@ func (p *bulkPool) take(n *connection) *lane {
 	defer p.mu.Unlock()
 	if p.lanes == nil {
 		dialer := n.client.cfg.Dialer
-		dialer.KeepAlive = bulkKeepAlive
+		dialer.KeepAlive, dialer.OnSilence = bulkKeepAlive, nil
 		lanes := make([]lane, bulkLanes)
 		for i := range lanes {
 			lanes[i].client = dialer.Client(n.address, identity.Gateway, nil)

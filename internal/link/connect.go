@@ -83,14 +83,34 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 		case <-settled:
 			doubted = n.doubted
 		case <-doubted:
-			if better, err := c.connect(ctx, c.gatewaysExcept(n.address)); err == nil {
-				c.adopt(better)
-				n.Close()
-				n = better
-			}
+			n = c.move(ctx, n)
 			doubted, settled = nil, time.After(settleTime)
 		}
 	}
+}
+
+// move leaves n only once another gateway has accepted the device. If n was
+// merely slow and speaks again it is kept, or a busy cluster would lose its
+// requests in flight and gain a handshake from every device.
+func (c *Client) move(ctx context.Context, n *connection) *connection {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.Context(), cancel)()
+	if n.Silent() {
+		go func() {
+			for n.Silent() && ctx.Err() == nil {
+				sleep(ctx, firstPause)
+			}
+			cancel()
+		}()
+	}
+	better, err := c.connect(ctx, c.gatewaysExcept(n.address))
+	if err != nil {
+		return n
+	}
+	c.adopt(better)
+	n.Close()
+	return better
 }
 
 func (c *Client) adopt(n *connection) {

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// keepAlive makes a silent gateway count as dead after 1.8 to 2.4 s.
+// keepAlive makes a device look for another gateway when its own has been silent for 1.8 to 2.4 s.
 const keepAlive = 600 * time.Millisecond
 
 // Config describes a device to its link.
@@ -66,6 +66,11 @@ type Status struct {
 func New(cfg Config) *Client {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.Dialer.KeepAlive = cmp.Or(cfg.Dialer.KeepAlive, keepAlive)
+	cfg.Dialer.OnSilence = func(conn *rpc.Conn) {
+		if n, ok := conn.Session.Load().(*connection); ok {
+			n.doubt()
+		}
+	}
 	return &Client{cfg: cfg, gateways: cfg.Gateways, subscriptions: map[uint64]*subscription{}}
 }
 

@@ -23,7 +23,7 @@ type Conn struct {
 	mux    *Mux
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	heard  atomic.Bool
+	ticks  atomic.Int32 // Of the watchdog, since anything arrived.
 	out    outbox
 
 	mu       sync.Mutex
@@ -81,6 +81,9 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // Context ends when the connection does; context.Cause says why.
 func (c *Conn) Context() context.Context { return c.ctx }
 
+// Silent reports whether the peer has left several pings unanswered.
+func (c *Conn) Silent() bool { return c.ticks.Load() > silentTicks }
+
 // Connect implements Caller.
 func (c *Conn) Connect(context.Context) (*Conn, error) { return c, context.Cause(c.ctx) }
 
@@ -110,17 +113,21 @@ func (c *Conn) fail(cause error) {
 
 // watch ends the connection after silentTicks ticks in which nothing arrived.
 // Counting ticks, not time, means that pausing this process blames no peer.
-func (c *Conn) watch(tick time.Duration) {
-	silent := 0
+func (c *Conn) watch(tick time.Duration, onSilence func(*Conn)) {
+	limit := int32(silentTicks)
+	if onSilence != nil {
+		limit = reprievedTicks
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.watchdog = time.AfterFunc(tick, func() {
-		if silent++; c.heard.Swap(false) {
-			silent = 0
-		} else if silent < silentTicks {
+		switch silent := c.ticks.Add(1) - 1; {
+		case silent >= limit:
+			c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))
+		case silent == silentTicks:
+			onSilence(c)
+		case silent > 0:
 			c.enqueue(pingFrame)
-		} else {
-			c.fail(Errorf(Unavailable, "no answer for %v", silentTicks*tick))
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

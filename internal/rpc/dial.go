@@ -25,6 +25,9 @@ type Dialer struct {
 	// KeepAlive is the silence that prompts a ping. Three in a row end the
 	// connection. Zero means one second.
 	KeepAlive time.Duration
+	// OnSilence, if set, is called after those three instead, and the connection
+	// gets as long again and more to come back to life. It must not block.
+	OnSilence func(*Conn)
 }
 
 // Dial connects to a server of the given role. mux receives what the server
@@ -42,7 +45,7 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	if err != nil {
 		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
 	}
-	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive))
+	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence)
 	go conn.read()
 	return conn, nil
 }

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	silentTicks  = 3
-	farewellTime = 200 * time.Millisecond
+	silentTicks    = 3
+	reprievedTicks = 8
+	farewellTime   = 200 * time.Millisecond
 	// A sender's ping waits behind its own long frame, so the reader of that
 	// frame shows signs of life unasked.
 	pongWhileReading = 200 * time.Millisecond
@@ -27,7 +28,7 @@ func (c *Conn) read() {
 			c.fail(err)
 			return
 		}
-		c.heard.Store(true)
+		c.ticks.Store(0)
 		h, err := parseHeader(&raw)
 		if err == nil {
 			err = c.receive(h)
@@ -128,7 +129,7 @@ func (c *Conn) readInto(buffer []byte, length int) error {
 		if read += n; err != nil && read < length {
 			return err
 		}
-		c.heard.Store(true)
+		c.ticks.Store(0)
 		if read < length && time.Since(lastPong) > pongWhileReading {
 			lastPong = time.Now()
 			c.enqueue(pongFrame)

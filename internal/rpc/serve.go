@@ -56,7 +56,7 @@ func accept(ctx context.Context, secured *tls.Conn, mux *Mux, readers *sync.Wait
 			return
 		}
 	}
-	conn.watch(serverKeepAlive)
+	conn.watch(serverKeepAlive, nil)
 	// A fresh goroutine sheds the large stack that the handshake grew.
 	readers.Go(func() {
 		defer context.AfterFunc(ctx, conn.Close)()
