@@ -110,7 +110,8 @@ func (q *inquiry) checkRaces() {
 			if won && fresh && !e.previous.Deleted {
 				q.fail(OneChain, "device %d's new file %s silently replaced another, in revision %d", save.Device, e.Name, e.Seq)
 			}
-			if !fresh && published[save.Base] {
+			// Bringing a deleted file back overwrites nothing, whatever the base.
+			if !fresh && published[save.Base] && (!won || !e.previous.Deleted) {
 				op.base = save.Base
 			}
 		}
@@ -161,7 +162,7 @@ func (q *inquiry) countRacer(e *entry, won bool) {
 // firstOverwrite points at the plainest cause of a failed search, if there is one.
 func (e *entry) firstOverwrite() string {
 	for e = e.next; e != nil; e = e.next {
-		if e.wrote() && e.save != nil && e.save.Base != 0 && e.save.Base != e.previous.lastContent() {
+		if e.wrote() && e.save != nil && e.save.Base != 0 && !e.previous.Deleted && e.save.Base != e.previous.Content {
 			return fmt.Sprintf(": in revision %d, device %d's %s replaced content that it had not seen", e.Seq, e.Device, e.save.Kind)
 		}
 	}
