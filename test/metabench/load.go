@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	clients      = 256
+	createShare  = 0.3
+	firstNewFile = 1 << 30
+)
+
+// save replaces one version of a file with the next. Version 0 creates it.
+type save struct{ folder, file, version int }
+
+type fileKey struct{ folder, file int }
+
+// traffic picks saves. None races another, so every one has to succeed.
+type traffic struct {
+	mu       sync.Mutex
+	random   *rand.Rand
+	pick     func() fileKey
+	versions int // That each file had at the start.
+	saved    map[fileKey]int
+	busy     map[fileKey]bool
+	created  int
+}
+
+func newTraffic(versions int) *traffic {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	return &traffic{random: random, versions: versions, saved: map[fileKey]int{}, busy: map[fileKey]bool{}}
+}
+
+// skewed favours a few folders, and a few files in each.
+func (t *traffic) skewed(folders, files int) {
+	folder, file := rand.NewZipf(t.random, 1.01, 4, uint64(folders-1)), rand.NewZipf(t.random, 1.1, 1, uint64(files-1))
+	t.pick = func() fileKey { return fileKey{int(folder.Uint64()), int(file.Uint64())} }
+}
+
+// even is the worst case for caches.
+func (t *traffic) even(folders, files int) {
+	t.pick = func() fileKey { return fileKey{t.random.IntN(folders), t.random.IntN(files)} }
+}
+
+func (t *traffic) begin() save {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key := t.pick()
+	if t.random.Float64() < createShare {
+		t.created++
+		return save{key.folder, firstNewFile + t.created, 0}
+	}
+	for t.busy[key] {
+		key = t.pick()
+	}
+	t.busy[key] = true
+	t.saved[key]++
+	return save{key.folder, key.file, t.versions + t.saved[key] - 1}
+}
+
+func (t *traffic) end(s save) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.busy, fileKey{s.folder, s.file})
+}
+
+// store is a system under test.
+type store interface {
+	save(context.Context, save) error
+	usage() (cpu time.Duration, resident int)
+}
+
+type measurement struct {
+	commits       int
+	perSecond     float64
+	p50, p99, max time.Duration
+	cpuEach       time.Duration
+	resident      int
+}
+
+func (m measurement) String() string {
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
+	return fmt.Sprintf("%6.0f commits/s  p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms  %4d µs CPU/commit  %4d MiB",
+		m.perSecond, ms(m.p50), ms(m.p99), ms(m.max), m.cpuEach.Microseconds(), m.resident>>20)
+}
+
+// measure offers rate saves a second, timing each from when it was due. At a
+// rate of zero, every client saves again as soon as it has an answer.
+func measure(ctx context.Context, s store, t *traffic, rate int, length time.Duration) (measurement, error) {
+	cpuBefore, _ := s.usage()
+	start, latencies := time.Now(), make([][]time.Duration, clients)
+	calls, ctx := errgroup.WithContext(ctx)
+	for client := range clients {
+		calls.Go(func() error {
+			for n := client; time.Since(start) < length; n += clients {
+				due := time.Now()
+				if rate != 0 {
+					due = start.Add(time.Duration(n) * time.Second / time.Duration(rate))
+					time.Sleep(time.Until(due))
+				}
+				next := t.begin()
+				if err := s.save(ctx, next); err != nil {
+					return err
+				}
+				t.end(next)
+				latencies[client] = append(latencies[client], time.Since(due))
+			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return measurement{}, err
+	}
+	took := time.Since(start)
+	cpu, resident := s.usage()
+	all := slices.Concat(latencies...)
+	slices.Sort(all)
+	n := len(all)
+	return measurement{n, float64(n) / took.Seconds(), all[n/2], all[n*99/100], all[n-1], (cpu - cpuBefore) / time.Duration(n), resident}, nil
+}

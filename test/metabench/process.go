@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// processes are the servers under test.
+type processes []*exec.Cmd
+
+func (p *processes) start(ctx context.Context, quiet bool, program string, args ...string) error {
+	cmd := exec.CommandContext(ctx, program, args...)
+	if !quiet {
+		cmd.Stderr = os.Stderr
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	*p = append(*p, cmd)
+	return nil
+}
+
+// kill is a crash: nothing is flushed or closed.
+func (p *processes) kill() {
+	for _, cmd := range *p {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait() // It reports the kill.
+	}
+	*p = nil
+}
+
+// usage adds up CPU time, user and system, and resident memory.
+func (p processes) usage() (cpu time.Duration, resident int) {
+	for _, cmd := range p {
+		process, err := procfs.NewProc(cmd.Process.Pid)
+		if err != nil {
+			continue // A server that died fails the load instead.
+		}
+		if stat, err := process.Stat(); err == nil {
+			cpu += time.Duration(stat.CPUTime() * float64(time.Second))
+			resident += stat.ResidentMemory()
+		}
+	}
+	return cpu, resident
+}
+
+func freeAddresses(n int) ([]string, error) {
+	var addresses []string
+	for range n {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}
