@@ -19,6 +19,7 @@ type Config struct {
 	Device    string // This device's name, for the conflict copies that it names.
 	Processes Processes
 	Kernel    Kernel
+	Observer  Observer
 	Clock     clock.Clock
 	Random    io.Reader
 	Logger    *slog.Logger
@@ -30,7 +31,7 @@ type Config struct {
 // quickly when the device is offline.
 type Remote interface {
 	// Block returns a block as the gateway sent it. The core checks its hash.
-	Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error)
+	Block(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error)
 	Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error)
 	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
 }
@@ -56,6 +57,17 @@ type Kernel interface {
 	InvalidateName(directory Node, name string)
 	// InvalidateNode says that attributes, content or a listing changed.
 	InvalidateNode(node Node)
+}
+
+// Observer follows a device's progress through each folder's log. Its methods
+// are called with the core locked.
+type Observer interface {
+	// Learned is each revision, in order, the device's own included.
+	Learned(folder uint64, revision *wire.Revision)
+	// Snapshotted says that a snapshot replaced the log up to a position.
+	Snapshotted(folder uint64, at *wire.Cursor)
+	// Shown says that applications now get this revision. Superseded ones may be skipped.
+	Shown(folder uint64, revision *wire.Revision)
 }
 
 // Node is an inode. Every call that returns an Attr for a name counts one

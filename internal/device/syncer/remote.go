@@ -12,8 +12,7 @@ import (
 )
 
 // Block implements files.Remote.
-func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	size := wire.BlockSize
+func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
 		block, err := s.link.Get(ctx, request, size)
 		if err != nil {

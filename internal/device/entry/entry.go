@@ -1,0 +1,81 @@
+// Package entry is what a device remembers about each file.
+package entry
+
+//go:generate go -C ../.. tool -modfile=../tools/generate/go.mod buf generate --config {"version":"v2","modules":[{"path":"wire"},{"path":"device/entry"}]} --template device/entry/buf.gen.yaml device/entry
+// The generated code has a variable called wire, so the package needs another name there.
+//go:generate perl -pi -e s/\bwire(?=\.[A-Z]|\s"vouch)/model/g entry_vtproto.pb.go
+
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/wire"
+)
+
+// SameContent treats no content and empty content alike.
+func SameContent(a, b *wire.Content) bool {
+	return a.GetSize() == b.GetSize() && bytes.Equal(a.GetHashes(), b.GetHashes()) && bytes.Equal(a.GetLinkTarget(), b.GetLinkTarget())
+}
+
+// SameAttributes treats no attributes and zero ones alike.
+func SameAttributes(a, b *wire.Attributes) bool {
+	return a.GetMode() == b.GetMode() && a.GetMtimeNs() == b.GetMtimeNs() &&
+		slices.EqualFunc(a.GetXattrs(), b.GetXattrs(), (*wire.Xattr).EqualVT)
+}
+
+// Alive reports whether the servers have the file, as far as is known.
+func (e *Entry) Alive() bool { return e.Remote != nil && !e.Remote.Deleted }
+
+// Vacated reports a move or a deletion that no op carries yet.
+func (e *Entry) Vacated() bool { return e.Agreed != nil && !e.Agreed.Place.EqualVT(e.Place) }
+
+// InAgreement reports whether the three trees say the same about the file.
+func (e *Entry) InAgreement() bool {
+	return e.Alive() && e.Agreed != nil && e.Saved != nil && !e.Vacated() &&
+		bytes.Equal(e.Agreed.Parent, e.Remote.Id) && e.Remote.Place.EqualVT(e.Place) &&
+		SameContent(e.Saved.Content, e.Remote.Content) && SameAttributes(e.Saved.Attributes, e.Remote.Attributes)
+}
+
+// Copies lists the stored contents, oldest first.
+func (e *Entry) Copies() []*Stored {
+	if e.GetSaved() == nil {
+		return nil
+	}
+	return append(e.Earlier[:len(e.Earlier):len(e.Earlier)], e.Saved)
+}
+
+// Applied returns the newest content that is safely in its body, if any.
+func (e *Entry) Applied() *Stored {
+	for _, stored := range slices.Backward(e.Copies()) {
+		if !stored.Fresh {
+			return stored
+		}
+	}
+	return nil
+}
+
+// Encode stores one tree instead of three when they agree, as they nearly always do.
+func (e *Entry) Encode() []byte {
+	if e.InAgreement() {
+		agreed, remote := e.Agreed, e.Remote
+		e.Settled, e.Agreed, e.Remote = remote.Id, nil, nil
+		defer func() { e.Settled, e.Agreed, e.Remote = nil, agreed, remote }()
+	}
+	data, _ := e.MarshalVT() // It has no way to fail.
+	return data
+}
+
+// Decode reads what Encode wrote. The trees may share their parts, so replace
+// a place, content or attributes rather than changing them.
+func Decode(data []byte) (*Entry, error) {
+	e := new(Entry)
+	if err := e.UnmarshalVT(data); err != nil {
+		return nil, err
+	}
+	if e.Settled != nil {
+		e.Agreed = &Agreed{Parent: e.Settled, Place: e.Place}
+		e.Remote = &wire.Revision{Id: e.Settled, Kind: e.Kind, Place: e.Place, Attributes: e.Saved.Attributes, Content: e.Saved.Content}
+		e.Settled = nil
+	}
+	return e, nil
+}

@@ -1,0 +1,187 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"syscall"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// GetAttr describes a node.
+func (c *Core) GetAttr(number Node) (Attr, error) {
+	if number == Root {
+		return rootAttr, nil
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	n, err := c.node(number)
+	if err != nil {
+		return Attr{}, err
+	}
+	return c.attrOf(n), nil
+}
+
+// SetAttr changes a node. It may fetch a block when it changes the size.
+func (c *Core) SetAttr(ctx context.Context, p Process, number Node, change Change) (Attr, error) {
+	if change.Size != nil {
+		if err := c.truncate(ctx, p, number, change.Handle, *change.Size); err != nil {
+			return Attr{}, err
+		}
+	}
+	if change.Mode != nil || change.Mtime != nil {
+		err := c.changeAttributes(number, change.Mtime != nil, func(attributes *wire.Attributes) error {
+			if change.Mode != nil {
+				attributes.Mode = uint32(change.Mode.Perm())
+			}
+			if change.Mtime != nil {
+				attributes.MtimeNs = change.Mtime.UnixNano()
+			}
+			return nil
+		})
+		if err != nil {
+			return Attr{}, err
+		}
+	}
+	return c.GetAttr(number)
+}
+
+// changeAttributes edits a draft's attributes if there is one: they belong to that save.
+func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.Attributes) error) error {
+	c.mu.Lock()
+	defer c.unlock()
+	n, err := c.node(number)
+	switch {
+	case err != nil:
+		return err
+	case n.orphan != nil && len(n.handles) == 0:
+		return syscall.ESTALE
+	case n.work == nil && !n.folder.Writer:
+		return syscall.EROFS
+	}
+	old := c.attributesOf(n)
+	attributes := &wire.Attributes{Mode: old.GetMode(), MtimeNs: old.GetMtimeNs(), Xattrs: slices.Clone(old.GetXattrs())}
+	if err := change(attributes); err != nil {
+		return err
+	}
+	switch {
+	case n.work != nil:
+		n.work.Attributes, n.work.ctime = attributes, c.now()
+		if n.work.Held != "" || n.work.Finished || n.work.synced {
+			c.saveWork(n)
+		}
+	case n.orphan != nil:
+		if n.orphan.saved != nil {
+			n.orphan.saved.Attributes = attributes
+		}
+	default:
+		for _, e := range c.entriesOf(n) {
+			e.AttributesUnsent = e.AttributesUnsent || !e.isRoot() && !entry.SameAttributes(old, attributes)
+			e.Saved.Attributes, e.Saved.CtimeNs = attributes, c.now()
+			if setsTime {
+				e.TouchedNs = 0
+			}
+			c.save(e)
+		}
+	}
+	return nil
+}
+
+func (c *Core) attributesOf(n *node) *wire.Attributes {
+	if n.work != nil {
+		return n.work.Attributes
+	}
+	return c.savedOf(n).GetAttributes()
+}
+
+func (c *Core) xattrs(number Node) ([]*wire.Xattr, error) {
+	if number == Root {
+		return nil, nil
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	n, err := c.node(number)
+	if err != nil {
+		return nil, err
+	}
+	return c.attributesOf(n).GetXattrs(), nil
+}
+
+func findXattr(xattrs []*wire.Xattr, name string) (int, bool) {
+	return slices.BinarySearchFunc(xattrs, []byte(name), func(x *wire.Xattr, name []byte) int { return bytes.Compare(x.Name, name) })
+}
+
+// GetXattr returns an extended attribute. The caller must not change it.
+func (c *Core) GetXattr(number Node, name string) ([]byte, error) {
+	xattrs, err := c.xattrs(number)
+	if err != nil {
+		return nil, err
+	}
+	if i, found := findXattr(xattrs, name); found {
+		return xattrs[i].Value, nil
+	}
+	return nil, syscall.ENODATA
+}
+
+// ListXattr names a node's extended attributes.
+func (c *Core) ListXattr(number Node) ([]string, error) {
+	xattrs, err := c.xattrs(number)
+	names := make([]string, len(xattrs))
+	for i, xattr := range xattrs {
+		names[i] = string(xattr.Name)
+	}
+	return names, err
+}
+
+// SetXattr sets an extended attribute. Only user.* ones are supported.
+func (c *Core) SetXattr(number Node, name string, value []byte, mode XattrMode) error {
+	if !strings.HasPrefix(name, "user.") || strings.ContainsRune(name, 0) {
+		return syscall.EOPNOTSUPP
+	}
+	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
+		xattr := &wire.Xattr{Name: []byte(name), Value: bytes.Clone(value)}
+		switch i, found := findXattr(attributes.Xattrs, name); {
+		case found && mode == XattrCreate:
+			return syscall.EEXIST
+		case !found && mode == XattrReplace:
+			return syscall.ENODATA
+		case found:
+			attributes.Xattrs[i] = xattr
+		default:
+			attributes.Xattrs = slices.Insert(attributes.Xattrs, i, xattr)
+		}
+		total := 0
+		for _, xattr := range attributes.Xattrs {
+			total += len(xattr.Name) + len(xattr.Value)
+		}
+		if total > wire.MaxXattrBytes {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// RemoveXattr removes an extended attribute.
+func (c *Core) RemoveXattr(number Node, name string) error {
+	if !strings.HasPrefix(name, "user.") {
+		return syscall.EOPNOTSUPP
+	}
+	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
+		i, found := findXattr(attributes.Xattrs, name)
+		if !found {
+			return syscall.ENODATA
+		}
+		attributes.Xattrs = slices.Delete(attributes.Xattrs, i, i+1)
+		return nil
+	})
+}
+
+// Space returns the room on the device's disk.
+func (c *Core) Space() (disk.Space, error) {
+	space, err := c.cfg.Disk.Space()
+	return space, asErrno(err)
+}

@@ -1,0 +1,221 @@
+// Package files is a device's file system, apart from any kernel interface.
+//
+// Errors from the file calls wrap a syscall.Errno. Paths are slash-separated
+// and start with the folder's name. Every method may be called concurrently.
+//
+// One lock guards everything, and is never held across the network or an fsync.
+// Each hold of it is a transaction (ledger.go): callers change entries, and on
+// the way out the core publishes those changes (publish.go), follows the remote
+// tree (follow.go) and logs the result as one atomic change to the index.
+// Background work then makes it durable (settle.go) and shows it as plain files
+// under files/ (mirror.go).
+package files
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/index"
+	"vouch/internal/device/quarantine"
+	"vouch/internal/wire"
+)
+
+// Core is the file system.
+type Core struct {
+	cfg        Config
+	random     io.Reader
+	index      *index.Index
+	store      *content.Store
+	quarantine *quarantine.Store
+
+	ctx        context.Context // Ends at Close.
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	connected  atomic.Bool
+	reports    reports
+
+	mu      sync.Mutex
+	closed  bool
+	changed chan struct{} // Closed by the next change. Nil while nobody listens.
+	ledger
+	folders
+	nodes
+	views
+	outbox
+	inbox
+	settler
+	mirror
+	health
+	space
+}
+
+// Open recovers what was in flight and starts the background work. It needs no network.
+func Open(cfg Config) (*Core, error) {
+	c := &Core{cfg: cfg.withDefaults()}
+	c.random = &lockedReader{source: c.cfg.Random}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.ledger, c.folders, c.nodes, c.views = newLedger(), newFolders(), newNodes(), newViews()
+	c.outbox, c.inbox, c.settler, c.mirror = newOutbox(), newInbox(), newSettler(), newMirror()
+	c.health, c.space = newHealth(), newSpace(cfg.Budget)
+	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
+
+	var condition index.Condition
+	var recovered []content.Recovered
+	var err error
+	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID()); err != nil {
+		return nil, err
+	}
+	c.store, recovered, err = content.Open(content.Config{
+		Disk: cfg.Disk, Quarantine: c.quarantine, Random: c.random,
+		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the stored files: %w", err)
+	}
+	c.recover(condition, recovered)
+	c.background.Go(c.settleLoop)
+	c.background.Go(c.upkeepLoop)
+	c.background.Go(c.scrubLoop)
+	return c, nil
+}
+
+// Close stops the background work and makes everything durable.
+func (c *Core) Close() error {
+	c.mu.Lock()
+	wasClosed := c.closed
+	c.closed = true
+	c.mu.Unlock()
+	if wasClosed {
+		return nil
+	}
+	c.stop()
+	c.background.Wait()
+	return errors.Join(c.settle(true), c.index.Close(), c.store.Close())
+}
+
+// Quarantine returns what the device has set aside.
+func (c *Core) Quarantine() *quarantine.Store { return c.quarantine }
+
+// spawn runs work that Close waits for. The core is locked.
+func (c *Core) spawn(work func()) {
+	if !c.closed {
+		c.background.Go(work)
+	}
+}
+
+// await returns, with the core locked, once ready says so. ready runs locked.
+func (c *Core) await(ctx context.Context, ready func() bool) error {
+	for c.mu.Lock(); !ready(); c.mu.Lock() {
+		changed := c.nextChange()
+		c.unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return errClosed
+		}
+	}
+	return nil
+}
+
+func (c *Core) nextChange() <-chan struct{} {
+	if c.changed == nil {
+		c.changed = make(chan struct{})
+	}
+	return c.changed
+}
+
+func (c *Core) announceChange() {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// locked runs one transaction.
+func (c *Core) locked(change func()) {
+	c.mu.Lock()
+	defer c.unlock()
+	change()
+}
+
+func (c *Core) now() int64 { return c.cfg.Clock().UnixNano() }
+
+func (c *Core) draw(size int) []byte {
+	data := make([]byte, size)
+	if _, err := io.ReadFull(c.random, data); err != nil {
+		panic(fmt.Sprintf("files: no randomness: %v", err))
+	}
+	return data
+}
+
+// newID draws a file id. Those up to the root's are reserved.
+func (c *Core) newID() uint64 { return binary.BigEndian.Uint64(c.draw(8)) | 2 }
+
+func (c *Core) newOpID() []byte { return c.draw(wire.IDSize) }
+
+type lockedReader struct {
+	mu     sync.Mutex
+	source io.Reader
+}
+
+func (r *lockedReader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.source.Read(p)
+}
+
+// signal wakes one goroutine, now or when it next listens.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (cfg Config) withDefaults() Config {
+	if cfg.Processes == nil {
+		cfg.Processes = nobody{}
+	}
+	if cfg.Kernel == nil {
+		cfg.Kernel = nobody{}
+	}
+	if cfg.Observer == nil {
+		cfg.Observer = nobody{}
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	if cfg.Random == nil {
+		cfg.Random = rand.Reader
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	return cfg
+}
+
+// nobody stands in for the optional parts of a Config.
+type nobody struct{}
+
+func (nobody) Started(Process) (uint64, bool)   { return 0, true }
+func (nobody) Killed(Process) bool              { return false }
+func (nobody) InvalidateName(Node, string)      {}
+func (nobody) InvalidateNode(Node)              {}
+func (nobody) Learned(uint64, *wire.Revision)   {}
+func (nobody) Snapshotted(uint64, *wire.Cursor) {}
+func (nobody) Shown(uint64, *wire.Revision)     {}

@@ -1,0 +1,276 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// work is a node's draft, and the evidence about how it was written.
+type work struct {
+	*entry.Draft // The part that the index keeps. Nothing else shares it.
+	draft        *content.Draft
+	baseSize     int64 // Changes below this alter saved bytes.
+	ctime        int64
+
+	writers []Process
+	mapped  bool   // Any writable handle may have written.
+	failure string // Why it cannot be a finished save.
+
+	changes, syncedChanges uint64
+	synced                 bool
+
+	resumed bool // Held, and since then only appended to, or recovered by SQLite.
+	ending  bool // conclude is at work on it, with the core unlocked.
+
+	unsealed error // Why a Finished draft could not be sealed.
+	marked   bool
+}
+
+// edit is one change to a file's bytes.
+type edit struct {
+	offset, end int64  // It leaves everything below offset alone.
+	data        []byte // If it is a write.
+	empties     bool
+	apply       func(ctx context.Context, d *content.Draft) error
+}
+
+// change records an edit, then makes it.
+func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change edit) error {
+	if change.offset < 0 {
+		return syscall.EINVAL
+	}
+	n.writing.RLock()
+	defer n.writing.RUnlock()
+	c.mu.Lock()
+	w, err := c.workFor(n, p, h, change)
+	c.unlock()
+	if err != nil {
+		return asErrno(err)
+	}
+	if change.end > wire.MaxFileSize || change.end < 0 {
+		err = syscall.EFBIG
+	} else {
+		err = change.apply(ctx, w.draft)
+	}
+	if err != nil {
+		c.locked(func() { w.failure = cmp.Or(w.failure, "a write failed: "+err.Error()) })
+	}
+	return asErrno(err)
+}
+
+// workFor returns the draft that an edit goes to, with the edit already noted.
+func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error) {
+	// A whole new save supersedes a held one.
+	supersedes := change.empties && n.work != nil && n.work.Held != "" && !n.beingWritten()
+	record := n.work == nil || supersedes
+	if record {
+		if err := c.startDraft(n, p, h, change.empties); err != nil {
+			h.failed = cmp.Or(h.failed, "a write failed: "+err.Error())
+			return nil, err
+		}
+	}
+	w := n.work
+	note := func(flag *bool, value bool) {
+		record = record || *flag != value
+		*flag = value
+	}
+	switch {
+	case change.empties:
+		note(&w.Truncated, w.Truncated || w.baseSize > 0)
+		w.baseSize = 0
+	case change.offset < w.baseSize:
+		note(&w.InPlace, true)
+	}
+	note(&w.Finished, false)
+	if w.Held != "" {
+		appends := change.data != nil && change.offset >= w.draft.Size() && !w.InPlace
+		w.resumed = appends && (w.resumed || !n.beingWritten())
+	}
+	w.failure = cmp.Or(w.failure, h.failed)
+	w.noteWriter(p, h)
+	w.changes++
+	w.ctime = c.now()
+	if p != 0 { // The kernel stamps mapped writes itself, and may send them after a later utimes.
+		w.Attributes = &wire.Attributes{Mode: w.Attributes.GetMode(), MtimeNs: w.ctime, Xattrs: w.Attributes.GetXattrs()}
+	}
+	if change.offset == 0 {
+		record = c.sniff(n, change.data) || record
+	}
+	if record {
+		c.saveWork(n)
+	}
+	return w, nil
+}
+
+func (w *work) noteWriter(p Process, h *handle) {
+	h.wrote, h.closed = true, false
+	if p == 0 {
+		w.mapped = true
+	} else if !slices.Contains(w.writers, p) {
+		w.writers = append(w.writers, p)
+	}
+}
+
+func (n *node) beingWritten() bool {
+	return slices.ContainsFunc(n.handles, func(h *handle) bool { return h.wrote })
+}
+
+func (n *node) openForWriting() bool { return slices.ContainsFunc(n.handles, (*handle).writable) }
+
+func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
+	if err := c.openBytes(n); err != nil {
+		return err
+	}
+	saved, attributes := c.savedOf(n), c.attributesOf(n)
+	name := content.Name{Folder: n.folder.Id, Path: c.pathAt(n.folder, n.orphan.where())}
+	if e := c.entryOf(n); e != nil {
+		name = c.nameOf(e)
+	}
+	var draft *content.Draft
+	var err error
+	switch {
+	case blank:
+		draft, err = c.store.Create(name, nil)
+	case n.version == nil:
+		err = syscall.EIO
+	default:
+		c.freezeBorrowers(saved.GetBody(), n.version)
+		draft, err = c.store.Edit(name, n.version, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if n.work != nil {
+		c.endWork(n).Discard()
+	}
+	var parent []byte
+	if n.orphan.where() != nil {
+		parent = n.orphan.parent
+		c.adoptOrphan(n)
+	}
+	c.beginWork(n, p, h, draft, attributes)
+	n.work.baseSize = int64(saved.GetContent().GetSize())
+	if parent != nil {
+		n.work.Parent = parent
+	}
+	return nil
+}
+
+func (o *orphan) where() *wire.Place {
+	if o == nil {
+		return nil
+	}
+	return o.place
+}
+
+// adoptOrphan finds a name for a node that is written after a remote revision
+// replaced it. The servers make its save a conflict copy, under a name of theirs.
+func (c *Core) adoptOrphan(n *node) {
+	place := n.orphan.place
+	if !c.get(key{n.folder, place.Directory}).exists() {
+		place = placeIn(wire.RootDirectory, string(place.Name))
+	}
+	e := c.add(key{n.folder, c.newID()}, n.kind)
+	e.Place, e.Inode = c.freePlace(n.folder, place), n.inode
+	n.orphan, n.names = nil, []uint64{e.id}
+	c.byEntry[e.key] = n
+	c.save(e)
+	c.invalidate(n.folder, e.Place)
+}
+
+// freePlace returns place, or one beside it with a conflict name, that nothing has or has just left.
+func (c *Core) freePlace(f *folder, place *wire.Place) *wire.Place {
+	note := fmt.Sprintf("conflict from %s %s", c.cfg.Device, c.cfg.Clock().Format("2006-01-02 150405"))
+	free := place
+	for i := 1; c.at(f, free) != nil || c.leaver(f, free) != nil; i++ {
+		free = placeIn(place.Directory, plan.Suffixed(string(place.Name), fmt.Sprint(note, " ", i)))
+	}
+	return free
+}
+
+func (c *Core) beginWork(n *node, p Process, h *handle, draft *content.Draft, attributes *wire.Attributes) {
+	w := &work{Draft: &entry.Draft{Id: uint64(draft.ID()), Attributes: attributes, Op: c.newOpID()}, draft: draft, ctime: c.now()}
+	n.work, n.author = w, cmp.Or(p, h.opener)
+	c.working[n] = struct{}{}
+	if e := c.entryOf(n); e != nil {
+		// An append builds on what is there, whatever its writer once read.
+		if h.flags&os.O_APPEND != 0 {
+			c.noteView(n.author, e.key)
+		}
+		w.Parent = c.parentFor(e, w.Op, 0, n.author)
+	}
+}
+
+// saveWork puts a draft's description in the index.
+func (c *Core) saveWork(n *node) {
+	for _, e := range c.entriesOf(n) {
+		e.Draft, e.Database = n.work.CloneVT(), n.database
+		c.save(e)
+	}
+}
+
+// endWork takes a node's draft away, and leaves its fate to the caller.
+func (c *Core) endWork(n *node) *content.Draft {
+	draft := n.work.draft
+	n.work = nil
+	delete(c.working, n)
+	for _, h := range n.handles {
+		h.wrote = false
+	}
+	for _, e := range c.entriesOf(n) {
+		e.Draft = nil
+		c.save(e)
+	}
+	c.announceChange()
+	return draft
+}
+
+// noteClose takes the evidence of a close, and reports whether the draft is now
+// a finished save that its application has synced.
+func (c *Core) noteClose(h *handle, closer Closer) bool {
+	n, w := h.node, h.node.work
+	wrote := slices.Contains(w.writers, closer.Process) || w.mapped && closer.Process == h.opener
+	if closer.Killed {
+		// A child that was to fill a file which its parent emptied counts too.
+		if wrote || h.wrote && w.Truncated && w.draft.Size() == 0 {
+			w.failure = cmp.Or(w.failure, "the program writing it was killed")
+		}
+		h.killed = h.killed || wrote || closer.Process == h.opener
+		return false
+	}
+	h.closed = h.closed || wrote
+	othersWrite := slices.ContainsFunc(n.handles, func(other *handle) bool {
+		return other != h && (other.wrote && !other.closed || w.mapped && other.writable())
+	})
+	return wrote && w.synced && w.syncedChanges == w.changes && w.failure == "" && (w.Held == "" || w.resumed || n.database) &&
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n)
+}
+
+// noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.
+func (c *Core) noteRelease(h *handle) bool {
+	n, w := h.node, h.node.work
+	if !h.wrote && !h.writable() {
+		return false
+	}
+	if w.mapped && c.cfg.Processes.Killed(h.opener) {
+		w.failure = cmp.Or(w.failure, "the program writing it was killed")
+	}
+	// SQLite recovers a database whenever it opens one.
+	if w.Held != "" && n.database {
+		w.resumed = h.access() == os.O_RDWR && !h.killed
+	}
+	return !c.writersRemain(n)
+}
+
+func (c *Core) writersRemain(n *node) bool {
+	return n.beingWritten() || n.openForWriting() && (n.work.mapped || c.hasHotJournal(n))
+}

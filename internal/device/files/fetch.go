@@ -1,0 +1,145 @@
+package files
+
+import (
+	"context"
+	"slices"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/device/content"
+	"vouch/internal/wire"
+)
+
+const maxDonors = 64
+
+type (
+	noFetchKey struct{}
+	sourcesKey struct{}
+)
+
+// withoutFetch makes any need for the network an error.
+func withoutFetch(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noFetchKey{}, true)
+}
+
+// sources is what a download knows about where its blocks can be had.
+type sources struct {
+	want, have *wire.Content
+	donors     []*content.Version // Other files here that hold some of its blocks.
+}
+
+func indexOfBlock(c *wire.Content, hash wire.Hash) int {
+	for i := range wire.BlockCount(c.GetSize()) {
+		if c.BlockHash(i) == hash {
+			return i
+		}
+	}
+	return -1
+}
+
+// fetch gets a block for the content store, which calls it with the core unlocked.
+func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash) ([]byte, error) {
+	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
+		return nil, errRebuilding
+	}
+	request, size := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:]}, wire.BlockSize
+	if s, ok := ctx.Value(sourcesKey{}).(*sources); ok {
+		for _, donor := range s.donors {
+			if data, ok := readBlock(c.ctx, donor, hash); ok {
+				return data, nil
+			}
+		}
+		if i := indexOfBlock(s.want, hash); i >= 0 {
+			size = s.want.BlockLength(i)
+		}
+	}
+	if ctx.Value(noFetchKey{}) != nil {
+		return nil, errNoFetch
+	}
+	block, err := c.cfg.Remote.Block(ctx, request, size)
+	if err != nil {
+		return nil, err
+	}
+	return blockcodec.Decode(block, nil)
+}
+
+func readBlock(ctx context.Context, version *content.Version, hash wire.Hash) ([]byte, bool) {
+	i := indexOfBlock(version.Manifest().Content, hash)
+	if i < 0 {
+		return nil, false
+	}
+	data, err := version.Block(withoutFetch(ctx), i)
+	return data, err == nil
+}
+
+// findDonors opens the files here that hold blocks which e wants and lacks, so
+// that a copy, a rotation or a conflict copy is not downloaded.
+func (c *Core) findDonors(e *file, want, have *wire.Content) (donors []*content.Version) {
+	if want.GetSize() <= wire.MaxInlineBytes {
+		return nil
+	}
+	for _, donor := range c.donors {
+		donors = append(donors, donor.Retain())
+	}
+	seen := []uint64{e.id}
+	for _, block := range changedBlocks(have, want) {
+		id := decodeCount(c.index.Get(blockKey(e.folder, want.BlockHash(int(block)))))
+		if len(seen) > maxDonors || slices.Contains(seen, id) {
+			continue
+		}
+		seen = append(seen, id)
+		if donor := c.openWhole(c.get(key{e.folder, id})); donor != nil {
+			donors = append(donors, donor)
+		}
+	}
+	return donors
+}
+
+// openWhole opens an entry's last save if all of it is here, or returns nil.
+func (c *Core) openWhole(e *file) *content.Version {
+	if e == nil || e.Kind != wire.Kind_FILE || e.Saved == nil || e.Saved.Partial || e.folder.Rebuilding {
+		return nil
+	}
+	version, _ := c.openSaved(e)
+	return version
+}
+
+// keepAsDonor keeps large content that is being replaced for as long as other downloads are under way.
+func (c *Core) keepAsDonor(e *file) {
+	if e.Saved.Content.GetSize() <= wire.MaxInlineBytes || len(c.incoming) < 2 {
+		return
+	}
+	if donor := c.openWhole(e); donor != nil {
+		if c.donors = append(c.donors, donor); len(c.donors) > maxDonors {
+			c.donors[0].Close()
+			c.donors = c.donors[1:]
+		}
+		c.attend.raise()
+	}
+}
+
+// LocalBlock returns a verified block if this device holds it, to answer a wire.Wanted.
+func (c *Core) LocalBlock(id uint64, hash wire.Hash) ([]byte, bool) {
+	var f *folder
+	var version *content.Version
+	consider := func(e *file) {
+		if version == nil && e != nil && e.Agreed != nil && indexOfBlock(e.Saved.GetContent(), hash) >= 0 {
+			version = c.openWhole(e)
+		}
+	}
+	c.locked(func() {
+		if f = c.folderWithID(id); f != nil {
+			consider(c.get(key{f, decodeCount(c.index.Get(blockKey(f, hash)))}))
+		}
+	})
+	if f != nil && version == nil {
+		c.eachEntry(f, consider) // Only large blocks are listed, and this is rare.
+	}
+	if version == nil {
+		return nil, false
+	}
+	defer version.Close()
+	return readBlock(c.ctx, version, hash)
+}
+
+// Prefetch hears of a block that a commit will probably name soon.
+func (c *Core) Prefetch(*wire.Incoming) {}

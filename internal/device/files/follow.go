@@ -1,0 +1,334 @@
+package files
+
+import (
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// arrival is an entry that is behind the remote tree.
+type arrival struct {
+	seq     uint64 // The oldest revision that it has not caught up with.
+	blocker uint64 // The entry that is in its way, if any.
+	byName  bool   // The blocker has the name that it needs.
+	held    bool   // It waits for a writer or a person.
+}
+
+// follow brings an entry as near to the remote tree as it can get now.
+func (c *Core) follow(e *file) {
+	if e.isRoot() {
+		return
+	}
+	for {
+		step := plan.Incoming(e.Entry, plan.Facts{Queued: len(c.queued[e.key]) > 0, InUse: e.Kind == wire.Kind_FILE && c.inUse(e)})
+		behind, isBehind := c.incoming[e.key]
+		if step == plan.Done {
+			c.caughtUp(e, isBehind)
+			return
+		}
+		if isBehind || step != plan.AwaitServers {
+			if !isBehind {
+				behind.seq = e.Remote.GetSeq()
+			}
+			c.incoming[e.key] = arrival{seq: behind.seq, held: step == plan.AwaitWriter}
+		}
+		if !c.take(e, step) {
+			return
+		}
+		c.save(e)
+	}
+}
+
+func (c *Core) caughtUp(e *file, wasBehind bool) {
+	if !wasBehind {
+		return
+	}
+	delete(c.incoming, e.key)
+	delete(c.stalled, e.key)
+	c.announceChange()
+	if e.Remote.GetSeq() != 0 {
+		c.cfg.Observer.Shown(e.folder.Id, e.Remote)
+	}
+}
+
+// take takes one step, and reports whether it could.
+func (c *Core) take(e *file, step plan.Step) bool {
+	switch step {
+	case plan.Merge:
+		c.merge(e)
+	case plan.Remove:
+		if child := c.anyChild(e.key); child != nil {
+			// It stays for the sake of what is only here. Saving that brings it back everywhere.
+			c.block(e, child.id, false)
+			return false
+		}
+		c.retireContent(e)
+		c.withdraw(e)
+	case plan.Move:
+		if !c.makeWay(e, e.Remote.Place) {
+			return false
+		}
+		if e.Remote.ConflictOf != 0 {
+			// Its writer will find the winner under the name that it used.
+			c.outdateViews(e.key, key{e.folder, e.Remote.ConflictOf}, e.Agreed.Parent)
+		}
+		c.relocate(e, e.Remote.Place)
+	case plan.Replace:
+		return c.replace(e)
+	case plan.Agree:
+		c.agree(e, e.Remote)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Core) agree(e *file, revision *wire.Revision) {
+	if e.Saved.Attributes.GetMtimeNs() != revision.Attributes.GetMtimeNs() {
+		e.TouchedNs = 0
+	}
+	if n := c.byEntry[e.key]; !entry.SameAttributes(e.Saved.Attributes, revision.Attributes) {
+		if e.Link != 0 {
+			c.invalidate(e.folder, e.Place)
+			c.separate(e)
+		} else if n != nil {
+			c.cfg.Kernel.InvalidateNode(n.id)
+		}
+	}
+	e.Saved.Attributes, e.OnlyCopy = revision.Attributes, false
+	e.Agreed = &entry.Agreed{Parent: revision.Id, Place: e.Place}
+}
+
+// separate ends a hard link whose names now differ in their attributes.
+func (c *Core) separate(e *file) {
+	if n := c.nodeOf(e); len(n.names) > 1 {
+		c.disown(e)
+		c.letGo(n)
+		e.Inode = c.newID()
+		// The other names may edit their body in place, so this one fills a body of its own.
+		if e.Kind == wire.Kind_FILE {
+			e.Saved = c.absent(e.Saved.Attributes, e.Saved.Content)
+			c.want(e.key, e.Saved.Content)
+		}
+	} else {
+		c.letGo(n)
+	}
+}
+
+// relocate moves an entry here, as the servers already have.
+func (c *Core) relocate(e *file, place *wire.Place) {
+	c.invalidate(e.folder, e.Place)
+	c.invalidate(e.folder, place)
+	if e.Place = place; e.Agreed != nil {
+		e.Agreed = &entry.Agreed{Parent: e.Agreed.Parent, Place: place}
+	}
+	c.save(e)
+}
+
+// replace brings in remote content: at once if it needs no bytes, otherwise by a download.
+func (c *Core) replace(e *file) bool {
+	if e.Place == nil && !c.makeWay(e, e.Remote.Place) {
+		return false
+	}
+	revision := e.Remote
+	switch {
+	case e.Kind != wire.Kind_FILE:
+		return c.install(e, revision, &entry.Stored{Content: revision.Content})
+	case e.folder.Rebuilding:
+		return false
+	case c.onDemand(e):
+		return c.install(e, revision, c.absent(nil, revision.Content))
+	}
+	c.want(e.key, revision.Content)
+	return false
+}
+
+// absent describes content that reads will fetch.
+func (c *Core) absent(attributes *wire.Attributes, content *wire.Content) *entry.Stored {
+	return &entry.Stored{Attributes: attributes, Content: content, Body: uint64(c.store.NewID()), Partial: true}
+}
+
+// install shows a revision's content under a new inode. It reports false if the
+// entry has no name yet and cannot get its own.
+func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) bool {
+	if e.Place == nil {
+		if !c.makeWay(e, e.Remote.Place) {
+			return false
+		}
+		e.Place = e.Remote.Place
+	} else {
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
+		c.retireContent(e)
+		e.Inode = c.newID()
+	}
+	c.invalidate(e.folder, e.Place)
+	stored.Attributes = revision.Attributes
+	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
+	if behind, ok := c.incoming[e.key]; ok && revision != e.Remote && revision.Seq >= behind.seq {
+		c.incoming[e.key] = arrival{seq: revision.Seq + 1}
+		if revision.Seq != e.Remote.Seq {
+			c.cfg.Observer.Shown(e.folder.Id, revision)
+		}
+	}
+	c.save(e)
+	return true
+}
+
+// retireContent runs before sync replaces or removes what an entry shows.
+func (c *Core) retireContent(e *file) {
+	if e.Kind == wire.Kind_FILE && e.Saved != nil {
+		c.outdateViews(e.key, e.key, e.Agreed.GetParent())
+		c.keepAsDonor(e)
+		if e.OnlyCopy && !e.Saved.Partial {
+			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: "lost: the servers went back to an earlier state that lacks this revision"})
+		}
+	}
+	e.OnlyCopy = false
+	c.retireNode(e, false)
+}
+
+// makeWay reports whether an entry can take a place. If not, it is tried again when that may have changed.
+func (c *Core) makeWay(e *file, place *wire.Place) bool {
+	parent := c.get(key{e.folder, place.Directory})
+	if !parent.exists() || !parent.isDir() {
+		c.block(e, place.Directory, false)
+		return false
+	}
+	if e.isDir() && c.within(parent, e) {
+		for between := parent; between != e; between = c.parent(between) {
+			c.block(e, between.id, false)
+		}
+		return false
+	}
+	occupant := c.at(e.folder, place)
+	if occupant == nil {
+		return true
+	}
+	_, settling := c.due[occupant.key]
+	busy := settling || len(c.queued[occupant.key]) > 0 || occupant.Draft != nil || occupant.Landed != 0 || c.inUse(occupant)
+	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
+	switch {
+	case busy || !onlyHere:
+		c.block(e, occupant.id, true)
+		return false
+	case occupant.isDir() && e.isDir() && !c.within(e, occupant):
+		c.absorb(e, occupant)
+	default:
+		c.displace(occupant)
+	}
+	return true
+}
+
+// displace moves an entry aside, here only.
+func (c *Core) displace(e *file) { c.relocate(e, c.freePlace(e.folder, e.Place)) }
+
+// block has an entry wait for another to change. If they wait in a circle, as
+// after a swap, one of them steps aside.
+func (c *Core) block(e *file, blocker uint64, byName bool) {
+	behind := c.incoming[e.key]
+	behind.blocker, behind.byName = blocker, byName
+	c.incoming[e.key] = behind
+	waitsFor := key{e.folder, blocker}
+	if c.blocked[waitsFor] == nil {
+		c.blocked[waitsFor] = map[uint64]struct{}{}
+	}
+	c.blocked[waitsFor][e.id] = struct{}{}
+
+	var inTheWay uint64
+	for range len(c.incoming) {
+		if behind.byName {
+			inTheWay = behind.blocker
+		}
+		if behind.blocker == e.id && inTheWay != 0 {
+			if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
+				c.displace(occupant)
+			}
+			c.again = append(c.again, e)
+			return
+		}
+		if behind.blocker == 0 || behind.blocker == e.id {
+			return
+		}
+		behind = c.incoming[key{e.folder, behind.blocker}]
+	}
+}
+
+func (c *Core) wakeBlocked(k key) {
+	if waiting := c.blocked[k]; waiting != nil {
+		delete(c.blocked, k)
+		for id := range waiting {
+			if behind, ok := c.incoming[key{k.folder, id}]; ok {
+				c.incoming[key{k.folder, id}] = arrival{seq: behind.seq}
+			}
+			c.revisit(c.get(key{k.folder, id}))
+		}
+	}
+}
+
+// merge folds an entry into the file that the servers took it for.
+func (c *Core) merge(e *file) {
+	survivor := c.get(key{e.folder, e.Landed})
+	e.Landed = 0
+	switch {
+	case survivor == nil || survivor.Kind != e.Kind || survivor.Place == nil && (survivor.Agreed != nil || len(c.queued[survivor.key]) > 0):
+		// It is gone again, there or here. This one then goes the same way.
+	case survivor.Place == nil:
+		place, agreed := e.Place, e.Agreed
+		c.rebind(e, survivor)
+		survivor.Saved, survivor.Earlier, survivor.AttributesUnsent, survivor.TouchedNs = e.Saved, e.Earlier, e.AttributesUnsent, e.TouchedNs
+		c.inherit(survivor, e)
+		survivor.Place, survivor.Agreed = place, agreed
+		c.save(survivor)
+	case e.isDir() && !c.within(survivor, e):
+		c.absorb(survivor, e)
+	}
+	c.save(e)
+}
+
+// absorb moves all that is in one directory into another, and drops the first.
+func (c *Core) absorb(survivor, e *file) {
+	c.invalidate(e.folder, e.Place)
+	if survivor.Place == nil && c.byEntry[survivor.key] == nil {
+		c.rebind(e, survivor) // Programs that are working in it notice nothing.
+	} else {
+		c.retireNode(e, false)
+	}
+	c.inherit(survivor, e)
+}
+
+// inherit gives survivor the children and queued ops of e, which ends.
+func (c *Core) inherit(survivor, e *file) {
+	f := e.folder
+	leavers := slices.Collect(func(yield func(*file) bool) {
+		for _, id := range f.vacated[e.id] {
+			yield(c.get(key{f, id}))
+		}
+	})
+	for _, child := range append(c.children(e.key), leavers...) {
+		if child.Agreed != nil && child.Agreed.Place.Directory == e.id {
+			child.Agreed = &entry.Agreed{Parent: child.Agreed.Parent, Place: placeIn(survivor.id, string(child.Agreed.Place.Name))}
+		}
+		if child.Place.GetDirectory() == e.id {
+			settled := !child.Vacated() || child.Agreed.Place.Directory == survivor.id && string(child.Agreed.Place.Name) == string(child.Place.Name)
+			child.Place = placeIn(survivor.id, string(child.Place.Name))
+			if c.at(f, child.Place) != nil {
+				child.Place = c.freePlace(f, child.Place)
+			}
+			if settled && child.Agreed != nil {
+				child.Agreed.Place = child.Place
+			}
+			c.invalidate(f, child.Place)
+		}
+		c.save(child)
+	}
+	for _, o := range c.queued[e.key] {
+		o.Entry = survivor.id
+		c.saveOp(o)
+		c.queued[survivor.key] = append(c.queued[survivor.key], o)
+	}
+	delete(c.queued, e.key)
+	e.Place, e.Agreed, e.Saved = nil, nil, nil
+	c.save(e)
+}

@@ -1,0 +1,339 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"syscall"
+
+	"vouch/internal/device/content"
+	"vouch/internal/wire"
+)
+
+type handle struct {
+	node   *node
+	opener Process
+	flags  int
+	wrote  bool   // It changed the node's current draft.
+	closed bool   // A descriptor of it was closed since.
+	killed bool   // Its process died by a signal.
+	failed string // Why a write through it never reached a draft.
+}
+
+func (h *handle) access() int    { return h.flags & (os.O_WRONLY | os.O_RDWR) }
+func (h *handle) writable() bool { return h.access() != os.O_RDONLY }
+
+// Create makes a file and opens it. It takes the flags of os.OpenFile.
+func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs.FileMode) (Attr, Handle, error) {
+	c.mu.Lock()
+	defer c.unlock()
+	parent, place, err := c.target(directory, name)
+	if err != nil {
+		return Attr{}, 0, err
+	}
+	if e := c.at(parent.folder, place); e != nil {
+		if flags&os.O_EXCL != 0 {
+			return Attr{}, 0, syscall.EEXIST
+		}
+		n := c.nodeOf(e)
+		defer c.letGo(n)
+		h, err := c.open(p, n, flags)
+		if err != nil {
+			return Attr{}, 0, err
+		}
+		return c.lookedUp(e), h, nil
+	}
+	// The draft comes first, so that a full disk leaves no name behind.
+	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)}, nil)
+	if err != nil {
+		return Attr{}, 0, asErrno(err)
+	}
+	e := c.arrive(parent, place, wire.Kind_FILE)
+	c.reviewJournal(e)
+	n := c.nodeOf(e)
+	n.born = c.viewClock
+	number, h := c.addHandle(p, n, flags)
+	c.beginWork(n, p, h, draft, c.newAttributes(mode))
+	n.work.noteWriter(p, h)
+	c.saveWork(n)
+	return c.lookedUp(e), number, nil
+}
+
+// OpenFile takes the flags of os.OpenFile, O_TRUNC included.
+func (c *Core) OpenFile(p Process, number Node, flags int) (Handle, error) {
+	c.mu.Lock()
+	defer c.unlock()
+	n, err := c.current(number)
+	if err != nil {
+		return 0, err
+	}
+	return c.open(p, n, flags)
+}
+
+func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
+	truncates := flags&os.O_TRUNC != 0
+	switch {
+	case n.kind == wire.Kind_DIRECTORY:
+		return 0, syscall.EISDIR
+	case n.kind == wire.Kind_SYMLINK:
+		return 0, syscall.ELOOP
+	case (truncates || flags&(os.O_WRONLY|os.O_RDWR) != 0) && !n.folder.Writer:
+		return 0, syscall.EROFS
+	}
+	number, h := c.addHandle(p, n, flags)
+	var err error
+	if truncates {
+		// The handle keeps the node alive while the core is unlocked.
+		c.unlock()
+		err = c.change(c.ctx, p, n, h, truncation(0))
+		c.mu.Lock()
+	} else if err = c.openBytes(n); err == nil && h.access() != os.O_WRONLY {
+		for _, id := range n.names {
+			c.noteView(p, key{n.folder, id})
+		}
+	}
+	if err != nil {
+		c.dropHandle(number)
+		c.letGo(n)
+		return 0, err
+	}
+	return number, nil
+}
+
+// openBytes opens a node's last save, which its handles keep whatever becomes of the name.
+func (c *Core) openBytes(n *node) (err error) {
+	if e := c.entryOf(n); n.version == nil && n.work == nil && e != nil {
+		n.version, err = c.openSaved(e)
+		c.noteUse(e)
+	}
+	return asErrno(err)
+}
+
+func (c *Core) addHandle(p Process, n *node, flags int) (Handle, *handle) {
+	h := &handle{node: n, opener: p, flags: flags}
+	c.lastHandle++
+	c.handles[c.lastHandle] = h
+	n.handles = append(n.handles, h)
+	return c.lastHandle, h
+}
+
+func (c *Core) dropHandle(number Handle) {
+	h := c.handles[number]
+	delete(c.handles, number)
+	h.node.handles = slices.DeleteFunc(h.node.handles, func(other *handle) bool { return other == h })
+}
+
+func (c *Core) handle(number Handle) (*handle, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h := c.handles[number]; h != nil {
+		return h, nil
+	}
+	return nil, syscall.EBADF
+}
+
+// Read returns fewer bytes than asked only at the end of the file, with no error.
+// It may fetch a block.
+func (c *Core) Read(ctx context.Context, number Handle, data []byte, offset int64) (int, error) {
+	h, err := c.handle(number)
+	if err != nil {
+		return 0, err
+	}
+	n := h.node
+	for {
+		var w *work
+		var version *content.Version
+		c.locked(func() {
+			if w, err = n.work, c.openBytes(n); w == nil && n.version != nil {
+				version = n.version.Retain()
+			}
+		})
+		var count int
+		switch {
+		case w != nil:
+			count, err = w.draft.ReadAt(ctx, data, offset)
+		case version != nil:
+			count, err = version.ReadAt(ctx, data, offset)
+			version.Close()
+		case err == nil:
+			return 0, syscall.EIO // Its only content was a draft that has been set aside.
+		}
+		if err == nil {
+			if offset == 0 && isDatabase(data[:count]) {
+				c.locked(func() { n.database = true })
+			}
+			return count, nil
+		}
+		c.mu.Lock()
+		replaced := w != nil && w != n.work
+		c.mu.Unlock()
+		if !replaced {
+			return 0, asErrno(err)
+		}
+	}
+}
+
+// Write stores all of data or fails. Process zero marks a write of mapped pages.
+func (c *Core) Write(ctx context.Context, p Process, number Handle, data []byte, offset int64) error {
+	return c.changeThrough(ctx, p, number, edit{
+		offset: offset, end: offset + int64(len(data)), data: data,
+		apply: func(ctx context.Context, d *content.Draft) error { return d.WriteAt(ctx, data, offset) },
+	})
+}
+
+// Allocate is fallocate: it extends the file unless keepSize, and zeroes the range if zero.
+// It reserves no space.
+func (c *Core) Allocate(ctx context.Context, p Process, number Handle, offset, length int64, keepSize, zero bool) error {
+	if keepSize && !zero {
+		return nil
+	}
+	change := edit{offset: offset, end: offset + length}
+	if !zero {
+		change.offset = wire.MaxFileSize // It changes no byte that exists.
+	}
+	change.apply = func(ctx context.Context, d *content.Draft) error {
+		size := d.Size()
+		if zero && offset < size {
+			if err := d.PunchHole(ctx, offset, min(length, size-offset)); err != nil {
+				return err
+			}
+		}
+		if !keepSize && offset+length > size {
+			return d.Truncate(ctx, offset+length)
+		}
+		return nil
+	}
+	return c.changeThrough(ctx, p, number, change)
+}
+
+func truncation(size int64) edit {
+	return edit{
+		offset: size, end: size, empties: size == 0,
+		apply: func(ctx context.Context, d *content.Draft) error { return d.Truncate(ctx, size) },
+	}
+}
+
+func (c *Core) truncate(ctx context.Context, p Process, number Node, through Handle, size int64) error {
+	if through == 0 {
+		var err error
+		if through, err = c.OpenFile(p, number, os.O_WRONLY); err != nil {
+			return err
+		}
+		defer c.Release(through)
+	}
+	return c.changeThrough(ctx, p, through, truncation(size))
+}
+
+func (c *Core) changeThrough(ctx context.Context, p Process, number Handle, change edit) error {
+	h, err := c.handle(number)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, p, h.node, h, change)
+}
+
+// Sync makes a file durable as it stands, with its name.
+func (c *Core) Sync(number Handle) error {
+	h, err := c.handle(number)
+	if err != nil {
+		return err
+	}
+	n := h.node
+	n.writing.RLock()
+	defer n.writing.RUnlock()
+	var w *work
+	var version *content.Version
+	var changes uint64
+	c.locked(func() {
+		if w = n.work; w != nil {
+			changes = w.changes
+			c.saveWork(n)
+		} else if t := c.tracked[c.savedOf(n).GetVersion()]; t != nil && !t.applied && !t.retired {
+			version = t.version.Retain()
+		}
+	})
+	switch {
+	case w != nil:
+		err = together(w.draft.Sync, c.index.Sync)
+		c.locked(func() {
+			if err != nil {
+				w.failure = cmp.Or(w.failure, "saving it to disk failed: "+err.Error())
+			} else {
+				w.synced, w.syncedChanges = true, changes
+			}
+		})
+	case version != nil:
+		defer version.Close()
+		err = together(func() error { return c.store.Sync(version) }, c.index.Sync)
+	default:
+		err = c.index.Sync()
+	}
+	return asErrno(err)
+}
+
+// together overlaps two waits for the disk.
+func together(a, b func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- b() }()
+	return errors.Join(a(), <-done)
+}
+
+// SyncDir makes every change of names durable.
+func (c *Core) SyncDir(Node) error { return asErrno(c.index.Sync()) }
+
+// Flush is each close of a descriptor. It waits for the disk only after a Sync,
+// to mark the draft as a finished save.
+func (c *Core) Flush(number Handle, closer Closer) error {
+	c.mu.Lock()
+	h := c.handles[number]
+	if h == nil || h.node.work == nil || !h.writable() && !h.wrote {
+		c.mu.Unlock()
+		return nil
+	}
+	n := h.node
+	marks := c.noteClose(h, closer)
+	c.unlock()
+	if !marks {
+		return nil
+	}
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	var w *work
+	c.locked(func() {
+		if n.work != nil && c.noteClose(h, closer) {
+			w = n.work
+		}
+	})
+	if w == nil {
+		return nil
+	}
+	// Attributes and the name may have changed since the Sync.
+	return asErrno(together(w.draft.Mark, c.index.Sync))
+}
+
+// Release is the end of a handle, and seals the save that it finishes. It waits
+// for neither the disk nor the network.
+func (c *Core) Release(number Handle) {
+	c.mu.Lock()
+	h := c.handles[number]
+	if h == nil {
+		c.mu.Unlock()
+		return
+	}
+	n := h.node
+	c.dropHandle(number)
+	ends := n.work != nil && c.noteRelease(h)
+	if !ends {
+		c.letGo(n)
+	}
+	if n.database {
+		c.revisit(c.entryOf(n))
+	}
+	c.unlock()
+	if ends {
+		_ = c.conclude(withoutFetch(c.ctx), n, false)
+	}
+}

@@ -1,0 +1,279 @@
+package files
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+const (
+	maxIncidents = 1000
+	maxNotices   = 100
+	retryDelay   = time.Second
+	settleTick   = 20 * time.Millisecond
+)
+
+// health is what has gone wrong, and the work of putting it right.
+type health struct {
+	damaged        map[key]error // Files with bytes that could not be repaired yet.
+	refusals       map[key]struct{}
+	hotJournals    map[key]*wire.Place // To the place of each one's database.
+	errands        []*errand
+	errandError    error
+	runningErrands bool
+	errandMu       *sync.Mutex // Taken before the core's lock.
+	incidents      []Damage
+	notices        []Problem
+	repaired       int
+	strays         int
+
+	welcomed  bool // The servers have listed this device's folders since it started.
+	unclaimed []content.Recovered
+	reviews   int // Walks under way that may publish what was ignored.
+	retryNow  bool
+	attend    signal
+}
+
+func newHealth() health {
+	return health{
+		damaged: map[key]error{}, refusals: map[key]struct{}{}, hotJournals: map[key]*wire.Place{},
+		errandMu: new(sync.Mutex), attend: newSignal(),
+	}
+}
+
+// reports holds what the content store says. It may call with the core locked, so these have a lock of their own.
+type reports struct {
+	mu     sync.Mutex
+	damage []content.Damage
+	hashed []hashedBlock
+}
+
+type hashedBlock struct {
+	UploadBlock
+	draft *content.Draft
+}
+
+func (c *Core) noteDamage(damage content.Damage) {
+	c.reports.mu.Lock()
+	defer c.reports.mu.Unlock()
+	c.reports.damage = append(c.reports.damage, damage)
+	c.attend.raise()
+}
+
+func (c *Core) noteHashed(draft *content.Draft, block int, hash wire.Hash) {
+	if c.connected.Load() {
+		c.reports.mu.Lock()
+		defer c.reports.mu.Unlock()
+		c.reports.hashed = append(c.reports.hashed, hashedBlock{UploadBlock{block, hash, wire.BlockSize}, draft})
+		c.uploadable.raise()
+	}
+}
+
+func (r *reports) takeHashed() (block hashedBlock, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ok = len(r.hashed) > 0; ok {
+		block, r.hashed = r.hashed[0], r.hashed[1:]
+	}
+	return block, ok
+}
+
+// hearDamage takes in the content store's reports.
+func (c *Core) hearDamage() {
+	c.reports.mu.Lock()
+	reported := c.reports.damage
+	c.reports.damage = nil
+	c.reports.mu.Unlock()
+	for _, damage := range reported {
+		f := c.folderWithID(damage.Name.Folder)
+		if f == nil || errors.Is(damage.Err, errRebuilding) {
+			continue
+		}
+		e := c.get(key{f, damage.Name.File})
+		if !e.exists() {
+			e, _ = c.find(damage.Name.Path)
+		}
+		switch {
+		case damage.Err == nil:
+			c.repaired++
+			c.noteIncident(damage.Name.Path, verdict.OfFound(verdict.Found{}))
+			if e != nil {
+				c.markPlace(f, e.Place) // The repair may have had to make its body anew.
+			}
+		case e != nil && e.Saved != nil && !e.Saved.Partial:
+			c.noteDamaged(e, damage.Err)
+		}
+	}
+}
+
+func (c *Core) noteDamaged(e *file, err error) {
+	if c.damaged[e.key] == nil {
+		c.want(e.key, e.Saved.Content)
+	}
+	c.damaged[e.key] = err
+}
+
+func (c *Core) noteIncident(path string, judged verdict.Verdict) {
+	c.cfg.Logger.Warn("found damage", "path", path, "verdict", judged)
+	if len(c.incidents) < maxIncidents {
+		c.incidents = append(c.incidents, Damage{path, string(judged), c.cfg.Clock()})
+	}
+}
+
+// notify tells the person of something that is over and needs no remedy.
+func (c *Core) notify(path, message string) {
+	c.notices = append(c.notices[max(0, len(c.notices)+1-maxNotices):], Problem{path, message})
+}
+
+// TakeDamage returns the incidents since the last call.
+func (c *Core) TakeDamage() (incidents []Damage) {
+	c.locked(func() {
+		c.hearDamage()
+		incidents, c.incidents = c.incidents, nil
+	})
+	return incidents
+}
+
+// errand is a draft or an open version on its way to quarantine.
+type errand struct {
+	*entry.Aside
+	draft   *content.Draft
+	version *content.Version
+	then    func() // Runs, with the core locked, once it is safely there.
+}
+
+func (c *Core) addErrand(job *errand) {
+	c.errands = append(c.errands, job)
+	c.attend.raise()
+}
+
+func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
+	if version := c.openWhole(e); version != nil {
+		c.addErrand(&errand{Aside: aside, version: version})
+	}
+}
+
+// runErrands copies to quarantine. What fails, as on a full disk, stays on the list.
+func (c *Core) runErrands() error {
+	c.errandMu.Lock()
+	defer c.errandMu.Unlock()
+	var jobs []*errand
+	c.locked(func() { jobs = slices.Clone(c.errands) })
+	var failure error
+	for _, job := range jobs {
+		var err error
+		switch name := (content.Name{Path: job.Path}); {
+		case job.draft != nil:
+			_ = job.draft.SetNote(name, nil)
+			_, err = job.draft.SetAside(job.Reason)
+		case job.version != nil:
+			if _, err = job.version.SetAside(job.Reason); err == nil {
+				job.version.Close()
+			}
+		}
+		if err != nil {
+			failure = err
+			continue
+		}
+		c.locked(func() {
+			c.errands = slices.DeleteFunc(c.errands, func(other *errand) bool { return other == job })
+			if job.draft != nil {
+				c.index.Delete(asideTable.key(uint64(job.draft.ID())))
+			}
+			if job.then != nil {
+				job.then()
+			}
+			c.announceChange()
+		})
+	}
+	c.locked(func() { c.errandError = failure })
+	return failure
+}
+
+// upkeepLoop does what waits for a time or has to be tried again. It sleeps while there is none.
+func (c *Core) upkeepLoop() {
+	var retryAt time.Time
+	for {
+		var settling, troubled, retry bool
+		c.publishDue(false)
+		c.locked(func() {
+			c.hearDamage()
+			if len(c.wanted) == 0 {
+				for _, donor := range c.donors {
+					donor.Close()
+				}
+				c.donors = nil
+			}
+			if retry = c.retryNow || !time.Now().Before(retryAt); retry {
+				c.retryNow, retryAt = false, time.Now().Add(retryDelay)
+				c.retry()
+			}
+			if len(c.errands) > 0 && (retry || c.errandError == nil) && !c.runningErrands {
+				c.runningErrands = true
+				c.spawn(c.errandsInBackground)
+			}
+			c.rebuildWhenReady()
+			settling, troubled = len(c.due) > 0, c.troubled()
+		})
+		var timer <-chan time.Time
+		if settling {
+			timer = time.After(settleTick)
+		} else if troubled {
+			timer = time.After(retryDelay)
+		}
+		select {
+		case <-timer:
+		case <-c.attend:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Core) errandsInBackground() {
+	err := c.runErrands()
+	c.locked(func() { c.runningErrands = false })
+	if err == nil {
+		c.attend.raise()
+	}
+}
+
+func (c *Core) troubled() bool {
+	return len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unsealed()) > 0 || c.inDoubt()
+}
+
+// retry has another go at whatever failed.
+func (c *Core) retry() {
+	if c.connected.Load() {
+		for k := range c.stalled {
+			if e := c.get(k); e != nil {
+				c.want(k, e.Remote.GetContent())
+			} else {
+				delete(c.stalled, k)
+			}
+		}
+	}
+	for s := range c.failedMarks {
+		c.mark(s, true)
+	}
+	clear(c.failedMarks)
+	for _, n := range c.unsealed() {
+		c.spawn(func() { _ = c.conclude(c.ctx, n, false) })
+	}
+}
+
+// unsealed lists the finished saves that wait for a repair or for room.
+func (c *Core) unsealed() (nodes []*node) {
+	for n := range c.working {
+		if n.work.Finished && !n.work.ending {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,123 @@
+package files
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/device/plan"
+)
+
+// table is the first byte of a key in the index. A folder is a varint; every
+// other part is eight bytes, big-endian.
+type table byte
+
+const (
+	folderTable    table = 'f' // folder → entry.Folder
+	rulesTable     table = 'i' // folder → the bytes of its ignore file
+	entryTable     table = 'e' // folder, file → entry.Entry
+	nameTable      table = 'n' // folder, directory, cookie, file
+	unsettledTable table = 'u' // folder, file: the entries that recovery looks at
+	queueTable     table = 'q' // folder, position → entry.Queued
+	linkTable      table = 'l' // folder, link, file
+	blockTable     table = 'b' // folder, start of a large block's hash → file
+	conflictTable  table = 'c' // folder, file
+	oddNameTable   table = 'w' // folder, file: its name may not suit other systems
+	mirrorTable    table = 'm' // folder, directory, name: a place where files/ may be out of date
+	sharedTable    table = 's' // body → how many use it, if more than one
+	garbageTable   table = 'g' // body: nothing uses it
+	asideTable     table = 'a' // draft → entry.Aside
+	storedTable    table = 't' // → bytes of content on this disk
+	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt.
+)
+
+var present = []byte{1}
+
+func (t table) key(parts ...uint64) []byte {
+	return appendParts(append(make([]byte, 0, 9), byte(t)), parts)
+}
+
+func (t table) in(f *folder, parts ...uint64) []byte {
+	return appendParts(binary.AppendUvarint(append(make([]byte, 0, 32), byte(t)), f.slot), parts)
+}
+
+func appendParts(key []byte, parts []uint64) []byte {
+	for _, part := range parts {
+		key = binary.BigEndian.AppendUint64(key, part)
+	}
+	return key
+}
+
+func lastPart(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func encodeCount(n uint64) []byte { return appendParts(nil, []uint64{n}) }
+
+func decodeCount(value []byte) uint64 {
+	if len(value) != 8 {
+		return 0
+	}
+	return lastPart(value)
+}
+
+// exactBits of a cookie come from the name itself, and the rest from its folded
+// form. So names that would clash on other systems are neighbours in a listing.
+const exactBits = 24
+
+func cookieOf(name string) uint64 {
+	return 1<<62 | xxh3.HashString(plan.Fold(name))>>(2+exactBits)<<exactBits | xxh3.HashString(name)>>(64-exactBits)
+}
+
+// lastParts lists the last part of every key with a prefix.
+func (c *Core) lastParts(prefix []byte) []uint64 {
+	var parts []uint64
+	for key := range c.index.From(prefix, prefix) {
+		parts = append(parts, lastPart(key))
+	}
+	return parts
+}
+
+func (c *Core) setFlag(key []byte, on bool) {
+	if on {
+		c.index.Put(key, present)
+	} else {
+		c.index.Delete(key)
+	}
+}
+
+// chunk is how many entries one hold of the lock handles in a long job.
+const chunk = 256
+
+// eachEntry visits a folder's entries, a chunk to each transaction. The core must not be locked.
+func (c *Core) eachEntry(f *folder, visit func(e *file)) {
+	prefix := entryTable.in(f)
+	for start, more := prefix, true; more; {
+		c.locked(func() {
+			var ids []uint64
+			more = false
+			for key := range c.index.From(prefix, start) {
+				if more = len(ids) == chunk; more {
+					start = slices.Clone(key)
+					break
+				}
+				ids = append(ids, lastPart(key))
+			}
+			for _, id := range ids {
+				if e := c.get(key{f, id}); e != nil {
+					visit(e)
+				}
+			}
+		})
+	}
+}
+
+// inChunks visits items, a chunk to each transaction. The core must not be locked.
+func inChunks[T any](c *Core, items []T, visit func(T)) {
+	for part := range slices.Chunk(items, chunk) {
+		c.locked(func() {
+			for _, item := range part {
+				visit(item)
+			}
+		})
+	}
+}

@@ -1,0 +1,299 @@
+package files
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// key names an entry.
+type key struct {
+	folder *folder
+	id     uint64
+}
+
+// file is an entry in use by the current transaction. It is invalid once the core is unlocked.
+type file struct {
+	*entry.Entry
+	key
+	listed  *wire.Place // Its place in the name table.
+	vacated *wire.Place // Its place in the folder's vacated map.
+	dirty   bool
+	onList  bool // It is on the ledger's todo list.
+}
+
+func (e *file) isDir() bool  { return e.Kind == wire.Kind_DIRECTORY }
+func (e *file) isRoot() bool { return e.id == wire.RootDirectory }
+
+// exists reports whether applications can see it.
+func (e *file) exists() bool { return e != nil && (e.Place != nil || e.isRoot()) }
+
+func (e *file) inode() uint64 {
+	if e.Inode != 0 {
+		return e.Inode
+	}
+	return e.id
+}
+
+// ledger is the current transaction. The tables that merely follow from the
+// entries are all kept here, by comparing each changed entry with its old self,
+// so that no other code has to remember them.
+type ledger struct {
+	loaded  map[key]*file
+	dirty   []*file
+	todo    []*file // Entries that may have something to publish or follow.
+	again   []*file // To revisit once the entry in hand is off that list.
+	bodies  map[uint64]bodyUses
+	pending []func() // To run once the core is unlocked.
+}
+
+// bodyUses counts the users of a body that this transaction touched.
+type bodyUses struct{ before, after uint64 }
+
+func newLedger() ledger { return ledger{loaded: map[key]*file{}, bodies: map[uint64]bodyUses{}} }
+
+// peek returns an entry as of the last transaction, or nil.
+func (c *Core) peek(k key) *entry.Entry {
+	value := c.index.Get(entryTable.in(k.folder, k.id))
+	if value == nil {
+		return nil
+	}
+	e, err := entry.Decode(value)
+	if err != nil {
+		panic(fmt.Sprintf("files: entry %x passed its checksum but cannot be read: %v", k.id, err))
+	}
+	return e
+}
+
+// get returns an entry, or nil.
+func (c *Core) get(k key) *file {
+	if e, ok := c.loaded[k]; ok {
+		return e
+	}
+	stored := c.peek(k)
+	if stored == nil {
+		return nil
+	}
+	e := &file{Entry: stored, key: k, listed: stored.Place}
+	if e.Vacated() {
+		e.vacated = e.Agreed.Place
+	}
+	c.loaded[k] = e
+	return e
+}
+
+// add makes an entry that is nowhere yet.
+func (c *Core) add(k key, kind wire.Kind) *file {
+	e := &file{Entry: &entry.Entry{Kind: kind}, key: k}
+	c.loaded[k] = e
+	return e
+}
+
+// save must follow every change to an entry.
+func (c *Core) save(e *file) {
+	if !e.listed.EqualVT(e.Place) {
+		c.relist(e)
+	}
+	var vacated *wire.Place
+	if e.Vacated() {
+		vacated = e.Agreed.Place
+	}
+	if !e.vacated.EqualVT(vacated) {
+		e.folder.noteVacated(e.id, e.vacated, vacated)
+		e.vacated = vacated
+	}
+	if applied := e.Applied(); e.Saved == nil || applied == e.Saved {
+		e.Earlier = nil
+	} else if applied != nil {
+		e.Earlier = e.Earlier[slices.Index(e.Earlier, applied):]
+	}
+	if !e.dirty {
+		e.dirty = true
+		c.dirty = append(c.dirty, e)
+	}
+	c.revisit(e)
+	c.wakeBlocked(e.key)
+}
+
+// revisit has the transaction see what an entry needs before it ends.
+func (c *Core) revisit(e *file) {
+	if e != nil && !e.onList {
+		e.onList = true
+		c.todo = append(c.todo, e)
+	}
+}
+
+// afterwards runs work once the transaction has ended, before its caller returns.
+func (c *Core) afterwards(work func()) { c.pending = append(c.pending, work) }
+
+// unlock ends a transaction.
+func (c *Core) unlock() {
+	c.drain()
+	for _, e := range c.dirty {
+		c.record(e)
+	}
+	c.countBodies()
+	c.recordSpace()
+	c.dirty = nil
+	if len(c.loaded) > chunk {
+		c.loaded = map[key]*file{}
+	}
+	clear(c.loaded)
+	changed, pending := c.index.Commit(), c.pending
+	c.pending = nil
+	if changed {
+		c.announceChange()
+		c.unsettled.raise()
+	}
+	c.mu.Unlock()
+	if changed {
+		c.index.Flush()
+	}
+	for _, work := range pending {
+		work()
+	}
+}
+
+// drain publishes and follows until no entry has anything more to do.
+func (c *Core) drain() {
+	for i := 0; i < len(c.todo); i++ {
+		e := c.todo[i]
+		c.publish(e, false)
+		c.follow(e)
+		e.onList = false
+		for _, other := range c.again {
+			c.revisit(other)
+		}
+		c.again = nil
+	}
+	c.todo = nil
+}
+
+// record writes an entry to the index, and updates all that follows from it.
+func (c *Core) record(e *file) {
+	old := c.peek(e.key)
+	if old == nil {
+		old = &entry.Entry{}
+	}
+	if !e.exists() && e.Agreed == nil {
+		e.Saved, e.Earlier, e.Unsent, e.AttributesUnsent, e.Ignored, e.Refused = nil, nil, nil, false, false, ""
+	}
+	forgotten := !e.exists() && e.Agreed == nil && !e.Alive() && len(c.queued[e.key]) == 0
+	if forgotten {
+		c.index.Delete(entryTable.in(e.folder, e.id))
+	} else {
+		c.index.Put(entryTable.in(e.folder, e.id), e.Encode())
+	}
+	c.setFlag(unsettledTable.in(e.folder, e.id), !forgotten && needsRecovery(e))
+	if is := isConflict(e.Entry); is != isConflict(old) {
+		c.setFlag(conflictTable.in(e.folder, e.id), is)
+	}
+	if old.Link != e.Link {
+		c.index.Delete(linkTable.in(e.folder, old.Link, e.id))
+		c.setFlag(linkTable.in(e.folder, e.Link, e.id), e.Link != 0)
+	}
+	c.useBodies(bodiesOf(old), bodiesOf(e.Entry))
+	c.trackVersions(e, old)
+	c.recordBlocks(e, old.Saved.GetContent(), e.Saved.GetContent())
+	c.storedBytes += storedBytes(e.Entry) - storedBytes(old)
+	c.markMirror(e, old)
+	c.watchRules(e, old)
+	c.watchJournal(e)
+	if e.Refused != "" {
+		c.refusals[e.key] = struct{}{}
+	} else if old.Refused != "" {
+		delete(c.refusals, e.key)
+	}
+}
+
+// needsRecovery reports whether a restart has anything to pick up for an entry.
+func needsRecovery(e *file) bool {
+	return e.Draft != nil || e.Saved.GetVersion() != 0 || e.Journal == entry.Journal_HOT || e.Refused != "" ||
+		!e.isRoot() && !e.Ignored && (!e.InAgreement() || e.Unsent != nil || e.AttributesUnsent)
+}
+
+func isConflict(e *entry.Entry) bool {
+	return e.ConflictOf != 0 && bytes.Contains(e.Place.GetName(), []byte("conflict"))
+}
+
+func bodiesOf(e *entry.Entry) []uint64 {
+	var bodies []uint64
+	for _, stored := range e.Copies() {
+		if stored.Body != 0 && !slices.Contains(bodies, stored.Body) {
+			bodies = append(bodies, stored.Body)
+		}
+	}
+	return bodies
+}
+
+// useBodies notes that one user went from some bodies to others. Whoever shares
+// a body that has a single user must save that user in the same transaction.
+func (c *Core) useBodies(before, after []uint64) {
+	for _, body := range before {
+		uses := c.bodies[body]
+		uses.before++
+		c.bodies[body] = uses
+	}
+	for _, body := range after {
+		uses := c.bodies[body]
+		uses.after++
+		c.bodies[body] = uses
+	}
+}
+
+func (c *Core) isShared(body uint64) bool { return c.index.Get(sharedTable.key(body)) != nil }
+
+func (c *Core) countBodies() {
+	for body, uses := range c.bodies {
+		if uses.before == uses.after {
+			continue
+		}
+		count := max(decodeCount(c.index.Get(sharedTable.key(body))), uses.before) + uses.after - uses.before
+		if count > 1 {
+			c.index.Put(sharedTable.key(body), encodeCount(count))
+		} else {
+			c.index.Delete(sharedTable.key(body))
+		}
+		c.setFlag(garbageTable.key(body), count == 0)
+	}
+	if len(c.bodies) > chunk {
+		c.bodies = map[uint64]bodyUses{}
+	}
+	clear(c.bodies)
+}
+
+func blockKey(f *folder, hash wire.Hash) []byte {
+	return blockTable.in(f, binary.BigEndian.Uint64(hash[:]))
+}
+
+// recordBlocks keeps a hint of where each large block is, to spare downloads.
+func (c *Core) recordBlocks(e *file, before, after *wire.Content) {
+	if max(before.GetSize(), after.GetSize()) <= wire.MaxInlineBytes || entry.SameContent(before, after) {
+		return
+	}
+	for _, block := range changedBlocks(after, before) {
+		if key := blockKey(e.folder, before.BlockHash(int(block))); decodeCount(c.index.Get(key)) == e.id {
+			c.index.Delete(key)
+		}
+	}
+	for _, block := range changedBlocks(before, after) {
+		if after.BlockLength(int(block)) > wire.MaxInlineBytes {
+			c.index.Put(blockKey(e.folder, after.BlockHash(int(block))), encodeCount(e.id))
+		}
+	}
+}
+
+// changedBlocks lists the blocks of after that before does not have in the same position.
+func changedBlocks(before, after *wire.Content) []uint32 {
+	var blocks []uint32
+	for i := range wire.BlockCount(after.GetSize()) {
+		if i >= wire.BlockCount(before.GetSize()) || before.BlockHash(i) != after.BlockHash(i) {
+			blocks = append(blocks, uint32(i))
+		}
+	}
+	return blocks
+}

@@ -1,0 +1,247 @@
+package files
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+const (
+	filesDir  = "files"
+	movingDir = "moving" // Holds a directory for a moment, between its old and new names.
+)
+
+// spot is a place in a folder. The zero directory with no name is the folder itself.
+type spot struct {
+	folder    *folder
+	directory uint64
+	name      string
+}
+
+func spotOf(f *folder, place *wire.Place) spot {
+	return spot{f, place.GetDirectory(), string(place.GetName())}
+}
+
+func (s spot) place() *wire.Place { return placeIn(s.directory, s.name) }
+func (s spot) key() []byte        { return append(mirrorTable.in(s.folder, s.directory), s.name...) }
+
+// mirror keeps files/ a tree of hard links to the last finished saves. The core
+// never reads through it, so it needs no crash protocol: the index lists the
+// spots that may be wrong, and putting one right can be repeated at will.
+type mirror struct {
+	marked map[spot]bool // True to check all that is beneath it too.
+	// shownAt is where files/ still has the directories that have since moved.
+	shownAt     map[key]*wire.Place
+	failedMarks map[spot]bool // Tried again now and then.
+	mirrorError error
+
+	mirrored []spot // Right, but not yet durably. Guarded by roundMu.
+}
+
+func newMirror() mirror {
+	return mirror{marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
+}
+
+// image is what files/ should hold at a spot. The zero value is nothing.
+type image struct {
+	kind       wire.Kind
+	id         uint64
+	body       uint64
+	content    *wire.Content
+	attributes *wire.Attributes
+}
+
+func imageOf(id uint64, e *entry.Entry) image {
+	stored := e.Applied()
+	if stored == nil || stored.Partial {
+		return image{}
+	}
+	return image{e.Kind, id, stored.Body, stored.Content, stored.Attributes}
+}
+
+func (c *Core) markMirror(e *file, old *entry.Entry) {
+	before, after := imageOf(e.id, old), imageOf(e.id, e.Entry)
+	moved := !old.Place.EqualVT(e.Place)
+	if !moved && before.id == after.id && before.body == after.body && entry.SameContent(before.content, after.content) &&
+		(e.isDir() || entry.SameAttributes(before.attributes, after.attributes)) {
+		return
+	}
+	if before.id != 0 {
+		c.markPlace(e.folder, old.Place)
+	}
+	if after.id != 0 {
+		c.markPlace(e.folder, e.Place)
+	}
+	if _, known := c.shownAt[e.key]; e.isDir() && moved && !known {
+		c.shownAt[e.key] = old.Place
+	}
+}
+
+func (c *Core) markPlace(f *folder, place *wire.Place) {
+	if place != nil {
+		c.mark(spotOf(f, place), false)
+	}
+}
+
+// markDeep has the next round compare all of a folder with files/.
+func (c *Core) markDeep(f *folder) { c.mark(spot{folder: f}, true) }
+
+func (c *Core) mark(s spot, deep bool) {
+	c.marked[s] = c.marked[s] || deep
+	c.index.Put(s.key(), present)
+	c.unsettled.raise()
+}
+
+func (c *Core) loadMarks(f *folder) {
+	prefix := mirrorTable.in(f)
+	for k := range c.index.From(prefix, prefix) {
+		c.marked[spot{f, binary.BigEndian.Uint64(k[len(prefix):]), string(k[len(prefix)+8:])}] = true
+	}
+}
+
+func (c *Core) forgetMirrored() {
+	inChunks(c, c.mirrored, func(s spot) {
+		if _, again := c.marked[s]; !again {
+			c.index.Delete(s.key())
+		}
+	})
+	c.mirrored = nil
+}
+
+// shownPath returns where files/ has a spot, or "" if it has no such directory.
+func (c *Core) shownPath(s spot) string {
+	var names []string
+	for place := s.place(); place.Directory != 0; {
+		if names = append(names, string(place.Name)); place.Directory == wire.RootDirectory {
+			break
+		}
+		k := key{s.folder, place.Directory}
+		shown, moved := c.shownAt[k]
+		if directory := c.get(k); !moved && directory != nil {
+			shown = directory.Place
+		}
+		if place = shown; place == nil || len(names) > 4*wire.MaxDepth {
+			return ""
+		}
+	}
+	slices.Reverse(names)
+	return path.Join(filesDir, s.folder.Name, strings.Join(names, "/"))
+}
+
+// chore is one spot to put right.
+type chore struct {
+	spot
+	path  string
+	want  image
+	deep  bool
+	audit bool   // No change here called for it.
+	from  string // Where the directory that belongs here is now, if it moved.
+}
+
+func (c *Core) choreAt(s spot, deep bool) chore {
+	job := chore{spot: s, path: c.shownPath(s), deep: deep}
+	if s.directory == 0 {
+		job.want = image{kind: wire.Kind_DIRECTORY, id: wire.RootDirectory}
+	} else if e := c.at(s.folder, s.place()); e != nil {
+		job.want = imageOf(e.id, e.Entry)
+	}
+	return job
+}
+
+// updateMirror puts the marked spots right. It reports whether every link that
+// should go has gone, without which a body's last link would look like a stray.
+func (c *Core) updateMirror() bool {
+	var marked map[spot]bool
+	var moved map[key]string
+	c.locked(func() { marked, moved = c.takeMarks() })
+	if len(marked) == 0 {
+		return true
+	}
+	var chores []chore
+	inChunks(c, slices.Collect(maps.Keys(marked)), func(s spot) {
+		if job := c.choreAt(s, marked[s]); job.path != "" {
+			chores = append(chores, job)
+		}
+	})
+	parked := c.park(moved)
+	slices.SortFunc(chores, func(a, b chore) int { return cmp.Compare(a.path, b.path) }) // A directory sorts before what is in it.
+
+	unlinked := true
+	var failure error
+	for _, job := range chores {
+		k := key{job.folder, job.want.id}
+		if _, didMove := moved[k]; didMove {
+			job.from = parked[k]
+			job.deep = job.deep || job.from == "" && moved[k] != ""
+			delete(parked, k)
+		}
+		if err := c.reflect(job); err != nil {
+			failure, unlinked = err, unlinked && !errors.Is(err, errStuck)
+			c.locked(func() { c.failedMarks[job.spot] = true })
+			c.attend.raise()
+			delete(marked, job.spot)
+		}
+	}
+	for _, leftover := range parked {
+		failure = errors.Join(failure, c.clearPath(leftover, image{}))
+	}
+	c.mirrored = slices.AppendSeq(c.mirrored, maps.Keys(marked))
+	c.locked(func() {
+		if failure != nil || len(c.failedMarks) == 0 {
+			c.mirrorError = failure
+		}
+	})
+	return unlinked
+}
+
+// takeMarks returns the spots to put right, and the old paths of directories that moved.
+func (c *Core) takeMarks() (marked map[spot]bool, moved map[key]string) {
+	marked, moved = map[spot]bool{}, map[key]string{}
+	for k, place := range c.shownAt {
+		if !k.folder.Rebuilding {
+			if moved[k] = ""; place != nil {
+				moved[k] = c.shownPath(spotOf(k.folder, place))
+			}
+		}
+	}
+	for k := range moved {
+		delete(c.shownAt, k)
+	}
+	waiting := map[spot]bool{}
+	for s, deep := range c.marked {
+		if s.folder.Rebuilding {
+			waiting[s] = deep
+		} else {
+			marked[s] = deep
+		}
+	}
+	c.marked = waiting
+	return marked, moved
+}
+
+// park takes moved directories out of files/, deepest first, so that they can
+// then be put back in any order.
+func (c *Core) park(moved map[key]string) map[key]string {
+	parked := map[key]string{}
+	for _, k := range slices.SortedFunc(maps.Keys(moved), func(a, b key) int { return cmp.Compare(moved[b], moved[a]) }) {
+		if moved[k] == "" {
+			continue
+		}
+		if err := c.cfg.Disk.Mkdir(movingDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			break
+		}
+		if to := fmt.Sprintf("%s/%x-%x", movingDir, k.folder.slot, k.id); c.cfg.Disk.Rename(moved[k], to) == nil {
+			parked[k] = to
+		}
+	}
+	return parked
+}

@@ -1,0 +1,252 @@
+package files
+
+import (
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// node is an inode that the kernel knows, or that has a draft.
+type node struct {
+	id      Node
+	folder  *folder
+	kind    wire.Kind
+	inode   uint64
+	names   []uint64 // Its entries: several with hard links, none once it is unlinked.
+	lookups uint64
+	handles []*handle
+
+	version *content.Version // Its saved bytes, open for as long as it has handles.
+	work    *work
+	orphan  *orphan // Set once it has no name.
+
+	author   Process // Who last began a draft of it.
+	born     uint64  // The views' clock when it was created here, or zero.
+	database bool    // It was seen to start with SQLite's header.
+
+	// writing is shared by writes and held alone to end a draft. It is taken before the core's lock.
+	writing sync.RWMutex
+}
+
+// orphan is what a node that lost its name still shows to those who have it open.
+type orphan struct {
+	saved *entry.Stored
+	// If a remote revision took the name, later writes are still somebody's
+	// work. They become a conflict copy of this place, on top of this parent.
+	place  *wire.Place
+	parent []byte
+}
+
+type nodes struct {
+	byNumber   map[Node]*node
+	byEntry    map[key]*node
+	handles    map[Handle]*handle
+	working    map[*node]struct{} // Those with a draft.
+	lastNode   Node
+	lastHandle Handle
+}
+
+func newNodes() nodes {
+	return nodes{byNumber: map[Node]*node{}, byEntry: map[key]*node{}, handles: map[Handle]*handle{}, working: map[*node]struct{}{}, lastNode: Root}
+}
+
+// nodeOf returns an entry's node, making one if need be.
+func (c *Core) nodeOf(e *file) *node {
+	if n := c.byEntry[e.key]; n != nil {
+		return n
+	}
+	c.lastNode++
+	n := &node{id: c.lastNode, folder: e.folder, kind: e.Kind, inode: e.inode(), names: []uint64{e.id}, database: e.Database}
+	if e.Link != 0 {
+		for _, id := range c.lastParts(linkTable.in(e.folder, e.Link)) {
+			if id != e.id && c.get(key{e.folder, id}).Link == e.Link {
+				n.names = append(n.names, id)
+			}
+		}
+	}
+	c.byNumber[n.id] = n
+	for _, id := range n.names {
+		c.byEntry[key{e.folder, id}] = n
+	}
+	return n
+}
+
+// entryOf returns one of a node's entries, or nil.
+func (c *Core) entryOf(n *node) *file {
+	if len(n.names) == 0 {
+		return nil
+	}
+	return c.get(key{n.folder, n.names[0]})
+}
+
+func (c *Core) entriesOf(n *node) []*file {
+	entries := make([]*file, len(n.names))
+	for i, id := range n.names {
+		entries[i] = c.get(key{n.folder, id})
+	}
+	return entries
+}
+
+// savedOf returns a node's last finished save, or nil.
+func (c *Core) savedOf(n *node) *entry.Stored {
+	if n.orphan != nil {
+		return n.orphan.saved
+	}
+	return c.entryOf(n).Saved
+}
+
+// disown parts an entry from its inode and its draft. It returns the inode's
+// node if that leaves it without a name.
+func (c *Core) disown(e *file) *node {
+	n := c.byEntry[e.key]
+	e.Draft, e.Link, e.Database = nil, 0, false
+	if n == nil {
+		return nil
+	}
+	delete(c.byEntry, e.key)
+	if n.names = slices.DeleteFunc(n.names, func(id uint64) bool { return id == e.id }); len(n.names) > 0 {
+		c.cfg.Kernel.InvalidateNode(n.id)
+		return nil
+	}
+	n.orphan = &orphan{saved: e.Saved.CloneVT()}
+	c.letGo(n)
+	return n
+}
+
+// rebind gives one entry's inode to another, which has none.
+func (c *Core) rebind(from, to *file) {
+	to.Inode, to.Link, to.Draft, to.Database, to.Journal = from.inode(), from.Link, from.Draft, from.Database, from.Journal
+	from.Link, from.Draft, from.Database = 0, nil, false
+	if n := c.byEntry[from.key]; n != nil {
+		n.names[slices.Index(n.names, from.id)] = to.id
+		c.byEntry[to.key] = n
+		delete(c.byEntry, from.key)
+	}
+}
+
+// letGo frees whatever of a node is no longer needed.
+func (c *Core) letGo(n *node) {
+	if len(n.handles) > 0 {
+		return
+	}
+	if n.version != nil {
+		n.version.Close()
+		n.version = nil
+	}
+	if n.work != nil && n.orphan != nil && !n.work.ending {
+		c.endWork(n).Discard()
+	}
+	if n.lookups == 0 && n.work == nil {
+		delete(c.byNumber, n.id)
+		for _, id := range n.names {
+			if k := (key{n.folder, id}); c.byEntry[k] == n {
+				delete(c.byEntry, k)
+			}
+		}
+	}
+}
+
+func (c *Core) node(number Node) (*node, error) {
+	if n := c.byNumber[number]; n != nil {
+		return n, nil
+	}
+	if number == Root {
+		return nil, syscall.EPERM
+	}
+	return nil, syscall.ESTALE
+}
+
+// directory returns the entry of a directory's node.
+func (c *Core) directory(number Node) (*file, error) {
+	n, err := c.node(number)
+	switch {
+	case err != nil:
+		return nil, err
+	case n.kind != wire.Kind_DIRECTORY:
+		return nil, syscall.ENOTDIR
+	case n.orphan != nil && n.orphan.place != nil:
+		return nil, syscall.ESTALE // The kernel looks the path up again.
+	case n.orphan != nil:
+		return nil, syscall.ENOENT
+	}
+	return c.entryOf(n), nil
+}
+
+// Forget returns lookups of a node.
+func (c *Core) Forget(number Node, lookups uint64) {
+	c.mu.Lock()
+	defer c.unlock()
+	if n := c.byNumber[number]; n != nil {
+		n.lookups -= min(lookups, n.lookups)
+		c.letGo(n)
+	}
+}
+
+// lookedUp counts one lookup of an entry.
+func (c *Core) lookedUp(e *file) Attr {
+	n := c.nodeOf(e)
+	n.lookups++
+	return c.attrOf(n)
+}
+
+var kindModes = map[wire.Kind]fs.FileMode{wire.Kind_DIRECTORY: fs.ModeDir, wire.Kind_SYMLINK: fs.ModeSymlink}
+
+func describe(kind wire.Kind, saved *entry.Stored) Attr {
+	attributes, content := saved.GetAttributes(), saved.GetContent()
+	attr := Attr{
+		Mode:  kindModes[kind] | fs.FileMode(attributes.GetMode()),
+		Size:  int64(content.GetSize()) + int64(len(content.GetLinkTarget())),
+		Links: 1,
+		Mtime: time.Unix(0, attributes.GetMtimeNs()),
+		Ctime: time.Unix(0, attributes.GetMtimeNs()),
+	}
+	if saved.GetCtimeNs() != 0 {
+		attr.Ctime = time.Unix(0, saved.CtimeNs)
+	}
+	if !saved.GetPartial() {
+		attr.Stored = attr.Size
+	}
+	return attr
+}
+
+func describeEntry(e *file) Attr {
+	attr := describe(e.Kind, e.Saved)
+	attr.Inode = e.inode()
+	if e.TouchedNs != 0 {
+		attr.Mtime, attr.Ctime = time.Unix(0, e.TouchedNs), time.Unix(0, e.TouchedNs)
+	}
+	return attr
+}
+
+func (c *Core) attrOf(n *node) Attr {
+	var attr Attr
+	switch {
+	case n.work != nil:
+		attr = describe(n.kind, &entry.Stored{Attributes: n.work.Attributes, CtimeNs: n.work.ctime})
+		attr.Size = n.work.draft.Size()
+		attr.Stored = attr.Size
+	case n.orphan != nil:
+		attr = describe(n.kind, n.orphan.saved)
+	default:
+		attr = describeEntry(c.entryOf(n))
+	}
+	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
+	return attr
+}
+
+// invalidate tells the kernel that a place changed behind its back.
+func (c *Core) invalidate(f *folder, place *wire.Place) {
+	if place == nil {
+		return
+	}
+	if directory := c.byEntry[key{f, place.Directory}]; directory != nil {
+		c.cfg.Kernel.InvalidateName(directory.id, string(place.Name))
+		c.cfg.Kernel.InvalidateNode(directory.id)
+	}
+}

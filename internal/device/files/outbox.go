@@ -1,0 +1,170 @@
+package files
+
+import (
+	"slices"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// op is a queued op and how far it has got. Only Queued outlives a restart:
+// after one, every op is simply sent again.
+type op struct {
+	*entry.Queued
+	folder   *folder
+	position uint64
+
+	// Its bytes are a tracked version, or else a body that it borrows from an
+	// entry. frozen keeps those readable once the entry edits that body.
+	tracked *tracked
+	frozen  *content.Version
+
+	state    opState
+	outcome  *wire.Outcome
+	failures int
+	uploaded bool
+}
+
+type opState int
+
+const (
+	opReady opState = iota
+	opNeedsUpload
+	opUploading
+	opUploaded
+	opSent
+	opAnswered // Its effect has yet to come back in the folder's log.
+	opFailing  // Its bytes are on their way to quarantine.
+	opGone
+)
+
+func (o *op) key() key { return key{o.folder, o.Entry} }
+
+type outbox struct {
+	due          map[key]time.Time // When each settling entry is published.
+	queued       map[key][]*op
+	borrowers    map[uint64][]*op
+	sent         map[*wire.CommitRequest][]*op
+	uploads      []*op
+	lastPosition uint64
+	nextFolder   int
+	sendable     signal
+	uploadable   signal
+}
+
+func newOutbox() outbox {
+	return outbox{
+		due: map[key]time.Time{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
+		sent: map[*wire.CommitRequest][]*op{}, sendable: newSignal(), uploadable: newSignal(),
+	}
+}
+
+func (c *Core) push(f *folder, queued *entry.Queued) {
+	c.lastPosition++
+	o := &op{Queued: queued, folder: f, position: c.lastPosition}
+	if t := c.tracked[queued.Bytes.GetVersion()]; t != nil && !t.retired {
+		queued.Bytes.Body = 0
+	} else if queued.Bytes != nil {
+		queued.Bytes.Version = 0
+		c.useBodies(nil, []uint64{queued.Bytes.Body})
+	}
+	c.saveOp(o)
+	c.admit(o)
+}
+
+// admit takes in an op that the index has.
+func (c *Core) admit(o *op) {
+	if o.tracked = c.tracked[o.Bytes.GetVersion()]; o.tracked != nil {
+		o.tracked.ops++
+	} else if body := o.Bytes.GetBody(); body != 0 {
+		c.borrowers[body] = append(c.borrowers[body], o)
+	}
+	o.folder.queue = append(o.folder.queue, o)
+	c.queued[o.key()] = append(c.queued[o.key()], o)
+	if len(o.Blocks) > maxInlineBlocks {
+		c.needUpload(o)
+	} else {
+		c.sendable.raise()
+	}
+}
+
+func (c *Core) saveOp(o *op) {
+	value, _ := o.MarshalVT()
+	c.index.Put(queueTable.in(o.folder, o.position), value)
+}
+
+// drop forgets an op. The caller then calls compactQueue.
+func (c *Core) drop(o *op) {
+	o.state = opGone
+	c.index.Delete(queueTable.in(o.folder, o.position))
+	removeFrom(c.queued, o.key(), o)
+	if o.tracked != nil {
+		o.tracked.ops--
+		c.reviewVersion(o.tracked)
+	}
+	if o.frozen != nil {
+		o.frozen.Close()
+	}
+	c.returnBody(o)
+	if e := c.get(o.key()); e != nil {
+		c.save(e)
+	}
+	c.sendable.raise()
+}
+
+func (c *Core) returnBody(o *op) {
+	if body := o.Bytes.GetBody(); body != 0 {
+		removeFrom(c.borrowers, body, o)
+		c.useBodies([]uint64{body}, nil)
+		o.Bytes.Body = 0
+	}
+}
+
+// compactQueue forgets the dropped ops among the first ones of a queue.
+func (f *folder) compactQueue(first int) {
+	first = min(first, len(f.queue))
+	kept := slices.DeleteFunc(f.queue[:first], func(o *op) bool { return o.state == opGone })
+	gone := first - len(kept)
+	copy(f.queue[gone:], kept)
+	clear(f.queue[:gone])
+	if f.queue = f.queue[gone:]; len(f.queue) == 0 {
+		f.queue = nil
+	}
+}
+
+func removeFrom[K, V comparable](lists map[K][]V, k K, item V) {
+	if lists[k] = slices.DeleteFunc(lists[k], func(other V) bool { return other == item }); len(lists[k]) == 0 {
+		delete(lists, k)
+	}
+}
+
+// freezeBorrowers runs before a body is edited. Reading it later as what it used
+// to be would look like rot, and the repair would undo the edit.
+func (c *Core) freezeBorrowers(body uint64, base *content.Version) {
+	for _, o := range slices.Clone(c.borrowers[body]) {
+		if entry.SameContent(o.Op.Content, base.Manifest().Content) {
+			o.frozen = base.Retain()
+		}
+		c.returnBody(o)
+		c.saveOp(o)
+	}
+}
+
+// bytesOf opens an op's content, or returns nil if this device no longer has it.
+func (c *Core) bytesOf(o *op) *content.Version {
+	switch {
+	case o.state == opGone:
+		return nil
+	case o.tracked != nil:
+		return o.tracked.version.Retain()
+	case o.frozen != nil:
+		return o.frozen.Retain()
+	case o.Bytes.GetBody() == 0 || o.folder.Rebuilding:
+		return nil
+	}
+	name := content.Name{Folder: o.folder.Id, File: o.Entry, Path: c.pathAt(o.folder, o.Op.Place)}
+	version, _ := c.store.Open(name, content.Manifest{Content: o.Op.Content, Body: content.ID(o.Bytes.Body), Partial: o.Bytes.Partial})
+	return version
+}

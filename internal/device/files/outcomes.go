@@ -1,0 +1,109 @@
+package files
+
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+// finishAnswered retires the ops whose effects the remote tree now holds. From
+// then on their entries simply follow that tree, which undoes a change that lost
+// a race, and brings in a conflict copy like any other new file.
+func (c *Core) finishAnswered(f *folder) {
+	for _, o := range f.queue[:min(len(f.queue), maxLookahead)] {
+		if o.state != opAnswered || f.Cursor == nil || o.outcome.Seq > f.Cursor.Seq {
+			continue
+		}
+		if earlier := c.queued[o.key()][0]; earlier != o && earlier.state == opAnswered {
+			continue
+		}
+		e := c.get(o.key())
+		switch {
+		case o.outcome.Result == wire.Outcome_REFUSED:
+			c.refused(o, e)
+			continue
+		case e != nil && e.Remote == nil && o.outcome.File != e.id && e.Agreed != nil:
+			e.Landed = o.outcome.File
+		}
+		c.drop(o)
+		// A directory cannot wait for its queue: the survivor's children need its place.
+		if e != nil && e.isDir() && e.Landed != 0 && e.Place != nil {
+			c.merge(e)
+		}
+	}
+	f.compactQueue(maxLookahead)
+}
+
+func (c *Core) refused(o *op, e *file) {
+	reason := "the servers refused it: " + o.outcome.Reason
+	switch {
+	case e != nil && e.Remote == nil && e.Place != nil && e.Saved != nil:
+		// It stays here, whole, until it is changed or accepted.
+		e.Agreed, e.Refused = nil, reason
+		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: changedBlocks(nil, e.Saved.Content)}
+	case o.Bytes != nil:
+		c.giveUp(o, reason)
+		return
+	default:
+		c.notify(c.pathAt(o.folder, o.Op.Place), "a change was undone because "+reason)
+	}
+	c.drop(o)
+}
+
+// giveUp keeps the remains of a save that cannot be committed, and then forgets it.
+func (c *Core) giveUp(o *op, reason string) {
+	o.state = opFailing
+	path := c.pathAt(o.folder, o.Op.Place)
+	judged := verdict.OfFound(verdict.Found{Unsaved: true})
+	job := &errand{Aside: &entry.Aside{Path: path, Reason: string(judged) + ": " + reason}, version: c.bytesOf(o)}
+	job.then = func() {
+		if job.version != nil {
+			c.noteIncident(path, judged)
+		}
+		c.unwind(o)
+	}
+	c.addErrand(job)
+}
+
+// unwind takes an op that was never committed out of its file's chain.
+func (c *Core) unwind(lost *op) {
+	id, parent := lost.Op.Id, lost.Op.Parent
+	for _, o := range slices.Clone(c.queued[lost.key()]) {
+		if !bytes.Equal(o.Op.Parent, id) {
+			continue
+		}
+		switch {
+		case parent != nil:
+			o.Op.Parent = parent
+		case o.Op.Verb == wire.Op_WRITE:
+			o.Op.Verb, o.Op.Parent = wire.Op_CREATE, nil
+		default:
+			id = o.Op.Id
+			c.drop(o)
+			continue
+		}
+		c.saveOp(o)
+		break
+	}
+	c.drop(lost)
+	lost.folder.compactQueue(len(lost.folder.queue))
+	e := c.get(lost.key())
+	if e == nil || !bytes.Equal(e.Agreed.GetParent(), id) {
+		return
+	}
+	if e.Agreed.Parent = parent; parent != nil {
+		return
+	}
+	// The servers have never heard of the file.
+	e.Agreed = nil
+	switch {
+	case e.Unsent != nil:
+	case e.Draft != nil:
+		e.Saved = nil
+	default:
+		c.withdraw(e)
+	}
+}

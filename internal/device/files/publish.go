@@ -1,0 +1,140 @@
+package files
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// publish queues the ops that an entry's local changes call for. Unless forced,
+// it first gives a multi-step save the time to finish.
+func (c *Core) publish(e *file, force bool) {
+	verbs, settle := plan.Outgoing(e.Entry)
+	if len(verbs) == 0 {
+		delete(c.due, e.key)
+		if e.Agreed == nil && e.Place != nil && e.Saved == nil {
+			e.Ignored = c.ignores(e)
+		}
+		return
+	}
+	moves := verbs[0] == wire.Op_MOVE
+	if e.Place != nil && (e.Agreed == nil || moves) {
+		c.publish(c.parent(e), true)
+	}
+	if e.Agreed == nil {
+		if ignored := c.ignores(e) || c.parent(e).Refused != ""; ignored != e.Ignored {
+			e.Ignored = ignored
+			c.save(e)
+		}
+		if e.Ignored {
+			delete(c.due, e.key)
+			return
+		}
+	}
+	if !force && settle > 0 && !c.hasSettled(e.key, settle) {
+		return
+	}
+	delete(c.due, e.key)
+	if moves && c.leavesSync(e) {
+		c.detach(e)
+		return
+	}
+	for _, verb := range verbs {
+		c.enqueue(e, verb)
+	}
+	if verbs[0] == wire.Op_CREATE && e.isDir() {
+		for _, child := range c.children(e.key) {
+			c.revisit(child)
+		}
+	}
+}
+
+// leavesSync reports whether a file that syncs was moved to where it should not.
+// One that merely matched the rules all along goes on syncing.
+func (c *Core) leavesSync(e *file) bool {
+	return c.parent(e).Agreed == nil && !c.parent(e).isRoot() ||
+		c.ignores(e) && !e.folder.rules.Match(c.pathWithin(e.folder, e.Agreed.Place, whereabouts), e.isDir())
+}
+
+// detach deletes a file or a tree for everyone else, and keeps it here.
+func (c *Core) detach(e *file) {
+	children := c.children(e.key)
+	twin := c.split(e)
+	twin.Ignored = true
+	for _, child := range children {
+		child.Place = placeIn(twin.id, string(child.Place.Name))
+		c.save(child)
+		c.publish(child, true)
+	}
+	c.publish(e, true)
+}
+
+func (c *Core) hasSettled(k key, settle time.Duration) bool {
+	deadline, waiting := c.due[k]
+	if !waiting {
+		if c.due[k] = time.Now().Add(settle); len(c.due) == 1 {
+			c.attend.raise()
+		}
+		return false
+	}
+	return !time.Now().Before(deadline)
+}
+
+// publishDue publishes what has settled, or everything that is waiting to.
+func (c *Core) publishDue(all bool) {
+	var ready []key
+	c.locked(func() {
+		now := time.Now()
+		for k, deadline := range c.due {
+			if all || !now.Before(deadline) {
+				ready = append(ready, k)
+			}
+		}
+		slices.SortFunc(ready, func(a, b key) int { return c.due[a].Compare(c.due[b]) })
+	})
+	inChunks(c, ready, func(k key) {
+		if e := c.get(k); e != nil {
+			c.publish(e, all)
+		} else {
+			delete(c.due, k)
+		}
+	})
+}
+
+func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
+	request := &wire.Op{Id: c.newOpID(), Verb: verb, File: e.id, Parent: e.Agreed.GetParent(), Kind: e.Kind, Place: e.Place}
+	queued := &entry.Queued{Op: request, Entry: e.id}
+	switch verb {
+	case wire.Op_DELETE:
+		// A directory goes only once all that was in it has gone or moved.
+		for _, id := range slices.Sorted(maps.Values(e.folder.vacated[e.id])) {
+			c.publish(c.get(key{e.folder, id}), true)
+		}
+		request.Place, queued.From = e.Agreed.Place, e.Agreed.Place
+	case wire.Op_MOVE:
+		queued.From = e.Agreed.Place
+	case wire.Op_SET_ATTRIBUTES:
+		request.Attributes, e.AttributesUnsent = e.Saved.GetAttributes(), false
+	case wire.Op_CREATE, wire.Op_WRITE:
+		request.Id, request.Attributes, request.Content = e.Unsent.Op, e.Saved.Attributes, e.Saved.Content
+		if e.Unsent.Parent != nil {
+			request.Parent = e.Unsent.Parent
+		}
+		if e.Kind == wire.Kind_FILE {
+			queued.Blocks = e.Unsent.Blocks
+			queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}
+		}
+		e.Unsent, e.AttributesUnsent = nil, false
+		c.keepPromise(e.key, request.Id)
+	}
+	e.Agreed = &entry.Agreed{Parent: request.Id, Place: e.Place}
+	if verb == wire.Op_DELETE {
+		e.Agreed, e.Landed = nil, 0
+	}
+	c.push(e.folder, queued)
+	c.save(e)
+}

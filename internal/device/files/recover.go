@@ -1,0 +1,240 @@
+package files
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/index"
+	"vouch/internal/device/verdict"
+)
+
+// recovery matches what the content store found in flight with what the index names.
+type recovery struct {
+	found   map[uint64]*content.Recovered
+	claimed map[uint64]bool
+	drafts  map[*node]*content.Recovered
+}
+
+// recover picks up where the last run stopped. It reads only the queue and the
+// unsettled entries, so its cost follows what was in flight.
+func (c *Core) recover(condition index.Condition, recovered []content.Recovered) {
+	r := &recovery{found: map[uint64]*content.Recovered{}, claimed: map[uint64]bool{}, drafts: map[*node]*content.Recovered{}}
+	for i := range recovered {
+		found := &recovered[i]
+		r.found[uint64(found.ID)] = found
+	}
+	c.mu.Lock()
+	c.loadFolders()
+	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
+	c.doubt(condition, len(recovered) > 0)
+	for _, f := range c.all {
+		c.saveFolder(f)
+		c.loadMarks(f)
+		c.recoverQueue(r, f)
+	}
+	c.recoverAsides(r)
+	var unsettled []key
+	for _, f := range c.all {
+		for _, id := range c.lastParts(unsettledTable.in(f)) {
+			unsettled = append(unsettled, key{f, id})
+		}
+	}
+	// Nothing may be published or followed until every entry has been seen: one may depend on another.
+	for _, k := range unsettled {
+		c.recoverEntry(r, c.get(k))
+		if len(c.loaded) > chunk {
+			c.todo = nil
+			c.unlock()
+			c.mu.Lock()
+		}
+	}
+	c.todo = nil
+	c.unlock()
+
+	c.locked(func() {
+		// Versions are applied in the order in which they were made.
+		order := map[content.ID]int{}
+		for i, found := range recovered {
+			if order[found.ID] = i; !r.claimed[uint64(found.ID)] {
+				c.disclaim(found)
+			}
+		}
+		slices.SortFunc(c.unapplied, func(a, b *tracked) int { return cmp.Compare(order[a.version.ID()], order[b.version.ID()]) })
+	})
+	for n, found := range r.drafts {
+		c.recoverDraft(n, found)
+	}
+	inChunks(c, unsettled, func(k key) { c.revisit(c.get(k)) })
+	_ = c.clearPath(movingDir, image{})
+	c.unsettled.raise()
+	c.attend.raise()
+}
+
+// claimVersion tracks a version that the index names, and reports whether it survived.
+func (c *Core) claimVersion(r *recovery, id uint64) bool {
+	found := r.found[id]
+	if found == nil || r.claimed[id] {
+		return c.tracked[id] != nil
+	}
+	if found.Version == nil {
+		// The seal did not reach the disk, but the mark before it did.
+		if !found.Marked || found.Broken {
+			return false
+		}
+		version, err := found.Draft.Seal(withoutFetch(c.ctx))
+		if err != nil {
+			return false
+		}
+		found.Version, found.Draft = version, nil
+	}
+	r.claimed[id] = true
+	c.track(found.Version)
+	found.Version.Close()
+	return true
+}
+
+// recoverQueue loads a folder's ops. One whose bytes are gone is sent all the
+// same: it may have been committed, and if not the servers will say so.
+func (c *Core) recoverQueue(r *recovery, f *folder) {
+	prefix := queueTable.in(f)
+	for k, value := range c.index.From(prefix, prefix) {
+		o := &op{Queued: new(entry.Queued), folder: f, position: lastPart(k)}
+		_ = o.UnmarshalVT(value) // It passed the index's checksum.
+		c.lastPosition = max(c.lastPosition, o.position)
+		c.claimVersion(r, o.Bytes.GetVersion())
+		c.admit(o)
+	}
+}
+
+func (c *Core) recoverAsides(r *recovery) {
+	for _, id := range c.lastParts(asideTable.key()) {
+		aside := new(entry.Aside)
+		_ = aside.UnmarshalVT(c.index.Get(asideTable.key(id)))
+		if found := r.found[id]; found != nil && found.Draft != nil {
+			r.claimed[id] = true
+			c.addErrand(&errand{Aside: aside, draft: found.Draft})
+		} else {
+			c.index.Delete(asideTable.key(id))
+		}
+	}
+}
+
+func (c *Core) recoverEntry(r *recovery, e *file) {
+	e.folder.noteVacated(e.id, nil, e.vacated)
+	var kept []*entry.Stored
+	for _, stored := range e.Copies() {
+		switch {
+		case c.claimVersion(r, stored.Version):
+			c.tracked[stored.Version].holders = append(c.tracked[stored.Version].holders, e.key)
+		case stored.Fresh:
+			c.noteGone(r, e, stored.Version)
+			continue
+		default:
+			stored.Version = 0
+		}
+		kept = append(kept, stored)
+	}
+	if last := len(kept) - 1; e.Saved != nil && (last < 0 || kept[last] != e.Saved) {
+		c.fallBack(e, kept)
+	} else if last >= 0 {
+		e.Earlier = kept[:last]
+	}
+	if e.Draft != nil {
+		c.claimDraft(r, e)
+	}
+	if e.Saved == nil && e.Draft == nil && e.Place != nil {
+		c.withdraw(e)
+	}
+	c.save(e)
+}
+
+// noteGone keeps what is left of a save that did not reach the disk whole.
+func (c *Core) noteGone(r *recovery, e *file, id uint64) {
+	if found := r.found[id]; found != nil && found.Draft != nil && !r.claimed[id] {
+		r.claimed[id] = true
+		if e.Saved.CtimeNs == 0 { // A download, which can be had again.
+			found.Draft.Discard()
+			return
+		}
+		judged := verdict.OfWrite(verdict.Write{Finished: found.Marked})
+		c.noteIncident(c.path(e), judged)
+		c.quarantineDraft(found.Draft, &entry.Aside{Path: c.path(e), Reason: string(judged) + ": the device stopped before all of it was on the disk"})
+	}
+}
+
+// fallBack returns an entry to the newest save that survived.
+func (c *Core) fallBack(e *file, kept []*entry.Stored) {
+	e.Saved, e.Earlier = nil, nil
+	if e.Agreed != nil {
+		e.Unsent = nil
+	}
+	if len(kept) == 0 {
+		e.Unsent = nil
+		return
+	}
+	e.Saved, e.Earlier = kept[len(kept)-1], kept[:len(kept)-1]
+	if e.Unsent != nil {
+		e.Unsent.Blocks = changedBlocks(nil, e.Saved.Content)
+	}
+	if e.Agreed != nil && len(c.queued[e.key]) == 0 && e.Saved.Parent != nil {
+		e.Agreed.Parent = e.Saved.Parent
+	}
+	e.Saved.Parent = nil
+}
+
+// claimDraft gives an entry's draft back to its node.
+func (c *Core) claimDraft(r *recovery, e *file) {
+	id := e.Draft.Id
+	found := r.found[id]
+	switch {
+	case found == nil || e.Place == nil:
+		e.Draft = nil
+	case !r.claimed[id]:
+		r.claimed[id] = true
+		n := c.nodeOf(e)
+		n.work = &work{Draft: e.Draft.CloneVT(), draft: found.Draft, synced: found.Synced, ctime: c.now(), baseSize: int64(e.Saved.GetContent().GetSize())}
+		c.working[n] = struct{}{}
+		r.drafts[n] = found
+	case c.byEntry[e.key] == nil:
+		e.Draft = nil
+	}
+}
+
+// recoverDraft judges a draft whose writers ended with the last run.
+func (c *Core) recoverDraft(n *node, found *content.Recovered) {
+	finished := false
+	c.locked(func() {
+		switch w := n.work; {
+		case w == nil: // It was a journal, and went with its database.
+		case found.Version != nil:
+			c.finishSave(n, found.Version)
+			c.letGo(n)
+		case found.Broken:
+			c.setAside(n, verdict.OfWrite(verdict.Write{Finished: found.Marked || w.Finished}), "the device stopped before all of it was on the disk")
+			c.letGo(n)
+		case found.Marked:
+			w.Held, finished = "", true
+		default:
+			w.failure, w.Finished, finished = cmp.Or(w.Held, "the device stopped while it was being written"), false, true
+		}
+	})
+	if finished {
+		_ = c.conclude(withoutFetch(c.ctx), n, false)
+	}
+}
+
+// disclaim deals with something in flight that the index does not name. With a
+// sound index, it was either finished with or never synced.
+func (c *Core) disclaim(found content.Recovered) {
+	switch {
+	case c.inDoubt():
+		c.unclaimed = append(c.unclaimed, found)
+	case found.Version != nil:
+		found.Version.Retire()
+		found.Version.Close()
+	default:
+		found.Draft.Discard()
+	}
+}

@@ -1,0 +1,244 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+var errStuck = errors.New("cannot remove")
+
+func statOf(info fs.FileInfo) (inode, links uint64) {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Ino, uint64(stat.Nlink) //nolint:unconvert // Its width differs by system.
+	}
+	return 0, 1
+}
+
+func isAbsence(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// reflect makes one spot of files/ hold what it should.
+func (c *Core) reflect(job chore) error {
+	switch {
+	case job.want.id == 0:
+		return c.clearPath(job.path, image{})
+	case job.want.kind == wire.Kind_DIRECTORY:
+		return c.reflectDirectory(job)
+	case job.want.kind == wire.Kind_SYMLINK:
+		target := string(job.want.content.GetLinkTarget())
+		if found, err := c.cfg.Disk.Readlink(job.path); err == nil && found == target {
+			return nil
+		}
+		if err := c.clearPath(job.path, image{}); err != nil {
+			return err
+		}
+		return c.healParent(job, c.cfg.Disk.Symlink(target, job.path))
+	}
+	return c.reflectFile(job)
+}
+
+func (c *Core) reflectFile(job chore) error {
+	body := content.Path(content.ID(job.want.body))
+	err := c.cfg.Disk.Link(body, job.path)
+	if err == nil {
+		c.noteRelinked(job)
+		return c.dress(body, job.want.attributes)
+	}
+	stored, bodyErr := c.cfg.Disk.Lstat(body)
+	if isAbsence(bodyErr) {
+		return c.rescueBody(job, body)
+	}
+	if !errors.Is(err, fs.ErrExist) || bodyErr != nil {
+		return c.healParent(job, errors.Join(err, bodyErr))
+	}
+	shown, err := c.cfg.Disk.Lstat(job.path)
+	if err != nil {
+		return err
+	}
+	shownInode, _ := statOf(shown)
+	if storedInode, _ := statOf(stored); shownInode != storedInode {
+		if err := c.clearPath(job.path, job.want); err != nil {
+			return err
+		}
+		if err := c.cfg.Disk.Link(body, job.path); err != nil {
+			return err
+		}
+	} else if stored.ModTime().UnixNano() == job.want.attributes.GetMtimeNs() && stored.Mode().Perm() == bodyMode(job.want.attributes) {
+		return nil
+	}
+	return c.dress(body, job.want.attributes)
+}
+
+// rescueBody deals with a body that has gone from the store: its link may still have the bytes.
+func (c *Core) rescueBody(job chore, body string) error {
+	if manifest, err := c.store.Identify(job.path); err == nil && entry.SameContent(manifest.Content, job.want.content) {
+		return c.cfg.Disk.Link(job.path, body)
+	}
+	c.locked(func() {
+		if e := c.get(key{job.folder, job.want.id}); e != nil && e.Saved.GetBody() == job.want.body && !e.Saved.Partial {
+			c.noteDamaged(e, fs.ErrNotExist)
+		}
+	})
+	return nil
+}
+
+// noteRelinked counts a repair if a link that nothing here had disturbed was missing.
+func (c *Core) noteRelinked(job chore) {
+	if job.audit {
+		c.locked(func() {
+			if _, changing := c.marked[job.spot]; !changing && c.index.Get(job.key()) == nil {
+				c.repaired++
+			}
+		})
+	}
+}
+
+func bodyMode(attributes *wire.Attributes) fs.FileMode {
+	return fs.FileMode(attributes.GetMode()) | 0o600
+}
+
+// dress gives a body its mode and time, for a person who recovers it by hand. Nothing reads them back.
+func (c *Core) dress(body string, attributes *wire.Attributes) error {
+	file, err := c.cfg.Disk.OpenFile(body, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Chmod(bodyMode(attributes)), file.SetModTime(time.Unix(0, attributes.GetMtimeNs())), file.Close())
+}
+
+// healParent passes err on. If it says that a directory above has gone, the whole folder is compared.
+func (c *Core) healParent(job chore, err error) error {
+	if isAbsence(err) {
+		c.locked(func() {
+			if _, coming := c.shownAt[key{job.folder, job.directory}]; !coming {
+				c.failedMarks[spot{folder: job.folder}] = true
+			}
+		})
+	}
+	return err
+}
+
+func (c *Core) reflectDirectory(job chore) error {
+	if job.directory == 0 {
+		if err := c.cfg.Disk.Mkdir(filesDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	info, err := c.cfg.Disk.Lstat(job.path)
+	if job.from != "" || err != nil || !info.IsDir() {
+		if err := c.clearPath(job.path, image{}); err != nil {
+			return err
+		}
+		if job.from == "" || c.cfg.Disk.Rename(job.from, job.path) != nil {
+			if err := c.cfg.Disk.Mkdir(job.path, 0o755); err != nil {
+				return c.healParent(job, err)
+			}
+			job.deep = job.deep || job.from != ""
+		}
+	}
+	if !job.deep {
+		return nil
+	}
+	return c.reflectBeneath(job)
+}
+
+// reflectBeneath compares every name in a directory, here and on the disk.
+func (c *Core) reflectBeneath(job chore) error {
+	found, err := c.cfg.Disk.ReadDir(job.path)
+	if err != nil {
+		return err
+	}
+	names := make([]string, len(found))
+	onDisk := make(map[string]bool, len(found))
+	for i, item := range found {
+		names[i], onDisk[item.Name()] = item.Name(), true
+	}
+	var ids []uint64
+	c.locked(func() { ids = c.lastParts(nameTable.in(job.folder, job.want.id)) })
+	inChunks(c, ids, func(id uint64) {
+		if e := c.get(key{job.folder, id}); e.exists() && e.Place.Directory == job.want.id && !onDisk[string(e.Place.Name)] {
+			names = append(names, string(e.Place.Name))
+		}
+	})
+	var failure error
+	for _, name := range names {
+		child := chore{spot: spot{job.folder, job.want.id, name}}
+		c.locked(func() {
+			if _, changing := c.marked[child.spot]; changing {
+				c.marked[child.spot] = true // The next round does it, and knows of any move.
+			} else {
+				child = c.choreAt(child.spot, true)
+			}
+		})
+		if child.audit = true; child.path != "" && c.ctx.Err() == nil {
+			failure = cmpErr(failure, c.reflect(child))
+		}
+	}
+	return cmpErr(failure, c.ctx.Err())
+}
+
+func cmpErr(first, second error) error {
+	if first == nil || errors.Is(second, errStuck) {
+		return second
+	}
+	return first
+}
+
+// clearPath removes whatever is at a path. A file that is not a link to a body
+// was put there behind the mount, so unless it equals want it goes to quarantine.
+func (c *Core) clearPath(name string, want image) error {
+	info, err := c.cfg.Disk.Lstat(name)
+	if isAbsence(err) {
+		return nil
+	}
+	if err == nil {
+		err = c.clearFound(name, info, want)
+	}
+	if err != nil && !errors.Is(err, errStuck) {
+		return fmt.Errorf("%w %s: %w", errStuck, name, err)
+	}
+	return err
+}
+
+func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
+	if info.IsDir() {
+		children, err := c.cfg.Disk.ReadDir(name)
+		for _, child := range children {
+			err = errors.Join(err, c.clearPath(path.Join(name, child.Name()), image{}))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, links := statOf(info); !info.Mode().IsRegular() || links > 1 {
+		return c.cfg.Disk.Remove(name)
+	}
+	if want.id != 0 && uint64(info.Size()) == want.content.GetSize() {
+		if manifest, err := c.store.Identify(name); err == nil && entry.SameContent(manifest.Content, want.content) {
+			return c.cfg.Disk.Remove(name)
+		}
+	}
+	shown, judged := strings.TrimPrefix(name, filesDir+"/"), verdict.OfFound(verdict.Found{})
+	if _, err := c.quarantine.Move(shown, string(judged)+": it was put on the disk behind the mount, so no write of it was recorded", name); err != nil {
+		return err
+	}
+	c.locked(func() {
+		if c.strays++; want.id != 0 {
+			c.repaired++
+		}
+		c.noteIncident(shown, judged)
+	})
+	return nil
+}

@@ -1,0 +1,121 @@
+package files
+
+import (
+	"fmt"
+	"syscall"
+
+	"vouch/internal/wire"
+)
+
+// Rename moves a name. It fails with EXDEV between folders.
+func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName string, mode RenameMode) error {
+	c.mu.Lock()
+	defer c.unlock()
+	if from == Root {
+		return syscall.EPERM
+	}
+	e, err := c.child(from, fromName)
+	if err != nil {
+		return err
+	}
+	newParent, place, err := c.target(to, toName)
+	if err != nil {
+		return err
+	}
+	oldParent, occupant := c.parent(e), c.at(newParent.folder, place)
+	switch {
+	case newParent.folder != e.folder:
+		return syscall.EXDEV
+	case occupant != nil && mode == NoReplace:
+		return syscall.EEXIST
+	case occupant == nil && mode == Exchange:
+		return syscall.ENOENT
+	case occupant == e, occupant != nil && e.Link != 0 && e.Link == occupant.Link:
+		return nil
+	}
+	if err := c.movable(e, newParent); err != nil {
+		return err
+	}
+	if mode == Exchange {
+		err = c.movable(occupant, oldParent)
+	} else if occupant != nil && c.within(oldParent, occupant) {
+		err = syscall.ENOTEMPTY
+	} else if occupant != nil {
+		err = c.removable(occupant, e.isDir())
+	}
+	if err != nil {
+		return err
+	}
+	c.touch(oldParent)
+	c.touch(newParent)
+	if mode == Exchange {
+		origin, aside := e.Place, placeIn(e.Place.Directory, fmt.Sprintf("exchange-%x", c.newID()))
+		c.move(p, e, aside)
+		c.move(p, occupant, origin)
+		e = c.at(e.folder, aside)
+	}
+	c.move(p, e, place)
+	return nil
+}
+
+// movable checks that e and all beneath it would fit under a new parent.
+func (c *Core) movable(e, parent *file) error {
+	if !e.isDir() {
+		return nil
+	}
+	if c.within(parent, e) {
+		return syscall.EINVAL
+	}
+	// Only a move far down can pass the limit in a tree of any sane depth. The
+	// servers refuse the rest, and the directory then moves back.
+	if depth := c.depth(parent); depth > wire.MaxDepth/4 && depth+c.height(e) > wire.MaxDepth {
+		return syscall.ENAMETOOLONG
+	}
+	return nil
+}
+
+func (c *Core) height(e *file) int {
+	height := 0
+	for _, child := range c.children(e.key) {
+		height = max(height, c.height(child))
+	}
+	return height + 1
+}
+
+// move puts e's inode at a place, in the stead of whatever is there.
+func (c *Core) move(p Process, e *file, place *wire.Place) {
+	if occupant := c.at(e.folder, place); occupant != nil {
+		c.unlink(occupant)
+	}
+	var heir *file
+	if leaver := c.leaver(e.folder, place); leaver != nil && leaver != e {
+		if e.isDir() {
+			c.publish(leaver, true) // A directory keeps its id, which its children name.
+		} else {
+			heir = c.reclaim(e.folder, place, e.Kind)
+		}
+	}
+	if e.Saved != nil && !e.isDir() {
+		e.Saved.CtimeNs = c.now()
+	}
+	if heir == nil {
+		e.Place, e.Refused = place, ""
+		c.save(e)
+		c.reviewJournal(e)
+		c.publish(e, false)
+		return
+	}
+	n := c.nodeOf(e)
+	defer c.letGo(n)
+	e.Place, heir.Place = nil, place
+	c.save(e)
+	c.transfer(e, heir)
+	c.reviewJournal(heir)
+	switch {
+	case heir.Draft != nil:
+		n.work.Parent = c.parentFor(heir, n.work.Op, n.born, p, n.author)
+		c.saveWork(n)
+	case heir.Unsent != nil:
+		heir.setStaleParent(c.parentFor(heir, heir.Unsent.Op, n.born, p, n.author))
+	}
+}

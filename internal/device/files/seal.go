@@ -1,0 +1,273 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+// conclude judges a draft whose writers are gone, and acts on the verdict. With
+// accepted set, a person vouches for it as it stands.
+func (c *Core) conclude(ctx context.Context, n *node, accepted bool) error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	c.mu.Lock()
+	defer c.unlock()
+	defer c.letGo(n)
+	w := n.work
+	if w == nil || n.orphan != nil || !accepted && (c.writersRemain(n) || !c.judge(n)) {
+		return nil
+	}
+	w.ending = true
+	c.unlock()
+	version, err := w.draft.Seal(ctx)
+	c.mu.Lock()
+	w.ending = false
+	switch {
+	case err == nil:
+		c.finishSave(n, version)
+	case errors.Is(err, content.ErrDamaged):
+		c.setAside(n, verdict.Lost, "it was damaged on this disk before it could be sent")
+	default:
+		// The save is whole, but a block of it needs repair or the disk is full.
+		w.Finished, w.Held, w.failure = true, "", ""
+		w.unsealed = err
+		c.saveWork(n)
+		c.spawn(func() { c.markFinished(n, w) })
+	}
+	return err
+}
+
+func (c *Core) markFinished(n *node, w *work) {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	c.mu.Lock()
+	finished := n.work == w && w.Finished && !w.marked
+	w.marked = true
+	c.mu.Unlock()
+	if finished {
+		_ = w.draft.Mark() // If that fails too, a crash leaves it held.
+		c.attend.raise()
+	}
+}
+
+// judge reports whether a draft is a finished save, and deals with it if not.
+func (c *Core) judge(n *node) bool {
+	w, e := n.work, c.entryOf(n)
+	if e.Journal != entry.Journal_NO_JOURNAL {
+		return true // A journal is made to be cut off anywhere, and never leaves this device.
+	}
+	judged := verdict.OfWrite(verdict.Write{
+		Finished:  w.failure == "" && (w.Held == "" || w.resumed),
+		Vouched:   true,
+		Truncated: w.Truncated, InPlace: w.InPlace, Synced: w.synced || w.Held != "",
+		Journaled: c.hasHotJournal(n),
+	})
+	if judged == verdict.Edit {
+		return true
+	}
+	reason := cmp.Or(w.failure, w.Held, "its SQLite journal has changes that it lacks")
+	if judged == verdict.Torn {
+		c.setAside(n, judged, reason)
+		return false
+	}
+	w.Held, w.failure, w.resumed, w.writers, w.mapped = reason, "", false, nil, false
+	c.saveWork(n)
+	c.spawn(func() { c.syncHeld(n, w) })
+	return false
+}
+
+// syncHeld makes a held draft survive a power cut, since it may wait for days.
+func (c *Core) syncHeld(n *node, w *work) {
+	n.writing.RLock()
+	defer n.writing.RUnlock()
+	c.mu.Lock()
+	held := n.work == w
+	c.mu.Unlock()
+	if held {
+		_ = w.draft.Sync() // If that fails, recovery says what is left of it.
+	}
+}
+
+// finishSave makes a sealed version the last save of each of a node's names.
+func (c *Core) finishSave(n *node, version *content.Version) {
+	w := n.work
+	c.endWork(n)
+	if n.version != nil {
+		n.version.Close()
+	}
+	n.version = version
+	stored := c.track(version)
+	stored.Attributes, stored.CtimeNs = w.Attributes, w.ctime
+	if n.orphan != nil {
+		n.orphan.saved = stored
+	}
+	for i, e := range c.entriesOf(n) {
+		op, parent := w.Op, w.Parent
+		if i > 0 {
+			op, parent = c.newOpID(), nil
+		}
+		e.Earlier = append(e.Earlier, e.keepForFallback()...)
+		e.Database = n.database
+		c.noteSave(e, stored.CloneVT(), op, parent, e.Saved.GetContent())
+	}
+}
+
+// noteSave gives an entry new content, to be published by the op with the given
+// id. The servers have, or will have, the blocks of known.
+func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, known *wire.Content) {
+	published := e.Agreed != nil && e.Unsent == nil
+	judged := verdict.OfWrite(verdict.Write{
+		Finished: true, Vouched: true,
+		Unchanged: published && (e.isDir() || e.Saved != nil && entry.SameContent(e.Saved.Content, saved.Content)),
+	})
+	if judged == verdict.Touch {
+		e.AttributesUnsent = e.AttributesUnsent || !entry.SameAttributes(e.Saved.GetAttributes(), saved.Attributes)
+	} else {
+		if !published && known == e.Saved.GetContent() {
+			known = nil
+		}
+		if staleParent == nil {
+			staleParent = e.Unsent.GetParent()
+		}
+		e.Unsent = &entry.Unsent{Op: op, Parent: staleParent, Blocks: changedBlocks(known, saved.Content)}
+	}
+	e.Saved, e.Refused = saved, ""
+	delete(c.due, e.key)
+	c.save(e)
+}
+
+// setAside sends a node's draft to quarantine, and brings back the last finished save.
+func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
+	entries := c.entriesOf(n)
+	aside := &entry.Aside{Path: c.path(entries[0]), Reason: fmt.Sprintf("%s: %s", judged, reason)}
+	if n.database {
+		c.setJournalsAside(entries[0], aside.Reason)
+	}
+	if judged != verdict.Held {
+		c.noteIncident(aside.Path, judged)
+	}
+	draft := c.endWork(n)
+	// Those who still have it open get the last save, or an error if there is none.
+	if len(n.handles) > 0 && entries[0].Saved != nil {
+		_ = c.openBytes(n)
+	}
+	for _, e := range entries {
+		c.invalidate(e.folder, e.Place)
+		c.retireNode(e, true)
+		if e.Saved == nil {
+			c.withdraw(e)
+		}
+	}
+	c.cfg.Kernel.InvalidateNode(n.id)
+	c.quarantineDraft(draft, aside)
+}
+
+// withdraw takes an entry out of the local tree without deleting it anywhere
+// else. If the servers have the file, it comes back from them.
+func (c *Core) withdraw(e *file) {
+	c.invalidate(e.folder, e.Place)
+	c.disown(e)
+	e.Place, e.Agreed, e.Saved, e.Landed = nil, nil, nil, 0
+	c.save(e)
+}
+
+// retireNode has the kernel get a new node for an entry, since it caches pages by node.
+// With keepLinks, the entry stays a hard link to its siblings, which get the same treatment.
+func (c *Core) retireNode(e *file, keepLinks bool) {
+	link := e.Link
+	if n := c.disown(e); n != nil {
+		n.orphan.place, n.orphan.parent = e.Place, e.Agreed.GetParent()
+	}
+	if keepLinks {
+		e.Link = link
+	}
+	c.save(e)
+}
+
+// quarantineDraft copies a draft to quarantine in the background. The index
+// remembers the errand until it is done.
+func (c *Core) quarantineDraft(draft *content.Draft, aside *entry.Aside) {
+	value, _ := aside.MarshalVT()
+	c.index.Put(asideTable.key(uint64(draft.ID())), value)
+	c.addErrand(&errand{Aside: aside, draft: draft})
+}
+
+// Accept publishes a held or still-open file as it stands.
+func (c *Core) Accept(ctx context.Context, path string) error {
+	var n *node
+	var err error
+	c.locked(func() {
+		var e *file
+		if e, err = c.find(path); err != nil {
+			return
+		}
+		switch {
+		case !e.folder.Writer:
+			err = syscall.EROFS
+		case e.Draft != nil:
+			n = c.nodeOf(e)
+		case e.Refused != "":
+			e.Refused = ""
+			c.save(e)
+		default:
+			err = errors.New("it is neither held nor being written")
+		}
+	})
+	if n != nil {
+		err = c.conclude(ctx, n, true)
+	}
+	if err != nil {
+		return fmt.Errorf("accept %s: %w", path, err)
+	}
+	return nil
+}
+
+// Discard quarantines a held file and goes back to its last save.
+func (c *Core) Discard(path string) error {
+	var n *node
+	var err error
+	c.locked(func() {
+		var e *file
+		if e, err = c.find(path); err == nil && e.Draft != nil {
+			n = c.nodeOf(e)
+		}
+	})
+	if err == nil {
+		err = c.discard(n)
+	}
+	if err == nil {
+		err = c.runErrands()
+	}
+	if err != nil {
+		return fmt.Errorf("discard %s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Core) discard(n *node) error {
+	errNotHeld := errors.New("it is not held")
+	if n == nil {
+		return errNotHeld
+	}
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	c.mu.Lock()
+	defer c.unlock()
+	switch {
+	case n.beingWritten():
+		return errors.New("a program is still writing it")
+	case n.work == nil || n.work.Held == "" || n.orphan != nil:
+		return errNotHeld
+	}
+	c.setAside(n, verdict.Held, "discarded; "+n.work.Held)
+	c.letGo(n)
+	return nil
+}

@@ -1,0 +1,278 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+)
+
+const (
+	// settleDelay gathers changes, so that they share their fsyncs and none is on a save's path.
+	settleDelay = 50 * time.Millisecond
+	tidyDelay   = 2 * time.Second
+)
+
+// tracked is a version that the content store's journal still holds.
+type tracked struct {
+	version *content.Version
+	holders []key // The entries that name it.
+	ops     int
+	applied bool
+	retired bool
+}
+
+// settler makes changes durable, in an order that a power cut cannot harm:
+//
+//  1. Sync new versions, and the index that names them.
+//  2. Apply them to their bodies. Only now do their entries let go of earlier saves.
+//  3. Link them under files/.
+//  4. Sync the index again, then free what it no longer names.
+type settler struct {
+	tracked   map[uint64]*tracked
+	unapplied []*tracked
+	spent     map[*tracked]struct{} // Perhaps no longer needed.
+	unsettled signal
+	diskError error // From the last round.
+
+	roundMu *sync.Mutex // One round at a time. Taken before the core's lock.
+}
+
+func newSettler() settler {
+	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal(), roundMu: new(sync.Mutex)}
+}
+
+// track takes in a new version, and describes it for an entry.
+func (c *Core) track(version *content.Version) *entry.Stored {
+	t := &tracked{version: version}
+	c.tracked[uint64(version.ID())] = t
+	c.unapplied = append(c.unapplied, t)
+	c.unsettled.raise()
+	manifest := version.Manifest()
+	return &entry.Stored{
+		Content: manifest.Content, Body: uint64(manifest.Body), Record: manifest.Record, Partial: manifest.Partial,
+		Version: uint64(version.ID()), Fresh: true,
+	}
+}
+
+func (c *Core) trackVersions(e *file, old *entry.Entry) {
+	for _, stored := range old.Copies() {
+		if t := c.tracked[stored.Version]; t != nil {
+			t.holders = slices.DeleteFunc(t.holders, func(k key) bool { return k == e.key })
+		}
+	}
+	for _, stored := range e.Copies() {
+		if t := c.tracked[stored.Version]; t != nil && !slices.Contains(t.holders, e.key) {
+			t.holders = append(t.holders, e.key)
+		}
+	}
+	if e.Place == nil || old.Place.EqualVT(e.Place) && old.Saved.GetVersion() == e.Saved.GetVersion() || old.Draft.GetId() == e.Saved.GetVersion() {
+		return
+	}
+	// Keep the name that quarantine would show in step with a rename.
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && old.Place != nil {
+		_ = n.work.draft.SetNote(c.nameOf(e), nil)
+	} else if t := c.tracked[e.Saved.GetVersion()]; t != nil && !t.retired && e.Saved.CtimeNs != 0 {
+		_ = t.version.SetNote(c.nameOf(e), nil)
+	}
+}
+
+func (c *Core) reviewVersion(t *tracked) {
+	if t.applied && t.ops == 0 && !t.retired {
+		c.spent[t] = struct{}{}
+	}
+}
+
+func (c *Core) nameOf(e *file) content.Name {
+	return content.Name{Folder: e.folder.Id, File: e.id, Path: c.path(e)}
+}
+
+// openSaved opens an entry's last finished save.
+func (c *Core) openSaved(e *file) (*content.Version, error) {
+	saved := e.Saved
+	if saved == nil {
+		return nil, fmt.Errorf("%s has no finished save", c.path(e))
+	}
+	if t := c.tracked[saved.Version]; t != nil && !t.retired {
+		return t.version.Retain(), nil
+	}
+	return c.store.Open(c.nameOf(e), content.Manifest{Content: saved.Content, Body: content.ID(saved.Body), Record: saved.Record, Partial: saved.Partial})
+}
+
+func (c *Core) settleLoop() {
+	var tidy <-chan time.Time
+	for {
+		tidying := false
+		select {
+		case <-c.unsettled:
+			if !c.pause(settleDelay) {
+				return
+			}
+		case <-tidy:
+			tidy, tidying = nil, true
+		case <-c.ctx.Done():
+			return
+		}
+		err := c.settle(tidying)
+		if err != nil {
+			c.cfg.Logger.Warn("cannot write to the device's disk", "error", err)
+			c.pause(time.Second)
+			c.unsettled.raise()
+		}
+		if tidy == nil && (!tidying || err != nil) {
+			tidy = time.After(tidyDelay)
+		}
+	}
+}
+
+// pause reports false if the core closes first.
+func (c *Core) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// settle runs one round. Step 4 syncs the whole disk, so it runs only if tidying.
+func (c *Core) settle(tidying bool) error {
+	c.roundMu.Lock()
+	defer c.roundMu.Unlock()
+	err := c.applyVersions()
+	var garbage []uint64
+	// What is garbage now has lost its links by the end of step 3.
+	c.locked(func() {
+		if tidying && !c.inDoubt() {
+			garbage = c.lastParts(garbageTable.key())
+		}
+	})
+	if !c.updateMirror() {
+		garbage = nil
+	}
+	if tidying {
+		err = errors.Join(err, c.tidy(garbage))
+	}
+	c.locked(func() {
+		if err != nil || tidying {
+			c.diskError = err
+		}
+	})
+	return err
+}
+
+func (c *Core) applyVersions() error {
+	var batch []*tracked
+	var versions []*content.Version
+	c.locked(func() { batch, c.unapplied = c.unapplied, nil })
+	for _, t := range batch {
+		versions = append(versions, t.version)
+	}
+	var syncErr error
+	if err := together(func() error {
+		if len(versions) > 0 {
+			syncErr = c.store.Sync(versions...)
+		}
+		return nil
+	}, c.index.Sync); err != nil {
+		c.locked(func() { c.unapplied = append(batch, c.unapplied...) })
+		return err
+	}
+
+	var failed []*tracked
+	var failure error
+	for part := range slices.Chunk(batch, chunk) {
+		named := make([]bool, len(part))
+		c.locked(func() {
+			for i, t := range part {
+				named[i] = len(t.holders) > 0
+			}
+		})
+		var done []*tracked
+		for i, t := range part {
+			var err error
+			if syncErr != nil { // One bad version must not hold up the rest.
+				err = c.store.Sync(t.version)
+			}
+			if err == nil && named[i] {
+				_, err = t.version.Apply()
+			}
+			if err != nil {
+				failed, failure = append(failed, t), err
+			} else {
+				done = append(done, t)
+			}
+		}
+		inChunks(c, done, c.noteApplied)
+	}
+	c.locked(func() { c.unapplied = append(failed, c.unapplied...) })
+	return failure
+}
+
+func (c *Core) noteApplied(t *tracked) {
+	t.applied = true
+	manifest := t.version.Manifest()
+	c.editHolders(t, func(stored *entry.Stored) {
+		stored.Fresh, stored.Body, stored.Record = false, uint64(manifest.Body), manifest.Record
+	})
+	c.reviewVersion(t)
+}
+
+func (c *Core) editHolders(t *tracked, edit func(*entry.Stored)) {
+	for _, k := range t.holders {
+		e := c.get(k)
+		for _, stored := range e.Copies() {
+			if stored.Version == uint64(t.version.ID()) {
+				edit(stored)
+			}
+		}
+		c.save(e)
+	}
+}
+
+func (c *Core) tidy(garbage []uint64) error {
+	var spent []*tracked
+	c.locked(func() {
+		for t := range c.spent {
+			spent = append(spent, t)
+		}
+	})
+	if err := errors.Join(c.index.Sync(), c.index.Check()); err != nil {
+		return err
+	}
+	inChunks(c, spent, func(t *tracked) {
+		if !t.retired && t.ops > 0 {
+			delete(c.spent, t) // A rename has queued it again.
+		} else if !t.retired {
+			t.retired = true
+			t.version.Retire()
+		}
+	})
+	inChunks(c, garbage, func(body uint64) {
+		if c.index.Get(garbageTable.key(body)) != nil {
+			c.store.Remove(content.ID(body))
+		}
+	})
+	if err := c.store.Tidy(); err != nil {
+		return err
+	}
+	if len(spent)+len(garbage) == 0 && len(c.mirrored) > 0 {
+		if err := c.cfg.Disk.SyncAll(); err != nil { // Tidy had no cause to.
+			return err
+		}
+	}
+	inChunks(c, spent, func(t *tracked) {
+		if t.retired {
+			c.editHolders(t, func(stored *entry.Stored) { stored.Version = 0 })
+			delete(c.spent, t)
+			delete(c.tracked, uint64(t.version.ID()))
+		}
+	})
+	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
+	c.forgetMirrored()
+	return nil
+}

@@ -1,0 +1,195 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// maxProblems of each kind are listed. The counts cover them all.
+const maxProblems = 1000
+
+// Status says what is pending, and what happened to each file that needs attention.
+func (c *Core) Status() Status {
+	items, listErr := c.quarantine.List()
+	c.mu.Lock()
+	defer c.unlock()
+	c.hearDamage()
+	s := &Status{
+		Problems: slices.Clone(c.notices), Quarantined: len(items) + len(c.errands), Repaired: c.repaired,
+		Pending: len(c.due), Incoming: len(c.incoming), StoredBytes: c.storedBytes,
+	}
+	for _, item := range items[max(0, len(items)-maxProblems):] {
+		s.report(item.Path, "%s. Its bytes are in quarantine: run `vouch quarantine restore %s` or `vouch quarantine drop %[2]s`", item.Reason, item.ID)
+	}
+	for what, err := range map[string]error{
+		"cannot read the quarantine": listErr, "cannot write to the quarantine": c.errandError,
+		"cannot write to the disk": c.diskError, "cannot keep the plain copies under files/ up to date": c.mirrorError,
+	} {
+		if err != nil {
+			s.report("", "%s: %v. Check the disk and its free space; Vouch keeps trying", what, err)
+		}
+	}
+	for _, f := range c.all {
+		c.reportFolder(s, f)
+	}
+	c.reportDrafts(s)
+	c.reportDownloads(s)
+	for k := range c.refusals {
+		e := c.get(k)
+		s.Held++
+		s.report(c.path(e), "it is only on this device, because %s. Move or delete it, or run `vouch accept` to try again", e.Refused)
+	}
+	s.Problems = append([]Problem{}, s.Problems...)
+	slices.SortFunc(s.Problems, func(a, b Problem) int {
+		return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Message, b.Message))
+	})
+	return *s
+}
+
+func (s *Status) report(path, format string, args ...any) {
+	s.Problems = append(s.Problems, Problem{path, fmt.Sprintf(format, args...)})
+}
+
+func (c *Core) reportFolder(s *Status, f *folder) {
+	unsent := 0
+	for _, o := range f.queue {
+		if o.state != opAnswered {
+			unsent++
+		}
+		if o.state == opReady || o.state == opNeedsUpload || o.state == opUploading {
+			s.UploadBytes += min(int64(o.Op.Content.GetSize()), int64(len(o.Blocks))*wire.BlockSize)
+		}
+	}
+	s.Pending += unsent
+	s.Conflicts += len(c.lastParts(conflictTable.in(f)))
+	switch {
+	case !f.Member:
+		s.report(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need", unsent)
+	case !f.Writer && unsent > 0:
+		s.report(f.Name, "this device may no longer write here. %d changes stay here unsent until it may again", unsent)
+	case f.Rebuilding:
+		s.report(f.Name, "the index was lost or out of date. It is being rebuilt from the servers; nothing needs doing")
+	}
+	if f.rulesProblem != nil {
+		s.report(f.Name+"/.vouchignore", "%v. The previous rules still apply", f.rulesProblem)
+	}
+	odd := c.lastParts(oddNameTable.in(f))
+	for _, id := range odd[:min(len(odd), maxProblems)] {
+		if e := c.get(key{f, id}); e.exists() && !e.Ignored {
+			if why := c.oddName(e); why != "" {
+				s.report(c.path(e), "%s. It syncs, but rename it if it must work there", why)
+			}
+		}
+	}
+}
+
+func (c *Core) reportDrafts(s *Status) {
+	for n := range c.working {
+		w, e := n.work, c.entryOf(n)
+		switch {
+		case e == nil || e.Agreed == nil && c.ignores(e):
+		case w.Finished:
+			s.Pending++
+			s.report(c.path(e), "the save is finished, but cannot be sent yet: %v", w.unsealed)
+		case w.Held == "" || n.beingWritten():
+			s.Open++
+		default:
+			s.Held++
+			s.report(c.path(e), "held, because %s. Run `vouch accept` to publish it as it is, or `vouch discard` to go back to the last save", w.Held)
+		}
+	}
+	for k, place := range c.hotJournals {
+		if e := c.at(k.folder, place); e != nil && e.Draft == nil && c.get(k).Draft == nil {
+			s.Held++
+			s.report(c.path(e), "held, because its SQLite journal has changes that it lacks. Open and close it with its program")
+		}
+	}
+}
+
+func (c *Core) reportDownloads(s *Status) {
+	seen := 0
+	for k, behind := range c.incoming {
+		if seen++; seen > 10*maxProblems {
+			s.DownloadBytes = int64(float64(s.DownloadBytes) / float64(seen) * float64(len(c.incoming)))
+			break
+		}
+		e := c.get(k)
+		if _, wanted := c.wanted[k]; e != nil && wanted {
+			s.DownloadBytes += int64(e.Remote.GetContent().GetSize())
+		} else if e != nil && e.Alive() && (behind.held || behind.byName && c.excused(k)) {
+			s.report(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")
+		}
+	}
+	seen = 0
+	for k, err := range c.stalled {
+		e := c.get(k)
+		switch seen++; {
+		case seen > maxProblems:
+		case e == nil || c.damaged[k] != nil:
+		case errors.Is(err, syscall.ENOSPC):
+			s.report(c.path(e), "there is not enough disk space to download it. It will arrive once there is")
+		case c.connected.Load():
+			s.report(c.path(e), "cannot download it yet: %v", err)
+		}
+	}
+	for k := range c.damaged {
+		switch e := c.get(k); {
+		case !e.exists():
+		case e.Agreed == nil:
+			s.report(c.path(e), "it is damaged on this disk, and no server has a copy. Reads of the bad part fail; save it anew or delete it")
+		default:
+			s.report(c.path(e), "it is damaged on this disk. Reads of the bad part fail until it can be repaired from the servers")
+		}
+	}
+}
+
+// Inspect ties a path to its history.
+func (c *Core) Inspect(path string) (FileInfo, error) {
+	c.mu.Lock()
+	defer c.unlock()
+	e, err := c.find(path)
+	if err != nil {
+		name, _, _ := strings.Cut(path, "/")
+		if f := c.folderNamed(name); f != nil {
+			return FileInfo{Folder: f.Id}, err
+		}
+		return FileInfo{}, err
+	}
+	info := FileInfo{Folder: e.folder.Id, Held: e.Draft.GetHeld() != "", Pinned: c.keepOf(e) == entry.Keep_PINNED, Complete: !e.Saved.GetPartial()}
+	if e.isRoot() || e.Agreed != nil {
+		info.File = e.id
+	}
+	if e.Agreed != nil {
+		info.Shown = &wire.Revision{Id: e.Agreed.Parent, File: e.id, Kind: e.Kind, Place: e.Place, Attributes: e.Saved.GetAttributes(), Content: e.Saved.GetContent()}
+	}
+	if _, behind := c.incoming[e.key]; behind {
+		info.Coming = e.Remote
+	}
+	return info, nil
+}
+
+// Conflicts lists the conflict copies. One stops being listed when it is deleted or given a name of its own.
+func (c *Core) Conflicts() []Conflict {
+	c.mu.Lock()
+	defer c.unlock()
+	conflicts := []Conflict{}
+	for _, f := range c.all {
+		for _, id := range c.lastParts(conflictTable.in(f)) {
+			e := c.get(key{f, id})
+			conflict := Conflict{Path: c.path(e)}
+			if original := c.get(key{f, e.ConflictOf}); original.exists() {
+				conflict.Original = c.path(original)
+			}
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	slices.SortFunc(conflicts, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
+	return conflicts
+}

@@ -1,0 +1,149 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"vouch/internal/device/content"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// maxReadFailures is how often a save's own disk may fail it before it counts as lost.
+const maxReadFailures = 3
+
+// Upload is large blocks that must be on the servers before their commit.
+type Upload struct {
+	Folder uint64
+	ID     uint64 // For PutBlockRequest.Upload.
+	Blocks []UploadBlock
+
+	op      *op
+	version *content.Version
+	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
+	// unreadable is set when the fault is this device's, not the network's.
+	unreadable atomic.Bool
+}
+
+// UploadBlock is one block of an Upload.
+type UploadBlock struct {
+	Index int
+	Hash  wire.Hash
+	Size  int
+}
+
+// Read returns one block, verified and uncompressed.
+func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, error) {
+	var data []byte
+	var err error
+	switch {
+	case u.draft != nil:
+		data, err = u.draft.ReadBlock(ctx, block.Index, block.Hash)
+	case u.version != nil:
+		data, err = u.version.Block(ctx, block.Index)
+	default:
+		err = content.ErrDamaged
+	}
+	if err != nil {
+		// A repair that could not reach the servers says nothing about the save.
+		var refusal *rpc.Error
+		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || errors.As(err, &refusal) && refusal.Code == rpc.NotFound) {
+			u.unreadable.Store(true)
+		}
+		return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
+	}
+	return &wire.Block{Hash: block.Hash[:], Data: data}, nil
+}
+
+func (c *Core) needUpload(o *op) {
+	o.state = opNeedsUpload
+	c.uploads = append(c.uploads, o)
+	c.uploadable.raise()
+}
+
+// NextUpload waits for blocks to send: ask which are missing, and put those.
+// Several uploads may be out at once. Always answer with FinishUpload.
+func (c *Core) NextUpload(ctx context.Context) (*Upload, error) {
+	for {
+		var upload *Upload
+		c.locked(func() {
+			if upload = c.takeUpload(); upload == nil {
+				upload = c.takeEarlyUpload()
+			}
+		})
+		if upload != nil {
+			c.uploadable.raise()
+			return upload, nil
+		}
+		select {
+		case <-c.uploadable:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-c.ctx.Done():
+			return nil, errClosed
+		}
+	}
+}
+
+func (c *Core) takeUpload() *Upload {
+	for range c.uploads {
+		o := c.uploads[0]
+		if c.uploads = c.uploads[1:]; o.state != opNeedsUpload {
+			continue
+		}
+		if !o.folder.Writer || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 {
+			c.uploads = append(c.uploads, o)
+			continue
+		}
+		o.state = opUploading
+		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o)}
+		for _, index := range o.Blocks {
+			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
+		}
+		return upload
+	}
+	return nil
+}
+
+// takeEarlyUpload offers a full block of a draft. No revision names it until the draft is sealed.
+func (c *Core) takeEarlyUpload() *Upload {
+	for {
+		hashed, ok := c.reports.takeHashed()
+		if !ok {
+			return nil
+		}
+		for n := range c.working {
+			if e := c.entryOf(n); n.work.draft == hashed.draft && e != nil && n.folder.Writer && (e.Agreed != nil || !c.ignores(e)) {
+				return &Upload{Folder: n.folder.Id, ID: n.work.Id, Blocks: []UploadBlock{hashed.UploadBlock}, draft: hashed.draft}
+			}
+		}
+	}
+}
+
+// FinishUpload offers the upload again at once if err is not nil.
+func (c *Core) FinishUpload(upload *Upload, err error) {
+	if upload.version != nil {
+		upload.version.Close()
+	}
+	o := upload.op
+	if o == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	if upload.unreadable.Load() {
+		o.failures++
+	}
+	switch {
+	case o.state != opUploading:
+	case err == nil:
+		o.state, o.uploaded = opUploaded, true
+		c.sendable.raise()
+	case o.failures >= maxReadFailures:
+		c.giveUp(o, "it was damaged on this disk before it could be sent")
+	default:
+		c.needUpload(o)
+	}
+}

@@ -1,0 +1,163 @@
+package files
+
+import (
+	"bytes"
+	"slices"
+)
+
+const (
+	// maxViews is how many files one process is remembered to have read. An
+	// editor has far fewer open; a search through a whole folder saves none.
+	maxViews    = 16384
+	maxSwitches = 4096
+)
+
+// views remember which revision each process started from, so that an editor
+// which saves over a revision it never saw makes a conflict copy. Only remote
+// revisions make a view stale: one person working alone gets no conflict.
+type views struct {
+	viewers   map[Process]*viewer
+	pruneAt   int
+	viewClock uint64 // Counts remote replacements, from one.
+	switches  []contentSwitch
+	promised  map[key]promisedView
+}
+
+type viewer struct {
+	// files holds nil while the process has seen what the name shows, and
+	// otherwise the parent for its next save.
+	files   map[key][]byte
+	started uint64
+	stamped bool
+}
+
+// contentSwitch is a remote revision taking a name.
+type contentSwitch struct {
+	key
+	clock uint64
+	from  []byte
+}
+
+func newViews() views {
+	return views{viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, pruneAt: 256, viewClock: 1}
+}
+
+// noteView records that a process has read or saved what an entry shows.
+func (c *Core) noteView(p Process, k key) {
+	if p == 0 {
+		return
+	}
+	v := c.viewers[p]
+	if v == nil {
+		if len(c.viewers) >= c.pruneAt {
+			c.pruneViewers()
+		}
+		v = &viewer{files: map[key][]byte{}}
+		c.viewers[p] = v
+	}
+	if _, known := v.files[k]; known || len(v.files) < maxViews {
+		v.files[k] = nil
+		return
+	}
+	for other, parent := range v.files {
+		if parent == nil {
+			delete(v.files, other)
+			v.files[k] = nil
+			return
+		}
+	}
+}
+
+func (c *Core) pruneViewers() {
+	for p := range c.viewers {
+		c.liveViewer(p)
+	}
+	c.pruneAt = 256 + 2*len(c.viewers)
+}
+
+// liveViewer returns a process's views, unless they were those of a dead namesake.
+func (c *Core) liveViewer(p Process) *viewer {
+	v := c.viewers[p]
+	if v == nil {
+		return nil
+	}
+	started, alive := c.cfg.Processes.Started(p)
+	if !alive || v.stamped && v.started != started {
+		delete(c.viewers, p)
+		return nil
+	}
+	v.started, v.stamped = started, true
+	return v
+}
+
+// outdateViews says that those who saw the entry seen, as it stood after the
+// revision from, will find somebody else's content at the entry now.
+func (c *Core) outdateViews(seen, now key, from []byte) {
+	for p, v := range c.viewers {
+		if parent, ok := v.files[seen]; ok && parent == nil && c.liveViewer(p) != nil {
+			v.files[now] = from
+		}
+	}
+	if len(c.switches) == maxSwitches {
+		c.switches = slices.Delete(c.switches, 0, maxSwitches/2)
+	}
+	c.switches = append(c.switches, contentSwitch{now, c.viewClock, from})
+	c.viewClock++
+}
+
+// parentFor returns the parent of a save by op, or nil if its writer started from
+// what e shows. The first of the writers that has a view decides; failing that, what e
+// showed when the temporary file was born. A stale writer's next save follows this one.
+func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []byte {
+	for _, p := range writers {
+		if v := c.viewers[p]; v != nil {
+			if parent, ok := v.files[e.key]; ok && (parent == nil || c.liveViewer(p) != nil) {
+				if parent != nil {
+					c.promise(v, e.key, op)
+				}
+				return parent
+			}
+		}
+	}
+	c.noteView(writers[0], e.key)
+	var parent []byte
+	for _, change := range slices.Backward(c.switches) {
+		if born == 0 || change.clock < born {
+			break
+		}
+		if change.key == e.key {
+			parent = change.from
+		}
+	}
+	if v := c.viewers[writers[0]]; parent != nil && v != nil {
+		v.files[e.key] = parent
+		c.promise(v, e.key, op)
+	}
+	return parent
+}
+
+// promise moves a stale view on to op, if and when that is really queued.
+func (c *Core) promise(v *viewer, k key, op []byte) {
+	c.promised[k] = promisedView{v, op}
+}
+
+type promisedView struct {
+	viewer *viewer
+	op     []byte
+}
+
+// keepPromise is called as each content op is queued.
+func (c *Core) keepPromise(k key, op []byte) {
+	if promised, ok := c.promised[k]; ok && bytes.Equal(promised.op, op) {
+		if promised.viewer.files[k] != nil {
+			promised.viewer.files[k] = op
+		}
+		delete(c.promised, k)
+	}
+}
+
+func (e *file) setStaleParent(parent []byte) {
+	if parent != nil {
+		e.Unsent.Parent = parent
+	}
+}

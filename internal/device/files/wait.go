@@ -1,0 +1,161 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+// Wait returns once earlier saves are acknowledged, earlier revisions are applied,
+// and repairs are done. It asks the servers for their heads itself.
+func (c *Core) Wait(ctx context.Context) error {
+	var unsealed []*work
+	if err := c.until(ctx, func() bool {
+		if unsealed == nil {
+			unsealed = []*work{}
+			for n := range c.working {
+				if n.work.Finished || n.work.ending {
+					unsealed = append(unsealed, n.work)
+				}
+			}
+			c.retryNow = true
+			c.attend.raise()
+		}
+		for n := range c.working {
+			if (n.work.Finished || n.work.ending) && slices.Contains(unsealed, n.work) {
+				return false
+			}
+		}
+		return c.reviews == 0 && c.welcomed
+	}); err != nil {
+		return err
+	}
+
+	c.publishDue(true)
+	var last uint64
+	c.locked(func() { last = c.lastPosition })
+	// Only now can the heads cover what those ops caused, such as conflict copies.
+	if err := c.until(ctx, func() bool {
+		return !slices.ContainsFunc(c.all, func(f *folder) bool { return f.Writer && len(f.queue) > 0 && f.queue[0].position <= last })
+	}); err != nil {
+		return err
+	}
+	heads, err := c.heads(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		if err := c.until(ctx, func() bool { return c.reached(heads) }); err != nil {
+			return err
+		}
+		// So that files/ shows it all, and any damage found on the way is dealt with too.
+		err := c.settle(false)
+		done := false
+		c.locked(func() { done = c.reached(heads) })
+		if done && err == nil {
+			return nil
+		}
+		if err := sleep(ctx, settleDelay); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Core) until(ctx context.Context, ready func() bool) error {
+	err := c.await(ctx, ready)
+	if err == nil {
+		c.unlock()
+	}
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// heads asks, until it has an answer, how far each folder's log goes.
+func (c *Core) heads(ctx context.Context) (map[*folder]uint64, error) {
+	for {
+		request := new(wire.HeadsRequest)
+		var asked []*folder
+		c.locked(func() {
+			for _, f := range c.all {
+				if f.Member {
+					asked, request.Folders = append(asked, f), append(request.Folders, f.Id)
+				}
+			}
+		})
+		heads := map[*folder]uint64{}
+		if len(asked) == 0 {
+			return heads, nil
+		}
+		if reply, err := c.cfg.Remote.Heads(ctx, request); err == nil && len(reply.Heads) == len(asked) {
+			for i, f := range asked {
+				heads[f] = reply.Heads[i].GetSeq()
+			}
+			return heads, nil
+		}
+		if err := sleep(ctx, settleDelay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// reached reports whether the device shows everything up to the heads.
+func (c *Core) reached(heads map[*folder]uint64) bool {
+	c.hearDamage()
+	if len(c.errands) > 0 || c.inDoubt() {
+		return false
+	}
+	for f, head := range heads {
+		if f.Member && (f.Cursor == nil || f.Cursor.Seq < head) {
+			return false
+		}
+	}
+	for k := range c.damaged {
+		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member {
+			return false
+		}
+	}
+	for k, behind := range c.incoming {
+		if head, ok := heads[k.folder]; ok && k.folder.Member && behind.seq <= head && !c.excused(k) {
+			return false
+		}
+	}
+	// What is left is files that are being filled in.
+	for k := range c.wanted {
+		if _, behind := c.incoming[k]; !behind && k.folder.Member && c.damaged[k] == nil && !errors.Is(c.stalled[k], syscall.ENOSPC) {
+			return false
+		}
+	}
+	return true
+}
+
+// excused reports whether an entry that is behind waits, in the end, for a person.
+func (c *Core) excused(k key) bool {
+	for range wire.MaxDepth {
+		behind, ok := c.incoming[k]
+		_, settling := c.due[k]
+		switch {
+		case len(c.queued[k]) > 0:
+			return !k.folder.Writer
+		case settling:
+			return false
+		case !ok || behind.held:
+			return c.get(k) != nil
+		case behind.blocker == 0:
+			return false
+		}
+		k.id = behind.blocker
+	}
+	return false
+}

@@ -1,0 +1,164 @@
+package index
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/disk"
+)
+
+// An index file is a run of frames:
+//
+//	checksum:8  length:4  kind:1  payload
+//
+//	header   version:4 lineage:8 position:8 pages:8
+//	page     pairs, in key order               (as many as the header says)
+//	change   position:8 pairs                  (an empty value deletes)
+//
+// The checksum is XXH3 of what follows it, seeded with a page's offset or a
+// change's lineage. Positions count changes without gaps. So a frame that
+// landed in the wrong place is refused like a damaged one.
+const (
+	formatVersion = 1
+	frameHeader   = 13
+	headerBytes   = 28
+
+	headerFrame byte = 1
+	pageFrame   byte = 2
+	changeFrame byte = 3
+)
+
+var order = binary.LittleEndian
+
+// ErrVersion means that a newer Vouch wrote the index.
+var ErrVersion = errors.New("the index has an unknown format version")
+
+// stamp places an index in time. A rebuilt index starts a new lineage.
+type stamp struct{ lineage, position uint64 }
+
+func appendFrame(to []byte, kind byte, seed int64, parts ...[]byte) []byte {
+	start := len(to)
+	to = append(to, make([]byte, frameHeader)...)
+	for _, part := range parts {
+		to = append(to, part...)
+	}
+	frame := to[start:]
+	order.PutUint32(frame[8:], uint32(len(frame)-frameHeader))
+	frame[12] = kind
+	order.PutUint64(frame, xxh3.HashSeed(frame[8:], uint64(seed)))
+	return to
+}
+
+// writeTable writes a header and pages, and returns their length.
+func writeTable(file disk.File, at stamp, pages []page) (int64, error) {
+	header := order.AppendUint32(nil, formatVersion)
+	for _, field := range []uint64{at.lineage, at.position, uint64(len(pages))} {
+		header = order.AppendUint64(header, field)
+	}
+	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 256<<10)
+	frame := appendFrame(nil, headerFrame, 0, header)
+	size := int64(0)
+	for i := 0; ; i++ {
+		_, _ = out.Write(frame) // Flush reports the error.
+		size += int64(len(frame))
+		if i == len(pages) {
+			return size, out.Flush()
+		}
+		frame = appendFrame(frame[:0], pageFrame, size, pages[i].pairs)
+	}
+}
+
+// image is what could be read from one index file.
+type image struct {
+	table      table
+	stamp      stamp
+	tableBytes int64
+	goodBytes  int64
+	whole      bool // Nothing follows the last good frame.
+}
+
+type frameReader struct {
+	in           *bufio.Reader
+	offset, size int64
+	frame        []byte
+}
+
+// next returns the payload of the next frame, valid until the next call, if it is sound.
+func (r *frameReader) next(kind byte, seed int64) ([]byte, bool) {
+	head, err := r.in.Peek(frameHeader)
+	if err != nil || head[12] != kind {
+		return nil, false
+	}
+	length := frameHeader + int64(order.Uint32(head[8:]))
+	if length > r.size-r.offset {
+		return nil, false
+	}
+	r.frame = append(r.frame[:0], make([]byte, length)...)
+	if _, err := io.ReadFull(r.in, r.frame); err != nil || order.Uint64(r.frame) != xxh3.HashSeed(r.frame[8:], uint64(seed)) {
+		return nil, false
+	}
+	r.offset += length
+	return r.frame[frameHeader:], true
+}
+
+// readImage returns nil unless the file holds at least a whole table.
+func readImage(file disk.File) (*image, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	r := frameReader{in: bufio.NewReaderSize(io.NewSectionReader(file, 0, info.Size()), 256<<10), size: info.Size()}
+	header, ok := r.next(headerFrame, 0)
+	if !ok || len(header) < headerBytes {
+		return nil, nil
+	}
+	if version := order.Uint32(header); version != formatVersion {
+		return nil, fmt.Errorf("%w: %d", ErrVersion, version)
+	}
+	im := &image{stamp: stamp{order.Uint64(header[4:]), order.Uint64(header[12:])}}
+	for range order.Uint64(header[20:]) {
+		pairs, ok := r.next(pageFrame, r.offset)
+		if !ok {
+			return nil, nil
+		}
+		im.table.pages = append(im.table.pages, page{pairs: append([]byte(nil), pairs...)})
+	}
+	im.tableBytes = r.offset
+	for {
+		im.goodBytes, im.whole = r.offset, r.offset == r.size
+		change, ok := r.next(changeFrame, int64(im.stamp.lineage))
+		if !ok || order.Uint64(change) != im.stamp.position+1 {
+			return im, nil
+		}
+		im.stamp.position++
+		for pairs := change[8:]; len(pairs) > 0; {
+			key, value, size := readPair(pairs)
+			if len(value) == 0 {
+				im.table.set(key, nil)
+			} else {
+				im.table.set(key, pairs[:size])
+			}
+			pairs = pairs[size:]
+		}
+	}
+}
+
+// The witness is one header frame that holds the last stamp known to be durable.
+func encodeWitness(at stamp) []byte {
+	return appendFrame(nil, headerFrame, 0, order.AppendUint64(order.AppendUint64(order.AppendUint32(nil, formatVersion), at.lineage), at.position))
+}
+
+func readWitness(file disk.File) (stamp, bool) {
+	const size = frameHeader + 20
+	r := frameReader{in: bufio.NewReaderSize(io.NewSectionReader(file, 0, size), size), size: size}
+	payload, ok := r.next(headerFrame, 0)
+	if !ok || len(payload) != size-frameHeader {
+		return stamp{}, false
+	}
+	return stamp{order.Uint64(payload[4:]), order.Uint64(payload[12:])}, true
+}

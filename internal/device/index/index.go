@@ -1,0 +1,223 @@
+// Package index is a device's durable, checksummed, ordered map.
+//
+// All of it lives in memory, so reading never fails and no fault of the disk
+// can harm a running client: the files are only a way to get the map back, and
+// are written anew whenever they are in doubt. There are two copies, so that
+// one rotten page costs nothing. A witness outside the index's directory
+// remembers how far the index had got, which exposes one that was rolled back.
+package index
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"iter"
+	"os"
+	"sync"
+	"syscall"
+
+	"vouch/internal/disk"
+)
+
+const (
+	directory   = "index"
+	mainName    = directory + "/main"
+	spareName   = directory + "/spare"
+	witnessName = "index.witness"
+	newSuffix   = ".new"
+
+	// minLogBytes of changes may always follow the table before it is rewritten.
+	minLogBytes = 2 << 20
+)
+
+// Condition is what Open found.
+type Condition int
+
+const (
+	// Sound: every change that was ever synced is there.
+	Sound Condition = iota
+	// Stale: the map is a true earlier state, but later changes are lost.
+	Stale
+	// Absent: the map is empty, being new, deleted or damaged beyond use.
+	Absent
+)
+
+// Index is the map. Get, From, Put, Delete and Commit need the guard held;
+// the other methods need it free.
+type Index struct {
+	disk disk.FS
+
+	guard  sync.Locker
+	table  table
+	change []byte // Pairs since the last Commit.
+
+	mu        sync.Mutex // Guards the next three. Never held across I/O.
+	stamp     stamp
+	unwritten []byte // Frames that Flush has yet to take.
+	unsynced  []byte // Frames that Flush wrote, and the spare lacks.
+
+	writeMu sync.Mutex // Guards main.
+	main    *copyFile  // Nil when a write or a sync has failed.
+
+	syncMu  sync.Mutex // Guards the rest.
+	spare   *copyFile  // Nil when it is in doubt.
+	witness disk.File
+	durable uint64
+}
+
+// copyFile is one of the two copies, open for appending.
+type copyFile struct {
+	disk.File
+	name             string
+	inode            uint64
+	tableBytes, size int64
+}
+
+// Open loads the index. lineage, a random number, names a new one. It fails only
+// with ErrVersion: whatever else is wrong shows in the condition, or at Sync.
+func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, error) {
+	x := &Index{disk: fsys, guard: guard, stamp: stamp{lineage: lineage}}
+	var seen stamp
+	witnessed := false
+	if file, err := fsys.OpenFile(witnessName, os.O_RDONLY, 0); err == nil {
+		seen, witnessed = readWitness(file)
+		_ = file.Close()
+	}
+	current := func(im *image) bool {
+		return !witnessed || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position
+	}
+	best, err := x.load(mainName)
+	if errors.Is(err, ErrVersion) {
+		return nil, Absent, err
+	}
+	appendable := best != nil && best.whole && current(best)
+	if !appendable {
+		if spare, _ := x.load(spareName); spare != nil && (best == nil || spare.stamp.position > best.stamp.position) {
+			best = spare
+		}
+	}
+	if best == nil {
+		return x, Absent, nil
+	}
+	x.table, x.stamp = best.table, best.stamp
+	if !current(best) {
+		x.stamp.lineage = lineage
+		return x, Stale, nil
+	}
+	if appendable {
+		x.main, x.spare = x.reopen(mainName, best), x.reopen(spareName, best)
+	}
+	return x, Sound, nil
+}
+
+func (x *Index) load(name string) (*image, error) {
+	file, err := x.disk.OpenFile(name, os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readImage(file)
+}
+
+// reopen returns nil unless the file has the image's length. The spare is only
+// written after a successful sync, so a short one also casts doubt on what the
+// main copy's cached pages say, and the next Sync rewrites both.
+func (x *Index) reopen(name string, im *image) *copyFile {
+	file, err := x.disk.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || info.Size() != im.goodBytes {
+		_ = file.Close()
+		return nil
+	}
+	return &copyFile{file, name, inodeOf(info), im.tableBytes, im.goodBytes}
+}
+
+func inodeOf(info fs.FileInfo) uint64 {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Ino
+	}
+	return 0
+}
+
+// Get returns key's value, or nil. It is valid until the next Put or Delete.
+func (x *Index) Get(key []byte) []byte {
+	value, _ := x.table.get(key)
+	return value
+}
+
+// From yields, in order, the pairs whose keys have prefix and are not below
+// start. Nothing may be put or deleted meanwhile.
+func (x *Index) From(prefix, start []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range x.table.from(start) {
+			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// Put sets key's value. An empty value deletes it.
+func (x *Index) Put(key, value []byte) {
+	start := len(x.change)
+	x.change = appendPair(x.change, key, value)
+	pair := x.change[start:]
+	if len(value) == 0 {
+		pair = nil
+	}
+	if !x.table.set(key, pair) {
+		x.change = x.change[:start]
+	}
+}
+
+// Delete removes key, if it is there.
+func (x *Index) Delete(key []byte) { x.Put(key, nil) }
+
+// Commit ends a change: a crash keeps all of it or none. Call it before freeing
+// the guard. It reports whether there was anything to commit.
+func (x *Index) Commit() bool {
+	if len(x.change) == 0 {
+		return false
+	}
+	x.mu.Lock()
+	x.stamp.position++
+	x.unwritten = appendFrame(x.unwritten, changeFrame, int64(x.stamp.lineage), order.AppendUint64(nil, x.stamp.position), x.change)
+	x.mu.Unlock()
+	if x.change = x.change[:0]; cap(x.change) > 64<<10 {
+		x.change = nil
+	}
+	return true
+}
+
+// Flush hands committed changes to the operating system, so that they outlive
+// this process. A failure is left for Sync to mend or report.
+func (x *Index) Flush() {
+	x.writeMu.Lock()
+	defer x.writeMu.Unlock()
+	x.flush()
+}
+
+func (x *Index) flush() (flushed stamp) {
+	x.mu.Lock()
+	frames := x.unwritten
+	x.unwritten, flushed = nil, x.stamp
+	x.unsynced = append(x.unsynced, frames...)
+	x.mu.Unlock()
+	if x.main != nil && x.main.append(frames) != nil {
+		_ = x.main.Close()
+		x.main = nil
+	}
+	return flushed
+}
+
+func (c *copyFile) append(frames []byte) error {
+	if len(frames) == 0 {
+		return nil
+	}
+	_, err := c.WriteAt(frames, c.size)
+	c.size += int64(len(frames))
+	return err
+}

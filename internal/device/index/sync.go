@@ -1,0 +1,199 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+)
+
+// Sync makes every committed change durable. Concurrent calls share one fsync.
+func (x *Index) Sync() error {
+	x.mu.Lock()
+	wanted := x.stamp.position
+	x.mu.Unlock()
+	x.syncMu.Lock()
+	defer x.syncMu.Unlock()
+	if x.durable >= wanted && x.durable > 0 {
+		return nil
+	}
+	return x.sync()
+}
+
+// Check rewrites the files if someone has replaced, cut or removed them.
+func (x *Index) Check() error {
+	x.syncMu.Lock()
+	defer x.syncMu.Unlock()
+	x.writeMu.Lock()
+	intact := x.intact(x.main) && x.intact(x.spare)
+	x.writeMu.Unlock()
+	if intact {
+		return nil
+	}
+	return x.rewrite()
+}
+
+// Rewrite replaces both files from memory, which also cures any rot in them.
+func (x *Index) Rewrite() error {
+	x.syncMu.Lock()
+	defer x.syncMu.Unlock()
+	return x.rewrite()
+}
+
+// Close makes everything durable.
+func (x *Index) Close() error {
+	x.syncMu.Lock()
+	defer x.syncMu.Unlock()
+	err := x.sync()
+	x.replaceMain(nil)
+	x.replaceSpare(nil)
+	if x.witness != nil {
+		_ = x.witness.Close()
+	}
+	return err
+}
+
+func (x *Index) intact(c *copyFile) bool {
+	if c == nil {
+		return false
+	}
+	info, err := x.disk.Lstat(c.name)
+	return err == nil && inodeOf(info) == c.inode && info.Size() == c.size
+}
+
+// takeUnsynced writes out what is committed, and returns all since the last call.
+// The caller holds writeMu.
+func (x *Index) takeUnsynced() ([]byte, stamp) {
+	flushed := x.flush()
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	frames := x.unsynced
+	x.unsynced = nil
+	return frames, flushed
+}
+
+func (x *Index) sync() error {
+	x.writeMu.Lock()
+	frames, flushed := x.takeUnsynced()
+	main := x.main
+	usable := x.intact(main) && x.intact(x.spare) && main.size-main.tableBytes <= max(minLogBytes, main.tableBytes/2)
+	x.writeMu.Unlock()
+	// After a failed fsync the pages may be gone although they read back, so
+	// only a new file will do.
+	if !usable || main.Sync() != nil {
+		return x.rewrite()
+	}
+	if x.spare.append(frames) != nil {
+		x.replaceSpare(nil)
+	}
+	x.testify(flushed)
+	return nil
+}
+
+// testify runs after the fsync, so the witness is never ahead of a sound index.
+func (x *Index) testify(at stamp) {
+	x.durable = at.position
+	if x.witness == nil {
+		x.witness, _ = x.disk.OpenFile(witnessName, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if x.witness != nil {
+		_, _ = x.witness.WriteAt(encodeWitness(at), 0)
+	}
+}
+
+func (x *Index) rewrite() error {
+	x.replaceSpare(nil) // Until this succeeds, every Sync comes back here.
+	x.durable = 0
+	if err := x.disk.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("write the index: %w", err)
+	}
+
+	x.writeMu.Lock()
+	x.guard.Lock()
+	pages := x.table.freeze()
+	x.mu.Lock()
+	at, unwritten := x.stamp, x.unwritten
+	x.unwritten, x.unsynced = nil, nil
+	x.mu.Unlock()
+	x.guard.Unlock()
+	if x.main != nil && x.main.append(unwritten) != nil {
+		_ = x.main.Close()
+		x.main = nil
+	}
+	x.writeMu.Unlock()
+
+	main, err := x.writeCopy(mainName, at, pages)
+	if err == nil {
+		err = x.install(main)
+	}
+	if err == nil {
+		err = errors.Join(x.disk.SyncDir(directory), x.disk.SyncDir("."))
+	}
+	if err != nil {
+		return fmt.Errorf("write the index: %w", err)
+	}
+	x.testify(at)
+	if spare, err := x.writeCopy(spareName, at, pages); err == nil {
+		x.replaceSpare(spare)
+		if x.disk.Rename(spareName+newSuffix, spareName) != nil || x.disk.SyncDir(directory) != nil {
+			x.replaceSpare(nil)
+		}
+	}
+	return nil
+}
+
+// install moves appending over to a new main copy, with the changes made while it was written.
+func (x *Index) install(main *copyFile) error {
+	x.writeMu.Lock()
+	defer x.writeMu.Unlock()
+	x.mu.Lock()
+	since := x.unsynced
+	x.mu.Unlock()
+	err := main.append(since)
+	if err == nil {
+		err = x.disk.Rename(mainName+newSuffix, mainName)
+	}
+	if err == nil {
+		x.main, main = main, x.main
+	}
+	if main != nil {
+		_ = main.Close()
+	}
+	return err
+}
+
+// writeCopy returns a durable table under a temporary name.
+func (x *Index) writeCopy(name string, at stamp, pages []page) (*copyFile, error) {
+	_ = x.disk.Remove(name + newSuffix)
+	file, err := x.disk.OpenFile(name+newSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	size, err := writeTable(file, at, pages)
+	if err == nil {
+		err = file.Sync()
+	}
+	info, statErr := file.Stat()
+	if err = errors.Join(err, statErr); err != nil {
+		_ = file.Close()
+		_ = x.disk.Remove(name + newSuffix)
+		return nil, err
+	}
+	return &copyFile{file, name, inodeOf(info), size, size}, nil
+}
+
+func (x *Index) replaceMain(main *copyFile) {
+	x.writeMu.Lock()
+	defer x.writeMu.Unlock()
+	if x.main != nil {
+		_ = x.main.Close()
+	}
+	x.main = main
+}
+
+func (x *Index) replaceSpare(spare *copyFile) {
+	if x.spare != nil {
+		_ = x.spare.Close()
+	}
+	x.spare = spare
+}

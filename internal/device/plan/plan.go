@@ -1,0 +1,142 @@
+// Package plan decides, for one file at a time, how the local, last agreed and
+// remote trees come together. It sees values only: no disk, clock or network.
+//
+// Local changes always go first. They become ops on top of the last agreed
+// state, and the servers settle any race. Only when a file has nothing left to
+// say is it made to match the remote tree, so that step never has to merge.
+package plan
+
+import (
+	"path"
+	"regexp"
+	"time"
+	"unicode/utf8"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// Step is the next thing to do to the local tree.
+type Step int
+
+const (
+	// Done: there is nothing to bring in.
+	Done Step = iota
+	// AwaitServers: the file's own changes must be settled first.
+	AwaitServers
+	// AwaitWriter: a draft, open or held, stands in the way.
+	AwaitWriter
+	// Merge it into the file that the servers took it for.
+	Merge
+	// Remove it here.
+	Remove
+	// Move it to its remote place.
+	Move
+	// Replace its content, or create it.
+	Replace
+	// Agree: take the remote attributes, and follow that revision from now on.
+	Agree
+)
+
+// Facts is what an entry does not say about itself.
+type Facts struct {
+	Queued bool // It has ops whose effects have not come back yet.
+	// InUse is a database that is open for writing or has a hot journal. It
+	// would notice a change of name or inode, so neither may happen.
+	InUse bool
+}
+
+// Incoming returns the next step towards the remote tree.
+func Incoming(e *entry.Entry, facts Facts) Step {
+	switch {
+	case facts.Queued:
+		return AwaitServers
+	case e.Agreed == nil && (e.Place != nil || !e.Alive()):
+		return Done // It is only here, or nowhere.
+	case e.Agreed == nil:
+		return Replace
+	case e.InAgreement():
+		return Done
+	case e.Vacated():
+		return AwaitServers
+	case facts.InUse:
+		return AwaitWriter
+	case e.Alive() && !e.Remote.Place.EqualVT(e.Place):
+		return Move
+	case e.Draft != nil:
+		return AwaitWriter
+	case e.Unsent != nil || e.AttributesUnsent:
+		return AwaitServers
+	case e.Landed != 0:
+		return Merge
+	case !e.Alive():
+		return Remove
+	case e.Saved == nil || !entry.SameContent(e.Saved.Content, e.Remote.Content):
+		return Replace
+	}
+	return Agree
+}
+
+// How long a change waits for the rest of a multi-step save.
+const (
+	SettleAbsence   = 500 * time.Millisecond
+	SettleTemporary = 200 * time.Millisecond
+)
+
+// Outgoing returns the ops that an entry's local changes call for, in order, and
+// how long to leave them alone first.
+func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, settle time.Duration) {
+	// A file that was emptied and is being written again is mid-save, however long it takes.
+	empty := e.Kind == wire.Kind_FILE && e.Unsent != nil && e.Saved.GetContent().GetSize() == 0
+	written := e.Unsent != nil && (!empty || e.Draft == nil)
+	if written && empty {
+		settle = SettleAbsence
+	}
+	switch {
+	case e.Agreed == nil && (e.Place == nil || !written || e.Refused != ""):
+		return nil, 0
+	case e.Agreed == nil:
+		if e.Kind != wire.Kind_DIRECTORY && Temporary(string(e.Place.Name)) {
+			settle = max(settle, SettleTemporary)
+		}
+		if e.Unsent.Parent != nil {
+			return []wire.Op_Verb{wire.Op_WRITE}, settle
+		}
+		return []wire.Op_Verb{wire.Op_CREATE}, settle
+	case e.Place == nil:
+		return []wire.Op_Verb{wire.Op_DELETE}, SettleAbsence
+	}
+	if e.Vacated() {
+		verbs = append(verbs, wire.Op_MOVE)
+		// Directories move at once, so that no order of ops can form a cycle.
+		if e.Kind != wire.Kind_DIRECTORY && !written {
+			settle = SettleAbsence
+		}
+	}
+	if written {
+		verbs = append(verbs, wire.Op_WRITE)
+	} else if e.AttributesUnsent && e.Unsent == nil {
+		verbs = append(verbs, wire.Op_SET_ATTRIBUTES)
+	}
+	return verbs, settle
+}
+
+var temporary = regexp.MustCompile(`(?i)^[.~#]|(^|[^a-z])(tmp|temp[^a-z])|[.](temp|new|lock|part|partial|crdownload)$|[~@]$|^sed[a-z0-9]{6}$`)
+
+// Temporary guesses whether a new file is about to be renamed. A wrong guess
+// costs either a short delay or a needless revision, never a wrong result.
+func Temporary(name string) bool { return temporary.MatchString(name) }
+
+// Suffixed puts a note before a name's extension, and shortens the rest to fit.
+func Suffixed(name, note string) string {
+	extension := path.Ext(name)
+	if extension == name || len(extension) > 32 {
+		extension = ""
+	}
+	stem, suffix := name[:len(name)-len(extension)], " ("+note+")"+extension
+	for len(stem)+len(suffix) > wire.MaxNameBytes && stem != "" {
+		_, size := utf8.DecodeLastRuneInString(stem)
+		stem = stem[:len(stem)-size]
+	}
+	return stem + suffix
+}
