@@ -199,14 +199,14 @@ func (c *Core) freePlace(f *folder, place *wire.Place) *wire.Place {
 
 func (c *Core) beginWork(n *node, p Process, h *handle, draft *content.Draft, attributes *wire.Attributes) {
 	w := &work{Draft: &entry.Draft{Id: uint64(draft.ID()), Attributes: attributes, Op: c.newOpID()}, draft: draft, ctime: c.now()}
-	n.work, n.author = w, cmp.Or(p, h.opener)
+	n.work, p = w, cmp.Or(p, h.opener)
 	c.working[n] = struct{}{}
 	if e := c.entryOf(n); e != nil {
 		// An append builds on what is there, whatever its writer once read.
 		if h.flags&os.O_APPEND != 0 {
-			c.noteView(n.author, e.key)
+			c.noteView(p, e.key)
 		}
-		w.Parent = c.parentFor(e, w.Op, 0, n.author)
+		w.Parent = c.parentFor(e, w.Op, 0, p)
 	}
 }
 

@@ -41,7 +41,7 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash) ([]
 	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
 		return nil, errRebuilding
 	}
-	request, size := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:]}, wire.BlockSize
+	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:]}
 	if s, ok := ctx.Value(sourcesKey{}).(*sources); ok {
 		for _, donor := range s.donors {
 			if data, ok := readBlock(c.ctx, donor, hash); ok {
@@ -49,13 +49,13 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash) ([]
 			}
 		}
 		if i := indexOfBlock(s.want, hash); i >= 0 {
-			size = s.want.BlockLength(i)
+			request.Size = uint32(s.want.BlockLength(i))
 		}
 	}
 	if ctx.Value(noFetchKey{}) != nil {
 		return nil, errNoFetch
 	}
-	block, err := c.cfg.Remote.Block(ctx, request, size)
+	block, err := c.cfg.Remote.Block(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs
 	e := c.arrive(parent, place, wire.Kind_FILE)
 	c.reviewJournal(e)
 	n := c.nodeOf(e)
-	n.born = c.viewClock
+	c.births.Add(n.inode, birth{c.viewClock, p})
 	number, h := c.addHandle(p, n, flags)
 	c.beginWork(n, p, h, draft, c.newAttributes(mode))
 	n.work.noteWriter(p, h)

@@ -26,9 +26,7 @@ type node struct {
 	work    *work
 	orphan  *orphan // Set once it has no name.
 
-	author   Process // Who last began a draft of it.
-	born     uint64  // The views' clock when it was created here, or zero.
-	database bool    // It was seen to start with SQLite's header.
+	database bool // It was seen to start with SQLite's header.
 
 	// writing is shared by writes and held alone to end a draft. It is taken before the core's lock.
 	writing sync.RWMutex

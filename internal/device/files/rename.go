@@ -105,17 +105,17 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.publish(e, false)
 		return
 	}
-	n := c.nodeOf(e)
-	defer c.letGo(n)
+	born, _ := c.births.Get(e.inode())
 	e.Place, heir.Place = nil, place
 	c.save(e)
 	c.transfer(e, heir)
 	c.reviewJournal(heir)
 	switch {
 	case heir.Draft != nil:
-		n.work.Parent = c.parentFor(heir, n.work.Op, n.born, p, n.author)
+		n := c.nodeOf(heir)
+		n.work.Parent = c.parentFor(heir, n.work.Op, born.clock, p, born.author)
 		c.saveWork(n)
 	case heir.Unsent != nil:
-		heir.setStaleParent(c.parentFor(heir, heir.Unsent.Op, n.born, p, n.author))
+		heir.setStaleParent(c.parentFor(heir, heir.Unsent.Op, born.clock, p, born.author))
 	}
 }

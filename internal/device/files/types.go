@@ -31,7 +31,7 @@ type Config struct {
 // quickly when the device is offline.
 type Remote interface {
 	// Block returns a block as the gateway sent it. The core checks its hash.
-	Block(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error)
+	Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error)
 	Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error)
 	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
 }

@@ -3,6 +3,8 @@ package files
 import (
 	"bytes"
 	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
@@ -10,6 +12,7 @@ const (
 	// editor has far fewer open; a search through a whole folder saves none.
 	maxViews    = 16384
 	maxSwitches = 4096
+	maxBirths   = 1024
 )
 
 // views remember which revision each process started from, so that an editor
@@ -21,6 +24,7 @@ type views struct {
 	viewClock uint64 // Counts remote replacements, from one.
 	switches  []contentSwitch
 	promised  map[key]promisedView
+	births    *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
 
 type viewer struct {
@@ -31,6 +35,12 @@ type viewer struct {
 	stamped bool
 }
 
+// birth is when, by the views' clock, and by whom a file was created here.
+type birth struct {
+	clock  uint64
+	author Process
+}
+
 // contentSwitch is a remote revision taking a name.
 type contentSwitch struct {
 	key
@@ -39,7 +49,8 @@ type contentSwitch struct {
 }
 
 func newViews() views {
-	return views{viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, pruneAt: 256, viewClock: 1}
+	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
+	return views{viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
 }
 
 // noteView records that a process has read or saved what an entry shows.

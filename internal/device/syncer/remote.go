@@ -12,7 +12,8 @@ import (
 )
 
 // Block implements files.Remote.
-func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
+func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	size := wire.BlockSize
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
 		block, err := s.link.Get(ctx, request, size)
 		if err != nil {
