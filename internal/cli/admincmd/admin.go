@@ -21,7 +21,7 @@ const answerTimeout = 30 * time.Second
 // Command returns "vouch admin" and everything under it.
 func Command() *cobra.Command {
 	cmd := group("admin", "Administer a cluster",
-		group("cluster", "Create a cluster, or see how it is doing", initCommand(), statusCommand()),
+		group("cluster", "Create a cluster, or see how it is doing", initCommand(), statusCommand(), recoverCommand()),
 		group("server", "Add, drain and remove servers", serverCommands()...),
 		group("folder", "Create and list folders", folderCommands()...),
 		group("member", "Say who may read and write a folder", memberCommands()...),

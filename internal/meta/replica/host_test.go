@@ -167,6 +167,35 @@ func TestTwoServersGoOnWithoutTheThirdWhenOverridden(t *testing.T) {
 	c.verify(0, 1)
 }
 
+// m0 and m1 commit alone. Then m0 is given up on, and m1's disk is lost.
+func TestAServerLeftOutOfAnOverrideForgetsWhatOnlyItHad(t *testing.T) {
+	for _, afterwards := range []int{2, 200} {
+		t.Run(fmt.Sprint(afterwards, " commits later"), func(t *testing.T) {
+			c := running(t, 3, 1, 0)
+			c.servers[2].stop()
+			c.commitMany(50, 64)
+			c.verify(0)
+			c.stopAll()
+			clear(c.acked)
+			require.NoError(t, os.RemoveAll(c.servers[1].cfg.Dir))
+			c.start(1, 2)
+			for i := 1; i <= 2; i++ {
+				c.awaitProblem(i, "until it hears from m0;")
+				_, err := c.host(i).Override()
+				require.NoError(t, err)
+			}
+			c.commitMany(afterwards, 64)
+			c.start(0)
+			c.verify(0, 1, 2)
+			require.NoError(t, c.host(0).View(0, func(state replica.Reader) error {
+				count, err := readNumber(state, countKey)
+				require.EqualValues(t, afterwards, count)
+				return err
+			}))
+		})
+	}
+}
+
 func TestGroupsMoveToOtherServersAndBackUnderLoad(t *testing.T) {
 	c := running(t, 6, 3, 1<<10)
 	stop := c.load()

@@ -186,11 +186,18 @@ func (r *Replica) retire(f finding) {
 		return c.Index > f.members.Index && c.Term >= f.floor.Term && isMember(c.RaftMembers, r.Self)
 	})
 	r.caller = ""
-	if r.log.members == nil && r.raft == nil || readmitted || r.busy() || r.leading {
+	if (r.log.members != nil || r.raft != nil) && !readmitted {
+		r.erase(f.members)
+	}
+}
+
+// erase makes the replica start again from nothing, unless it is busy.
+func (r *Replica) erase(removedBy *wire.RaftMembers) {
+	if r.Flush(); r.busy() || r.leading {
 		return
 	}
 	r.write.Erase, r.write.Drop = true, []Span{wholeLog}
-	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: f.members}, true
+	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: removedBy}, true
 	r.log.reset(Position{}, nil)
 	r.raft, r.leader, r.state, r.replicated = nil, raft.None, raft.StateFollower, 0
 	r.closeGate()
@@ -210,6 +217,29 @@ func (r *Replica) Override() bool {
 		r.overrideAt = r.ticks + overrideTicks
 	}
 	return held
+}
+
+// contradicts reports whether a leader's log, in which an entry stands at the
+// given position, must lack something that this replica holds as committed.
+// That follows an Override that left this replica out.
+func (r *Replica) contradicts(at Position) bool {
+	if at.Index > r.record.Commit {
+		return false
+	}
+	newest, _ := r.log.Term(r.record.Commit) // The commit index is within the log.
+	return at.Term > newest || at.Index >= r.log.start().Index && !r.log.has(at)
+}
+
+func (r *Replica) contradictedBy(m *pb.Message) bool {
+	switch {
+	case m.GetTerm() < r.record.Term:
+		return false
+	case m.GetType() == pb.MsgSnap:
+		return r.contradicts(Position{m.Snapshot.Metadata.GetTerm(), m.Snapshot.Metadata.GetIndex()})
+	default:
+		return m.GetType() == pb.MsgApp && (r.contradicts(Position{m.GetLogTerm(), m.GetIndex()}) ||
+			slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return r.contradicts(PositionOf(e)) }))
+	}
 }
 
 // gateProblem says why the gate holds the replica back.

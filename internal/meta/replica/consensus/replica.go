@@ -175,7 +175,9 @@ var peerMessages = []pb.MessageType{
 }
 
 func (r *Replica) step(m *pb.Message) {
-	if !r.belowFloor(m) {
+	if r.contradictedBy(m) {
+		r.erase(nil)
+	} else if !r.belowFloor(m) {
 		r.timeMessage(m)
 		_ = r.raft.Step(m) // Fails only for a reply from someone no longer a member.
 	}

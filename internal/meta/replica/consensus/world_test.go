@@ -280,6 +280,7 @@ func (n *node) onDisk(do func()) {
 func (n *node) store(d *image, w *consensus.Write) {
 	if w.Erase {
 		n.seen["erasures"]++
+		n.insist(w.Record.RemovedBy != nil, "a committed entry was lost: %s holds one that its leader lacks", n.name)
 		d.Applied, d.Members, d.state = consensus.Position{}, nil, 0
 	}
 	d.log = maps.Collect(maps.All(d.log))
