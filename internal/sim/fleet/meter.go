@@ -50,14 +50,13 @@ func (m *meter) beforeDevices() {
 	m.each(func(w *watched, _ float64, resident int64) { w.EmptyBytes = resident })
 }
 
-// begin notes memory with every device connected but idle, and starts counting CPU.
-func (m *meter) begin() {
-	m.each(func(w *watched, _ float64, resident int64) { w.IdleBytes = resident })
-}
+// begin starts counting CPU.
+func (m *meter) begin() { m.each(func(*watched, float64, int64) {}) }
 
 func (m *meter) sample() {
 	m.each(func(w *watched, cpuSeconds float64, resident int64) {
 		w.CPUSeconds, w.PeakBytes = w.CPUSeconds+max(cpuSeconds-w.lastCPU, 0), max(w.PeakBytes, resident)
+		w.LastBytes = resident
 	})
 }
 

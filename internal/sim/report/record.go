@@ -34,8 +34,8 @@ type Usage struct {
 	Role       string
 	CPUSeconds float64
 	EmptyBytes int64 // Before any device connected.
-	IdleBytes  int64 // With all connected, before any save.
 	PeakBytes  int64
+	LastBytes  int64 // At the end of the run.
 }
 
 // Machine is how busy one machine was during the run, from 0 to 1.

@@ -84,7 +84,7 @@ type Role struct {
 	BusiestCores float64 `json:"busiest_cores"`
 	CPUPerCommit float64 `json:"cpu_us_per_commit"`
 	EmptyBytes   int64   `json:"empty_bytes"`
-	IdleBytes    int64   `json:"idle_bytes"`
+	LastBytes    int64   `json:"last_bytes"`
 	PeakBytes    int64   `json:"peak_bytes"`
 }
 
@@ -248,7 +248,7 @@ func (r *Report) addUsage(records []*Record) {
 			roles[usage.Role] = Role{
 				Name: usage.Role, Processes: role.Processes + 1, Cores: role.Cores + cores, BusiestCores: max(role.BusiestCores, cores),
 				CPUPerCommit: (role.Cores + cores) * 1e6 / max(r.CommitsPerS, 1),
-				EmptyBytes:   role.EmptyBytes + usage.EmptyBytes, IdleBytes: role.IdleBytes + usage.IdleBytes, PeakBytes: role.PeakBytes + usage.PeakBytes,
+				EmptyBytes:   role.EmptyBytes + usage.EmptyBytes, LastBytes: role.LastBytes + usage.LastBytes, PeakBytes: role.PeakBytes + usage.PeakBytes,
 			}
 		}
 		if m := record.Machine; m != nil {

@@ -40,10 +40,10 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	row("of which, starting late", r.Lag)
 
-	line("\nRole\tprocesses\tcores\tbusiest\tµs/commit\tidle memory\tpeak memory")
+	line("\nRole\tprocesses\tcores\tbusiest\tµs/commit\tmemory at the end\tpeak memory")
 	for _, role := range r.Roles {
 		line("%s\t%d\t%.2f\t%.2f\t%.0f\t%s\t%s", role.Name, role.Processes, role.Cores, role.BusiestCores, role.CPUPerCommit,
-			humanize.IBytes(uint64(role.IdleBytes)), humanize.IBytes(uint64(role.PeakBytes)))
+			humanize.IBytes(uint64(role.LastBytes)), humanize.IBytes(uint64(role.PeakBytes)))
 	}
 	line("\nMachines\tcount\tcores\tbusy\tbusiest")
 	for _, m := range r.Machines {

@@ -238,11 +238,12 @@ func (d *Device) startOver(m *membership) {
 // fetchContent downloads the blocks in which a revision differs from what the device had.
 func (d *Device) fetchContent(ctx context.Context, f *Folder, r *wire.Revision, had *wire.Content, carried []*wire.Block) error {
 	hashes, olds := wire.SplitHashes(r.Content.GetHashes()), wire.SplitHashes(had.GetHashes())
+	editedInPlace := len(olds) > 1 && slices.ContainsFunc(hashes, func(h wire.Hash) bool { return h == olds[0] || h == olds[1] })
 	fetch := func(i int) error {
 		want := link.Want{Folder: f.ID, Hash: hashes[i], Size: r.Content.BlockLength(i), Carried: carried, ReadBase: d.readBase}
 		if i < len(olds) && olds[i] == hashes[i] {
 			return nil
-		} else if i < len(olds) && d.Blocks.get(olds[i]) != nil {
+		} else if editedInPlace && i < len(olds) && d.Blocks.get(olds[i]) != nil {
 			want.Base = olds[i]
 		}
 		data, err := d.link.Fetch(ctx, want)
