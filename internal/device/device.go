@@ -64,7 +64,6 @@ type Device struct {
 	log         *slog.Logger
 	credentials *identity.Credentials
 	core        *files.Core
-	quarantine  *quarantine.Store
 	syncer      *syncer.Syncer
 	mount       *mount.Mount // Nil if unmounted.
 	hidden      string       // A name beneath the mount point.
@@ -176,7 +175,6 @@ func (d *Device) openCore(cfg Config) (err error) {
 		return fmt.Errorf("open %s: %w", d.state, err)
 	}
 	d.closers = append(d.closers, d.core.Close)
-	d.quarantine = quarantine.New(coreConfig.Disk, d.clock, cfg.Random)
 	return nil
 }
 
@@ -210,7 +208,7 @@ func (d *Device) Name() string { return d.credentials.Peer().Name }
 func (d *Device) Core() *files.Core { return d.core }
 
 // Quarantine returns what the device has set aside.
-func (d *Device) Quarantine() *quarantine.Store { return d.quarantine }
+func (d *Device) Quarantine() *quarantine.Store { return d.core.Quarantine() }
 
 // Pause disconnects from the servers until Resume or a restart.
 func (d *Device) Pause() { d.syncer.Pause() }

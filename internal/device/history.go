@@ -76,18 +76,18 @@ func (d *Device) Log(ctx context.Context, path string) ([]Version, error) {
 
 func versionsOf(history *wire.HistoryReply, at location, info files.FileInfo) []Version {
 	versions := make([]Version, len(history.Revisions))
-	latest := map[uint64]*wire.Revision{}
+	latest, pastShown := map[uint64]*wire.Revision{}, false
 	for i, r := range history.Revisions {
 		versions[i] = Version{
 			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device,
 			Size: r.Content.GetSize(), Time: time.Unix(0, r.TimeNs), Path: at.pathOf(at.rest),
 			Change: changeOf(latest[r.File], r), Deleted: r.Deleted,
-			Coming: info.Coming != nil && r.File == info.File && r.Seq > info.Shown.GetSeq(),
+			Coming: info.Coming != nil && r.File == info.File && (pastShown || r.Seq >= info.Coming.Seq),
 		}
 		if i < len(history.Paths) {
 			versions[i].Path = at.pathOf(history.Paths[i])
 		}
-		latest[r.File] = r
+		latest[r.File], pastShown = r, pastShown || bytes.Equal(r.Id, info.Shown.GetId())
 	}
 	return versions
 }

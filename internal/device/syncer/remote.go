@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // Block implements files.Remote.
 func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	size := wire.BlockSize
+	size := cmp.Or(int(request.Size), wire.BlockSize)
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
 		block, err := s.link.Get(ctx, request, size)
 		if err != nil {
