@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -15,6 +16,7 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
+	cacheSlots        = 16 << 10 // 4 MiB.
 	eventBytes        = 1 << 20
 )
 
@@ -22,6 +24,7 @@ const (
 type shardMachine struct {
 	server *Server
 	id     uint32
+	cache  *kv.Cache
 
 	mu        sync.Mutex
 	epoch     uint64
@@ -35,7 +38,7 @@ func (s *Server) openShard(id uint32, r replica.Reader) (replica.Machine, error)
 	if err != nil {
 		return nil, err
 	}
-	m := &shardMachine{server: s, id: id, epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
+	m := &shardMachine{server: s, id: id, cache: folder.NewCache(cacheSlots), epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m
@@ -71,7 +74,7 @@ func (m *shardMachine) Apply(tx replica.Tx, _ uint64, encoded []byte) (any, erro
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
-	return folder.Apply(tx, &command)
+	return folder.Apply(m.cache.Over(tx), &command)
 }
 
 func (m *shardMachine) Applied(results []any) {

@@ -35,8 +35,8 @@ func (p *processes) kill() {
 }
 
 // usage adds up CPU time, user and system, and resident memory.
-func (p processes) usage() (cpu time.Duration, resident int) {
-	for _, cmd := range p {
+func (p *processes) usage() (cpu time.Duration, resident int) {
+	for _, cmd := range *p {
 		process, err := procfs.NewProc(cmd.Process.Pid)
 		if err != nil {
 			continue // A server that died fails the load instead.

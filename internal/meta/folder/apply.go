@@ -41,9 +41,10 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.expire(command.TimeNs)
 	case command.ForgetReleased != 0:
 		s.forgetReleased(command.ForgetReleased)
-	default:
+	case s.State.Format == Format: // Commits leave it as it is.
 		return s.Result, nil
 	}
+	s.State.Format = Format
 	kv.Save(tx, kv.Table(shardTag), s.State)
 	return s.Result, nil
 }
@@ -61,7 +62,8 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		return reply
 	}
 	w := &writer{view: v, tx: s.tx, folder: v.state(), period: s.State.Period, device: commit.Device, timeNs: timeNs}
-	for _, op := range commit.Ops {
+	for i, op := range commit.Ops {
+		w.opsLeft = len(commit.Ops) - 1 - i
 		reply.Outcomes = append(reply.Outcomes, w.run(op))
 	}
 	s.Commits = append(s.Commits, w.finish()...)
@@ -101,6 +103,7 @@ type writer struct {
 	device string
 	timeNs int64
 
+	opsLeft   int
 	last      *wire.LogEntry
 	parts     []*wire.FolderCommit
 	partBytes int
@@ -192,26 +195,33 @@ func (v view) placeKey(r *wire.Revision) kv.Key {
 	return v.nameKey(r.Place)
 }
 
-// log stores an entry. Most commits have one op, so an entry is first stored
-// as the end of its commit, and stored again only if another follows.
+// log stores an entry, guessing that each op adds one so as to store it once.
 func (w *writer) log(entry *wire.LogEntry) {
 	size := entry.Revision.SizeVT()
-	if w.last == nil || w.partBytes+size > splitBytes {
+	joins := w.last != nil && w.partBytes+size <= splitBytes
+	w.correctLast(joins)
+	if !joins {
 		w.parts, w.partBytes = append(w.parts, &wire.FolderCommit{Folder: w.id}), 0
-	} else {
-		w.last.Continues = true
-		kv.Save(w.tx, w.logKey(w.last.Revision.Seq), w.last)
 	}
+	entry.Continues = w.opsLeft > 0
 	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
 	part := w.parts[len(w.parts)-1]
 	part.Revisions = append(part.Revisions, entry.Revision)
 	w.last, w.partBytes = entry, w.partBytes+size
 }
 
+func (w *writer) correctLast(continues bool) {
+	if w.last != nil && w.last.Continues != continues {
+		w.last.Continues = continues
+		kv.Save(w.tx, w.logKey(w.last.Revision.Seq), w.last)
+	}
+}
+
 func (w *writer) finish() []*wire.FolderCommit {
 	if w.last == nil {
 		return nil
 	}
+	w.correctLast(false)
 	if w.folder.Period != w.period {
 		w.folder.Period = w.period
 		w.tx.Set(w.queueKey(), present)

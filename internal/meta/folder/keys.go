@@ -43,6 +43,12 @@ const (
 	releasedTag = 'r'
 )
 
+// NewCache returns a cache of the keys that one commit writes and the next is
+// likely to read. The other tables are mostly asked about keys that are absent.
+func NewCache(slots int) *kv.Cache {
+	return kv.NewCache(slots, string([]byte{shardTag, folderTag, nodeTag, logTag}))
+}
+
 // present is the value of a key that only has to exist.
 var present = []byte{1}
 
@@ -156,7 +162,7 @@ func State(r kv.Reader) (_ *wire.ShardState, err error) {
 func shardState(r kv.Reader) *wire.ShardState {
 	state := kv.Load[wire.ShardState](r, kv.Table(shardTag))
 	if state == nil {
-		return &wire.ShardState{Format: Format, Epoch: 1, Period: 1, DatedPeriod: 1}
+		return &wire.ShardState{Epoch: 1, Period: 1, DatedPeriod: 1}
 	}
 	if state.Format != Format {
 		kv.Fail("the shard is stored in format %d, and this build reads format %d", state.Format, Format)

@@ -105,22 +105,18 @@ func replay(want, before, after *wire.Revision) *wire.Revision {
 
 // lastSweep undoes the latest run of deletions at or below a path.
 func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
-	found, err := v.lookup(top)
-	if err != nil {
+	if _, err := v.lookup(top); err != nil {
 		return nil, err
 	}
+	names := newPaths(v.head)
 	var graves []*wire.Revision
-	if len(top) == 0 {
-		graves = v.gravesBelow(wire.RootDirectory)
-	}
-	for _, r := range found {
-		if r.Deleted {
+	for _, file := range v.numbers(v.table(graveTag)) {
+		if r := v.head(file); within(names.of(r), top) {
 			graves = append(graves, r)
 		}
-		graves = append(graves, v.gravesBelow(r.File)...)
 	}
 	slices.SortFunc(graves, func(a, b *wire.Revision) int { return cmp.Compare(b.Seq, a.Seq) })
-	changes, names, taken := map[uint64]*change{}, newPaths(v.head), map[string]bool{}
+	changes, taken := map[uint64]*change{}, map[string]bool{}
 	expired := v.state().Expired.Seq
 	for i, r := range graves {
 		if r.Seq <= expired || i > 0 && graves[i-1].TimeNs-r.TimeNs > int64(sweepGap) {
@@ -132,22 +128,6 @@ func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
 		}
 	}
 	return changes, nil
-}
-
-func (v view) gravesBelow(directory uint64) (graves []*wire.Revision) {
-	for _, file := range v.numbers(v.table(graveTag).Number(directory)) {
-		r := v.head(file)
-		if graves = append(graves, r); isDirectory(r) {
-			graves = append(graves, v.gravesBelow(file)...)
-		}
-	}
-	v.children(directory, func(file uint64) bool {
-		if _, node := v.node(file); node.IsDirectory {
-			graves = append(graves, v.gravesBelow(file)...)
-		}
-		return true
-	})
-	return graves
 }
 
 // inOrder lists the changes that pass keep, by their present path.
