@@ -99,9 +99,9 @@ func (g *growth) grow(ctx context.Context, revisions int) error {
 // settle waits out the compactions that a bulk load leaves behind.
 func (g *growth) settle(ctx context.Context) error {
 	for {
-		before, _ := g.usage()
+		before := g.usage().cpu
 		time.Sleep(2 * time.Second)
-		if after, _ := g.usage(); after-before < 400*time.Millisecond || ctx.Err() != nil {
+		if g.usage().cpu-before < 400*time.Millisecond || ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

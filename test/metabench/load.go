@@ -74,7 +74,7 @@ func (t *traffic) end(s save) {
 // store is a system under test.
 type store interface {
 	save(context.Context, save) error
-	usage() (cpu time.Duration, resident int)
+	usage() usage
 }
 
 type measurement struct {
@@ -94,7 +94,7 @@ func (m measurement) String() string {
 // measure offers rate saves a second, timing each from when it was due. At a
 // rate of zero, every client saves again as soon as it has an answer.
 func measure(ctx context.Context, s store, t *traffic, rate int, length time.Duration) (measurement, error) {
-	cpuBefore, _ := s.usage()
+	before := s.usage()
 	start, latencies := time.Now(), make([][]time.Duration, clients)
 	calls, ctx := errgroup.WithContext(ctx)
 	for client := range clients {
@@ -119,9 +119,9 @@ func measure(ctx context.Context, s store, t *traffic, rate int, length time.Dur
 		return measurement{}, err
 	}
 	took := time.Since(start)
-	cpu, resident := s.usage()
+	after := s.usage()
 	all := slices.Concat(latencies...)
 	slices.Sort(all)
 	n := len(all)
-	return measurement{n, float64(n) / took.Seconds(), all[n/2], all[n*99/100], all[n-1], (cpu - cpuBefore) / time.Duration(n), resident}, nil
+	return measurement{n, float64(n) / took.Seconds(), all[n/2], all[n*99/100], all[n-1], (after.cpu - before.cpu) / time.Duration(n), after.resident}, nil
 }

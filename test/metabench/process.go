@@ -34,19 +34,23 @@ func (p *processes) kill() {
 	*p = nil
 }
 
-// usage adds up CPU time, user and system, and resident memory.
-func (p *processes) usage() (cpu time.Duration, resident int) {
-	for _, cmd := range *p {
+type usage struct {
+	cpu      time.Duration // User and system.
+	resident int
+}
+
+func (p processes) usage() (total usage) {
+	for _, cmd := range p {
 		process, err := procfs.NewProc(cmd.Process.Pid)
 		if err != nil {
 			continue // A server that died fails the load instead.
 		}
 		if stat, err := process.Stat(); err == nil {
-			cpu += time.Duration(stat.CPUTime() * float64(time.Second))
-			resident += stat.ResidentMemory()
+			total.cpu += time.Duration(stat.CPUTime() * float64(time.Second))
+			total.resident += stat.ResidentMemory()
 		}
 	}
-	return cpu, resident
+	return total
 }
 
 func freeAddresses(n int) ([]string, error) {
