@@ -1,10 +1,7 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 
 	"vouch/internal/identity"
 )
@@ -31,17 +28,3 @@ func LocalPlan(metas, blocks, gateways int) (Plan, error) {
 	return plan, nil
 }
 
-// FreeAddresses finds unused loopback ports. They lie below the range that the
-// kernel gives to outgoing connections, so a restarting server finds its own free.
-func FreeAddresses(count int) (addresses []string, _ error) {
-	const first, last = 10000, 32767
-	for _, offset := range rand.Perm(last - first) {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+offset)); err == nil {
-			defer listener.Close()
-			if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
-				return addresses, nil
-			}
-		}
-	}
-	return nil, errors.New("there are too few free ports on loopback")
-}

@@ -87,7 +87,7 @@ func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
 	}
 	after, _ := strconv.ParseUint(r.FormValue("after"), 10, 64) // Anything else starts at the beginning.
 	path := r.FormValue("path")
-	table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after})
+	table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after, WithConflictCopies: true})
 	table.Folder = folder.Name
 	return view{"Path": path, "Table": table}, err
 }

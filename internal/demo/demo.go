@@ -140,6 +140,7 @@ func (d *Demo) startServers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		cluster.KeepAddress(settings.Listen)
 		process, err := d.start(name, "server", "--config", path)
 		if err != nil {
 			return err
