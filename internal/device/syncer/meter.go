@@ -10,42 +10,46 @@ import (
 	"vouch/internal/wire"
 )
 
-// slice is how many bytes wait at a time, so that a new limit applies promptly.
+// slice is how many bytes wait at a time, so that transfers take turns.
 const slice = 64 << 10
 
-// meter counts the content that moves one way, and paces it. Small saves queue
-// apart from large transfers, which make up for what the small ones used.
+// meter counts the content that moves one way, and paces it.
 type meter struct {
-	total        atomic.Int64
-	small, large *rate.Limiter
+	total atomic.Int64
+	limit atomic.Pointer[limit] // Nil if there is none.
 }
 
-func newMeter() *meter {
-	return &meter{small: rate.NewLimiter(rate.Inf, slice), large: rate.NewLimiter(rate.Inf, slice)}
+// limit queues small saves apart from large transfers, which make up for what the small ones used.
+type limit struct {
+	small, large *rate.Limiter
+	replaced     chan struct{}
 }
 
 func (m *meter) setLimit(bytesPerSecond uint64) {
-	limit := rate.Limit(bytesPerSecond)
-	if bytesPerSecond == 0 {
-		limit = rate.Inf
+	var next *limit
+	if perSecond := rate.Limit(bytesPerSecond); perSecond > 0 {
+		next = &limit{rate.NewLimiter(perSecond, slice), rate.NewLimiter(perSecond, slice), make(chan struct{})}
 	}
-	m.small.SetLimit(limit)
-	m.large.SetLimit(limit)
+	if previous := m.limit.Swap(next); previous != nil {
+		close(previous.replaced)
+	}
 }
 
 // pass returns once the limit has room for this many bytes.
 func (m *meter) pass(ctx context.Context, bytes int, small bool) error {
-	queue := m.large
-	if small {
-		queue = m.small
-	}
 	for ; bytes > 0; bytes -= slice {
 		n := min(bytes, slice)
-		if err := queue.WaitN(ctx, n); err != nil {
-			return err
-		}
-		if small {
-			m.large.ReserveN(time.Now(), n)
+		if l := m.limit.Load(); l != nil {
+			turn := l.large.ReserveN(time.Now(), n)
+			if small {
+				turn = l.small.ReserveN(time.Now(), n)
+			}
+			select {
+			case <-time.After(turn.Delay()):
+			case <-l.replaced:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		m.total.Add(int64(n))
 	}

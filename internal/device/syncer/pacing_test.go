@@ -16,7 +16,7 @@ import (
 func TestSmallSavesOvertakeLargeOnesWithinTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 1 << 20
-		m, start := newMeter(), time.Now()
+		m, start := new(meter), time.Now()
 		m.setLimit(perSecond)
 		var large sync.WaitGroup
 		for range 8 {

@@ -44,6 +44,9 @@ func (s *Syncer) commit(ctx context.Context, request *wire.CommitRequest) (*wire
 }
 
 func compressed(block *wire.Block) *wire.Block {
+	if block.Compressed {
+		return block
+	}
 	outgoing := blockcodec.Encode(wire.Hash(block.Hash), block.Data)
 	outgoing.Patch = block.Patch
 	return outgoing

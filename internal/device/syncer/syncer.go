@@ -32,7 +32,7 @@ type Syncer struct {
 	cfg      Config
 	link     *link.Client
 	core     *files.Core
-	up, down *meter
+	up, down meter
 	putSlots chan struct{}
 	reach    *reach
 	welcomed chan struct{} // Closed once the device has been told its folders.
@@ -64,7 +64,7 @@ type task struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	s := &Syncer{
-		cfg: cfg, up: newMeter(), down: newMeter(), reach: newReach(),
+		cfg: cfg, reach: newReach(),
 		putSlots:  make(chan struct{}, parallelPuts),
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
