@@ -31,13 +31,9 @@ func (v *Version) repair(ctx context.Context, block int) ([]byte, error) {
 	var good []byte
 	var err error
 	done := make(chan struct{})
-	// Readers share one fetch, so it must outlive any one of them.
 	started := s.spawn(v, func() {
 		defer close(done)
-		key := fmt.Sprint(v.body.id, block, v.content.BlockHash(block))
-		var shared any
-		shared, err, _ = s.repairs.Do(key, func() (any, error) { return v.fetchAndMend(block) })
-		good = shared.([]byte)
+		good, err = v.fetchOnce(ctx, block)
 	})
 	if !started {
 		return nil, fs.ErrClosed
@@ -50,11 +46,28 @@ func (v *Version) repair(ctx context.Context, block int) ([]byte, error) {
 	}
 }
 
-func (v *Version) fetchAndMend(block int) ([]byte, error) {
+// fetchOnce has readers share one fetch, which therefore outlives any one of them.
+func (v *Version) fetchOnce(ctx context.Context, block int) ([]byte, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(v.store.ctx, cancel)()
+	own := false
+	key := fmt.Sprint(v.body.id, block, v.content.BlockHash(block))
+	good, err, _ := v.store.repairs.Do(key, func() (any, error) {
+		own = true
+		return v.fetchAndMend(ctx, block)
+	})
+	if err != nil && !own { // The other reader's context may have forbidden what this one allows.
+		return v.fetchAndMend(ctx, block)
+	}
+	return good.([]byte), err
+}
+
+func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	name := v.currentName()
-	good, err := v.store.fetch(v.store.ctx, name, v.content, block)
+	good, err := v.store.fetch(ctx, name, v.content, block)
 	if err != nil {
-		good = v.rebuildEdit(name, block)
+		good = v.rebuildEdit(ctx, name, block)
 	}
 	if good == nil {
 		err = fmt.Errorf("%q, block %d: %w", name.Path, block, err)
@@ -85,7 +98,7 @@ func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, blo
 		return make([]byte, blockSize), nil
 	}
 	hash := content.BlockHash(block)
-	data, err := s.cfg.Fetch(ctx, name, hash)
+	data, err := s.cfg.Fetch(ctx, name, hash, content.BlockLength(block))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
@@ -97,7 +110,7 @@ func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, blo
 
 // rebuildEdit saves an edit that the servers have not seen from rot in pages
 // that it did not change, which the block it started from still has.
-func (v *Version) rebuildEdit(name Name, block int) []byte {
+func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) []byte {
 	sums, hash := v.blockSums(block), v.content.BlockHash(block)
 	if v.state.GetBase() == nil || sums == nil {
 		return nil
@@ -106,7 +119,7 @@ func (v *Version) rebuildEdit(name Name, block int) []byte {
 	if block >= blockCount(base) || base.BlockHash(block) == hash {
 		return nil
 	}
-	old, err := v.store.fetch(v.store.ctx, name, base, block)
+	old, err := v.store.fetch(ctx, name, base, block)
 	if err != nil {
 		return nil
 	}

@@ -75,7 +75,7 @@ func (r *rig) cutPower() {
 	r.boot()
 }
 
-func (r *rig) fetch(_ context.Context, _ Name, hash wire.Hash) ([]byte, error) {
+func (r *rig) fetch(_ context.Context, _ Name, hash wire.Hash, _ int) ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.offline || r.servers[hash] == nil {

@@ -31,7 +31,7 @@ type Config struct {
 	// Fetch gets a block from the servers, and fails promptly when offline. No
 	// byte is quarantined or overwritten until it succeeds, so a device whose
 	// index may be stale refuses here until it has caught up.
-	Fetch func(ctx context.Context, name Name, hash wire.Hash) ([]byte, error)
+	Fetch func(ctx context.Context, name Name, hash wire.Hash, size int) ([]byte, error)
 	// Damaged, if set, hears of damage to a version, repaired or not.
 	Damaged func(Damage)
 	// Hashed, if set, hears of each full block of a draft that is still being
@@ -74,7 +74,8 @@ type Recovered struct {
 	Name Name
 	Note []byte // As last set before the crash; after a power cut, at least as of the last sync.
 	// Version was sealed or downloaded, and its bytes reached the disk.
-	Version *Version
+	Version  *Version
+	Download bool
 	// Draft is unfinished: all that was written if the record vouches for it,
 	// or else what it held at its last Sync. Unfinished downloads are dropped.
 	Draft  *Draft

@@ -56,6 +56,7 @@ type Core struct {
 	mirror
 	health
 	space
+	auditor
 }
 
 // Open recovers what was in flight and starts the background work. It needs no network.
@@ -85,6 +86,7 @@ func Open(cfg Config) (*Core, error) {
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)
 	c.background.Go(c.scrubLoop)
+	c.background.Go(c.spaceLoop)
 	return c, nil
 }
 

@@ -37,19 +37,16 @@ func indexOfBlock(c *wire.Content, hash wire.Hash) int {
 }
 
 // fetch gets a block for the content store, which calls it with the core unlocked.
-func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash) ([]byte, error) {
+func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
 	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
 		return nil, errRebuilding
 	}
-	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:]}
+	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
 	if s, ok := ctx.Value(sourcesKey{}).(*sources); ok {
 		for _, donor := range s.donors {
 			if data, ok := readBlock(c.ctx, donor, hash); ok {
 				return data, nil
 			}
-		}
-		if i := indexOfBlock(s.want, hash); i >= 0 {
-			request.Size = uint32(s.want.BlockLength(i))
 		}
 	}
 	if ctx.Value(noFetchKey{}) != nil {

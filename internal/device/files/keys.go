@@ -29,6 +29,9 @@ const (
 	garbageTable   table = 'g' // body: nothing uses it
 	asideTable     table = 'a' // draft → entry.Aside
 	storedTable    table = 't' // → bytes of content on this disk
+	scrubTable     table = 'p' // → when the last background scrub ended; folder → the last file that this one checked
+	cachedTable    table = 'r' // folder, file: kept on demand, and reads may have fetched parts of it
+	starvedTable   table = 'v' // Set while some file is on demand only for lack of room.
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt.
 )
 

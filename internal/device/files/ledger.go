@@ -249,6 +249,7 @@ func (c *Core) isShared(body uint64) bool { return c.index.Get(sharedTable.key(b
 
 func (c *Core) countBodies() {
 	for body, uses := range c.bodies {
+		delete(c.leftovers, body)
 		if uses.before == uses.after {
 			continue
 		}

@@ -10,32 +10,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// reserveBytes of the disk are left for people's own saves and for the index.
-const reserveBytes = 4 << 20
-
-// space decides which files have their bytes on this disk.
-type space struct {
-	budget        int64
-	storedBytes   int64
-	recordedBytes int64
-}
-
-func newSpace(budget int64) space { return space{budget: budget} }
-
-func storedBytes(e *entry.Entry) int64 {
-	if e.Saved.GetPartial() {
-		return 0
-	}
-	return int64(e.Saved.GetContent().GetSize())
-}
-
-func (c *Core) recordSpace() {
-	if c.storedBytes != c.recordedBytes {
-		c.recordedBytes = c.storedBytes
-		c.index.Put(storedTable.key(), encodeCount(uint64(c.storedBytes)))
-	}
-}
-
 // keepOf returns the choice made for an entry, or for the nearest directory above it.
 func (c *Core) keepOf(e *file) entry.Keep {
 	for depth := 0; e != nil && depth <= wire.MaxDepth; depth++ {
@@ -47,15 +21,157 @@ func (c *Core) keepOf(e *file) entry.Keep {
 	return entry.Keep_INHERIT
 }
 
-// onDemand reports whether a remote revision should be shown at once, without its bytes.
-func (c *Core) onDemand(e *file) bool {
-	keep, size := c.keepOf(e), int64(e.Remote.Content.GetSize())
-	return size > 0 && keep != entry.Keep_PINNED &&
-		(keep == entry.Keep_ON_DEMAND || c.budget > 0 && c.storedBytes-storedBytes(e.Entry)+size > c.budget)
+// choose sets what is kept at a path, in place of those choices beneath it that overrides picks.
+func (c *Core) choose(path string, keep entry.Keep, overrides func(entry.Keep) bool, visit func(*file)) error {
+	var top key
+	var err error
+	c.locked(func() {
+		var e *file
+		if e, err = c.find(path); err != nil {
+			return
+		}
+		if keep == entry.Keep_ON_DEMAND && c.keepOf(e) == entry.Keep_PINNED {
+			err = errors.New("it is pinned: run `vouch unpin` first")
+			return
+		}
+		if top = e.key; overrides(c.keepOf(e)) {
+			e.Keep = keep
+			c.save(e)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	c.eachBeneath(top, func(e *file) {
+		if e.key != top && e.Keep != entry.Keep_INHERIT && overrides(e.Keep) {
+			e.Keep = entry.Keep_INHERIT
+			c.save(e)
+		}
+		visit(e)
+	})
+	return nil
 }
 
-// noteUse hears that an application opened a file.
-func (c *Core) noteUse(*file) {}
+// Pin downloads a file or a tree and keeps it. If that cannot be done now, it stays pinned and arrives later.
+func (c *Core) Pin(ctx context.Context, path string, progress Progress) error {
+	var missing []key
+	var done, total int64
+	err := c.choose(path, entry.Keep_PINNED, func(entry.Keep) bool { return true }, func(e *file) {
+		if e.Saved.GetPartial() {
+			missing, total = append(missing, e.key), total+int64(e.Saved.Content.GetSize())
+			delete(c.stalled, e.key)
+			c.want(e.key, e.Saved.Content)
+			c.noteStarved()
+		}
+	})
+	for ; len(missing) > 0 && err == nil; missing = missing[1:] {
+		var size int64
+		size, err = c.awaitWhole(ctx, missing[0])
+		if done += size; progress != nil {
+			progress(min(done, total), total)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("pin %s: %w", path, err)
+	}
+	return c.settle(false)
+}
+
+func (c *Core) awaitWhole(ctx context.Context, k key) (size int64, failure error) {
+	err := c.until(ctx, func() bool {
+		e := c.get(k)
+		if !e.exists() || !e.Saved.GetPartial() {
+			if e != nil {
+				size = int64(e.Saved.GetContent().GetSize())
+			}
+			return true
+		}
+		if failure = c.stalled[k]; failure == nil && !c.connected.Load() {
+			failure = errors.New("the servers cannot be reached; it will arrive once they can")
+		}
+		c.want(k, e.Saved.Content)
+		return failure != nil
+	})
+	return size, errors.Join(err, failure)
+}
+
+// Unpin lets the budget evict a file or a tree.
+func (c *Core) Unpin(path string) error {
+	if err := c.choose(path, entry.Keep_UNPINNED, func(keep entry.Keep) bool { return keep == entry.Keep_PINNED }, func(*file) {}); err != nil {
+		return fmt.Errorf("unpin %s: %w", path, err)
+	}
+	c.rebalance.raise()
+	return nil
+}
+
+// Evict frees a file or a tree, apart from what is unsaved or pinned, and keeps it on demand.
+func (c *Core) Evict(path string) (freed int64, err error) {
+	if err = c.settle(false); err == nil {
+		err = c.choose(path, entry.Keep_ON_DEMAND, func(keep entry.Keep) bool { return keep != entry.Keep_PINNED }, func(e *file) {
+			if c.evictable(e) {
+				freed += c.evict(e)
+			}
+		})
+	}
+	if err == nil {
+		err = c.settle(true)
+	}
+	if err != nil {
+		return freed, fmt.Errorf("evict %s: %w", path, err)
+	}
+	return freed, nil
+}
+
+// evictable reports whether the servers could give back all that a file holds here.
+func (c *Core) evictable(e *file) bool {
+	return e.exists() && e.Kind == wire.Kind_FILE && e.Saved.GetContent().GetSize() > 0 && e.folder.Member && !e.folder.Rebuilding &&
+		e.InAgreement() && len(c.queued[e.key]) == 0 && e.Draft == nil && e.Unsent == nil && !e.Saved.Fresh &&
+		!e.OnlyCopy && e.Link == 0 && !isRulesFile(e.Place) && !c.inUse(e) && c.keepOf(e) != entry.Keep_PINNED
+}
+
+// evict drops a file's bytes, and returns how many there were.
+func (c *Core) evict(e *file) int64 {
+	old, n := e.Saved, c.byEntry[e.key]
+	freed := storedBytes(e.Entry)
+	if old.Partial {
+		freed = c.cachedBytes(old.Body)
+	}
+	delete(c.damaged, e.key)
+	delete(c.stalled, e.key)
+	if n != nil {
+		c.cfg.Kernel.InvalidateNode(n.id)
+	}
+	if n != nil && n.version != nil && old.Partial {
+		// A stream through a file larger than the disk must lose what it has read.
+		version := n.version.Retain()
+		c.afterwards(func() {
+			defer version.Close()
+			_ = version.Evict() // If it is refused, the next round picks something else.
+		})
+		return freed
+	}
+	if old.Partial && freed == 0 {
+		return 0
+	}
+	e.Saved = c.absent(old.Attributes, old.Content)
+	e.Saved.CtimeNs = old.CtimeNs
+	c.save(e)
+	return freed
+}
+
+// onDemand reports whether a remote revision should be shown at once, without its bytes.
+// If not, the room for them is taken.
+func (c *Core) onDemand(e *file) bool {
+	size := int64(e.Remote.Content.GetSize())
+	if _, coming := c.reserved[e.key]; size == 0 || isRulesFile(e.Remote.Place) {
+		return false
+	} else if keep := c.keepOf(e); keep == entry.Keep_ON_DEMAND || keep == entry.Keep_PINNED || coming {
+		return keep == entry.Keep_ON_DEMAND
+	}
+	// A full disk never takes away a file that is here: its download waits instead.
+	here := storedBytes(e.Entry)
+	return !c.reserve(e.key, size-here, here == 0)
+}
 
 // checkRoom refuses a large download that would fill the disk. The core is not locked.
 func (c *Core) checkRoom(t *transfer) error {
@@ -63,20 +179,8 @@ func (c *Core) checkRoom(t *transfer) error {
 		return nil
 	}
 	needed := min(t.want.Size, uint64(len(changedBlocks(t.have, t.want)))*wire.BlockSize)
-	if space, err := c.cfg.Disk.Space(); err == nil && space.Free < needed+reserveBytes {
+	if space, err := c.cfg.Disk.Space(); err == nil && space.Free < needed+wire.BlockSize {
 		return fmt.Errorf("%d bytes are needed and %d are free: %w", needed, space.Free, syscall.ENOSPC)
 	}
 	return nil
 }
-
-// Pin downloads a file or a tree and keeps it.
-func (c *Core) Pin(context.Context, string, Progress) error { return errors.ErrUnsupported }
-
-// Unpin lets the budget evict a file or a tree.
-func (c *Core) Unpin(string) error { return errors.ErrUnsupported }
-
-// Evict frees a file or a tree, apart from what is unsaved or pinned, and keeps it on demand.
-func (c *Core) Evict(string) (freed int64, err error) { return 0, errors.ErrUnsupported }
-
-// SetBudget sets the most bytes of content to keep. Zero means as many as fit.
-func (c *Core) SetBudget(bytes int64) { c.locked(func() { c.budget = bytes }) }

@@ -1,6 +1,26 @@
 package files
 
-import "vouch/internal/device/index"
+import (
+	"errors"
+	"slices"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/index"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+// After the index is lost or rolled back, a folder is Rebuilding: it follows the
+// remote tree, but fetches, repairs and deletes nothing, because any byte on the
+// disk may be newer than the index believes. Once it has caught up, the disk is
+// compared with that tree by hash, and the good bytes are adopted
+// (adopt.go). Nothing found this way is ever uploaded.
+
+// maxHistoryQuestions is how many files are asked about before the whole folder is.
+const maxHistoryQuestions = 64
+
+var errNotCaughtUp = errors.New("the folder has not caught up yet")
 
 // doubt runs at the start, and decides whether the index can be trusted to describe the disk.
 func (c *Core) doubt(condition index.Condition, inFlight bool) {
@@ -13,6 +33,7 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 		}
 	}
 	c.index.Put(doubtTable.key(), present)
+	c.noteIncident("", verdict.StaleIndex)
 	for _, f := range c.all {
 		f.Rebuilding = true
 	}
@@ -20,5 +41,211 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 
 func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }
 
+func (c *Core) nextToRebuild() *folder {
+	return c.findFolder(func(f *folder) bool { return f.Rebuilding && f.Member })
+}
+
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
-func (c *Core) rebuildWhenReady() {}
+func (c *Core) rebuildWhenReady() {
+	if c.rebuildRunning || !c.welcomed || !c.connected.Load() || !c.inDoubt() && c.nextToRebuild() == nil {
+		return
+	}
+	c.rebuildRunning = true
+	c.index.Put(doubtTable.key(), present) // A folder may come back long after the others were rebuilt.
+	c.spawn(func() {
+		if err := c.rebuildAll(); err != nil && c.ctx.Err() == nil {
+			c.cfg.Logger.Warn("cannot rebuild the index yet", "error", err)
+			c.pause(retryDelay)
+		}
+		c.locked(func() { c.rebuildRunning = false })
+		c.attend.raise()
+	})
+}
+
+func (c *Core) rebuildAll() error {
+	for {
+		var f *folder
+		c.locked(func() { f = c.nextToRebuild() })
+		if f == nil {
+			break
+		}
+		if err := c.rebuild(f); err != nil {
+			return err
+		}
+	}
+	// What is left was in flight in folders that this device no longer has.
+	if err := c.settleUnclaimed(c.unclaimedOf(nil), func(*wire.Content) bool { return false }); err != nil {
+		return err
+	}
+	if err := c.sweepLeftovers(); err != nil {
+		return err
+	}
+	c.locked(func() {
+		if c.nextToRebuild() == nil {
+			c.index.Delete(doubtTable.key())
+		}
+	})
+	return nil
+}
+
+func (c *Core) rebuild(f *folder) error {
+	if err := c.catchUp(f); err != nil {
+		return err
+	}
+	r := c.newRebuilder(f)
+	for _, step := range []func() error{r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	c.locked(func() {
+		f.Rebuilding = false
+		c.saveFolder(f)
+		c.markDeep(f)
+		c.uploadable.raise()
+	})
+	c.eachEntry(f, func(e *file) {
+		if c.revisit(e); r.needRepair[e.id] && e.Saved != nil {
+			c.noteDamaged(e, errRebuilding)
+		}
+	})
+	return nil
+}
+
+// catchUp waits until the remote tree is current, and the stale queue has been answered as far as it can be.
+func (c *Core) catchUp(f *folder) error {
+	if err := c.until(c.ctx, func() bool { return !f.Writer || !f.committing && len(readyOps(f.queue)) == 0 }); err != nil {
+		return err
+	}
+	heads, err := c.heads(c.ctx)
+	if err != nil {
+		return err
+	}
+	head, asked := heads[f]
+	if !asked {
+		return errNotCaughtUp
+	}
+	return c.until(c.ctx, func() bool { return !f.Member || f.Cursor != nil && f.Cursor.Seq >= head })
+}
+
+// unclaimedOf lists what was in flight in a folder, or in any if f is nil.
+func (c *Core) unclaimedOf(f *folder) (found []content.Recovered) {
+	c.locked(func() {
+		found = slices.DeleteFunc(slices.Clone(c.unclaimed), func(r content.Recovered) bool { return f != nil && r.Name.Folder != f.Id })
+	})
+	return found
+}
+
+// settleUnclaimed quarantines the saves and drafts that the index forgot, unless their content is safe.
+func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Content) bool) error {
+	lost := verdict.OfFound(verdict.Found{RecordGone: true})
+	for _, found := range unclaimed {
+		var err error
+		kept := true
+		switch {
+		case found.Draft != nil && found.Draft.Size() > 0:
+			_, err = found.Draft.SetAside(string(lost) + ": it was being written when the index was lost")
+		case found.Draft != nil:
+			found.Draft.Discard()
+			kept = false
+		case found.Download || safe(found.Version.Manifest().Content):
+			kept = false
+		default:
+			_, err = found.Version.SetAside(string(lost) + ": the index was lost before this save was sent")
+		}
+		if err != nil {
+			return err
+		}
+		if found.Version != nil {
+			found.Version.Retire()
+			found.Version.Close()
+		}
+		c.locked(func() {
+			c.unclaimed = slices.DeleteFunc(c.unclaimed, func(other content.Recovered) bool { return other.ID == found.ID })
+			if kept {
+				c.noteIncident(found.Name.Path, lost)
+			}
+		})
+	}
+	if len(unclaimed) == 0 {
+		return nil
+	}
+	return c.store.Tidy()
+}
+
+// recallHistory looks for what is still unexplained among the revisions that have been replaced.
+func (r *rebuilder) recallHistory() error {
+	unexplained := map[contentKey]string{}
+	for _, found := range r.unclaimed {
+		if found.Version != nil && !found.Download {
+			unexplained[keyOf(found.Version.Manifest().Content)] = pathInFolder(found.Name.Path)
+		}
+	}
+	for _, stranger := range r.strangers {
+		unexplained[keyOf(stranger.Content)] = stranger.path
+	}
+	var paths []string
+	for k, path := range unexplained {
+		if !r.safe[k] {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) > maxHistoryQuestions {
+		paths = nil
+	}
+	slices.Sort(paths)
+	for _, path := range append(slices.Compact(paths), "") {
+		if !r.anyUnsafe(unexplained) {
+			break
+		}
+		if err := r.recall(path, unexplained); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rebuilder) anyUnsafe(contents map[contentKey]string) bool {
+	for k := range contents {
+		if !r.safe[k] {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
+	request := &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(path)}
+	for {
+		reply, err := r.cfg.Remote.History(r.ctx, request)
+		if err != nil && path != "" {
+			return nil // The servers may never have heard of that path. The whole folder is asked next.
+		} else if err != nil {
+			return err
+		}
+		for _, revision := range reply.Revisions {
+			k := keyOf(revision.Content)
+			if _, ok := sought[k]; ok && revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
+				r.safe[k], r.recalled[k] = true, append(r.recalled[k], revision)
+			}
+			request.AfterSeq = revision.Seq
+		}
+		if !reply.More || len(reply.Revisions) == 0 {
+			return nil
+		}
+	}
+}
+
+func (r *rebuilder) settleInFlight() error {
+	err := r.settleUnclaimed(r.unclaimed, func(c *wire.Content) bool { return r.safe[keyOf(c)] })
+	for _, found := range r.unclaimed {
+		if found.Version != nil && err == nil {
+			r.safe[keyOf(found.Version.Manifest().Content)] = true // One copy in quarantine is enough.
+		}
+	}
+	return err
+}
+
+func storedAs(manifest content.Manifest) *entry.Stored {
+	return &entry.Stored{Content: manifest.Content, Body: uint64(manifest.Body), Record: manifest.Record}
+}

@@ -3,11 +3,228 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
 )
 
-// Scrub checks every stored file against its record, past the page cache, and repairs.
-func (c *Core) Scrub(context.Context, Progress) (ScrubReport, error) {
-	return ScrubReport{}, errors.ErrUnsupported
+// The background scrub reads a terabyte in a day and a half, and then rests.
+const (
+	scrubBytesPerSecond = 8 << 20
+	scrubBytesPerFile   = 64 << 10 // The least that a file counts for, since each costs a seek.
+	scrubStartDelay     = 5 * time.Minute
+	scrubRest           = 7 * 24 * time.Hour
+	scrubWorkers        = 8
+)
+
+// auditor is the state of the long jobs that compare the disk with the index.
+type auditor struct {
+	rebuildRunning bool
+	sweepMu        sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
+	leftovers      map[uint64]struct{} // Bodies in which that search has found no use yet.
 }
 
-func (c *Core) scrubLoop() {}
+// scrub is one pass over the stored files.
+type scrub struct {
+	*Core
+	pace     func(ctx context.Context, bytes int) error
+	workers  int
+	progress Progress
+	total    int64
+	report   ScrubReport // Under the core's lock.
+}
+
+// Scrub checks every stored file against its record, past the page cache, and repairs.
+func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error) {
+	if err := c.until(ctx, func() bool { return !c.inDoubt() || !c.connected.Load() }); err != nil {
+		return ScrubReport{}, err
+	}
+	s := &scrub{Core: c, workers: scrubWorkers, progress: progress}
+	s.report.Damaged = []Problem{}
+	var doubtful bool
+	var repaired, strays int
+	c.locked(func() { doubtful, repaired, strays, s.total = c.inDoubt(), c.repaired, c.strays, c.storedBytes })
+	if doubtful {
+		return s.report, fmt.Errorf("%w, which needs a connection to the servers", errRebuilding)
+	}
+	// Links come first: one of them may be all that is left of a body.
+	err := c.auditMirror()
+	for _, f := range c.allFolders() {
+		for after, more := uint64(0), true; more && ctx.Err() == nil; {
+			after, more = s.checkSome(ctx, f, after)
+		}
+	}
+	c.locked(c.hearDamage)
+	err = errors.Join(err, ctx.Err(), c.sweepLeftovers(), c.index.Rewrite(), c.settle(false))
+	c.locked(func() {
+		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirrorError)
+	})
+	return s.report, err
+}
+
+// auditMirror finds the strays and the missing links under files/.
+func (c *Core) auditMirror() error {
+	err := c.settle(false) // The audit leaves alone what is still changing.
+	c.locked(func() {
+		for _, f := range c.all {
+			c.markDeep(f)
+		}
+		c.retry()
+	})
+	return errors.Join(err, c.settle(false))
+}
+
+// checkSome checks the next few files in the order of their ids, and returns the last id.
+func (s *scrub) checkSome(ctx context.Context, f *folder, after uint64) (last uint64, more bool) {
+	var ids []uint64
+	s.locked(func() {
+		for k := range s.index.From(entryTable.in(f), entryTable.in(f, after)) {
+			if more = len(ids) == chunk; more {
+				break
+			}
+			if last = lastPart(k); last != after {
+				ids = append(ids, last)
+			}
+		}
+	})
+	var group errgroup.Group
+	group.SetLimit(s.workers)
+	for _, id := range ids {
+		group.Go(func() error {
+			s.check(ctx, key{f, id})
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return last, more
+}
+
+func (s *scrub) check(ctx context.Context, k key) {
+	var version *content.Version
+	s.locked(func() {
+		if e := s.get(k); e.exists() && ctx.Err() == nil {
+			version = s.openWhole(e)
+		}
+	})
+	if version == nil {
+		return
+	}
+	defer version.Close()
+	checked := version.Manifest().Content
+	err := version.Check(ctx, s.pace)
+	s.locked(func() {
+		s.report.Files++
+		if s.report.Bytes += int64(checked.Size); s.progress != nil {
+			s.progress(s.report.Bytes, max(s.total, s.report.Bytes))
+		}
+		switch e := s.get(k); {
+		case !e.exists() || !entry.SameContent(e.Saved.GetContent(), checked) || ctx.Err() != nil:
+		case err != nil:
+			s.noteDamaged(e, err)
+			s.report.Damaged = append(s.report.Damaged, Problem{s.path(e), err.Error()})
+		case s.damaged[k] != nil:
+			s.mended(e, version)
+		}
+	})
+}
+
+// scrubLoop finds the rot in files that nobody reads. The index remembers how far
+// it has got, so a device that is never on for long still covers everything.
+func (c *Core) scrubLoop() {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, wire.BlockSize)
+	s := &scrub{Core: c, workers: 1, pace: func(ctx context.Context, bytes int) error {
+		return limiter.WaitN(ctx, max(bytes, scrubBytesPerFile))
+	}}
+	for delay := scrubStartDelay; c.pause(delay); delay = time.Hour {
+		var due bool
+		c.locked(func() {
+			// A clock that went back must not put the next pass off.
+			since := time.Duration(c.now() - int64(decodeCount(c.index.Get(scrubTable.key()))))
+			due = !c.inDoubt() && (since < 0 || since > scrubRest)
+		})
+		if due {
+			s.report = ScrubReport{}
+			s.resume()
+		}
+	}
+}
+
+func (s *scrub) resume() {
+	folders := s.allFolders()
+	for _, f := range folders {
+		var after uint64
+		s.locked(func() { after = decodeCount(s.index.Get(scrubTable.in(f))) })
+		for more := true; more; {
+			var last uint64
+			if last, more = s.checkSome(s.ctx, f, after); s.ctx.Err() != nil {
+				return
+			}
+			after = max(after, last)
+			s.locked(func() { s.index.Put(scrubTable.in(f), encodeCount(after)) })
+		}
+	}
+	if err := errors.Join(s.auditMirror(), s.sweepLeftovers(), s.index.Rewrite()); err != nil {
+		s.cfg.Logger.Warn("cannot finish the background scrub", "error", err)
+		return
+	}
+	s.locked(func() {
+		for _, f := range folders {
+			s.index.Delete(scrubTable.in(f))
+		}
+		s.index.Put(scrubTable.key(), encodeCount(uint64(s.now())))
+	})
+}
+
+// leftoverBodies lists the bodies that nothing uses, which crashes leave behind.
+func (c *Core) leftoverBodies() (bodies []uint64, err error) {
+	err = c.findLeftovers(func() { bodies = slices.Sorted(maps.Keys(c.leftovers)) })
+	return bodies, err
+}
+
+func (c *Core) sweepLeftovers() error {
+	return c.findLeftovers(func() {
+		for body := range c.leftovers {
+			c.index.Put(garbageTable.key(body), present)
+		}
+	})
+}
+
+// findLeftovers fills c.leftovers, and calls then with the core locked. A body
+// that changes hands during the search is struck off by its transaction.
+func (c *Core) findLeftovers(then func()) error {
+	c.sweepMu.Lock()
+	defer c.sweepMu.Unlock()
+	stored, err := c.store.List()
+	if err != nil {
+		return err
+	}
+	candidates := make(map[uint64]struct{}, len(stored))
+	for _, body := range stored {
+		candidates[uint64(body)] = struct{}{}
+	}
+	c.locked(func() { c.leftovers = candidates })
+	for _, f := range c.allFolders() {
+		c.eachEntry(f, func(e *file) {
+			for _, body := range bodiesOf(e.Entry) {
+				delete(candidates, body)
+			}
+		})
+	}
+	c.locked(func() {
+		for body := range c.borrowers {
+			delete(candidates, body)
+		}
+		then()
+		c.leftovers = nil
+	})
+	return nil
+}

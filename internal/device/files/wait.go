@@ -13,6 +13,7 @@ import (
 // Wait returns once earlier saves are acknowledged, earlier revisions are applied,
 // and repairs are done. It asks the servers for their heads itself.
 func (c *Core) Wait(ctx context.Context) error {
+	c.refill()
 	var unsealed []*work
 	if err := c.until(ctx, func() bool {
 		if unsealed == nil {

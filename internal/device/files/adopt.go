@@ -1,0 +1,315 @@
+package files
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
+)
+
+// hashers is how many files are read at once to find what they hold.
+const hashers = 4
+
+// contentKey stands for a file's whole content.
+type contentKey struct {
+	size   uint64
+	hashes wire.Hash
+}
+
+func keyOf(c *wire.Content) contentKey { return contentKey{c.GetSize(), wire.Sum(c.GetHashes())} }
+
+// finding is a file on the disk, and what it turned out to hold.
+type finding struct {
+	name string // In the state directory.
+	path string // In its folder; empty for a body with no link.
+	info fs.FileInfo
+	content.Manifest
+}
+
+// rebuilder matches one folder's files with its remote tree.
+type rebuilder struct {
+	*Core
+	folder    *folder
+	unclaimed []content.Recovered
+	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
+
+	lacking    map[contentKey][]uint64 // The entries that would have to download each content.
+	safe       map[contentKey]bool     // Content that needs no keeping, because it is somewhere else.
+	recalled   map[contentKey][]*wire.Revision
+	strangers  []*finding
+	needRepair map[uint64]bool
+}
+
+func (c *Core) newRebuilder(f *folder) *rebuilder {
+	r := &rebuilder{
+		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
+		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey][]*wire.Revision{},
+	}
+	for _, found := range r.unclaimed {
+		if found.Version != nil {
+			r.edited[uint64(found.Version.Manifest().Body)] = true
+		}
+	}
+	c.eachEntry(f, func(e *file) {
+		if e.Kind == wire.Kind_FILE && e.Alive() {
+			k := keyOf(e.Remote.Content)
+			if r.safe[k] = true; c.needsDownload(e) {
+				r.lacking[k] = append(r.lacking[k], e.id)
+			}
+		}
+	})
+	return r
+}
+
+func pathInFolder(fullPath string) string {
+	_, within, _ := strings.Cut(fullPath, "/")
+	return within
+}
+
+func (r *rebuilder) localAt(within string) *file {
+	e, _ := r.find(r.folder.Name + "/" + within)
+	return e
+}
+
+// adoptPlainFiles hashes every file under files/ that the index cannot vouch for.
+func (r *rebuilder) adoptPlainFiles() error {
+	var top string
+	r.locked(func() { top = path.Join(filesDir, r.folder.Name) })
+	for pending := []string{""}; len(pending) > 0; pending = pending[1:] {
+		items, err := r.cfg.Disk.ReadDir(path.Join(top, pending[0]))
+		if err != nil && !isAbsence(err) {
+			return err
+		}
+		var found []*finding
+		for _, item := range items {
+			within := path.Join(pending[0], item.Name())
+			if item.IsDir() {
+				pending = append(pending, within)
+			} else if item.Type().IsRegular() {
+				found = append(found, &finding{name: path.Join(top, within), path: within})
+			}
+		}
+		if err := r.adoptAll(found, r.vouchedFor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vouchedFor reports whether a plain file is the very body that a current entry names.
+func (r *rebuilder) vouchedFor(found *finding) bool {
+	var body uint64
+	r.locked(func() {
+		if e := r.localAt(found.path); e != nil && !r.needsDownload(e) {
+			body = e.Applied().GetBody()
+		}
+	})
+	return body != 0 && !r.edited[body] && r.isLinkTo(found, body)
+}
+
+func (r *rebuilder) isLinkTo(found *finding, body uint64) bool {
+	stored, err := r.cfg.Disk.Lstat(content.Path(content.ID(body)))
+	if err != nil {
+		return false
+	}
+	a, _ := statOf(stored)
+	b, _ := statOf(found.info)
+	return a == b
+}
+
+// adoptLooseBodies finds what is still lacking among the bodies that nothing names or links.
+func (r *rebuilder) adoptLooseBodies() error {
+	sizes := map[int64]bool{}
+	for k := range r.lacking {
+		sizes[int64(k.size)] = true
+	}
+	if len(sizes) == 0 {
+		return nil
+	}
+	loose, err := r.leftoverBodies()
+	if err != nil {
+		return err
+	}
+	for _, found := range r.unclaimed {
+		if found.Version != nil && found.Version.Manifest().Body == found.ID {
+			loose = append(loose, uint64(found.ID))
+		}
+	}
+	var found []*finding
+	for _, body := range loose {
+		found = append(found, &finding{name: content.Path(content.ID(body))})
+	}
+	return r.adoptAll(found, func(found *finding) bool {
+		_, links := statOf(found.info)
+		return links > 1 || !sizes[found.info.Size()]
+	})
+}
+
+// adoptAll gives each file that skip does not rule out to an entry that lacks its content.
+func (r *rebuilder) adoptAll(all []*finding, skip func(*finding) bool) error {
+	for found := range slices.Chunk(all, chunk) {
+		var group errgroup.Group
+		group.SetLimit(hashers)
+		for _, one := range found {
+			group.Go(func() error { return r.identify(one, skip) })
+		}
+		if err := errors.Join(group.Wait(), r.ctx.Err()); err != nil {
+			return err
+		}
+		// A body's name is durable before the index can name it.
+		if err := r.cfg.Disk.SyncDir(path.Dir(content.Path(0))); err != nil {
+			return err
+		}
+		inChunks(r.Core, found, func(one *finding) {
+			if one.Content != nil && !r.adopt(one) && one.path != "" {
+				r.strangers = append(r.strangers, one)
+			}
+		})
+	}
+	return nil
+}
+
+// identify hashes a file and links it as a new body, which is swept up later if nothing takes it.
+func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err error) {
+	if found.info, err = r.cfg.Disk.Lstat(found.name); isAbsence(err) {
+		return nil
+	} else if err != nil || skip(found) {
+		return err
+	}
+	if found.Manifest, err = r.store.Identify(found.name); err != nil {
+		// What cannot be read is nobody's content, and goes to quarantine as it is.
+		found.Content = &wire.Content{Size: 1}
+	}
+	found.Body = r.store.NewID()
+	return r.cfg.Disk.Link(found.name, content.Path(found.Body))
+}
+
+func (r *rebuilder) adopt(found *finding) bool {
+	k := keyOf(found.Content)
+	ids := r.lacking[k]
+	if len(ids) == 0 {
+		return false
+	}
+	// Equal files keep their own inodes where they can, which spares relinking them.
+	i := max(0, slices.IndexFunc(ids[:min(len(ids), chunk)], func(id uint64) bool {
+		e := r.get(key{r.folder, id})
+		return e != nil && r.pathWithin(r.folder, e.Remote.GetPlace(), whereabouts) == found.path
+	}))
+	e := r.get(key{r.folder, ids[i]})
+	if ids[i] = ids[0]; len(ids) == 1 {
+		delete(r.lacking, k)
+	} else {
+		r.lacking[k] = ids[1:]
+	}
+	return r.needsDownload(e) && entry.SameContent(e.Remote.Content, found.Content) && r.install(e, e.Remote, storedAs(found.Manifest))
+}
+
+// settleStrangers decides about each plain file that holds no current revision.
+func (r *rebuilder) settleStrangers() error {
+	r.loadRules(r.folder)
+	lackingAt := map[string]uint64{}
+	for _, ids := range r.lacking {
+		inChunks(r.Core, ids, func(id uint64) {
+			if e := r.get(key{r.folder, id}); e != nil && e.Alive() {
+				lackingAt[r.pathWithin(r.folder, e.Remote.Place, whereabouts)] = id
+			}
+		})
+	}
+	for _, found := range r.strangers {
+		settled := false
+		r.locked(func() {
+			e := r.localAt(found.path)
+			if id, ok := lackingAt[found.path]; ok {
+				e = r.get(key{r.folder, id})
+			}
+			settled = r.adoptAsEarlier(found) || r.adoptAsIgnored(found) || r.adoptAsDamaged(found, e)
+		})
+		if settled || r.safe[keyOf(found.Content)] {
+			continue
+		}
+		var shown string
+		r.locked(func() { shown = r.folder.Name + "/" + found.path })
+		lost := verdict.OfFound(verdict.Found{RecordGone: true})
+		if _, err := r.quarantine.Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
+			return err
+		}
+		r.locked(func() { r.noteIncident(shown, lost) })
+	}
+	return nil
+}
+
+// adoptAsEarlier shows a revision that has since been replaced, so that only the difference is downloaded.
+func (r *rebuilder) adoptAsEarlier(found *finding) bool {
+	for _, revision := range slices.Backward(r.recalled[keyOf(found.Content)]) {
+		if e := r.get(key{r.folder, revision.File}); r.needsDownload(e) && e.Kind == wire.Kind_FILE && revision.Seq < e.Remote.Seq {
+			return r.install(e, revision, storedAs(found.Manifest))
+		}
+	}
+	return false
+}
+
+// adoptAsDamaged takes a file as its entry's content with rot in it, if that spares
+// a download or if the entry's own body is what changed. Repair keeps the evidence.
+func (r *rebuilder) adoptAsDamaged(found *finding, e *file) bool {
+	if e == nil || e.Kind != wire.Kind_FILE || !e.Alive() {
+		return false
+	}
+	want := e.Remote.Content
+	stored := &entry.Stored{Content: want, Body: uint64(found.Body), Attributes: e.Remote.Attributes}
+	switch {
+	case r.needsDownload(e):
+		if len(changedBlocks(found.Content, want)) == wire.BlockCount(want.GetSize()) || !r.install(e, e.Remote, stored) {
+			return false
+		}
+	case e.InAgreement() && e.Draft == nil && !e.Saved.Fresh && r.isLinkTo(found, e.Saved.Body):
+		e.Saved = stored
+		r.save(e)
+	default:
+		return false
+	}
+	r.needRepair[e.id] = true
+	return true
+}
+
+// adoptAsIgnored keeps a file that never left this device because the rules ignore it.
+func (r *rebuilder) adoptAsIgnored(found *finding) bool {
+	names := strings.Split(found.path, "/")
+	ignored := false
+	for i := range names {
+		ignored = ignored || r.folder.rules.Match(path.Join(names[:i+1]...), i < len(names)-1)
+	}
+	if !ignored || len(found.Content.Hashes) != wire.BlockCount(found.Content.Size)*wire.HashSize {
+		return false
+	}
+	e := r.get(r.folder.root())
+	for i, name := range names {
+		kind, stored := wire.Kind_DIRECTORY, &entry.Stored{Attributes: r.newAttributes(0o755)}
+		if i == len(names)-1 {
+			kind, stored = wire.Kind_FILE, storedAs(found.Manifest)
+			stored.Attributes = &wire.Attributes{Mode: uint32(found.info.Mode().Perm()), MtimeNs: found.info.ModTime().UnixNano()}
+		}
+		parent, place := e, placeIn(e.id, name)
+		switch e = r.at(r.folder, place); {
+		case e == nil:
+			e = r.add(key{r.folder, r.newID()}, kind)
+			e.Place = place
+		case e.Kind != kind || kind == wire.Kind_FILE && (!e.Ignored || e.Draft != nil):
+			return false
+		case kind == wire.Kind_DIRECTORY:
+			continue
+		default:
+			r.retireNode(e, false)
+		}
+		r.invalidate(parent.folder, place)
+		r.noteSave(e, stored, r.newOpID(), nil, nil)
+	}
+	return true
+}

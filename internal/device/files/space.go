@@ -1,0 +1,264 @@
+package files
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+)
+
+const (
+	// Downloads leave this much of the disk, or a twentieth of a small one, for people's own saves.
+	maxReserveBytes = 2 << 30
+	rebalanceDelay  = time.Second
+	starvedDelay    = time.Minute
+	maxRemembered   = 1 << 16 // Files whose last use is known. The rest go by their modification time.
+)
+
+// space decides which files have their bytes on this disk.
+type space struct {
+	budget        int64
+	storedBytes   int64 // Of whole files.
+	recordedBytes int64
+	cached        int64 // Of the parts that reads have fetched, as last measured.
+
+	reserved      map[key]int64 // For downloads under way.
+	reservedBytes int64
+	lastUse       map[key]int64
+	starvations   uint64
+	rebalance     signal
+}
+
+func newSpace(budget int64) space {
+	return space{budget: budget, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
+}
+
+func storedBytes(e *entry.Entry) int64 {
+	if e.Saved.GetPartial() {
+		return 0
+	}
+	return int64(e.Saved.GetContent().GetSize())
+}
+
+// recordSpace ends each transaction.
+func (c *Core) recordSpace() {
+	for _, e := range c.dirty {
+		if size, ok := c.reserved[e.key]; ok && !c.needsDownload(e) && !e.Saved.GetPartial() {
+			c.release(e.key, size)
+		}
+	}
+	if c.storedBytes == c.recordedBytes {
+		return
+	}
+	if c.budget > 0 && (c.storedBytes+c.cached > c.budget || c.storedBytes < c.recordedBytes && c.starved()) {
+		c.rebalance.raise()
+	}
+	c.recordedBytes = c.storedBytes
+	c.index.Put(storedTable.key(), encodeCount(uint64(c.storedBytes)))
+}
+
+func (c *Core) release(k key, size int64) {
+	delete(c.reserved, k)
+	c.reservedBytes -= size
+}
+
+// SetBudget sets the most bytes of content to keep. Zero means as many as fit.
+func (c *Core) SetBudget(bytes int64) {
+	c.locked(func() {
+		c.budget = bytes
+		c.rebalance.raise()
+	})
+}
+
+// starved reports whether some file that should be whole was left on demand for lack of room.
+func (c *Core) starved() bool { return c.index.Get(starvedTable.key()) != nil }
+
+func (c *Core) noteStarved() {
+	if c.starvations++; !c.starved() {
+		c.index.Put(starvedTable.key(), present)
+		c.rebalance.raise()
+	}
+}
+
+func (c *Core) budgetRoom() int64 {
+	if c.budget <= 0 {
+		return math.MaxInt64
+	}
+	return c.budget - c.storedBytes - c.cached
+}
+
+func (c *Core) diskRoom() int64 {
+	disk, err := c.cfg.Disk.Space()
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(disk.Free) - int64(min(maxReserveBytes, disk.Total/20))
+}
+
+// reserve takes room for a download, if there is any.
+func (c *Core) reserve(k key, size int64, askDisk bool) bool {
+	if size <= 0 {
+		return true
+	}
+	if needed := c.reservedBytes + size; needed > c.budgetRoom() || askDisk && needed > c.diskRoom() {
+		c.noteStarved()
+		return false
+	}
+	c.reservedBytes += size - c.reserved[k]
+	c.reserved[k] = size
+	return true
+}
+
+// noteUse hears that an application opened a file.
+func (c *Core) noteUse(e *file) {
+	if e.Saved.GetPartial() {
+		c.index.Put(cachedTable.in(e.folder, e.id), present)
+		c.rebalance.raise()
+	} else if c.budget <= 0 {
+		return
+	}
+	if len(c.lastUse) >= maxRemembered {
+		for other := range c.lastUse {
+			delete(c.lastUse, other)
+			break
+		}
+	}
+	c.lastUse[e.key] = c.now()
+}
+
+func (c *Core) cachedBytes(body uint64) int64 {
+	info, err := c.cfg.Disk.Lstat(content.Path(content.ID(body)))
+	if err != nil {
+		return 0
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Blocks > 0 {
+		return min(info.Size(), stat.Blocks*512)
+	}
+	return info.Size()
+}
+
+// spaceLoop keeps the stored bytes within the budget and the disk. It sleeps unless something presses.
+func (c *Core) spaceLoop() {
+	for c.pause(rebalanceDelay) {
+		streaming := c.shrink()
+		var timer <-chan time.Time
+		if starved := c.refill(); streaming {
+			continue
+		} else if starved {
+			timer = time.After(starvedDelay)
+		}
+		select {
+		case <-c.rebalance:
+		case <-timer:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+// victim is a file that could be evicted.
+type victim struct {
+	key
+	lastUse int64
+}
+
+func (c *Core) victimOf(e *file) victim {
+	return victim{e.key, cmp.Or(c.lastUse[e.key], min(c.now(), e.Saved.Attributes.GetMtimeNs()))}
+}
+
+// shrink evicts what was used longest ago. Whole files go only for the budget,
+// never for the disk. It reports whether reads may be fetching more.
+func (c *Core) shrink() (streaming bool) {
+	victims, streaming := c.measureCache()
+	var excess, overBudget int64
+	c.locked(func() {
+		overBudget = -c.budgetRoom()
+		excess = max(overBudget, min(-c.diskRoom(), c.cached))
+	})
+	if excess <= 0 {
+		return streaming
+	}
+	for _, f := range c.allFolders() {
+		if overBudget > 0 {
+			c.eachEntry(f, func(e *file) {
+				if c.evictable(e) && !e.Saved.Partial {
+					victims = append(victims, c.victimOf(e))
+				}
+			})
+		}
+	}
+	slices.SortFunc(victims, func(a, b victim) int { return cmp.Compare(a.lastUse, b.lastUse) })
+	inChunks(c, victims, func(v victim) {
+		if e := c.get(v.key); excess > 0 && c.evictable(e) {
+			wasPartial, freed := e.Saved.Partial, c.evict(e)
+			if excess -= freed; wasPartial {
+				c.cached -= freed
+			}
+			c.noteStarved()
+		}
+	})
+	unsaved := false
+	c.locked(func() { unsaved = len(c.tracked) > 0 })
+	return streaming || excess > 0 && unsaved // What is being sent can go once it has been.
+}
+
+// measureCache adds up what reads have fetched of the files kept on demand.
+func (c *Core) measureCache() (victims []victim, streaming bool) {
+	var total int64
+	for _, f := range c.allFolders() {
+		var ids []uint64
+		c.locked(func() { ids = c.lastParts(cachedTable.in(f)) })
+		inChunks(c, ids, func(id uint64) {
+			e, n, size := c.get(key{f, id}), c.byEntry[key{f, id}], int64(0)
+			open := n != nil && n.version != nil
+			if e.exists() && e.Saved.GetPartial() {
+				size, streaming = c.cachedBytes(e.Saved.Body), streaming || open
+			}
+			if size > 0 {
+				total, victims = total+size, append(victims, c.victimOf(e))
+			} else if !open {
+				c.index.Delete(cachedTable.in(f, id))
+			}
+		})
+	}
+	c.locked(func() {
+		c.cached = total
+		for k, size := range c.reserved {
+			if _, coming := c.wanted[k]; !coming {
+				c.release(k, size)
+			}
+		}
+	})
+	return victims, streaming
+}
+
+// refill downloads the files that were left on demand for lack of room, as far as
+// they fit now. It reports whether any still do not.
+func (c *Core) refill() (starved bool) {
+	var before uint64
+	c.locked(func() { starved, before = c.starved(), c.starvations })
+	if !starved {
+		return false
+	}
+	starved = false
+	for _, f := range c.allFolders() {
+		c.eachEntry(f, func(e *file) {
+			if !e.exists() || !e.Saved.GetPartial() || !f.Member || c.keepOf(e) == entry.Keep_ON_DEMAND {
+				return
+			}
+			starved = true // Until a later pass finds it whole, so that a restart takes it up again.
+			if _, coming := c.wanted[e.key]; !coming && (c.keepOf(e) == entry.Keep_PINNED || c.reserve(e.key, int64(e.Saved.Content.GetSize()), true)) {
+				c.want(e.key, e.Saved.Content)
+			}
+		})
+	}
+	c.locked(func() {
+		if starved = starved || c.starvations != before; !starved {
+			c.index.Delete(starvedTable.key())
+		}
+	})
+	return starved
+}
