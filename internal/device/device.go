@@ -47,6 +47,7 @@ type Config struct {
 	Unmounted bool
 	// Processes describes those applications. A mount brings its own.
 	Processes files.Processes
+	Observer  files.Observer
 	// Network is as for rpc.Dialer.
 	Network func(ctx context.Context, address string) (net.Conn, error)
 	Clock   clock.Clock
@@ -157,7 +158,7 @@ func (d *Device) claimState(state string) (err error) {
 
 func (d *Device) openCore(cfg Config) (err error) {
 	coreConfig := files.Config{
-		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes,
+		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes, Observer: cfg.Observer,
 		Clock: d.clock, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
 	}
 	if cfg.Disk == nil {

@@ -143,7 +143,7 @@ func (p *process) boot() error {
 	p.disk = faultdisk.New(state, p.rand.Uint64())
 	p.disk.SyncDelay = SyncDelay
 	p.client, err = device.Open(device.Config{
-		Disk: p.disk.Boot(), Credentials: credentials, Gateways: p.Gateways, Processes: &p.processes,
+		Disk: p.disk.Boot(), Credentials: credentials, Gateways: p.Gateways, Processes: &p.processes, Observer: p,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 	})
 	return err
