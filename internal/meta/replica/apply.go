@@ -126,8 +126,8 @@ func (g *group) closeMachine() {
 	}
 }
 
-// erase precedes deleting the state.
-func (g *group) erase() {
+// withdraw waits for the last readers, before the state is deleted or closed.
+func (g *group) withdraw() {
 	g.closeMachine()
 	g.replacing.Lock()
 	defer g.replacing.Unlock()
@@ -146,10 +146,7 @@ func (g *group) install(snapshot *store.Import) error {
 	return g.openMachine()
 }
 
-// close waits for the last readers: nothing makes the group readable again.
-func (g *group) close() { g.erase() }
-
-func (g *group) view(read func(*store.State) error) error {
+func (g *group) view(read func(Reader) error) error {
 	g.replacing.RLock()
 	defer g.replacing.RUnlock()
 	if !g.readable.Load() || g.run.store.Err() != nil {

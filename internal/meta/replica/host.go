@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +89,8 @@ func (h *Host) Run(ctx context.Context) error {
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrGap) {
 			h.metrics.rebuilds.Inc()
 			err = errors.Join(fmt.Errorf("rebuilding from peers: %w", err), h.disk.SetAside())
+		} else if errors.Is(err, syscall.ENOSPC) { // The rebuild may need the room.
+			err = errors.Join(err, h.disk.DropDamaged())
 		}
 		h.cfg.Logger.Error("the metadata store failed", "error", err)
 		h.outage.Store(new("the metadata store failed: " + err.Error()))
@@ -191,7 +194,7 @@ func (h *Host) View(group uint32, read func(Reader) error) error {
 	if err != nil {
 		return err
 	}
-	return g.view(func(state *store.State) error { return read(state) })
+	return g.view(read)
 }
 
 // Leader returns the group's leader as far as this server knows, or "".

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -135,9 +136,10 @@ func TestAWipedServerWaitsForTheOneThatHasItsCommits(t *testing.T) {
 }
 
 func TestAMajorityOfWipedDisksStopsTheGroupUntilOverridden(t *testing.T) {
-	c := running(t, 3, 2, 0)
+	c := running(t, 3, 2, 1<<10)
 	c.commitMany(50, 64)
 	c.verify(2)
+	time.Sleep(time.Second) // The log is truncated, so the survivor can commit nothing until it has sent snapshots.
 	c.stopAll()
 	require.NoError(t, errors.Join(os.RemoveAll(c.servers[0].cfg.Dir), os.RemoveAll(c.servers[1].cfg.Dir)))
 	c.start(0, 1, 2)

@@ -164,7 +164,7 @@ func (r *run) close() {
 	r.tasksMu.Unlock()
 	r.tasks.Wait()
 	for _, g := range *r.groups.Load() {
-		g.close()
+		g.withdraw()
 	}
 	r.metrics.leading.Set(0)
 }
@@ -286,7 +286,7 @@ func (r *run) write(batch []groupWrite) error {
 	writes := make([]store.GroupWrite, 0, len(batch))
 	for _, w := range batch {
 		if w.Erase {
-			w.group.erase()
+			w.group.withdraw()
 		}
 		if w.Install != nil {
 			// Earlier writes go first: one of them may erase this same group.

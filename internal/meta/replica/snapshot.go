@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/meta/replica/store"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -40,17 +39,14 @@ func (g *group) sendSnapshot(to string, leaderTerm uint64) error {
 	if status := g.status.Load(); status.Term > leaderTerm {
 		return g.unavailable()
 	}
-	var export *store.Export
-	err := g.view(func(state *store.State) (err error) {
-		export, err = state.Export(leaderTerm)
-		return err
-	})
-	if export != nil {
-		defer export.Close()
-	}
+	// Not through view: a new leader may need to send this before it can catch up.
+	g.replacing.RLock()
+	export, err := r.store.Export(g.id, leaderTerm)
+	g.replacing.RUnlock()
 	if err != nil {
 		return err
 	}
+	defer export.Close()
 	var reading sync.Mutex
 	defer reading.Lock() // For good: a late call must not touch the closed export.
 	var mux rpc.Mux

@@ -26,8 +26,15 @@ type Export struct {
 	iter   *pebble.Iterator
 }
 
-// Export freezes the view, which may then be closed. Close the result afterwards.
-func (s *State) Export(leaderTerm uint64) (*Export, error) {
+// Export freezes a group's state. Close it afterwards. No snapshot may be
+// installed in the group during this call.
+func (s *Store) Export(group uint32, leaderTerm uint64) (*Export, error) {
+	view := s.View(group)
+	defer view.Close()
+	return view.export(leaderTerm)
+}
+
+func (s *State) export(leaderTerm uint64) (*Export, error) {
 	stored, err := load(s.from, s.group)
 	if err != nil {
 		return nil, s.store.check(err)

@@ -81,11 +81,9 @@ func TestASnapshotReplacesOneGroupWhole(t *testing.T) {
 	for group := range uint32(2) {
 		apply(t, to, group+1, 2, func(tx *store.Tx) { tx.Set([]byte("old"), nil) })
 	}
-	view := from.View(1)
-	export, err := view.Export(5)
+	export, err := from.Export(1, 5)
 	require.NoError(t, err)
 	defer export.Close()
-	view.Close()
 	apply(t, from, 1, 3, func(tx *store.Tx) { tx.Set([]byte("late"), nil) })
 	in, err := to.Import(export.Header)
 	require.NoError(t, err)
