@@ -19,6 +19,10 @@ const (
 	eagerDeadShare   = 0.02
 	// flushEvery bounds the replay after a crash when blocks are few and large.
 	flushEvery = 30 * time.Second
+	// patrolBlocks goes round 100 million blocks in eleven days.
+	patrolBlocks = 32 << 10
+	// collectTime keeps a shard that is down from holding up the rewriting of packs.
+	collectTime = 10 * time.Minute
 	// minScrubCharge paces small blocks by the seeks that they cost.
 	minScrubCharge = 16 << 10
 )
@@ -60,7 +64,14 @@ func (s *Server) flush(ctx context.Context, store *pack.Store) {
 func (s *Server) collect(ctx context.Context, store *pack.Store) {
 	collector := collect.Collector{Meta: s.meta, Blocks: s.peers}
 	s.every(ctx, s.cfg.CollectEvery, "collection", func() error {
-		return cmp.Or(collector.Step(ctx, s.cfg.Name, store, s.cfg.Grace), store.TrimFeed(), reclaim(ctx, store))
+		asking, cancel := context.WithTimeout(ctx, collectTime)
+		defer cancel()
+		return cmp.Or(
+			collector.Step(asking, s.cfg.Name, store, s.cfg.Grace),
+			collector.Patrol(asking, s.cfg.Name, store, s.cfg.Grace, patrolBlocks),
+			store.TrimFeed(),
+			reclaim(ctx, store),
+		)
 	})
 }
 

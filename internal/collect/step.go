@@ -41,3 +41,18 @@ func (c Collector) Step(ctx context.Context, server string, store *pack.Store, g
 	}
 	return nil
 }
+
+// Patrol examines the next few of a server's blocks, whether or not they have
+// changed. In time it finds what Step cannot know of, such as garbage that came
+// back on an old disk.
+func (c Collector) Patrol(ctx context.Context, server string, store *pack.Store, grace time.Duration, blocks int) error {
+	keys, err := store.Patrol(grace, blocks)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	r, err := c.begin(ctx, grace)
+	if err != nil {
+		return err
+	}
+	return r.examine(ctx, server, keys)
+}

@@ -71,6 +71,9 @@ func (c *change) index(id packID, records []record, size, whole int64) error {
 	now := c.s.now()
 	for i := range records {
 		r := &records[i]
+		if _, twice := c.after[r.key]; !twice && r.isNew && c.s.changesTo(r.key).Load() == r.changes {
+			c.after[r.key] = entry{}
+		}
 		e, err := c.get(r.key)
 		if err != nil {
 			return err
@@ -124,5 +127,9 @@ func (c *change) commit() error {
 		put(numberedRow(feedTable, s.lastFeed), feedRow(s.now(), c.announced))
 		put(noteRow(lastFeedNote), appendNumbers(nil, s.lastFeed))
 	}
-	return batch.Commit(pebble.NoSync)
+	err := batch.Commit(pebble.NoSync)
+	for key := range c.after {
+		s.changesTo(key).Add(1) // Only now, so that a count read before a look never hides a change.
+	}
+	return err
 }

@@ -57,6 +57,9 @@ type record struct {
 	moved uint32
 	// replayed records may come in any order, so a stamp can precede its block.
 	replayed bool
+	// isNew says that the block had no entry when Store.changes stood at changes.
+	isNew   bool
+	changes uint64
 }
 
 // after returns the entry once a record in the numbered pack is durable.
@@ -76,6 +79,10 @@ func (e entry) after(r *record, pack uint32, now time.Time) entry {
 		e.touched = uint32(now.Unix())
 	}
 	return e
+}
+
+func (e entry) aged(now time.Time, grace time.Duration) bool {
+	return aged(time.Unix(int64(e.touched), 0), now, grace)
 }
 
 // aged reports whether grace has passed since then. A clock that was set back

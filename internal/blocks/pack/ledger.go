@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,28 @@ func (s *Store) keys(prefix []byte, after wire.BlockKey, limit int) (keys []wire
 		return len(keys) < limit
 	})
 	return keys, err
+}
+
+const patrolNote = "patrolled through"
+
+// Patrol goes on round the index by limit entries, and returns those that have
+// not been stored or stamped within age.
+func (s *Store) Patrol(age time.Duration, limit int) (keys []wire.BlockKey, err error) {
+	from, err := s.Note(patrolNote)
+	if err != nil {
+		return nil, err
+	}
+	var next []byte
+	now := s.now()
+	err = s.index.each([]byte{blockTable}, from, func(key, value []byte) bool {
+		if limit--; limit < 0 {
+			next = blockRow(parseKey(key))
+		} else if parseEntry(value).aged(now, age) {
+			keys = append(keys, parseKey(key))
+		}
+		return limit >= 0
+	})
+	return keys, cmp.Or(err, s.SetNote(patrolNote, next))
 }
 
 // Reader is one of the feed's readers. The feed announces each block that was

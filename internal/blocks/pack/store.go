@@ -8,6 +8,7 @@ package pack
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +45,10 @@ type Store struct {
 	lanes    [lanes]lane
 	rewrites chan struct{} // Held by whoever is emptying a pack.
 
+	// changes counts the changes to entries, by a few bits of their hash. It
+	// spares a new block a second look at the index while others wait for mu.
+	changes [1 << 14]atomic.Uint64
+
 	// mu makes each change to the index atomic with the reads that decided it.
 	mu       sync.Mutex
 	packs    map[uint32]*packInfo
@@ -70,6 +76,7 @@ func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
 			continue
 		}
 		states[i] = wire.CopyState_GOOD
+		changes := s.changesTo(block.Key).Load()
 		e, err := s.verify(block.Key)
 		if err != nil {
 			return nil, err
@@ -77,13 +84,19 @@ func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
 		// A higher stamp is written with the data: a stamp alone could lose a
 		// race with a delete, and Put must not fail for that.
 		if e.state() != wire.CopyState_GOOD || e.stamp < block.Stamp {
-			records = append(records, dataRecord(block.Key, block.Stamp, block.Data))
+			r := dataRecord(block.Key, block.Stamp, block.Data)
+			r.isNew, r.changes = !e.exists(), changes
+			records = append(records, r)
 		}
 	}
 	if len(records) > 0 && s.Full() {
 		return nil, ErrFull
 	}
 	return states, s.write(laneFor(records), records)
+}
+
+func (s *Store) changesTo(key wire.BlockKey) *atomic.Uint64 {
+	return &s.changes[int(binary.BigEndian.Uint16(key.Hash[2:]))%len(s.changes)]
 }
 
 func dataRecord(key wire.BlockKey, stamp uint64, data []byte) record {
@@ -285,7 +298,7 @@ func (s *Store) Delete(keys []wire.BlockKey, floors []uint64, grace time.Duratio
 				case err != nil:
 					return err
 				case !e.exists():
-				case e.stamp < floors[i] && aged(time.Unix(int64(e.touched), 0), s.now(), grace):
+				case e.stamp < floors[i] && e.aged(s.now(), grace):
 					c.set(keys[i], entry{})
 					deleted++
 				default:

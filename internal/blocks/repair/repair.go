@@ -61,7 +61,7 @@ type Repairer struct {
 
 	mu       sync.Mutex
 	peers    map[string]*peer
-	swept    *placement.Layout // The layout that unswept accounts for.
+	swept    *placement.Layout // The layout that unswept accounts for. Only Work changes it.
 	unswept  sweeps
 	fed      uint64 // How much of the feed is settled.
 	caughtUp bool

@@ -39,7 +39,8 @@ func (e errands) add(b *block, servers ...*wire.Server) {
 // Every question carries the local stamp, which the other copy then takes on.
 // So a copy that counts is as safe from a late delete as this one is.
 func (r *Repairer) settle(ctx context.Context, keys []wire.BlockKey) (errands, error) {
-	layout := r.cfg.Layout()
+	// Not the newest layout: a sweep covers only what differs from this one.
+	layout := r.swept
 	blocks, err := r.look(keys)
 	if err != nil {
 		return nil, err
