@@ -1,0 +1,230 @@
+package apps
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+)
+
+func TestCommandsFindTheirDevice(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("dir/f", "one")
+	bed.Sync()
+	vouch := testbed.Program
+	require.Contains(t, sh(t, a, vouch+" status"), "dev1: up to date")
+	for _, command := range []string{
+		"cd dir; vouch log f", "cd dir; vouch log shared/dir/f", "cd /; vouch log " + a.Path("dir/f"),
+		"cd /; vouch log shared/dir/f --state " + a.State, "ln -s $PWD $OUTSIDE/link; cd $OUTSIDE; vouch log link/dir/f",
+	} {
+		require.Contains(t, sh(t, a, strings.Replace(command, "vouch ", vouch+" ", 1)), "shared/dir/f", command)
+	}
+	a.Run("log", "/etc/passwd").Fails(1, "not inside the mount")
+	a.Run("log", a.Path("typo")).Fails(1, "no record")
+	a.Run("cat", a.Path("dir/f")).Fails(2, "revision")
+	a.Run("cat", a.Path("dir/f"), "--revision", "xyz").Fails(1, "no revision")
+	a.Run("device").Fails(1, "already running")
+	testbed.Run(t, "status", "--state", t.TempDir()).Fails(1, "no device is enrolled")
+}
+
+func TestDoctorNamesTheFault(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Run("doctor").OK()
+	offline(a)
+	a.Run("doctor").Fails(1, "vouch resume")
+	a.Run("wait", "--timeout", "100ms").Fails(1, "paused")
+	a.Run("log", a.Path(".")).Fails(1, "paused")
+	online(a)
+	bed.RunAdmin("device", "revoke", "dev1").OK()
+	eventually(t, "doctor sees the revocation", func() bool { return strings.Contains(a.Run("doctor").Stderr, "refuses this device") })
+	bed.Shutdown("dev1")
+	a.Run("doctor").Fails(1, "not running")
+}
+
+func TestHistoryRestoresFilesAndTrees(t *testing.T) {
+	bed, a, b := pair(t)
+	for _, content := range []string{"one", "two"} {
+		a.Write("project/sub/f", content)
+		bed.Sync()
+	}
+	b.Run("restore", b.Path("project/sub/f"), "--revision", b.History("project/sub/f")[0].Revision[:10]).OK()
+	require.Equal(t, "one", b.Read("project/sub/f"))
+	sh(t, b, "echo g > project/g; ln -s g project/link; mkdir project/empty")
+	whole := requireUntroubled(t, bed)
+	require.Equal(t, []string{"one", "two", "one"}, versions(a, "project/sub/f"))
+
+	sh(t, a, "rm -r project")
+	bed.Sync()
+	require.Regexp(t, `deleted +shared/project/sub/f`, b.Run("log", b.Path(".")).OK())
+	require.Equal(t, "two", b.Run("cat", b.Path("project/sub/f"), "-r", b.History("project/sub/f")[1].Revision).OK())
+	b.Run("restore", b.Path("project")).OK()
+	require.Equal(t, whole, requireUntroubled(t, bed))
+	b.Run("restore", b.Path("project")).Fails(2, "not deleted")
+}
+
+func TestRewindUndoesOneDevice(t *testing.T) {
+	bed, a, b := pair(t)
+	sh(t, a, "mkdir d; for i in $(seq 1500); do echo $i > d/$i; done; echo 1 > moved; echo 1 > removed")
+	bed.Sync()
+	want, moment := contents(t, a), time.Now().Format(time.RFC3339Nano)
+	sh(t, b, "for f in d/*; do echo encrypted > $f; done; mv moved moved.locked; rm removed; echo pay > README")
+	a.Write("honest", "work")
+	want["honest"] = "work"
+	damaged, before := requireUntroubled(t, bed), commits(a)
+
+	rewind := []string{"rewind", "shared", "--to", moment, "--device", "dev2"}
+	require.Contains(t, a.Run(append(rewind, "--dry-run")...).OK(), "shared/README")
+	a.Run(rewind...).Fails(1, "nothing was changed")
+	require.Equal(t, damaged, bed.RequireSame())
+	a.Run(append(rewind, "--yes")...).OK()
+	require.Equal(t, want, contents(t, a))
+	requireUntroubled(t, bed)
+	require.Greater(t, commits(a), before+1500)
+
+	a.Run("rewind", "shared", "--to", moment, "--yes").OK()
+	require.NoFileExists(t, a.Path("honest"))
+	a.Run("rewind", "shared", "--to", "01/02/2027").Fails(2, "not a time")
+}
+
+func TestConflictsAreListedAndResolved(t *testing.T) {
+	bed, a, b := pair(t)
+	sh(t, a, "echo base | tee x.txt y.txt z.txt")
+	bed.Sync()
+	offline(b)
+	sh(t, a, "echo a | tee x.txt y.txt z.txt")
+	sh(t, b, "echo b | tee x.txt y.txt z.txt")
+	online(a, b)
+	bed.Sync()
+	var conflicts []struct{ Path, Original string }
+	a.Run("conflicts", "--json").JSON(&conflicts)
+	require.Len(t, conflicts, 3)
+	require.Equal(t, 3, b.Status().Conflicts)
+	a.Run("conflicts", "resolve", a.Path("x.txt"), "--keep", "original").OK()
+	a.Run("conflicts", "resolve", a.Path("y.txt"), "--keep", "copy").OK()
+	sh(t, a, "mv z*conflict* both.txt")
+	requireUntroubled(t, bed)
+	require.Equal(t, map[string]string{"x.txt": "a\n", "y.txt": "b\n", "z.txt": "a\n", "both.txt": "b\n"}, contents(t, b))
+	require.Equal(t, []string{"base\n", "a\n", "b\n"}, versions(b, "y.txt"))
+}
+
+func TestFilesOnDemand(t *testing.T) {
+	bed, a, b := pair(t)
+	const size = 32 << 20
+	b.Run("limit", "--disk", "40MiB").OK()
+	content := map[string]string{}
+	for i := range 4 {
+		name := fmt.Sprint("reel", i)
+		content[name] = random(size)
+		a.Write(name, content[name])
+	}
+	bed.Sync()
+	require.LessOrEqual(t, count(b).Stored, 40<<20)
+
+	b.Run("evict", b.Path(".")).OK()
+	require.Zero(t, count(b).Stored)
+	received := count(b).Received
+	reel, part := open(t, b, "reel0", os.O_RDONLY), make([]byte, 10)
+	_, err := reel.ReadAt(part, size/2)
+	require.NoError(t, errors.Join(err, reel.Close()))
+	require.Equal(t, content["reel0"][size/2:][:10], string(part))
+	require.Less(t, count(b).Received-received, size/2, "a small read fetched most of the file")
+
+	b.Run("pin", b.Path("reel1")).OK()
+	offline(b)
+	b.Write("unsaved", "mine")
+	b.Run("evict", b.Path(".")).OK()
+	require.True(t, content["reel1"] == b.Read("reel1"))
+	require.Equal(t, "mine", b.Read("unsaved"))
+	_, err = os.ReadFile(b.Path("reel2"))
+	require.ErrorIs(t, err, syscall.EIO)
+	online(b)
+
+	overwrite(t, b.Path("reel3"), 5<<20, []byte("edit"))
+	settle(t, bed)
+	require.True(t, content["reel3"][:5<<20]+"edit"+content["reel3"][5<<20+4:] == a.Read("reel3"))
+	b.Run("unpin", b.Path("reel1")).OK()
+	b.Run("evict", b.Path(".")).OK()
+	require.Zero(t, count(b).Stored)
+}
+
+func TestIgnoredFilesStayLocal(t *testing.T) {
+	bed, a, b := pair(t)
+	a.Write(".vouchignore", "\ufeffbuild/\r\n*.o\r\n")
+	bed.Sync()
+	sh(t, a, "mkdir -p build/deep; echo a | tee build/deep/out main.o main.c")
+	sh(t, b, "echo b > main.o")
+	bed.Sync()
+	bed.Kill("dev1")
+	bed.Restart("dev1")
+	bed.Sync()
+	a.Run("scrub").OK()
+	require.Empty(t, quarantine(a))
+	require.Equal(t, "a\na", sh(t, a, "cat build/deep/out main.o"))
+	require.Equal(t, "main.c\nmain.o\nb", sh(t, b, "ls; cat main.o"))
+
+	sh(t, a, "mv build/deep released; rm main.o")
+	bed.Sync()
+	require.Equal(t, "a\nb", sh(t, b, "cat released/out main.o"))
+	sh(t, a, "echo kept > build/log; echo '*.o' > .vouchignore")
+	bed.Sync()
+	require.Equal(t, "kept\n", b.Read("build/log"))
+}
+
+func TestReadersAndRemovedMembers(t *testing.T) {
+	bed, a, b := pair(t)
+	a.Write("f", "shared")
+	bed.Sync()
+	bed.RunAdmin("member", "add", "shared", "dev2", "--read-only").OK()
+	eventually(t, "writes are refused", func() bool { return os.Chmod(b.Path("f"), 0o644) != nil })
+	for _, err := range []error{
+		os.WriteFile(b.Path("f"), nil, 0o644), os.WriteFile(b.Path("new"), nil, 0o644),
+		os.Remove(b.Path("f")), os.Mkdir(b.Path("d"), 0o755), os.Rename(b.Path("f"), b.Path("g")),
+	} {
+		require.ErrorIs(t, err, syscall.EROFS)
+	}
+	a.Write("f", "newer")
+	bed.Sync()
+	require.Equal(t, "newer", b.Read("f"))
+
+	bed.RunAdmin("member", "add", "shared", "dev2").OK()
+	eventually(t, "writes are allowed", func() bool { return os.Chmod(b.Path("f"), 0o644) == nil })
+	offline(b)
+	b.Write("unsaved", "real work")
+	bed.RunAdmin("member", "remove", "shared", "dev2").OK()
+	b.Run("resume").OK()
+	eventually(t, "the removal is reported", func() bool { return reports(b, "shared") })
+	require.Equal(t, "real work", b.Read("unsaved"))
+	a.Wait()
+	require.NoFileExists(t, a.Path("unsaved"))
+	bed.RunAdmin("member", "add", "shared", "dev2").OK()
+	eventually(t, "the work arrives", func() bool {
+		content, _ := os.ReadFile(a.Path("unsaved"))
+		return string(content) == "real work"
+	})
+}
+
+func TestALimitedUploadDoesNotHoldUpSmallSaves(t *testing.T) {
+	bed, a, b := pair(t)
+	a.Run("limit", "--upload", "16KiB").OK()
+	a.Write("large", random(40<<20))
+	a.Write("small", "quick")
+	eventually(t, "the small file arrives", func() bool {
+		content, _ := os.ReadFile(b.Path("small"))
+		return string(content) == "quick"
+	})
+	require.NoFileExists(t, b.Path("large"))
+	bed.Shutdown("dev1")
+	bed.Restart("dev1")
+	eventually(t, "the device is back", func() bool { return a.Run("status").Code == 0 })
+	require.Contains(t, a.Run("limit").OK(), "16 KiB/s")
+	require.Contains(t, a.Run("status").OK(), "uploading 1 save")
+	a.Run("limit", "--upload", "0").OK()
+	requireUntroubled(t, bed)
+}
