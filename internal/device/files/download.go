@@ -29,8 +29,8 @@ type inbox struct {
 }
 
 type lane struct {
-	queue          []key
-	workers, limit int
+	queue                []key
+	workers, busy, limit int
 }
 
 func newInbox() inbox {
@@ -63,14 +63,15 @@ func (c *Core) schedule(k key, wanted *wire.Content) {
 }
 
 func (c *Core) staff(l *lane) {
-	for ; c.connected.Load() && l.workers < min(l.limit, len(l.queue)); l.workers++ {
+	for ; c.connected.Load() && l.workers < min(l.limit, l.busy+len(l.queue)); l.workers++ {
 		c.spawn(func() { c.serve(l) })
 	}
 }
 
 func (c *Core) serve(l *lane) {
-	for {
+	for finished := 0; ; finished = 1 {
 		c.mu.Lock()
+		l.busy -= finished
 		if len(l.queue) == 0 || !c.connected.Load() || c.closed {
 			if l.workers--; len(l.queue) == 0 {
 				l.queue = nil
@@ -80,6 +81,7 @@ func (c *Core) serve(l *lane) {
 		}
 		k := l.queue[0]
 		l.queue = l.queue[1:]
+		l.busy++
 		c.mu.Unlock()
 		c.download(c.ctx, k, nil)
 	}

@@ -25,7 +25,7 @@ func (c *Core) follow(e *file) {
 		step := plan.Incoming(e.Entry, plan.Facts{Queued: len(c.queued[e.key]) > 0, InUse: e.Kind == wire.Kind_FILE && c.inUse(e)})
 		behind, isBehind := c.incoming[e.key]
 		if step == plan.Done {
-			c.caughtUp(e, isBehind)
+			c.caughtUp(e)
 			return
 		}
 		if isBehind || step != plan.AwaitServers {
@@ -41,8 +41,8 @@ func (c *Core) follow(e *file) {
 	}
 }
 
-func (c *Core) caughtUp(e *file, wasBehind bool) {
-	if !wasBehind {
+func (c *Core) caughtUp(e *file) {
+	if _, wasBehind := c.incoming[e.key]; !wasBehind {
 		return
 	}
 	delete(c.incoming, e.key)
@@ -89,32 +89,11 @@ func (c *Core) agree(e *file, revision *wire.Revision) {
 	if e.Saved.Attributes.GetMtimeNs() != revision.Attributes.GetMtimeNs() {
 		e.TouchedNs = 0
 	}
-	if n := c.byEntry[e.key]; !entry.SameAttributes(e.Saved.Attributes, revision.Attributes) {
-		if e.Link != 0 {
-			c.invalidate(e.folder, e.Place)
-			c.separate(e)
-		} else if n != nil {
-			c.cfg.Kernel.InvalidateNode(n.id)
-		}
+	if n := c.byEntry[e.key]; n != nil && !entry.SameAttributes(e.Saved.Attributes, revision.Attributes) {
+		c.cfg.Kernel.InvalidateNode(n.id)
 	}
 	e.Saved.Attributes, e.OnlyCopy = revision.Attributes, false
 	e.Agreed = &entry.Agreed{Parent: revision.Id, Place: e.Place}
-}
-
-// separate ends a hard link whose names now differ in their attributes.
-func (c *Core) separate(e *file) {
-	if n := c.nodeOf(e); len(n.names) > 1 {
-		c.disown(e)
-		c.letGo(n)
-		e.Inode = c.newID()
-		// The other names may edit their body in place, so this one fills a body of its own.
-		if e.Kind == wire.Kind_FILE {
-			e.Saved = c.absent(e.Saved.Attributes, e.Saved.Content)
-			c.want(e.key, e.Saved.Content)
-		}
-	} else {
-		c.letGo(n)
-	}
 }
 
 // relocate moves an entry here, as the servers already have.

@@ -182,9 +182,10 @@ func (c *Core) record(e *file) {
 	if !e.exists() && e.Agreed == nil {
 		e.Saved, e.Earlier, e.Unsent, e.AttributesUnsent, e.Ignored, e.Refused = nil, nil, nil, false, false, ""
 	}
-	forgotten := !e.exists() && e.Agreed == nil && !e.Alive() && (len(c.queued[e.key]) == 0 || e.SizeVT() == 0)
+	forgotten := !e.exists() && e.Agreed == nil && !e.Alive()
 	if forgotten {
 		c.index.Delete(entryTable.in(e.folder, e.id))
+		c.caughtUp(e)
 	} else {
 		c.index.Put(entryTable.in(e.folder, e.id), e.Encode())
 	}

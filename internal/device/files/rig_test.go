@@ -128,6 +128,7 @@ type member struct {
 	fs         disk.FS
 	permission wire.Permission
 	budget     int64
+	crashed    bool
 	process    files.Process // Zero gives each call a process of its own.
 
 	online  atomic.Bool
@@ -162,11 +163,13 @@ func (m *member) stop() {
 }
 
 func (m *member) kill() {
+	m.crashed = true
 	m.disk.Kill()
 	m.stop()
 }
 
 func (m *member) cutPower(loss faultdisk.Loss) {
+	m.crashed = true
 	m.disk.SetLoss(loss)
 	require.NoError(m.t, m.disk.CutPower())
 	m.stop()
@@ -304,7 +307,7 @@ func (m *member) wait() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	if err := m.Wait(ctx); err != nil {
-		require.NoError(m.t, err, "%s: %+v", m.name, m.Status())
+		require.NoError(m.t, err, "%s: %+v\n%s", m.name, m.Status(), m.Behind())
 	}
 }
 

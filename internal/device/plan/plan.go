@@ -73,6 +73,8 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 		return Remove
 	case e.Saved == nil || !entry.SameContent(e.Saved.Content, e.Remote.Content):
 		return Replace
+	case e.Link != 0 && !entry.SameAttributes(e.Saved.Attributes, e.Remote.Attributes):
+		return Replace // Its hard links keep the attributes that they had, so it needs an inode of its own.
 	}
 	return Agree
 }

@@ -1,0 +1,210 @@
+package files_test
+
+import (
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
+	seeds     = flag.Uint64("seeds", 150, "how many seeds each random test tries")
+)
+
+func eachSeed(t *testing.T, scenario func(t *testing.T, s *servers, random *rand.Rand)) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			inBubble(t, func(t *testing.T, s *servers) { scenario(t, s, rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+// crowd is people changing one tree at random. It knows which of the contents
+// that they wrote nobody has since replaced or deleted while looking at it.
+type crowd struct {
+	t       *testing.T
+	random  *rand.Rand
+	members []*member
+	owed    map[string]bool
+	written int
+}
+
+// name draws from few names, so that changes collide.
+func (c *crowd) name(shown tree) string {
+	if len(shown) > 0 && c.random.IntN(2) == 0 {
+		return slices.Sorted(maps.Keys(shown))[c.random.IntN(len(shown))]
+	}
+	directories := []string{""}
+	for _, name := range slices.Sorted(maps.Keys(shown)) {
+		if shown[name] == "/" {
+			directories = append(directories, name+"/")
+		}
+	}
+	return directories[c.random.IntN(len(directories))] + string(rune('a'+c.random.IntN(4)))
+}
+
+func (c *crowd) text(m *member) string {
+	c.written++
+	return fmt.Sprintf("<%s %d>", m.name, c.written)
+}
+
+// act makes one change. No time passes meanwhile, so sync changes nothing under it.
+func (c *crowd) act(m *member) {
+	synctest.Wait()
+	before := m.tree()
+	name, other, text := c.name(before), c.name(before), c.text(m)
+	var what string
+	var err error
+	save := func(name string, flags int) {
+		var f *openFile
+		if f, err = m.tryOpen(name, flags); err == nil {
+			f.write(text).close()
+		}
+	}
+	switch c.random.IntN(16) {
+	case 0, 1, 2:
+		what = "write"
+		save(name, overwrite)
+	case 3:
+		what = "append"
+		save(name, os.O_WRONLY|os.O_APPEND)
+	case 4:
+		what = "replace"
+		if save(name+".tmp", overwrite); err == nil {
+			err = m.tryRename(name+".tmp", name, files.Replace)
+		}
+	case 5, 6:
+		what, err = "mkdir", m.tryMkdir(name)
+	case 7, 8:
+		what, err = "remove", m.tryRemoveAll(name)
+	case 9, 10, 11:
+		what, err = "rename", m.tryRename(name, other, files.Replace)
+	case 12:
+		what, err = "exchange", m.tryRename(name, other, files.Exchange)
+	case 13:
+		what, err = "symlink", m.trySymlink(text, name)
+	case 14:
+		what, err = "link", m.tryLink(name, other)
+	case 15:
+		mode := fs.FileMode(0o700 + c.random.IntN(8))
+		what, err = "chmod", m.setAttr(name, files.Change{Mode: &mode})
+	}
+	if os.Getenv("TRACE") != "" {
+		c.t.Logf("%s %s %q %q %s: %v", m.name, what, name, other, text, err)
+	}
+	require.NoError(c.t, m.Audit())
+	after := m.tree()
+	for path, content := range before {
+		if after[path] != content && content != "/" && !slices.Contains(contents(after), content) || what == "remove" && after[path] == "" ||
+			after[path] != content && (what != "rename" && what != "exchange" || path == other && what == "rename") {
+			delete(c.owed, content)
+		}
+	}
+	for _, content := range after {
+		if strings.HasSuffix(content, text) {
+			c.owed[content] = true
+		}
+	}
+}
+
+func (c *crowd) requireConverged(s *servers) {
+	for _, i := range c.random.Perm(len(c.members)) {
+		c.members[i].connect()
+		time.Sleep(time.Duration(c.random.IntN(5)) * time.Millisecond)
+	}
+	shown := requireSame(c.members...)
+	for content := range c.owed {
+		require.Contains(c.t, contents(shown), content, "lost work")
+	}
+	ops := len(s.revisions())
+	time.Sleep(time.Minute)
+	require.Len(c.t, s.revisions(), ops, "commits go on")
+	for _, m := range c.members {
+		status := m.Status()
+		require.Empty(c.t, status.Problems, m.name)
+		require.Zero(c.t, status.Incoming+status.Repaired+status.Open, "%s: %+v", m.name, status)
+		require.Equal(c.t, modes(c.members[0], shown), modes(m, shown))
+	}
+}
+
+func modes(m *member, of tree) map[string]fs.FileMode {
+	found := map[string]fs.FileMode{}
+	for name := range of {
+		attr, _ := m.stat(name)
+		found[name] = attr.Mode
+	}
+	return found
+}
+
+func TestRandomChangesConverge(t *testing.T) {
+	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
+		c := &crowd{t: t, random: random, members: []*member{s.join("A"), s.join("B"), s.join("C")}, owed: map[string]bool{}}
+		for range 3 {
+			for _, m := range c.members {
+				if random.IntN(4) > 0 {
+					m.disconnect()
+				}
+			}
+			for range 10 + random.IntN(40) {
+				m := c.members[random.IntN(len(c.members))]
+				c.act(m)
+				switch random.IntN(40) {
+				case 0, 1, 2, 3:
+					time.Sleep(time.Duration(random.IntN(800)) * time.Millisecond)
+				case 4, 5, 6, 7:
+					time.Sleep(time.Millisecond)
+				case 8:
+					m.connect()
+				case 9:
+					m.disconnect()
+				case 10:
+					m.kill()
+					m.start()
+				case 11:
+					time.Sleep(time.Second) // Long enough for every save to be durable.
+					m.cutPower(faultdisk.LoseSome)
+					m.start()
+				case 12:
+					m.disconnect()
+					require.NoError(t, m.snapshot(m.Core))
+				}
+			}
+			c.requireConverged(s)
+		}
+		late := s.join("late")
+		requireSame(c.members[0], late)
+		time.Sleep(time.Minute)
+		for _, m := range c.members {
+			requireNoLeftovers(m)
+		}
+	})
+}
+
+// requireNoLeftovers checks that the store holds nothing but the files that are shown.
+func requireNoLeftovers(m *member) {
+	inodes := map[uint64]bool{}
+	for name := range m.tree() {
+		if attr, _ := m.stat(name); attr.Mode.IsRegular() {
+			inodes[attr.Inode] = true
+		}
+	}
+	bodies, err := m.fs.ReadDir("store")
+	require.NoError(m.t, err)
+	if !m.crashed {
+		require.LessOrEqual(m.t, len(bodies), len(inodes), "%s leaks bodies", m.name)
+	}
+}

@@ -1,0 +1,81 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"vouch/internal/device/entry"
+)
+
+// Behind describes the entries that have not caught up, for a failure's message.
+func (c *Core) Behind() string {
+	c.mu.Lock()
+	defer c.unlock()
+	var text strings.Builder
+	for k, behind := range c.incoming {
+		_, wanted := c.wanted[k]
+		fmt.Fprintf(&text, "%x %+v wanted=%v %v: %s\n", k.id, behind, wanted, c.stalled[k], describeTrees(c.get(k)))
+		if behind.blocker != 0 {
+			fmt.Fprintf(&text, "  behind %x: %s\n", behind.blocker, describeTrees(c.get(key{k.folder, behind.blocker})))
+		}
+	}
+	return text.String()
+}
+
+func describeTrees(e *file) string {
+	if e == nil {
+		return "no entry"
+	}
+	return fmt.Sprintf("%s local %x/%s agreed %x/%s remote %x/%s deleted=%v landed=%x unsent=%v saved=%v", e.Kind,
+		e.Place.GetDirectory(), e.Place.GetName(), e.Agreed.GetPlace().GetDirectory(), e.Agreed.GetPlace().GetName(),
+		e.Remote.GetPlace().GetDirectory(), e.Remote.GetPlace().GetName(), e.Remote.GetDeleted(), e.Landed, e.Unsent != nil, e.Saved != nil)
+}
+
+// Audit recomputes what the ledger keeps up to date step by step, and reports any difference.
+func (c *Core) Audit() (err error) {
+	c.mu.Lock()
+	defer c.unlock()
+	check := func(ok bool, format string, args ...any) {
+		if !ok {
+			err = errors.Join(err, fmt.Errorf(format, args...))
+		}
+	}
+	uses, stored := map[uint64]uint64{}, int64(0)
+	for _, f := range c.all {
+		named := 0
+		for _, id := range c.lastParts(entryTable.in(f)) {
+			e := c.get(key{f, id})
+			stored += storedBytes(e.Entry)
+			for _, body := range bodiesOf(e.Entry) {
+				uses[body]++
+			}
+			if e.Place != nil {
+				named++
+				check(c.at(f, e.Place) == e, "%x is not listed: %s", id, describeTrees(e))
+				check(c.parent(e).exists(), "%x is in no directory: %s", id, describeTrees(e))
+				check(e.Saved != nil || e.Draft != nil, "%x has no content: %s", id, describeTrees(e))
+			}
+			check(!e.Vacated() || c.leaver(f, e.Agreed.Place) == e, "%x is not a leaver: %s", id, describeTrees(e))
+			check(e.Link == 0 || e.Place != nil, "%x is a link without a name", id)
+			n := c.byEntry[e.key]
+			check((e.Draft != nil) == (n != nil && n.work != nil), "%x and its node disagree about a draft", id)
+			check(e.Journal == entry.Journal_NO_JOURNAL || e.Place != nil, "%x is a journal without a name", id)
+		}
+		check(named == len(c.lastParts(nameTable.in(f))), "the name table has extra rows")
+		for _, o := range f.queue {
+			if body := o.Bytes.GetBody(); body != 0 {
+				uses[body]++
+			}
+		}
+	}
+	check(stored == c.storedBytes, "%d bytes are stored, not %d", stored, c.storedBytes)
+	for body, count := range uses {
+		check(max(1, decodeCount(c.index.Get(sharedTable.key(body)))) == count, "body %x has %d users", body, count)
+		check(c.index.Get(garbageTable.key(body)) == nil, "body %x is in use, and garbage", body)
+	}
+	for _, body := range c.lastParts(sharedTable.key()) {
+		check(uses[body] > 1, "body %x is not shared", body)
+	}
+	return err
+}
