@@ -21,6 +21,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
+	trace     = flag.Bool("steps", false, "log every step of the random tests")
 	seeds     = flag.Uint64("seeds", 150, "how many seeds each random test tries")
 )
 
@@ -28,7 +29,10 @@ func eachSeed(t *testing.T, scenario func(t *testing.T, s *servers, random *rand
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			inBubble(t, func(t *testing.T, s *servers) { scenario(t, s, rand.New(rand.NewPCG(seed, 0))) })
+			inBubble(t, func(t *testing.T, s *servers) {
+				s.traced = *trace
+				scenario(t, s, rand.New(rand.NewPCG(seed, 0)))
+			})
 		})
 	}
 }
@@ -103,8 +107,8 @@ func (c *crowd) act(m *member) {
 		mode := fs.FileMode(0o700 + c.random.IntN(8))
 		what, err = "chmod", m.setAttr(name, files.Change{Mode: &mode})
 	}
-	if os.Getenv("TRACE") != "" {
-		c.t.Logf("%s %s %q %q %s: %v", m.name, what, name, other, text, err)
+	if *trace && err == nil {
+		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
 	}
 	require.NoError(c.t, m.Audit())
 	after := m.tree()
@@ -125,6 +129,9 @@ func (c *crowd) requireConverged(s *servers) {
 	for _, i := range c.random.Perm(len(c.members)) {
 		c.members[i].connect()
 		time.Sleep(time.Duration(c.random.IntN(5)) * time.Millisecond)
+	}
+	if *trace {
+		c.t.Log("everyone connects")
 	}
 	shown := requireSame(c.members...)
 	for content := range c.owed {
@@ -162,7 +169,11 @@ func TestRandomChangesConverge(t *testing.T) {
 			for range 10 + random.IntN(40) {
 				m := c.members[random.IntN(len(c.members))]
 				c.act(m)
-				switch random.IntN(40) {
+				event := random.IntN(40)
+				if *trace && event <= 12 {
+					t.Logf("event %d on %s", event, m.name)
+				}
+				switch event {
 				case 0, 1, 2, 3:
 					time.Sleep(time.Duration(random.IntN(800)) * time.Millisecond)
 				case 4, 5, 6, 7:

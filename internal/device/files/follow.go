@@ -70,9 +70,9 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		if !c.makeWay(e, e.Remote.Place) {
 			return false
 		}
-		if e.Remote.ConflictOf != 0 {
+		if winner := c.get(key{e.folder, e.Remote.ConflictOf}); winner != nil && winner.Kind == wire.Kind_FILE && e.Kind == wire.Kind_FILE && winner.Remote.GetPlace().EqualVT(e.Place) {
 			// Its writer will find the winner under the name that it used.
-			c.outdateViews(e.key, key{e.folder, e.Remote.ConflictOf}, e.Agreed.Parent)
+			c.outdateViews(e.key, winner.key, e.Agreed.Parent)
 		}
 		c.relocate(e, e.Remote.Place)
 	case plan.Replace:
@@ -139,8 +139,8 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 		e.Place = e.Remote.Place
 	} else {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
+		c.linger(e)
 		c.retireContent(e)
-		e.Inode = c.newID()
 	}
 	c.invalidate(e.folder, e.Place)
 	stored.Attributes = revision.Attributes
@@ -180,6 +180,9 @@ func (c *Core) makeWay(e *file, place *wire.Place) bool {
 			c.block(e, between.id, false)
 		}
 		return false
+	}
+	if leaver := c.leaver(e.folder, place); leaver != nil {
+		c.publish(leaver, true) // The name is not its own to come back to any more.
 	}
 	occupant := c.at(e.folder, place)
 	if occupant == nil {

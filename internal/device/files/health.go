@@ -204,6 +204,7 @@ func (c *Core) upkeepLoop() {
 		c.publishDue(false)
 		c.locked(func() {
 			c.hearDamage()
+			c.endLingering()
 			if len(c.wanted) == 0 {
 				for _, donor := range c.donors {
 					donor.Close()
@@ -245,7 +246,7 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unsealed()) > 0 || c.inDoubt()
+	return len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unsealed()) > 0 || c.inDoubt()
 }
 
 // retry has another go at whatever failed.

@@ -93,7 +93,10 @@ func (c *Core) markPlace(f *folder, place *wire.Place) {
 }
 
 // markDeep has the next round compare all of a folder with files/.
-func (c *Core) markDeep(f *folder) { c.mark(spot{folder: f}, true) }
+func (c *Core) markDeep(f *folder) {
+	c.mark(spot{folder: f}, true)
+	f.audited = true
+}
 
 func (c *Core) mark(s spot, deep bool) {
 	c.marked[s] = c.marked[s] || deep
@@ -151,6 +154,7 @@ func (c *Core) choreAt(s spot, deep bool) chore {
 	job := chore{spot: s, path: c.shownPath(s), deep: deep}
 	if s.directory == 0 {
 		job.want = image{kind: wire.Kind_DIRECTORY, id: wire.RootDirectory}
+		job.audit, s.folder.audited = s.folder.audited, false
 	} else if e := c.at(s.folder, s.place()); e != nil {
 		job.want = imageOf(e.id, e.Entry)
 	}
@@ -172,6 +176,9 @@ func (c *Core) updateMirror() bool {
 			chores = append(chores, job)
 		}
 	})
+	// A change to files/ must not outlive the mark that would undo it. On a disk
+	// too full for that, the worst result is a wrong link until the next scrub.
+	_ = c.index.Sync()
 	parked := c.park(moved)
 	slices.SortFunc(chores, func(a, b chore) int { return cmp.Compare(a.path, b.path) }) // A directory sorts before what is in it.
 

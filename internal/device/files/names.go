@@ -135,8 +135,6 @@ func (c *Core) arrive(parent *file, place *wire.Place, kind wire.Kind) *file {
 	e := c.reclaim(parent.folder, place, kind)
 	if e == nil {
 		e = c.add(key{parent.folder, c.newID()}, kind)
-	} else {
-		e.Inode = c.newID()
 	}
 	e.Place = place
 	c.touch(parent)
@@ -236,7 +234,7 @@ func (c *Core) newAttributes(mode fs.FileMode) *wire.Attributes {
 func (c *Core) Readlink(number Node) (string, error) {
 	c.mu.Lock()
 	defer c.unlock()
-	n, err := c.current(number)
+	n, err := c.node(number)
 	if err != nil {
 		return "", err
 	}
@@ -247,11 +245,10 @@ func (c *Core) Readlink(number Node) (string, error) {
 }
 
 // current returns a node unless sync has given its name to another. The kernel
-// answers ESTALE by looking the name up again, so no open gets an old revision
-// while the invalidation is on its way.
+// answers ESTALE by looking the name up again.
 func (c *Core) current(number Node) (*node, error) {
 	n, err := c.node(number)
-	if err == nil && n.orphan != nil && (n.orphan.place != nil || len(n.handles) == 0) {
+	if err == nil && n.orphan != nil && !n.lingers() && (n.orphan.place != nil || len(n.handles) == 0) {
 		return nil, syscall.ESTALE
 	}
 	return n, err

@@ -14,13 +14,14 @@ import (
 
 // node is an inode that the kernel knows, or that has a draft.
 type node struct {
-	id      Node
-	folder  *folder
-	kind    wire.Kind
-	inode   uint64
-	names   []uint64 // Its entries: several with hard links, none once it is unlinked.
-	lookups uint64
-	handles []*handle
+	id                    Node
+	folder                *folder
+	kind                  wire.Kind
+	inode                 uint64
+	names                 []uint64 // Its entries: several with hard links, none once it is unlinked.
+	lookups               uint64
+	lookedUp, lingerUntil time.Time
+	handles               []*handle
 
 	version *content.Version // Its saved bytes, open for as long as it has handles.
 	work    *work
@@ -46,6 +47,7 @@ type nodes struct {
 	byEntry    map[key]*node
 	handles    map[Handle]*handle
 	working    map[*node]struct{} // Those with a draft.
+	lingering  []*node
 	lastNode   Node
 	lastHandle Handle
 }
@@ -103,7 +105,7 @@ func (c *Core) savedOf(n *node) *entry.Stored {
 // node if that leaves it without a name.
 func (c *Core) disown(e *file) *node {
 	n := c.byEntry[e.key]
-	e.Draft, e.Link, e.Database = nil, 0, false
+	e.Inode, e.Link, e.Draft, e.Database = c.newID(), 0, nil, false
 	if n == nil {
 		return nil
 	}
@@ -117,10 +119,38 @@ func (c *Core) disown(e *file) *node {
 	return n
 }
 
+// lingerTime covers the gap between the lookup and the open of one system call.
+const lingerTime = time.Second
+
+// linger runs before an entry's inode is replaced. The kernel repeats an open
+// that meets a stale node only once, so one that it has just looked up must stay
+// openable for a moment, however fast the file changes.
+func (c *Core) linger(e *file) {
+	n := c.byEntry[e.key]
+	if n == nil || n.kind != wire.Kind_FILE || n.work != nil || len(n.names) > 1 || n.lookups == 0 || time.Since(n.lookedUp) > lingerTime || c.openBytes(n) != nil {
+		return
+	}
+	n.lingerUntil = time.Now().Add(lingerTime)
+	if c.lingering = append(c.lingering, n); len(c.lingering) == 1 {
+		c.attend.raise()
+	}
+}
+
+func (n *node) lingers() bool { return n.lookups > 0 && !n.lingerUntil.IsZero() }
+
+func (c *Core) endLingering() {
+	for len(c.lingering) > 0 && !time.Now().Before(c.lingering[0].lingerUntil) {
+		c.lingering[0].lingerUntil = time.Time{}
+		c.letGo(c.lingering[0])
+		c.unsettled.raise() // Its body may be waiting to go.
+		c.lingering = c.lingering[1:]
+	}
+}
+
 // rebind gives one entry's inode to another, which has none.
 func (c *Core) rebind(from, to *file) {
 	to.Inode, to.Link, to.Draft, to.Database, to.Journal = from.inode(), from.Link, from.Draft, from.Database, from.Journal
-	from.Link, from.Draft, from.Database = 0, nil, false
+	from.Inode, from.Link, from.Draft, from.Database = c.newID(), 0, nil, false
 	if n := c.byEntry[from.key]; n != nil {
 		n.names[slices.Index(n.names, from.id)] = to.id
 		c.byEntry[to.key] = n
@@ -130,7 +160,7 @@ func (c *Core) rebind(from, to *file) {
 
 // letGo frees whatever of a node is no longer needed.
 func (c *Core) letGo(n *node) {
-	if len(n.handles) > 0 {
+	if len(n.handles) > 0 || n.lingers() {
 		return
 	}
 	if n.version != nil {
@@ -190,6 +220,7 @@ func (c *Core) Forget(number Node, lookups uint64) {
 func (c *Core) lookedUp(e *file) Attr {
 	n := c.nodeOf(e)
 	n.lookups++
+	n.lookedUp = time.Now()
 	return c.attrOf(n)
 }
 

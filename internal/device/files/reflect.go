@@ -182,7 +182,7 @@ func (c *Core) reflectBeneath(job chore) error {
 				child = c.choreAt(child.spot, true)
 			}
 		})
-		if child.audit = true; child.path != "" && c.ctx.Err() == nil {
+		if child.audit = job.audit; child.path != "" && c.ctx.Err() == nil {
 			failure = cmpErr(failure, c.reflect(child))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
 
@@ -50,6 +51,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	c.touch(newParent)
 	if mode == Exchange {
 		origin, aside := e.Place, placeIn(e.Place.Directory, fmt.Sprintf("exchange-%x", c.newID()))
+		c.births.Remove(e.inode()) // A swap is no save.
+		c.births.Remove(occupant.inode())
 		c.move(p, e, aside)
 		c.move(p, occupant, origin)
 		e = c.at(e.folder, aside)
@@ -85,6 +88,7 @@ func (c *Core) height(e *file) int {
 // move puts e's inode at a place, in the stead of whatever is there.
 func (c *Core) move(p Process, e *file, place *wire.Place) {
 	if occupant := c.at(e.folder, place); occupant != nil {
+		c.linger(occupant)
 		c.unlink(occupant)
 	}
 	var heir *file
@@ -105,12 +109,13 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.publish(e, false)
 		return
 	}
-	born, _ := c.births.Get(e.inode())
+	born, isSave := c.temporary(p, e)
 	e.Place, heir.Place = nil, place
 	c.save(e)
 	c.transfer(e, heir)
 	c.reviewJournal(heir)
 	switch {
+	case !isSave:
 	case heir.Draft != nil:
 		n := c.nodeOf(heir)
 		n.work.Parent = c.parentFor(heir, n.work.Op, born.clock, p, born.author)
@@ -118,4 +123,13 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	case heir.Unsent != nil:
 		heir.setStaleParent(c.parentFor(heir, heir.Unsent.Op, born.clock, p, born.author))
 	}
+}
+
+// temporary reports whether renaming e over a file is the last step of a save.
+// Otherwise a person is replacing one file with another, whatever they once read:
+// and e may be the very conflict copy that a stale save would continue.
+func (c *Core) temporary(p Process, e *file) (birth, bool) {
+	born, here := c.births.Peek(e.inode())
+	c.births.Remove(e.inode())
+	return born, here && e.ConflictOf == 0 && (born.author == p || e.Agreed == nil || plan.Temporary(string(e.Place.Name)))
 }

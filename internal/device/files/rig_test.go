@@ -37,6 +37,7 @@ type servers struct {
 	log     []*wire.Update
 	changed chan struct{}
 	ops     int
+	traced  bool
 }
 
 // inBubble runs a scenario on a fake clock, so that settling takes no real time.
@@ -76,9 +77,9 @@ func (s *servers) commit(device string, request *wire.CommitRequest) *wire.Commi
 		close(s.changed)
 		s.changed = make(chan struct{})
 	}
-	if os.Getenv("TRACE") != "" {
+	if s.traced {
 		for i, op := range request.Ops {
-			s.t.Logf("%s: %s %x %x/%s -> %s %x", device, op.Verb, op.File, op.Place.Directory, op.Place.Name, reply.Outcomes[i].Result, reply.Outcomes[i].File)
+			s.t.Logf("  %s: %s %.4x after %.4x, file %x at %x/%s -> %s %x", device, op.Verb, op.Id, op.Parent, op.File, op.Place.Directory, op.Place.Name, reply.Outcomes[i].Result, reply.Outcomes[i].File)
 		}
 	}
 	return reply

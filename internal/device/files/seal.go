@@ -182,12 +182,12 @@ func (c *Core) withdraw(e *file) {
 // retireNode has the kernel get a new node for an entry, since it caches pages by node.
 // With keepLinks, the entry stays a hard link to its siblings, which get the same treatment.
 func (c *Core) retireNode(e *file, keepLinks bool) {
-	link := e.Link
+	link, inode := e.Link, e.inode()
 	if n := c.disown(e); n != nil {
 		n.orphan.place, n.orphan.parent = e.Place, e.Agreed.GetParent()
 	}
 	if keepLinks {
-		e.Link = link
+		e.Link, e.Inode = link, inode
 	}
 	c.save(e)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/device/content"
@@ -241,7 +242,17 @@ func (c *Core) tidy(garbage []uint64) error {
 			spent = append(spent, t)
 		}
 	})
-	if err := errors.Join(c.index.Sync(), c.index.Check()); err != nil {
+	err := errors.Join(c.index.Sync(), c.index.Check())
+	if err == nil && len(c.mirrored) > 0 {
+		err = c.cfg.Disk.SyncAll()
+	}
+	// Deleting files must free a disk that is too full to record it. After a crash
+	// the index might name those bodies again, and they would be fetched.
+	if errors.Is(err, syscall.ENOSPC) {
+		c.removeGarbage(garbage)
+		_ = c.store.Tidy()
+	}
+	if err != nil {
 		return err
 	}
 	inChunks(c, spent, func(t *tracked) {
@@ -252,18 +263,9 @@ func (c *Core) tidy(garbage []uint64) error {
 			t.version.Retire()
 		}
 	})
-	inChunks(c, garbage, func(body uint64) {
-		if c.index.Get(garbageTable.key(body)) != nil {
-			c.store.Remove(content.ID(body))
-		}
-	})
+	c.removeGarbage(garbage)
 	if err := c.store.Tidy(); err != nil {
 		return err
-	}
-	if len(spent)+len(garbage) == 0 && len(c.mirrored) > 0 {
-		if err := c.cfg.Disk.SyncAll(); err != nil { // Tidy had no cause to.
-			return err
-		}
 	}
 	inChunks(c, spent, func(t *tracked) {
 		if t.retired {
@@ -275,4 +277,12 @@ func (c *Core) tidy(garbage []uint64) error {
 	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
 	c.forgetMirrored()
 	return nil
+}
+
+func (c *Core) removeGarbage(bodies []uint64) {
+	inChunks(c, bodies, func(body uint64) {
+		if c.index.Get(garbageTable.key(body)) != nil {
+			c.store.Remove(content.ID(body))
+		}
+	})
 }

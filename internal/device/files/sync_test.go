@@ -402,3 +402,20 @@ func TestMalformedUpdateChangesNothing(t *testing.T) {
 		require.Empty(t, a.tree())
 	})
 }
+
+func TestOpenSurvivesARevisionAfterItsLookup(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "1")
+		settle(a, b)
+		attr, err := b.Resolve("shared/doc")
+		require.NoError(t, err)
+		a.write("doc", "2")
+		settle(a, b)
+		handle, err := b.OpenFile(1, attr.Node, os.O_RDONLY)
+		require.NoError(t, err)
+		text, err := (&openFile{m: b, node: attr.Node, handle: handle}).readAll()
+		require.NoError(t, err)
+		require.Equal(t, "1", text)
+	})
+}
