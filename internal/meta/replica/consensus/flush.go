@@ -148,7 +148,7 @@ func (r *Replica) Written(w *Write) {
 func (r *Replica) release(w *Write) {
 	for _, m := range w.afterwards {
 		if m.GetTo() == r.id {
-			_ = r.raft.Step(m) // Fails only if this replica is no longer a member.
+			r.step(m)
 		} else {
 			r.send(m)
 		}

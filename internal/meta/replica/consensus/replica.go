@@ -177,9 +177,9 @@ var peerMessages = []pb.MessageType{
 func (r *Replica) step(m *pb.Message) {
 	if r.contradictedBy(m) {
 		r.erase(nil)
-	} else if !r.belowFloor(m) {
+	} else if !r.belowFloor(m) && !r.countsOwnRemoval(m) {
 		r.timeMessage(m)
-		_ = r.raft.Step(m) // Fails only for a reply from someone no longer a member.
+		_ = r.raft.Step(m) // Fails only for a reply from someone who is no longer a member.
 	}
 }
 

@@ -181,6 +181,16 @@ func (r *Replica) steer() {
 	}
 }
 
+// countsOwnRemoval reports whether a message would help commit its sender's
+// removal from a group of three. Both of the others must store that entry, or
+// it would be left on one disk.
+func (r *Replica) countsOwnRemoval(m *pb.Message) bool {
+	return m.GetType() == pb.MsgAppResp && !m.GetReject() && len(r.log.members.GetVoters()) == 3 &&
+		slices.ContainsFunc(r.log.changes, func(c change) bool {
+			return len(c.Voters) == 2 && c.step.GetNodeId() == m.GetFrom() && m.GetIndex() >= c.Index
+		})
+}
+
 func (r *Replica) proposeMove(m move) {
 	after := r.log.members.CloneVT()
 	after.Term, after.Index, after.MapVersion = r.record.Term, r.log.last.Index+1, r.placement.MapVersion
