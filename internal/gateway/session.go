@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,7 +84,9 @@ func serveFolder[Request, Reply any, P interface {
 }
 
 func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
-	c.hello.Store(&wire.HelloRequest{Build: string([]byte(request.Build)[:min(len(request.Build), maxBuildBytes)])})
+	if c.hello.Swap(&wire.HelloRequest{Build: strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])}) == nil {
+		c.conn.Beat(wire.DeviceBeat)
+	}
 	c.welcome()
 	return &wire.Empty{}, nil
 }

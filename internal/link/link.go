@@ -17,6 +17,7 @@ import (
 )
 
 // keepAlive makes a device look for another gateway when its own has been silent for 1.8 to 2.4 s.
+// Two of them outlast a wire.DeviceBeat, so an idle device sends nothing.
 const keepAlive = 600 * time.Millisecond
 
 // Config describes a device to its link.

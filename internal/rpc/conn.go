@@ -31,6 +31,7 @@ type Conn struct {
 	waiting  map[uint32]chan<- result
 	serving  map[uint32]context.CancelFunc
 	watchdog *time.Timer
+	beats    *time.Timer
 }
 
 type result struct {
@@ -81,9 +82,6 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // Context ends when the connection does; context.Cause says why.
 func (c *Conn) Context() context.Context { return c.ctx }
 
-// Silent reports whether the peer has left several pings unanswered.
-func (c *Conn) Silent() bool { return c.ticks.Load() > silentTicks }
-
 // Connect implements Caller.
 func (c *Conn) Connect(context.Context) (*Conn, error) { return c, context.Cause(c.ctx) }
 
@@ -106,35 +104,11 @@ func (c *Conn) fail(cause error) {
 	c.socket.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.watchdog != nil {
-		c.watchdog.Stop()
-	}
-}
-
-// watch ends the connection after silentTicks ticks in which nothing arrived.
-// Counting ticks, not time, means that pausing this process blames no peer.
-func (c *Conn) watch(tick time.Duration, onSilence func(*Conn)) {
-	limit := int32(silentTicks)
-	if onSilence != nil {
-		limit = reprievedTicks
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.watchdog = time.AfterFunc(tick, func() {
-		switch silent := c.ticks.Add(1) - 1; {
-		case silent >= limit:
-			c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))
-		case silent == silentTicks:
-			onSilence(c)
-		case silent > 0:
-			c.enqueue(pingFrame)
+	for _, timer := range []*time.Timer{c.watchdog, c.beats} {
+		if timer != nil {
+			timer.Stop()
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.ctx.Err() == nil {
-			c.watchdog.Reset(tick)
-		}
-	})
+	}
 }
 
 func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([]byte, error) {

@@ -22,8 +22,8 @@ type Dialer struct {
 	Credentials *identity.Credentials
 	// Network is the seam for tests. Nil means TCP.
 	Network func(ctx context.Context, address string) (net.Conn, error)
-	// KeepAlive is the silence that prompts a ping. Three in a row end the
-	// connection. Zero means one second.
+	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
+	// during a call), and a third ends the connection. Zero means one second.
 	KeepAlive time.Duration
 	// OnSilence, if set, is called after those three instead, and the connection
 	// gets as long again and more to come back to life. It must not block.

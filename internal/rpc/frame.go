@@ -32,6 +32,7 @@ const (
 	kindPush
 	kindPing
 	kindPong
+	kindBeat
 )
 
 type header struct {
@@ -43,7 +44,7 @@ type header struct {
 
 func parseHeader(b *[headerSize]byte) (header, error) {
 	h := header{binary.BigEndian.Uint32(b[:]), kind(b[4]), binary.BigEndian.Uint16(b[5:]), binary.BigEndian.Uint32(b[7:])}
-	if h.kind < kindRequest || h.kind > kindPong {
+	if h.kind < kindRequest || h.kind > kindBeat {
 		return h, Errorf(Invalid, "unknown frame kind %d", h.kind)
 	}
 	if h.kind >= kindPing && h.length > 0 || h.kind == kindCancel && h.length > 0 {
@@ -83,10 +84,10 @@ type message interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
-// Tailed is a reply that ends in many bytes which never change. They are sent
+// Tailed is a message that may end in many bytes which never change. They are sent
 // from where they lie, without a copy.
 type Tailed interface {
-	// SplitTail returns the message's encoding in two parts.
+	// SplitTail returns the message's encoding in two parts, or nil to be encoded as usual.
 	SplitTail() (head, tail []byte)
 }
 
@@ -121,10 +122,11 @@ func pack(h header, m message) (packet, error) {
 		frame, err := encode(h, m)
 		return packet{frame: frame}, err
 	}
-	if tailed, ok := m.(Tailed); ok && h.kind == kindReply {
-		head, tail := tailed.SplitTail()
-		h.length = uint32(len(head) + len(tail))
-		return packet{frame: append(h.put(make(Frame, headerSize, headerSize+len(head))), head...), tail: tail}, nil
+	if tailed, ok := m.(Tailed); ok {
+		if head, tail := tailed.SplitTail(); tail != nil {
+			h.length = uint32(len(head) + len(tail))
+			return packet{frame: append(h.put(make(Frame, headerSize, headerSize+len(head))), head...), tail: tail}, nil
+		}
 	}
 	class, capacity := spareClass(headerSize + size)
 	buffer, ok := spare[class].Get().(*[]byte)

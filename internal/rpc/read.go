@@ -7,17 +7,10 @@ import (
 )
 
 const (
-	silentTicks    = 3
-	reprievedTicks = 8
-	farewellTime   = 200 * time.Millisecond
+	farewellTime = 200 * time.Millisecond
 	// A sender's ping waits behind its own long frame, so the reader of that
 	// frame shows signs of life unasked.
 	pongWhileReading = 200 * time.Millisecond
-)
-
-var (
-	pingFrame = newFrame(header{kind: kindPing})
-	pongFrame = newFrame(header{kind: kindPong})
 )
 
 // read serves frames until the connection ends.
@@ -28,8 +21,11 @@ func (c *Conn) read() {
 			c.fail(err)
 			return
 		}
-		c.ticks.Store(0)
 		h, err := parseHeader(&raw)
+		// A beat does not show that the peer can hear, which matters once a call waits.
+		if h.kind != kindBeat || !c.calling() {
+			c.ticks.Store(0)
+		}
 		if err == nil {
 			err = c.receive(h)
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 )
 
 // MaxBacklog is how many queued bytes make a connection refuse more.
@@ -19,6 +20,7 @@ type outbox struct {
 	packets []packet
 	bytes   int // Queued or being written.
 	writing bool
+	written time.Time     // When the last burst ended.
 	drained chan struct{} // Closed when bytes falls; nil if nobody waits.
 }
 
@@ -90,14 +92,19 @@ func (c *Conn) WaitForBacklog(ctx context.Context, limit int) error {
 func (c *Conn) enqueue(frame Frame) { c.enqueuePacket(packet{frame: frame}) }
 
 func (c *Conn) enqueuePacket(p packet) {
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	c.out.packets = append(c.out.packets, p)
-	c.out.bytes += len(p.frame) + len(p.tail)
-	if !c.out.writing {
-		c.out.writing = true
+	if c.out.add(p) {
 		go c.write()
 	}
+}
+
+// add reports whether the caller must start the writer.
+func (o *outbox) add(p packet) (idle bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.packets = append(o.packets, p)
+	o.bytes += len(p.frame) + len(p.tail)
+	idle, o.writing = !o.writing, true
+	return idle
 }
 
 func (c *Conn) write() {
@@ -140,7 +147,9 @@ func (o *outbox) next(written int) (packets []packet, bytes int) {
 		close(o.drained)
 		o.drained = nil
 	}
-	packets = o.packets
+	if packets = o.packets; packets == nil {
+		o.written = time.Now()
+	}
 	o.packets, o.writing = nil, packets != nil
 	return packets, o.bytes
 }

@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"time"
+
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 )
+
+// DeviceBeat is the longest that a gateway leaves a device without a sign of life.
+const DeviceBeat = 1100 * time.Millisecond
 
 // What a device asks of its gateway.
 var (
