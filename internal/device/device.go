@@ -250,6 +250,7 @@ type Status struct {
 func (d *Device) Status() Status {
 	connection, problems := d.syncer.Status()
 	status := Status{Device: d.Name(), Mount: d.mountDir, Build: d.build, Connection: connection, Status: d.core.Status()}
+	status.UploadBytes = max(0, status.UploadBytes-d.syncer.Uploaded())
 	if d.hidden != "" {
 		problems = append(problems, files.Problem{
 			Path:    filepath.Join(d.mountDir, d.hidden),

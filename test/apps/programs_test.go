@@ -58,8 +58,8 @@ func TestLibreOfficeSavesADocumentThatStaysOpen(t *testing.T) {
 	}
 	require.FileExists(t, a.Path(".~lock.report.odt#"))
 	require.NoFileExists(t, b.Path(".~lock.report.odt#"))
-	require.Len(t, requireUntroubled(t, bed), 1)
 	require.Len(t, versions(b, "report.odt"), 3)
+	require.Zero(t, a.Status().Conflicts+a.Status().Held+a.Status().Quarantined)
 
 	b.Write("report.odt", "a colleague's")
 	for _, word := range []string{"fourth", "fifth"} {

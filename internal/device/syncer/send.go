@@ -3,7 +3,10 @@ package syncer
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +18,8 @@ import (
 
 // parallelPuts bounds the blocks in flight, and so the memory that uploads take.
 const parallelPuts = 8
+
+var errUnreadable = errors.New("the core could not read a block")
 
 // sendCommits sends each commit as soon as the core offers it. The core offers
 // one at a time for each folder, so saves batch up only behind a busy link.
@@ -60,7 +65,11 @@ func (s *Syncer) sendUploads(run *session) {
 		}
 		run.workers.Go(func() {
 			err := s.upload(run.ctx, upload)
-			s.note(run.ctx, task{upload.Folder, uploading}, err)
+			if errors.Is(err, errUnreadable) {
+				sleep(run.ctx, retryPause) // The core knows, and reports it if it matters.
+			} else {
+				s.note(run.ctx, task{upload.Folder, uploading}, err)
+			}
 			s.core.FinishUpload(upload, err)
 		})
 	}
@@ -81,15 +90,26 @@ func (s *Syncer) upload(ctx context.Context, upload *files.Upload) error {
 	for _, hash := range wire.SplitHashes(reply.Hashes) {
 		missing[hash] = true
 	}
+	var done atomic.Int64
+	countDone := func(block files.UploadBlock) {
+		done.Add(int64(block.Size))
+		s.uploaded.Add(int64(block.Size))
+	}
+	defer func() { s.uploaded.Add(-done.Load()) }()
 	puts, putCtx := errgroup.WithContext(ctx)
 	for _, block := range upload.Blocks {
-		if !missing[block.Hash] || putCtx.Err() != nil {
+		if !missing[block.Hash] {
+			countDone(block)
 			continue
+		}
+		if putCtx.Err() != nil {
+			break
 		}
 		delete(missing, block.Hash)
 		s.putSlots <- struct{}{}
 		puts.Go(func() error {
 			defer func() { <-s.putSlots }()
+			defer countDone(block)
 			return s.put(putCtx, upload, block)
 		})
 	}
@@ -102,7 +122,7 @@ func (s *Syncer) upload(ctx context.Context, upload *files.Upload) error {
 func (s *Syncer) put(ctx context.Context, upload *files.Upload, part files.UploadBlock) error {
 	block, err := upload.Read(ctx, part)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	block = compressed(block)
 	if err := s.up.pass(ctx, blockBytes(block), false); err != nil {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/device/files"
@@ -34,6 +35,7 @@ type Syncer struct {
 	core     *files.Core
 	up, down meter
 	putSlots chan struct{}
+	uploaded atomic.Int64
 	reach    *reach
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
@@ -44,7 +46,7 @@ type Syncer struct {
 	mu        sync.Mutex
 	live      *session // Nil while paused.
 	followers map[uint64]context.CancelFunc
-	problems  map[task]error
+	problems  map[task]failure
 }
 
 // session is the work between a resume and a pause.
@@ -60,6 +62,11 @@ type task struct {
 	doing  string
 }
 
+type failure struct {
+	err error
+	at  time.Time
+}
+
 // New returns a Syncer that does nothing until Start.
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
@@ -68,7 +75,7 @@ func New(cfg Config) *Syncer {
 		putSlots:  make(chan struct{}, parallelPuts),
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
-		problems:  map[task]error{},
+		problems:  map[task]failure{},
 	}
 	s.link = link.New(link.Config{
 		Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: cfg.Build, Logger: cfg.Logger,
@@ -166,6 +173,9 @@ type Connection struct {
 	Received  int64  `json:"received_bytes"`
 }
 
+// Uploaded returns how many bytes of the uploads under way are on the servers already.
+func (s *Syncer) Uploaded() int64 { return s.uploaded.Load() }
+
 // Status reports on the connection, and on work that keeps failing.
 func (s *Syncer) Status() (Connection, []files.Problem) {
 	connection, folders := s.link.Status(), s.core.Subscriptions()
@@ -181,8 +191,9 @@ func (s *Syncer) Status() (Connection, []files.Problem) {
 	var problems []files.Problem
 	for _, folder := range folders {
 		for _, doing := range []string{committing, uploading, learning} {
-			if err := s.problems[task{folder.Folder, doing}]; err != nil {
-				problems = append(problems, files.Problem{Path: folder.Name, Message: fmt.Sprintf("cannot %s, and will keep trying: %v", doing, err)})
+			// An older failure is no longer being retried: its work has gone away.
+			if last := s.problems[task{folder.Folder, doing}]; time.Since(last.at) < 3*retryPause {
+				problems = append(problems, files.Problem{Path: folder.Name, Message: fmt.Sprintf("cannot %s, and will keep trying: %v", doing, last.err)})
 			}
 		}
 	}
@@ -206,7 +217,7 @@ func (s *Syncer) note(ctx context.Context, t task, err error) {
 	_, known := s.problems[t]
 	delete(s.problems, t)
 	if err != nil {
-		s.problems[t] = err
+		s.problems[t] = failure{err, time.Now()}
 	}
 	s.mu.Unlock()
 	if err == nil {
