@@ -106,7 +106,7 @@ func (r *Result) violate(promise Promise, format string, args ...any) {
 func (r *Result) add(other *Result) {
 	for promise, count := range other.Broken {
 		r.Broken[promise] += count
-		examples := append(r.Examples[promise], other.Examples[promise]...)
+		examples := slices.Concat(r.Examples[promise], other.Examples[promise])
 		r.Examples[promise] = examples[:min(len(examples), maxExamples)]
 	}
 	r.Poisoned += other.Poisoned
@@ -147,7 +147,7 @@ func Check(history *History) *Result {
 	}
 	if history.MissingBlocks > 0 {
 		total.Lost += history.MissingBlocks
-		total.violate(Retention, "%d blocks of retained revisions have no good copy", history.MissingBlocks)
+		total.violate(map[bool]Promise{false: SavedMeansSaved, true: Retention}[history.Collected], "%d blocks of retained revisions have no good copy", history.MissingBlocks)
 	}
 	return total
 }

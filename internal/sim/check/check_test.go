@@ -86,7 +86,7 @@ func TestEachBreachIsPinnedOnItsPromise(t *testing.T) {
 		"never delivered":              {InOrder, func(_ *History, f *Folder) { f.Sightings = f.Sightings[:11] }},
 		"stale at the end":             {InOrder, func(_ *History, f *Folder) { f.Trees[0].Files["c"] = 2 }},
 		"old content collected":        {Retention, func(_ *History, f *Folder) { f.Unreadable = []uint32{1} }},
-		"blocks missing":               {Retention, func(h *History, _ *Folder) { h.MissingBlocks = 1 }},
+		"blocks missing":               {Retention, func(h *History, _ *Folder) { h.MissingBlocks, h.Collected = 1, true }},
 		"never uploaded":               {RealWork, func(_ *History, f *Folder) { forgetLast(f) }},
 		"quarantined without cause":    {RealWork, func(h *History, f *Folder) { forgetLast(f); h.Kept = []Kept{{Content: 4}} }},
 	} {

@@ -49,6 +49,7 @@ type History struct {
 	Kept       []Kept
 	// MissingBlocks is how many retained blocks had no good copy at the end.
 	MissingBlocks int
+	Collected     bool // A collection ran.
 	// ClockError bounds how far any Time is from the reference clock.
 	ClockError time.Duration
 }
@@ -70,6 +71,7 @@ type Save struct {
 	Device  int32
 	Kind    workload.Kind
 	Name    string // Where the result is.
+	From    string // The name that a rename freed.
 	Size    int64
 	Base    Digest // What the application had read from the file, if anything.
 	Content Digest
@@ -200,6 +202,7 @@ func (h *History) Merge(other *History) {
 	h.Outages = append(h.Outages, other.Outages...)
 	h.Partitions = append(h.Partitions, other.Partitions...)
 	h.Kept = append(h.Kept, other.Kept...)
+	h.Collected = h.Collected || other.Collected
 	h.MissingBlocks += other.MissingBlocks
 	h.ClockError = max(h.ClockError, other.ClockError)
 }

@@ -148,6 +148,8 @@ func (q *inquiry) checkContent() {
 	for i := range q.folder.Saves {
 		if save := &q.folder.Saves[i]; save.Kind.Writes() {
 			written[save.Content], authors[trace{device: save.Device, content: save.Content}] = true, true
+		} else if save.From != "" {
+			authors[trace{device: save.Device, name: save.From}] = true
 		}
 	}
 	poison := func(format string, args ...any) {
@@ -159,6 +161,7 @@ func (q *inquiry) checkContent() {
 		case e.wrote() && !written[e.Content]:
 			poison("device %d published %s in revision %d with content that no application saved", e.Device, e.Name, e.Seq)
 		case e.save != nil, !e.wrote() && !e.Deleted, strings.HasSuffix(e.Name, TempSuffix):
+		case e.Deleted && authors[trace{device: e.Device, name: e.Name}]: // Renamed, then replaced before the move was sent.
 		case authors[trace{device: e.Device, content: e.Content}]:
 			q.fail(RealWork, "device %d uploaded one save of %s again, as revision %d", e.Device, e.Name, e.Seq)
 		default:

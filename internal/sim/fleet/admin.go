@@ -51,6 +51,7 @@ func (m *machine) collect(ctx context.Context) {
 		if hit.Kind != workload.GC || m.admin == nil || !m.sleepUntil(ctx, hit.From) {
 			continue
 		}
+		m.recorder.Record(func(h *check.History) { h.Collected = true })
 		for again := true; again && ctx.Err() == nil; again = m.recorder.Now() < m.start.Add(hit.To) {
 			patient, cancel := context.WithTimeout(ctx, m.Plan.Duration.Duration+drainTimeout)
 			_, err := m.collector().Whole(patient, 0)

@@ -53,9 +53,12 @@ func (p *process) tear() error {
 	}
 	names, err := a.list()
 	for i, pick := range p.rand.Perm(len(names))[:min(len(names), tornFiles)] {
+		if attr, err := a.core.Lookup(a.folder, names[pick]); err != nil || attr.Size == 0 {
+			continue // It has just been moved, or has nothing to tear.
+		}
 		f, openErr := a.open(names[pick], os.O_WRONLY|os.O_TRUNC)
 		if openErr != nil {
-			continue // Someone has just moved it.
+			continue
 		}
 		half := workload.Content{Size: min(f.attr.Size/2+16, 1<<20), Seed: p.rand.Uint64()}
 		if err = errors.Join(err, f.write(half.Block(0), 0)); i == 0 {
