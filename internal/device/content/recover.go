@@ -188,9 +188,9 @@ func (v *Version) leftAnything() bool {
 	return v.state.Synced != nil
 }
 
-func (r *recovery) freeze(v *Version) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (s *Store) freeze(v *Version) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	v.manifest = manifestOf(v.state.Sealed)
 	v.content, v.sums = v.manifest.Content, v.manifest.Record
 	v.durable.Store(v.state.Clean)
@@ -199,11 +199,11 @@ func (r *recovery) freeze(v *Version) {
 	}
 	if v.body.id != v.manifest.Body {
 		v.leave()
-		v.join(r.body(v.manifest.Body))
+		v.join(s.body(v.manifest.Body))
 	}
 	v.flat, v.body.current = true, v.content
 	v.body.partial.Store(v.manifest.Partial)
-	r.untidy[v] = struct{}{} // Its sides may be left.
+	s.untidy[v] = struct{}{} // Its sides may be left.
 }
 
 // claimFiles accounts for every file in the drafts directory.
@@ -235,4 +235,32 @@ func (r *recovery) claimFiles() error {
 func (s *Store) isEmpty(name string) bool {
 	info, err := s.cfg.Disk.Lstat(name)
 	return err == nil && info.Size() == 0
+}
+
+// Reclaim brings back a whole version that the journal lost, if its body holds
+// the content that the caller remembers. It is durable on return.
+func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) {
+	manifest, err := s.Identify(Path(id))
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Body = id; !manifest.Content.EqualVT(want) {
+		return nil, ErrDamaged
+	}
+	file := s.lazy(Path(id))
+	defer file.close()
+	if err := errors.Join(file.sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
+		return nil, err
+	}
+	layout := &record.Layout{Size: int64(want.Size)}
+	state := &record.Draft{
+		Id: uint64(id), Label: name.label(nil), Current: layout, Synced: layout, Clean: true,
+		Sealed: manifest.frozen(), Applied: true, Settled: true,
+	}
+	if err := s.journal.Begin(state); err != nil {
+		return nil, err
+	}
+	v := s.layeredVersion(state, nil).Retain()
+	s.freeze(v)
+	return v, nil
 }

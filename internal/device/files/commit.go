@@ -24,14 +24,16 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		var f *folder
 		var ops []*op
 		var versions []*content.Version
+		var vacancies uint64
 		c.locked(func() {
 			if f, ops = c.takeReady(); f != nil {
-				versions = c.inlineSources(ops)
+				versions, vacancies = c.inlineSources(ops), c.vacancies
 			}
 		})
 		if f != nil {
 			// An op must be stored before it is sent. The transaction that queued it may not have got that far.
 			c.index.Flush()
+			c.outliveVacancies(vacancies)
 			if request := c.assemble(ctx, f, ops, versions); request != nil {
 				return request, nil
 			}
@@ -44,6 +46,15 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		case <-c.ctx.Done():
 			return nil, errClosed
 		}
+	}
+}
+
+// outliveVacancies syncs the index if it has lately held a move or a deletion that
+// no op carried. Any other state that a power cut could bring back leads to the
+// same ops again, but that one would be published although the save went another way.
+func (c *Core) outliveVacancies(count uint64) {
+	if c.syncedVacancies.Load() < count && c.index.Sync() == nil {
+		c.syncedVacancies.Store(count)
 	}
 }
 

@@ -252,6 +252,9 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 				c.index.Put(garbageTable.key(stored.Body), present)
 			}
 		}
+		if c.damaged[k] != nil {
+			c.want(k, t.want) // The new revision may have inherited the damage.
+		}
 	}
 	c.revisit(e)
 }

@@ -69,8 +69,8 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 
 // workFor returns the draft that an edit goes to, with the edit already noted.
 func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error) {
-	// A whole new save supersedes a held one.
-	supersedes := change.empties && n.work != nil && n.work.Held != "" && !n.beingWritten()
+	// A whole new save supersedes one that is held, or finished but not sealed.
+	supersedes := change.empties && n.work != nil && (n.work.Held != "" || n.work.Finished) && !n.beingWritten()
 	record := n.work == nil || supersedes
 	if record {
 		if err := c.startDraft(n, p, h, change.empties); err != nil {
@@ -149,7 +149,9 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 	if err != nil {
 		return err
 	}
-	if n.work != nil {
+	if n.work != nil && n.work.Finished {
+		c.quarantineDraft(c.endWork(n), &entry.Aside{Path: name.Path, Reason: "lost: a later save replaced it before it could be sent"})
+	} else if n.work != nil {
 		c.endWork(n).Discard()
 	}
 	var parent []byte

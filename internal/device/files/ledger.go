@@ -197,6 +197,9 @@ func (c *Core) record(e *file) {
 		c.index.Delete(linkTable.in(e.folder, old.Link, e.id))
 		c.setFlag(linkTable.in(e.folder, e.Link, e.id), e.Link != 0)
 	}
+	if e.Vacated() {
+		c.vacancies++
+	}
 	c.useBodies(bodiesOf(old), bodiesOf(e.Entry))
 	c.trackVersions(e, old)
 	c.recordBlocks(e, old.Saved.GetContent(), e.Saved.GetContent())

@@ -2,6 +2,7 @@ package files
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/device/content"
@@ -43,15 +44,17 @@ const (
 func (o *op) key() key { return key{o.folder, o.Entry} }
 
 type outbox struct {
-	due          map[key]time.Time // When each settling entry is published.
-	queued       map[key][]*op
-	borrowers    map[uint64][]*op
-	sent         map[*wire.CommitRequest][]*op
-	uploads      []*op
-	lastPosition uint64
-	nextFolder   int
-	sendable     signal
-	uploadable   signal
+	due             map[key]time.Time // When each settling entry is published.
+	queued          map[key][]*op
+	borrowers       map[uint64][]*op
+	sent            map[*wire.CommitRequest][]*op
+	uploads         []*op
+	lastPosition    uint64
+	nextFolder      int
+	vacancies       uint64 // How often an entry was recorded with a move or a deletion that no op carried.
+	syncedVacancies atomic.Uint64
+	sendable        signal
+	uploadable      signal
 }
 
 func newOutbox() outbox {

@@ -8,12 +8,14 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
 	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
 )
 
 // recovery matches what the content store found in flight with what the index names.
 type recovery struct {
 	found   map[uint64]*content.Recovered
 	claimed map[uint64]bool
+	stale   bool // The index is an earlier state of one that went on.
 	drafts  map[*node]*content.Recovered
 }
 
@@ -25,6 +27,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		found := &recovered[i]
 		r.found[uint64(found.ID)] = found
 	}
+	r.stale = condition == index.Stale
 	c.mu.Lock()
 	c.loadFolders()
 	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
@@ -95,6 +98,28 @@ func (c *Core) claimVersion(r *recovery, id uint64) bool {
 	return true
 }
 
+// reclaimVersion looks for the bytes of a save that the content store's journal has lost.
+func (c *Core) reclaimVersion(r *recovery, name content.Name, id uint64, want *wire.Content) {
+	if id == 0 || r.found[id] != nil || r.stale {
+		return
+	}
+	if version, err := c.store.Reclaim(name, content.ID(id), want); err == nil {
+		r.found[id] = &content.Recovered{ID: content.ID(id), Version: version}
+	}
+}
+
+// keepRemains quarantines the body of a draft that nothing vouches for any more, if it has any bytes.
+func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
+	body := content.Path(content.ID(id))
+	if info, err := c.cfg.Disk.Lstat(body); err != nil || info.Size() == 0 || r.stale {
+		return
+	}
+	judged := verdict.OfWrite(verdict.Write{})
+	if _, err := c.quarantine.Move(c.path(e), string(judged)+": the record of what was written did not survive", body); err == nil {
+		c.noteIncident(c.path(e), judged)
+	}
+}
+
 // recoverQueue loads a folder's ops. One whose bytes are gone is sent all the
 // same: it may have been committed, and if not the servers will say so.
 func (c *Core) recoverQueue(r *recovery, f *folder) {
@@ -103,6 +128,7 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		o := &op{Queued: new(entry.Queued), folder: f, position: lastPart(k)}
 		_ = o.UnmarshalVT(value) // It passed the index's checksum.
 		c.lastPosition = max(c.lastPosition, o.position)
+		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
 		c.claimVersion(r, o.Bytes.GetVersion())
 		c.admit(o)
 	}
@@ -125,6 +151,9 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	e.folder.noteVacated(e.id, nil, e.vacated)
 	var kept []*entry.Stored
 	for _, stored := range e.Copies() {
+		if stored.Fresh {
+			c.reclaimVersion(r, c.nameOf(e), stored.Version, stored.Content)
+		}
 		switch {
 		case c.claimVersion(r, stored.Version):
 			c.tracked[stored.Version].holders = append(c.tracked[stored.Version].holders, e.key)
@@ -144,7 +173,9 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	if e.Draft != nil {
 		c.claimDraft(r, e)
 	}
-	if e.Saved == nil && e.Draft == nil && e.Place != nil {
+	// The index that went on may have finished that move or deletion differently, or taken it back.
+	undecided := r.stale && e.Vacated() && (e.Place == nil || !e.isDir())
+	if e.Draft == nil && (e.Saved == nil && e.Place != nil || undecided) {
 		c.withdraw(e)
 	}
 	c.save(e)
@@ -152,6 +183,9 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 
 // noteGone keeps what is left of a save that did not reach the disk whole.
 func (c *Core) noteGone(r *recovery, e *file, id uint64) {
+	if r.found[id] == nil && e.Saved.CtimeNs != 0 {
+		c.keepRemains(r, e, id)
+	}
 	if found := r.found[id]; found != nil && found.Draft != nil && !r.claimed[id] {
 		r.claimed[id] = true
 		if e.Saved.CtimeNs == 0 { // A download, which can be had again.
@@ -189,7 +223,10 @@ func (c *Core) claimDraft(r *recovery, e *file) {
 	id := e.Draft.Id
 	found := r.found[id]
 	switch {
-	case found == nil || e.Place == nil:
+	case found == nil && e.Place != nil:
+		c.keepRemains(r, e, id)
+		e.Draft = nil
+	case e.Place == nil:
 		e.Draft = nil
 	case !r.claimed[id]:
 		r.claimed[id] = true

@@ -133,6 +133,9 @@ func (x *Index) rewrite() error {
 		return fmt.Errorf("write the index: %w", err)
 	}
 	x.testify(at)
+	if x.witness != nil {
+		_ = x.witness.Sync() // An old lineage coming back would call for a needless rebuild.
+	}
 	if spare, err := x.writeCopy(spareName, at, pages); err == nil {
 		x.replaceSpare(spare)
 		if x.disk.Rename(spareName+newSuffix, spareName) != nil || x.disk.SyncDir(directory) != nil {
