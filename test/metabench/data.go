@@ -30,6 +30,7 @@ func dataCommand() *cobra.Command {
 	rate := cmd.Flags().Int("rate", 8000, "commits a second to offer")
 	length := cmd.Flags().Duration("length", 20*time.Second, "how long to measure each size")
 	maxGB := cmd.Flags().Float64("max-gb", 40, "stop growing, and measure, when the data reaches this size")
+	maxLoad := cmd.Flags().Duration("max-load-time", 24*time.Hour, "likewise, when loading one size has taken this long")
 	cmd.RunE = inScratch(func(ctx context.Context, dir string) error {
 		c, err := startCluster(ctx, dir, *servers, dataFolders)
 		if err != nil {
@@ -41,7 +42,7 @@ func dataCommand() *cobra.Command {
 			return err
 		}
 		for i, millions := range *sizes {
-			if err := g.grow(ctx, millions*1_000_000); err != nil {
+			if err := g.grow(ctx, millions*1_000_000, *maxLoad); err != nil {
 				return err
 			}
 			if err := g.report(ctx, i, *rate, *length); err != nil {
@@ -83,9 +84,9 @@ func (g *growth) age(ctx context.Context, days int) error {
 	return nil
 }
 
-func (g *growth) grow(ctx context.Context, revisions int) error {
+func (g *growth) grow(ctx context.Context, revisions int, limit time.Duration) error {
 	start, before := time.Now(), g.revisions()
-	for g.revisions() < revisions && g.diskBytes() < g.maxBytes {
+	for g.revisions() < revisions && g.diskBytes() < g.maxBytes && time.Since(start) < limit {
 		step := min(fillStep, (revisions-g.revisions())/(dataFolders*dataVersions)+1)
 		if err := g.fill(ctx, g.files, g.files+step, dataVersions); err != nil {
 			return err
