@@ -16,7 +16,6 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	cacheSlots        = 16 << 10 // 4 MiB.
 	eventBytes        = 1 << 20
 )
 
@@ -24,10 +23,11 @@ const (
 type shardMachine struct {
 	server *Server
 	id     uint32
-	cache  *kv.Cache
+	runner *folder.Runner
 
 	mu        sync.Mutex
 	epoch     uint64
+	applied   uint64             // A position in the log that every view shows.
 	resign    context.CancelFunc // Set while this server leads.
 	followers map[*rpc.Conn]chan error
 	recent    recentActivity
@@ -38,7 +38,7 @@ func (s *Server) openShard(id uint32, r replica.Reader) (replica.Machine, error)
 	if err != nil {
 		return nil, err
 	}
-	m := &shardMachine{server: s, id: id, cache: folder.NewCache(cacheSlots), epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
+	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m
@@ -69,12 +69,12 @@ func (m *shardMachine) Close() {
 	}
 }
 
-func (m *shardMachine) Apply(tx replica.Tx, _ uint64, encoded []byte) (any, error) {
+func (m *shardMachine) Apply(tx replica.Tx, index uint64, encoded []byte) (any, error) {
 	var command wire.ShardCommand
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
-	return folder.Apply(m.cache.Over(tx), &command)
+	return m.runner.Apply(tx, index, &command)
 }
 
 func (m *shardMachine) Applied(results []any) {
@@ -84,7 +84,7 @@ func (m *shardMachine) Applied(results []any) {
 	size := 0
 	for _, applied := range results {
 		result := applied.(*folder.Result)
-		m.epoch = result.State.Epoch
+		m.epoch, m.applied = result.State.Epoch, result.Index
 		for _, commit := range result.Commits {
 			m.recent.count(commit)
 			if len(m.followers) == 0 {
@@ -100,6 +100,19 @@ func (m *shardMachine) Applied(results []any) {
 	if len(commits) != 0 {
 		m.push(commits)
 	}
+}
+
+// scout makes a command's costliest lookups ahead of time. It returns nil if it
+// cannot, which costs only speed.
+func (m *shardMachine) scout(commits []*wire.ShardCommit) *wire.Scouting {
+	m.mu.Lock()
+	applied := m.applied
+	m.mu.Unlock()
+	scouting, err := view(m.server, m.id, func(r kv.Reader) (*wire.Scouting, error) { return folder.Scout(r, applied, commits) })
+	if err != nil || m.server.shard(m.id) != m { // A rebuilt store may be behind that position.
+		return nil
+	}
+	return scouting
 }
 
 // push sends one event to every follower. One that cannot take it is dropped,

@@ -102,7 +102,11 @@ func (s *Server) commit(ctx context.Context, _ *rpc.Conn, batch *wire.CommitBatc
 		}
 	}
 	start := time.Now()
-	result, err := s.command(ctx, batch.Shard, &wire.ShardCommand{TimeNs: s.now().UnixNano(), Commits: batch.Commits})
+	command := &wire.ShardCommand{TimeNs: s.now().UnixNano(), Commits: batch.Commits}
+	if m := s.shard(batch.Shard); m != nil {
+		command.Scouting = m.scout(batch.Commits)
+	}
+	result, err := s.command(ctx, batch.Shard, command)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ type ShardCommand struct {
 	DatePeriod     uint64                 `protobuf:"varint,6,opt,name=date_period,json=datePeriod,proto3" json:"date_period,omitempty"` // A majority says that this period began before time_ns.
 	Expire         bool                   `protobuf:"varint,7,opt,name=expire,proto3" json:"expire,omitempty"`                           // A majority says that it is time_ns or later.
 	ForgetReleased uint64                 `protobuf:"varint,8,opt,name=forget_released,json=forgetReleased,proto3" json:"forget_released,omitempty"`
+	Scouting       *Scouting              `protobuf:"bytes,9,opt,name=scouting,proto3" json:"scouting,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -125,6 +126,67 @@ func (x *ShardCommand) GetForgetReleased() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetScouting() *Scouting {
+	if x != nil {
+		return x.Scouting
+	}
+	return nil
+}
+
+// Scouting saves replicas lookups that the leader has already made. It never
+// changes what a command does.
+type Scouting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`  // The leader had applied at least this much of the log.
+	Absent        []byte                 `protobuf:"bytes,2,opt,name=absent,proto3" json:"absent,omitempty"` // One bit for each key that the commits are likely to ask about.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scouting) Reset() {
+	*x = Scouting{}
+	mi := &file_metastate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scouting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scouting) ProtoMessage() {}
+
+func (x *Scouting) ProtoReflect() protoreflect.Message {
+	mi := &file_metastate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scouting.ProtoReflect.Descriptor instead.
+func (*Scouting) Descriptor() ([]byte, []int) {
+	return file_metastate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Scouting) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Scouting) GetAbsent() []byte {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // ShardState is what a shard knows apart from its folders.
 type ShardState struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +204,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_metastate_proto_msgTypes[1]
+	mi := &file_metastate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +216,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[1]
+	mi := &file_metastate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +229,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{1}
+	return file_metastate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardState) GetFormat() uint32 {
@@ -238,7 +300,7 @@ type FolderState struct {
 
 func (x *FolderState) Reset() {
 	*x = FolderState{}
-	mi := &file_metastate_proto_msgTypes[2]
+	mi := &file_metastate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +312,7 @@ func (x *FolderState) String() string {
 func (*FolderState) ProtoMessage() {}
 
 func (x *FolderState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[2]
+	mi := &file_metastate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +325,7 @@ func (x *FolderState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderState.ProtoReflect.Descriptor instead.
 func (*FolderState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{2}
+	return file_metastate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FolderState) GetHead() *Cursor {
@@ -306,7 +368,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_metastate_proto_msgTypes[3]
+	mi := &file_metastate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +380,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[3]
+	mi := &file_metastate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +393,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{3}
+	return file_metastate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogEntry) GetRevision() *Revision {
@@ -377,7 +439,7 @@ type TreeNode struct {
 
 func (x *TreeNode) Reset() {
 	*x = TreeNode{}
-	mi := &file_metastate_proto_msgTypes[4]
+	mi := &file_metastate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +451,7 @@ func (x *TreeNode) String() string {
 func (*TreeNode) ProtoMessage() {}
 
 func (x *TreeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[4]
+	mi := &file_metastate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +464,7 @@ func (x *TreeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeNode.ProtoReflect.Descriptor instead.
 func (*TreeNode) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{4}
+	return file_metastate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TreeNode) GetSeq() uint64 {
@@ -464,7 +526,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_metastate_proto_msgTypes[5]
+	mi := &file_metastate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +538,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[5]
+	mi := &file_metastate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +551,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{5}
+	return file_metastate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Memo) GetResult() Outcome_Result {
@@ -551,7 +613,7 @@ type ControlCommand struct {
 
 func (x *ControlCommand) Reset() {
 	*x = ControlCommand{}
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +625,7 @@ func (x *ControlCommand) String() string {
 func (*ControlCommand) ProtoMessage() {}
 
 func (x *ControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +638,7 @@ func (x *ControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCommand.ProtoReflect.Descriptor instead.
 func (*ControlCommand) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{6}
+	return file_metastate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlCommand) GetFormat() uint32 {
@@ -646,7 +708,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +720,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +733,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{7}
+	return file_metastate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlState) GetFormat() uint32 {
@@ -699,7 +761,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\x1a\vshard.proto\"\x8f\x02\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\x1a\vshard.proto\"\xbc\x02\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -711,7 +773,11 @@ const file_metastate_proto_rawDesc = "" +
 	"\vdate_period\x18\x06 \x01(\x04R\n" +
 	"datePeriod\x12\x16\n" +
 	"\x06expire\x18\a \x01(\bR\x06expire\x12'\n" +
-	"\x0fforget_released\x18\b \x01(\x04R\x0eforgetReleased\"\xf2\x01\n" +
+	"\x0fforget_released\x18\b \x01(\x04R\x0eforgetReleased\x12+\n" +
+	"\bscouting\x18\t \x01(\v2\x0f.vouch.ScoutingR\bscouting\"8\n" +
+	"\bScouting\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06absent\x18\x02 \x01(\fR\x06absent\"\xf2\x01\n" +
 	"\n" +
 	"ShardState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -772,44 +838,46 @@ func file_metastate_proto_rawDescGZIP() []byte {
 	return file_metastate_proto_rawDescData
 }
 
-var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_metastate_proto_goTypes = []any{
 	(*ShardCommand)(nil),       // 0: vouch.ShardCommand
-	(*ShardState)(nil),         // 1: vouch.ShardState
-	(*FolderState)(nil),        // 2: vouch.FolderState
-	(*LogEntry)(nil),           // 3: vouch.LogEntry
-	(*TreeNode)(nil),           // 4: vouch.TreeNode
-	(*Memo)(nil),               // 5: vouch.Memo
-	(*ControlCommand)(nil),     // 6: vouch.ControlCommand
-	(*ControlState)(nil),       // 7: vouch.ControlState
-	(*ShardCommit)(nil),        // 8: vouch.ShardCommit
-	(*Cursor)(nil),             // 9: vouch.Cursor
-	(*Revision)(nil),           // 10: vouch.Revision
-	(Outcome_Result)(0),        // 11: vouch.Outcome.Result
-	(*ClusterMap)(nil),         // 12: vouch.ClusterMap
-	(*Change)(nil),             // 13: vouch.Change
-	(*CertificateRequest)(nil), // 14: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 15: vouch.IncidentReport
-	(*AuditNote)(nil),          // 16: vouch.AuditNote
-	(*Totals)(nil),             // 17: vouch.Totals
+	(*Scouting)(nil),           // 1: vouch.Scouting
+	(*ShardState)(nil),         // 2: vouch.ShardState
+	(*FolderState)(nil),        // 3: vouch.FolderState
+	(*LogEntry)(nil),           // 4: vouch.LogEntry
+	(*TreeNode)(nil),           // 5: vouch.TreeNode
+	(*Memo)(nil),               // 6: vouch.Memo
+	(*ControlCommand)(nil),     // 7: vouch.ControlCommand
+	(*ControlState)(nil),       // 8: vouch.ControlState
+	(*ShardCommit)(nil),        // 9: vouch.ShardCommit
+	(*Cursor)(nil),             // 10: vouch.Cursor
+	(*Revision)(nil),           // 11: vouch.Revision
+	(Outcome_Result)(0),        // 12: vouch.Outcome.Result
+	(*ClusterMap)(nil),         // 13: vouch.ClusterMap
+	(*Change)(nil),             // 14: vouch.Change
+	(*CertificateRequest)(nil), // 15: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 16: vouch.IncidentReport
+	(*AuditNote)(nil),          // 17: vouch.AuditNote
+	(*Totals)(nil),             // 18: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
-	8,  // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
-	9,  // 1: vouch.FolderState.head:type_name -> vouch.Cursor
-	9,  // 2: vouch.FolderState.expired:type_name -> vouch.Cursor
-	10, // 3: vouch.LogEntry.revision:type_name -> vouch.Revision
-	11, // 4: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	12, // 5: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	13, // 6: vouch.ControlCommand.change:type_name -> vouch.Change
-	14, // 7: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	15, // 8: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	16, // 9: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	17, // 10: vouch.ControlState.totals:type_name -> vouch.Totals
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
+	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
+	10, // 2: vouch.FolderState.head:type_name -> vouch.Cursor
+	10, // 3: vouch.FolderState.expired:type_name -> vouch.Cursor
+	11, // 4: vouch.LogEntry.revision:type_name -> vouch.Revision
+	12, // 5: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	13, // 6: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	14, // 7: vouch.ControlCommand.change:type_name -> vouch.Change
+	15, // 8: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	16, // 9: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	17, // 10: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	18, // 11: vouch.ControlState.totals:type_name -> vouch.Totals
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -826,7 +894,7 @@ func file_metastate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metastate_proto_rawDesc), len(file_metastate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,8 @@ type Result struct {
 	Replies []*wire.ShardCommitReply // One for each commit.
 	Commits []*wire.FolderCommit     // What was added to the logs.
 	State   *wire.ShardState
-	More    bool // Expiry stopped at its budget, and should be asked again.
+	Index   uint64 // The command's position in the log, if a Runner applied it.
+	More    bool   // Expiry stopped at its budget, and should be asked again.
 }
 
 // Apply runs one command. It fails only if the state cannot be read.

@@ -43,12 +43,6 @@ const (
 	releasedTag = 'r'
 )
 
-// NewCache returns a cache of the keys that one commit writes and the next is
-// likely to read. The other tables are mostly asked about keys that are absent.
-func NewCache(slots int) *kv.Cache {
-	return kv.NewCache(slots, string([]byte{shardTag, folderTag, nodeTag, logTag}))
-}
-
 // present is the value of a key that only has to exist.
 var present = []byte{1}
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"strings"
 )
@@ -15,14 +16,23 @@ type slot struct {
 
 func (s *slot) holds(key []byte) bool { return bytes.Equal(s.data[:s.keyLength], key) }
 
-// Cache remembers small values of some tables from one Tx to the next. A key
-// has one slot, and takes it from whatever was there. It is right only while
-// every write goes through it, and every Tx that it wraps is committed.
+// writeSlots keeps chance collisions rare even within the largest commit.
+const writeSlots = 1 << 16
+
+// Cache answers Gets from memory when it can. It remembers small values of
+// some tables, each key in one slot, and can be told of keys that are absent.
+// It is right only while every write goes through it, and every Tx that it
+// wraps is committed.
 type Cache struct {
 	Tx
 	tables string
 	seed   maphash.Seed
 	slots  []slot
+
+	index, first uint64             // Positions in the log: being applied, and the first seen.
+	written      [writeSlots]uint64 // When a key with this hash was last written.
+	absent       map[string]struct{}
+	absentAt     uint64
 }
 
 // NewCache returns a cache for the tables whose tags are listed.
@@ -30,24 +40,41 @@ func NewCache(slots int, tables string) *Cache {
 	return &Cache{tables: tables, seed: maphash.MakeSeed(), slots: make([]slot, slots)}
 }
 
-// Over puts the cache in front of tx, in place of the last one.
-func (c *Cache) Over(tx Tx) Tx {
-	c.Tx = tx
-	return c
+// Begin puts the cache in front of tx, for applying the log's entry at index.
+func (c *Cache) Begin(tx Tx, index uint64) {
+	c.Tx, c.index, c.first = tx, index, cmp.Or(c.first, index)
+	c.absent = nil
 }
 
-func (c *Cache) slot(key []byte) *slot {
-	if strings.IndexByte(c.tables, key[0]) < 0 {
-		return nil
+// Absent says, for this entry alone, that keys were absent at some moment
+// after an earlier entry was applied. Any written since are looked up anyway.
+func (c *Cache) Absent(keys []Key, after uint64) {
+	if after+1 < c.first {
+		return // The cache has not seen every write since.
 	}
-	return &c.slots[maphash.Bytes(c.seed, key)%uint64(len(c.slots))]
+	c.absent, c.absentAt = make(map[string]struct{}, len(keys)), after
+	for _, key := range keys {
+		c.absent[string(key)] = struct{}{}
+	}
+}
+
+// find returns a key's slot, if its table has them, and when it was last written.
+func (c *Cache) find(key []byte) (s *slot, written *uint64) {
+	hash := maphash.Bytes(c.seed, key)
+	if strings.IndexByte(c.tables, key[0]) >= 0 {
+		s = &c.slots[hash%uint64(len(c.slots))]
+	}
+	return s, &c.written[hash%writeSlots]
 }
 
 // Get implements Reader.
 func (c *Cache) Get(key []byte) ([]byte, error) {
-	s := c.slot(key)
+	s, written := c.find(key)
 	if s != nil && s.holds(key) {
 		return bytes.Clone(s.data[s.keyLength:s.length]), nil
+	}
+	if _, absent := c.absent[string(key)]; absent && *written <= c.absentAt {
+		return nil, nil
 	}
 	value, err := c.Tx.Get(key)
 	if err == nil {
@@ -59,13 +86,19 @@ func (c *Cache) Get(key []byte) ([]byte, error) {
 // Set implements Tx.
 func (c *Cache) Set(key, value []byte) {
 	c.Tx.Set(key, value)
-	c.slot(key).keep(key, value)
+	c.wrote(key, value)
 }
 
 // Delete implements Tx.
 func (c *Cache) Delete(key []byte) {
 	c.Tx.Delete(key)
-	c.slot(key).keep(key, nil)
+	c.wrote(key, nil)
+}
+
+func (c *Cache) wrote(key, value []byte) {
+	s, written := c.find(key)
+	s.keep(key, value)
+	*written = c.index
 }
 
 func (s *slot) keep(key, value []byte) {

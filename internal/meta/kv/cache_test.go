@@ -10,7 +10,8 @@ import (
 
 func TestCacheAlwaysAgreesWithTheStore(t *testing.T) {
 	random, store := rand.New(rand.NewPCG(1, 2)), NewMemory()
-	cache := NewCache(4, "a").Over(store)
+	cache := NewCache(4, "a")
+	cache.Begin(store, 1)
 	for i := range 20_000 {
 		key := Table("ab"[random.IntN(2)]).Number(random.Uint64N(6))
 		switch random.IntN(4) {
