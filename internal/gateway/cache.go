@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	smallCacheBytes   = 64 << 20
-	riderCacheBytes   = 64 << 20
+	smallCacheBytes   = 128 << 20
+	riderCacheBytes   = 256 << 20
 	passingCacheBytes = 64 << 20
 	unusedTime        = 3 * time.Second
 	hotUnusedTime     = time.Hour
@@ -72,7 +72,7 @@ func (c *cache) get(key blockKey) *wire.Block {
 
 func (c *cache) add(key blockKey, block *wire.Block, members int) {
 	switch {
-	case len(block.Data) <= wire.MaxInlineBytes:
+	case len(block.Data) <= wire.MaxCarriedBytes:
 		c.small.add(key, block)
 	case members < crowd:
 		c.passing.add(key, block)

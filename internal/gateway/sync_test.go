@@ -20,7 +20,7 @@ func TestSavesOfEverySizeReachBothGateways(t *testing.T) {
 	c := startCluster(t, gateway.Limits{})
 	writer := c.join("writer", wire.Permission_WRITE, 0)
 	readers := []*device{c.join("near", wire.Permission_READ, 0), c.join("far", wire.Permission_READ, 1)}
-	files := [][]byte{nil, random(1), random(16 << 10), random(wire.MaxInlineBytes + 1), random(2*wire.BlockSize + 5), bytes.Repeat([]byte("text "), 1<<20)}
+	files := [][]byte{nil, random(1), random(16 << 10), random(wire.MaxCarriedBytes + 1), random(2*wire.BlockSize + 5), bytes.Repeat([]byte("text "), 1<<20)}
 	for i, data := range files {
 		writer.save(data)
 		for _, reader := range readers {
@@ -33,7 +33,7 @@ func TestSavesOfEverySizeReachBothGateways(t *testing.T) {
 		require.NotEmpty(t, reader.carried)
 		reader.until(func() bool { return len(reader.incoming) >= 3 })
 	}
-	require.Less(t, writer.cable.sent.Load(), int64(9<<20), "the text is compressed")
+	require.Less(t, writer.cable.sent.Load(), int64(10<<20), "the text is compressed")
 
 	stats, err := wire.GatewayObserve.Do(c.ctx, c.raw(c.Dialer(identity.Admin, "admin")), &wire.GatewayStatsRequest{Devices: []string{"far", "near"}})
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestAnEditOrACopyMovesOnlyWhatChanged(t *testing.T) {
 func TestWrongHintsCostTimeAndNothingElse(t *testing.T) {
 	c := startCluster(t, gateway.Limits{})
 	writer, reader := c.join("writer", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
-	files := [][]byte{random(1000), random(1000), random(1 << 20)}
+	files := [][]byte{random(1000), random(1000), random(2 << 20)}
 	ops := []*wire.Op{writer.create(files[0]), writer.create(files[1]), writer.create(files[2])}
 	// Stored, but under an old epoch and named by no revision.
 	require.NoError(t, writer.Upload(c.ctx, link.Part{Folder: c.folder, Upload: 1, Hash: wire.Sum(files[2]), Data: files[2]}))

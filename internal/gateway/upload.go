@@ -133,7 +133,7 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		}
 		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
 		plain, bytes = append(plain, blockclient.Block{Hash: key.hash, Data: data}), bytes+len(data)
-		if len(block.Data) <= wire.MaxInlineBytes {
+		if len(block.Data) <= wire.MaxCarriedBytes {
 			riders = append(riders, block.CloneVT()) // Or the cache would keep the whole request alive.
 		} else if block.Patch == nil {
 			s.cache.add(key, block, len(s.members(job.folder)))

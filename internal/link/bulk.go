@@ -7,12 +7,13 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 const (
 	// bulkBytes is the most that a call may move on the main connection, where
 	// it delays saves and updates behind it.
-	bulkBytes = 1<<20 + 64<<10
+	bulkBytes = wire.MaxCarriedBytes + 64<<10
 	// bulkLanes is several because one TLS connection uses one core at each end.
 	bulkLanes     = 4
 	bulkIdle      = 10 * time.Second

@@ -108,7 +108,7 @@ func (commit *Commit) riders(slots []slot) ([]*wire.Block, error) {
 		if patched = patched && patch.cost(s.length) < s.length/2; patched {
 			cost = patch.cost(s.length)
 		}
-		if inherited[s.hash] || cost > room || !patched && cost > wire.MaxInlineBytes {
+		if inherited[s.hash] || cost > room || !patched && cost > wire.MaxCarriedBytes {
 			continue
 		}
 		data, err := commit.read(s.hash)
@@ -156,7 +156,7 @@ func (c *Client) putMissing(ctx context.Context, commit *Commit, slots []slot, m
 	for _, s := range slots {
 		switch {
 		case !missing[s.hash]:
-		case s.length > wire.MaxInlineBytes:
+		case s.length > wire.MaxCarriedBytes:
 			batches = append(batches, []slot{s})
 		case smallBytes+s.length > batchBytes:
 			batches, small, smallBytes = append(batches, small), []slot{s}, s.length
@@ -187,7 +187,7 @@ func (c *Client) putBatch(ctx context.Context, commit *Commit, batch []slot) err
 		}
 		request.Blocks = append(request.Blocks, blockcodec.Encode(s.hash, data))
 	}
-	if batch[0].length > wire.MaxInlineBytes {
+	if batch[0].length > wire.MaxCarriedBytes {
 		request.Upload, request.Index = batch[0].file, uint32(batch[0].index)
 	}
 	return c.Put(ctx, request)
