@@ -47,13 +47,13 @@ func (q *inquiry) dateCommits() {
 			q.entries[s.Seq-1].committed = min(q.entries[s.Seq-1].committed, s.At)
 		}
 	}
-	earliest := Never
-	for i := range slices.Backward(q.entries) {
-		e := &q.entries[i]
-		if earliest = min(earliest, e.committed); e.save != nil && e.save.Told != 0 {
-			earliest = min(earliest, e.save.Told)
+	for i := range q.folder.Saves {
+		if s := &q.folder.Saves[i]; s.Seq > 0 && int(s.Seq) <= len(q.entries) {
+			q.entries[s.Seq-1].committed = min(q.entries[s.Seq-1].committed, s.Told)
 		}
-		e.committed = earliest
+	}
+	for i := len(q.entries) - 1; i > 0; i-- {
+		q.entries[i-1].committed = min(q.entries[i-1].committed, q.entries[i].committed)
 	}
 }
 
@@ -111,7 +111,7 @@ func (q *inquiry) checkRaces() {
 				q.fail(OneChain, "device %d's new file %s silently replaced another, in revision %d", save.Device, e.Name, e.Seq)
 			}
 			// Bringing a deleted file back overwrites nothing, whatever the base.
-			if !fresh && published[save.Base] && (!won || !e.previous.Deleted) {
+			if !fresh && published[save.Base] && (save.light() || save.Base != empty) && (!won || !e.previous.Deleted) {
 				op.base = save.Base
 			}
 		}

@@ -190,9 +190,9 @@ func checkFolder(shared *circumstances, number int) *Result {
 	if !q.linkChains() {
 		return q.Result
 	}
+	q.dateCommits()
 	q.matchSaves()
 	q.checkContent()
-	q.dateCommits()
 	q.checkRaces()
 	q.checkDeliveries()
 	q.checkTrees()

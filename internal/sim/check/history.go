@@ -71,7 +71,6 @@ type Save struct {
 	Device  int32
 	Kind    workload.Kind
 	Name    string // Where the result is.
-	From    string // The name that a rename freed.
 	Size    int64
 	Base    Digest // What the application had read from the file, if anything.
 	Content Digest

@@ -16,6 +16,13 @@ const (
 
 func (s *Save) light() bool { return s.Op != wire.ID{} }
 
+// empty is the digest of a file with no bytes.
+var empty = DigestOf(nil)
+
+// settles reports whether a save is of an empty file on a full device. That
+// looks like the first step of a longer save, so the next one may replace it unsent.
+func (s *Save) settles() bool { return !s.light() && s.Content == empty }
+
 // trace is what a save leaves in the log, by which a full device's is found.
 type trace struct {
 	device  int32
@@ -47,8 +54,8 @@ func (s *Save) traces() [2]trace {
 		return [2]trace{{device: s.Device, deleted: true, name: s.Name}, {device: s.Device, deleted: true}}
 	case workload.Touch:
 		return [2]trace{{device: s.Device, mtime: s.Mtime}, {device: s.Device, mtime: s.Mtime}}
-	case workload.Rename:
-		return [2]trace{{device: s.Device, name: s.Name}, {device: s.Device, name: s.Name, content: s.Content}}
+	case workload.Rename: // If the new name is replaced at once, only the old one's deletion is left.
+		return [2]trace{{device: s.Device, name: s.Name}, {device: s.Device, deleted: true}}
 	default:
 		return [2]trace{{device: s.Device, name: s.Name, content: s.Content}, {device: s.Device, content: s.Content}}
 	}
@@ -74,17 +81,16 @@ func (q *inquiry) matchSaves() {
 		}
 	}
 	for pass := range 2 {
-		for i := range saves {
-			if saves[i].light() {
-				if at, ok := byID[saves[i].Op]; ok {
-					q.landed[i], q.entries[at].save = at, &saves[i]
-				}
-				continue
+		// Of several saves with one trace, a revision belongs to the last that began before it.
+		for i := range slices.Backward(saves) {
+			save, candidates := &saves[i], byTrace[saves[i].traces()[pass]]
+			if at, ok := byID[save.Op]; ok && save.light() {
+				candidates = []int{at}
 			}
-			t := saves[i].traces()[pass]
-			for ; q.landed[i] == unmatched && len(byTrace[t]) > 0; byTrace[t] = byTrace[t][1:] {
-				if e := &q.entries[byTrace[t][0]]; e.save == nil {
-					q.landed[i], e.save = byTrace[t][0], &saves[i]
+			for _, at := range candidates {
+				e := &q.entries[at]
+				if q.landed[i] == unmatched && e.save == nil && (save.light() || e.committed >= save.Started.Add(-2*q.ClockError)) {
+					q.landed[i], e.save = at, save
 				}
 			}
 		}
@@ -116,7 +122,7 @@ func (q *inquiry) account(i int) {
 		q.fail(SavedMeansSaved, "device %d was told that its %s of %s is revision %d, but the log does not have it", save.Device, save.Kind, save.Name, save.Seq)
 	case save.light() && save.Told == 0:
 		q.fail(RealWork, "device %d's %s of %s was never acknowledged", save.Device, save.Kind, save.Name)
-	case save.Result != wire.Outcome_REFUSED && (!save.Kind.Writes() || q.alreadyHeld(save)):
+	case save.Result != wire.Outcome_REFUSED && (!save.Kind.Writes() || save.settles() || q.alreadyHeld(save)):
 		q.landed[i] = unneeded
 		q.Dropped++
 	case q.destroyedBeforeUpload(save):
@@ -148,8 +154,6 @@ func (q *inquiry) checkContent() {
 	for i := range q.folder.Saves {
 		if save := &q.folder.Saves[i]; save.Kind.Writes() {
 			written[save.Content], authors[trace{device: save.Device, content: save.Content}] = true, true
-		} else if save.From != "" {
-			authors[trace{device: save.Device, name: save.From}] = true
 		}
 	}
 	poison := func(format string, args ...any) {
@@ -161,8 +165,7 @@ func (q *inquiry) checkContent() {
 		case e.wrote() && !written[e.Content]:
 			poison("device %d published %s in revision %d with content that no application saved", e.Device, e.Name, e.Seq)
 		case e.save != nil, !e.wrote() && !e.Deleted, strings.HasSuffix(e.Name, TempSuffix):
-		case e.Deleted && authors[trace{device: e.Device, name: e.Name}]: // Renamed, then replaced before the move was sent.
-		case authors[trace{device: e.Device, content: e.Content}]:
+		case !e.Deleted && authors[trace{device: e.Device, content: e.Content}]:
 			q.fail(RealWork, "device %d uploaded one save of %s again, as revision %d", e.Device, e.Name, e.Seq)
 		default:
 			poison("device %d changed %s in revision %d, though no application there did", e.Device, e.Name, e.Seq)

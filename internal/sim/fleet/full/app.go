@@ -197,7 +197,6 @@ func (a *app) perform(save workload.Save, record *check.Save) (err error) {
 		})
 		record.Base = record.Content // So that the checker asks where it came from.
 	case workload.Rename:
-		record.From = save.Name
 		err = a.core.Rename(a.process, a.folder, save.Name, a.folder, save.NewName, files.NoReplace)
 	case workload.Delete:
 		err = a.core.Unlink(a.folder, save.Name)

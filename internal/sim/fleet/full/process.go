@@ -171,6 +171,9 @@ func (p *process) Snapshotted(folder uint64, at *wire.Cursor) {
 
 // Shown implements files.Observer.
 func (p *process) Shown(folder uint64, r *wire.Revision) {
+	if r.Seq == 0 {
+		return // Its own save, not yet in the log.
+	}
 	p.saw(folder, check.Shown, r.Seq, check.Print(r))
 	if !r.Deleted && r.Content.GetSize() <= spotCheckBytes {
 		select {
