@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 )
 
 // BlockKeySize is the length of an encoded BlockKey.
@@ -15,6 +16,9 @@ type BlockKey struct {
 }
 
 func (k BlockKey) String() string { return fmt.Sprintf("%x/%s", k.Folder, k.Hash) }
+
+// LogValue implements slog.LogValuer.
+func (k BlockKey) LogValue() slog.Value { return slog.StringValue(k.String()) }
 
 // Append encodes k: the folder, big-endian, then the hash.
 func (k BlockKey) Append(to []byte) []byte {

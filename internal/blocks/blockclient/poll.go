@@ -60,7 +60,7 @@ func (c *Client) run(ctx context.Context, p *poll) error {
 			c.leave(q)
 		}
 	}()
-	hedge := time.NewTicker(patience)
+	hedge := time.NewTimer(patience)
 	defer hedge.Stop()
 	for width := placement.Copies; ; {
 		questions, open := p.next(width)
@@ -76,7 +76,7 @@ func (c *Client) run(ctx context.Context, p *poll) error {
 			p.count(q)
 		case <-hedge.C:
 			c.hedges.Inc()
-			width++
+			width = placement.Copies + 1 // No more: when all are slow, asking more makes it worse.
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
@@ -154,7 +155,7 @@ func FuzzScan(f *testing.F) {
 	f.Add([]byte("VBKD\x00\x00\x00\x01"), []byte("x"))
 	f.Add([]byte("VBKS"), []byte("VBKVBK"))
 	f.Fuzz(func(t *testing.T, fields, tail []byte) {
-		content := append(fields, make([]byte, headerSize)...)[:headerSize-4:headerSize-4]
+		content := append(fields, make([]byte, headerSize)...)[: headerSize-4 : headerSize-4]
 		sum := checksum(1, 0, content)
 		content = append(append(content, byte(sum>>24), byte(sum>>16), byte(sum>>8), byte(sum)), tail...)
 		found, err := scan(bytes.NewReader(content), 1, 0, int64(len(content)))
@@ -167,4 +168,41 @@ func FuzzScan(f *testing.F) {
 		}
 		require.LessOrEqual(t, end, int64(len(content)))
 	})
+}
+
+// Rot anywhere in the index's files is survived, if need be by a rebuild.
+func TestRottenIndexLosesNothing(t *testing.T) {
+	for seed := range 4 * *crashSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, p := newRig(t, seed), promises{}
+			for epoch := range uint64(60) {
+				r.act(p, epoch)
+			}
+			require.NoError(t, r.Close())
+			dir := r.fs.Path("index")
+			names, err := r.index.List(dir)
+			require.NoError(t, err)
+			slices.Sort(names)
+			for rotted := 0; rotted < 1+int(seed%3); {
+				file, err := r.index.OpenReadWrite(dir+"/"+names[r.random.IntN(len(names))], vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				if info, err := file.Stat(); err == nil && info.Size() > 0 {
+					_, err = file.WriteAt([]byte{byte(r.random.Uint32())}, r.random.Int64N(info.Size()))
+					require.NoError(t, err)
+					rotted++
+				}
+				require.NoError(t, file.Close())
+			}
+			r.open()
+			for _, block := range p.sorted() {
+				if _, err := r.Read(block.Key); err != nil {
+					<-r.Damaged()
+					require.NoError(t, r.Close())
+					r.open()
+				}
+			}
+			r.requireHeld(p.sorted()...)
+		})
+	}
 }

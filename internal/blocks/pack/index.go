@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -115,6 +116,9 @@ func (x *index) erase() error {
 		x.db = nil
 	}
 	names, err := x.fs.List(x.dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
 	for _, name := range names {
 		if name != "LOCK" {
 			err = errors.Join(err, x.fs.RemoveAll(x.fs.PathJoin(x.dir, name)))
@@ -154,6 +158,8 @@ func (x *index) flush(ctx context.Context) error {
 	select {
 	case <-flushed:
 		return nil
+	case <-x.damaged:
+		return errors.New("the block index is damaged")
 	case <-ctx.Done():
 		return fmt.Errorf("write the block index: %w", ctx.Err())
 	}

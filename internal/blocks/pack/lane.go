@@ -111,7 +111,13 @@ func (s *Store) append(number int, records []record) (err error) {
 	}
 	buffer := joinBuffers.Get().(*[]byte)
 	defer joinBuffers.Put(buffer)
-	joined := (*buffer)[:0]
+	room := 0
+	for i := range records {
+		if room += headerSize; len(records[i].data) <= wire.MaxInlineBytes {
+			room += len(records[i].data)
+		}
+	}
+	joined := slices.Grow((*buffer)[:0], room)
 	for i := range records {
 		r := &records[i]
 		r.offset, r.synced = uint32(end)+uint32(len(joined)), uint32(w.synced)
@@ -139,6 +145,9 @@ func (s *Store) create(lane int) (*writer, error) {
 	id := packID{number: s.lastPack, lane: lane, boot: s.boot}
 	s.mu.Unlock()
 	file, err := s.fs.OpenFile(id.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrNotExist) {
+		s.index.markDamaged(err) // The disk was emptied under a running server.
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -179,6 +188,18 @@ func (s *Store) commit(l *lane, g *group) error {
 		s.seal(l)
 	}
 	return err
+}
+
+// stopWriting gives a pack no more records. Those it has are in the index once
+// the returned group, if any, is done.
+func (s *Store) stopWriting(id packID) *group {
+	l := &s.lanes[id.lane]
+	l.lock()
+	defer l.unlock()
+	if l.active != nil && l.active.id == id {
+		s.seal(l)
+	}
+	return l.last
 }
 
 // seal ends the lane's pack; the next write starts another.

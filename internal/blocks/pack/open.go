@@ -71,16 +71,24 @@ func (s *Store) recover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.loadIndex(files); err != nil {
-		s.log.Warn("rebuilding the block index from the packs", "cause", err)
-		if err := s.index.erase(); err != nil {
-			return err
-		}
-		s.index = &index{lock: s.index.lock, fs: s.index.fs, dir: s.index.dir, log: s.log, damaged: make(chan struct{})}
-		if err := s.loadIndex(files); err != nil {
+	if err = s.loadIndex(files); err == nil {
+		if err = s.catchUp(ctx, files); !s.index.isDamaged() {
 			return err
 		}
 	}
+	s.log.Warn("rebuilding the block index from the packs", "cause", err)
+	if err := s.index.erase(); err != nil {
+		return err
+	}
+	s.index = &index{lock: s.index.lock, fs: s.index.fs, dir: s.index.dir, log: s.log, damaged: make(chan struct{})}
+	if err := s.loadIndex(files); err != nil {
+		return err
+	}
+	return s.catchUp(ctx, files)
+}
+
+// catchUp replays what the index lacks, and records this boot.
+func (s *Store) catchUp(ctx context.Context, files map[uint32]packFile) error {
 	type laneOfBoot struct {
 		boot uint64
 		lane int
@@ -238,7 +246,9 @@ func (s *Store) Close() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTime)
 	defer cancel()
-	if err := s.Flush(ctx); err != nil {
+	if s.index.isDamaged() {
+		return s.closeIndex()
+	} else if err := s.Flush(ctx); err != nil {
 		return err // Closing would wait for the same flush.
 	}
 	return s.closeIndex()

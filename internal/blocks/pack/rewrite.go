@@ -53,7 +53,9 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	s.finishWriting(id)
+	if last := s.stopWriting(id); last != nil {
+		<-last.done
+	}
 	keys, _, err := s.contents(id.number)
 	if err == nil {
 		err = s.move(ctx, id.number, keys)
@@ -70,20 +72,6 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 		return fmt.Errorf("%s is still in use after being rewritten", id.path())
 	}
 	return s.remove(ctx, id)
-}
-
-// finishWriting returns once a pack will get no more records.
-func (s *Store) finishWriting(id packID) {
-	l := &s.lanes[id.lane]
-	l.lock()
-	if l.active != nil && l.active.id == id {
-		s.seal(l)
-	}
-	last := l.last
-	l.unlock()
-	if last != nil {
-		<-last.done
-	}
 }
 
 func (s *Store) info(number uint32) packInfo {

@@ -205,6 +205,10 @@ func (s *Store) read(key wire.BlockKey, buffer []byte) ([]byte, entry, error) {
 		if err != nil && !isDamage(err) {
 			return nil, e, err
 		}
+		if err != nil && !e.rotten {
+			// The file may be gone or cut short, so the new copy goes elsewhere.
+			s.stopWriting(s.info(e.pack).id)
+		}
 		if rotten := err != nil; !rotten && !e.rotten {
 			return data, e, nil
 		} else if e, current, err := s.judge(key, e, rotten); current || err != nil {
