@@ -42,6 +42,7 @@ type Client struct {
 	dialer    rpc.Dialer
 	life      context.Context
 	close     context.CancelFunc
+	flights   flights
 	hedges    prometheus.Counter
 	abandoned prometheus.Counter
 

@@ -21,6 +21,7 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	layout := c.Layout()
 	stamped := make([]*wire.StampedBlock, len(blocks))
 	p := &poll{ballots: make([]ballot, len(blocks))}
+	var large []wire.BlockKey
 	for i, block := range blocks {
 		if len(block.Data) > wire.BlockSize {
 			return rpc.Errorf(rpc.Invalid, "a block of %d bytes is over the limit of %d", len(block.Data), wire.BlockSize)
@@ -32,8 +33,11 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.
 			p.ballots[i].weight = max(p.ballots[i].weight, smallBatchBytes)
+			large = append(large, key)
+			c.flights.await(ctx, key)
 		}
 	}
+	defer c.flights.begin(large)()
 	p.hopeless = func(b *ballot) bool { return b.bad >= placement.Quorum }
 	p.ask = func(ctx context.Context, to *peer, ballots []int) ([]wire.CopyState, error) {
 		batch := pick(stamped, ballots)
@@ -84,6 +88,7 @@ func (c *Client) probe(ctx context.Context, folder, epoch uint64, hashes []wire.
 	keys := make([]wire.BlockKey, len(hashes))
 	for i, hash := range hashes {
 		keys[i] = wire.BlockKey{Folder: folder, Hash: hash}
+		c.flights.await(ctx, keys[i])
 		p.ballots[i] = ballot{unasked: c.rank(layout.Order(placement.PartitionOf(hash)), (*peer).down), weight: each}
 	}
 	p.ask = func(ctx context.Context, to *peer, ballots []int) ([]wire.CopyState, error) {
