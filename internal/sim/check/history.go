@@ -164,8 +164,8 @@ type Outage struct {
 	Device    int32
 	Event     int
 	Recovered Time // When it was in sync again.
-	// ForgotIndex means that the record of its latest saves may be gone.
-	ForgotIndex bool
+	// ForgotIndex, if set, is when it lost the record of its latest saves.
+	ForgotIndex Time
 }
 
 // Kept is content that a device's quarantine held at the end, or that the workload damaged there.

@@ -144,7 +144,7 @@ func (q *inquiry) alreadyHeld(save *Save) bool {
 // destroyedBeforeUpload covers the two cases in which a device can only keep
 // the remains: the one copy of a save rotted, or the record of it is gone.
 func (q *inquiry) destroyedBeforeUpload(save *Save) bool {
-	forgotten := slices.ContainsFunc(q.outages[save.Device], func(o Outage) bool { return o.ForgotIndex && o.To >= save.Started })
+	forgotten := slices.ContainsFunc(q.outages[save.Device], func(o Outage) bool { return o.ForgotIndex >= save.Finished })
 	return q.kept[Kept{save.Device, save.Content, true}] || forgotten && q.kept[Kept{save.Device, save.Content, false}]
 }
 

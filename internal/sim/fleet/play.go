@@ -84,8 +84,11 @@ func (l *load) harm(ctx context.Context, victim int, steps []step) {
 			away--
 			outages = append(outages, check.Outage{
 				Span:   check.Span{From: l.start.Add(s.From), To: l.start.Add(s.To)},
-				Device: int32(victim), Event: s.Number, ForgotIndex: s.Kind == workload.StaleIndex,
+				Device: int32(victim), Event: s.Number,
 			})
+			if s.Kind == workload.StaleIndex {
+				outages[len(outages)-1].ForgotIndex = l.recorder.Now()
+			}
 		}
 		if away == 0 && len(outages) > 0 {
 			l.awaitRecovery(ctx, device, outages, steps[i+1:])

@@ -188,6 +188,7 @@ func (d *Device) Recover(kind workload.EventKind) {
 	if !switchesOff(kind) {
 		return
 	}
+	<-d.current().Exited
 	if d.dark--; d.dark == 0 {
 		if err := d.restart(); err != nil {
 			d.OnCrash(fmt.Errorf("restart device %d: %w", d.Number, err))
@@ -196,7 +197,6 @@ func (d *Device) Recover(kind workload.EventKind) {
 }
 
 func (d *Device) restart() error {
-	<-d.current().Exited
 	if d.stale {
 		if err := d.onDisk(func(state *faultdisk.Disk) error { return state.Restore(d.oldIndex) }); err != nil {
 			return err
