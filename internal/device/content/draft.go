@@ -261,7 +261,7 @@ func (d *Draft) sideFor(page, changed int64) record.Source {
 
 // record logs a change to the bytes before end.
 func (d *Draft) record(change *record.Change, end int64) error {
-	d.forgetHashes(change.Offset, end)
+	d.forgetHashes(min(change.Offset, d.v.state.Current.Size), end) // Growth lengthens the last block.
 	return d.v.log(&record.Entry{Change: change})
 }
 
@@ -280,7 +280,7 @@ func (d *Draft) truncate(ctx context.Context, size int64) error {
 		if err := d.padLastPage(ctx, size); err != nil {
 			return err
 		}
-		return d.record(&record.Change{Size: size, Offset: old}, old)
+		return d.record(&record.Change{Size: size, Offset: old}, old+1)
 	}
 	d.forgetHashes(size, old)
 	if size%pageSize == 0 {

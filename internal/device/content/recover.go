@@ -84,7 +84,9 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	if err != nil {
 		return err
 	}
-	whole = whole && !replayed.Rotten && !baseLost
+	// A small file is edited in a copy, which its first entry fills.
+	unfilled := !state.Overlay && state.Base.GetSize() > 0 && state.Seq == 0
+	whole = whole && !replayed.Rotten && !baseLost && !unfilled
 	if !whole {
 		state.Unseal()
 	}

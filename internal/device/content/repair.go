@@ -112,7 +112,7 @@ func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, blo
 // that it did not change, which the block it started from still has.
 func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) []byte {
 	sums, hash := v.blockSums(block), v.content.BlockHash(block)
-	if v.state.GetBase() == nil || sums == nil {
+	if v.state.GetBase() == nil || sums == nil && !v.state.Overlay {
 		return nil
 	}
 	base := manifestOf(v.state.Base).Content
@@ -125,8 +125,9 @@ func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) []byte 
 	}
 	data := make([]byte, v.content.BlockLength(block))
 	v.readRaw(block, data, 0)
-	for i := range min(len(sums), int(record.PageCount(int64(len(old))))) {
-		if page := record.PageOf(data, i); record.Sum(page) != sums[i] {
+	for i := range int(record.PageCount(int64(min(len(data), len(old))))) {
+		source, _ := v.state.Current.Page(blockStart(block)/pageSize + int64(i))
+		if page := record.PageOf(data, i); source == record.Base || sums != nil && record.Sum(page) != sums[i] {
 			copy(page, record.PageOf(old, i))
 		}
 	}
@@ -166,6 +167,9 @@ func (v *Version) mend(name Name, block int, good []byte) (item string, damaged 
 	}
 	if err == nil && !partial {
 		err = file.Sync()
+	}
+	if err == nil && !partial && size == 0 {
+		err = s.cfg.Disk.SyncDir(bodiesDir)
 	}
 	return item, rotten || !partial, err
 }

@@ -125,6 +125,23 @@ func (d *Draft) Seal(ctx context.Context) (*Version, error) {
 	return d.sealAs(content)
 }
 
+// Prepare does now what Seal would have to fetch or hash, so that a Seal with no
+// change between needs neither. It cannot make a Seal fail.
+func (d *Draft) Prepare(ctx context.Context) {
+	d.v.mu.Lock()
+	defer d.v.mu.Unlock()
+	if d.ended {
+		return
+	}
+	d.hashing.Wait()
+	if content, err := d.hashAll(ctx); err == nil {
+		d.hashes = make(map[int]*earlyHash, blockCount(content))
+		for block := range blockCount(content) {
+			d.hashes[block] = &earlyHash{hash: content.BlockHash(block), ok: true}
+		}
+	}
+}
+
 func (d *Draft) hashAll(ctx context.Context) (*wire.Content, error) {
 	layout := d.v.state.Current
 	content := &wire.Content{Size: uint64(layout.Size)}

@@ -112,13 +112,25 @@ func (s *Store) open(name Name, manifest Manifest, adopt bool) (*Version, error)
 	b := v.body
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.current == nil || adopt {
+	if b.current == nil || adopt || v.alone() {
 		b.current = manifest.Content
 		b.partial.Store(manifest.Partial)
 	} else if manifest.Partial {
 		b.partial.Store(true)
 	}
 	return v, nil
+}
+
+// alone reports whether nothing else needs v's body, so that the caller knows best what it holds.
+func (v *Version) alone() bool {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	for other := range v.body.versions {
+		if other != v && (other.needed() || !other.flat) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Store) flatVersion(name Name, manifest Manifest) *Version {

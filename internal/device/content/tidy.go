@@ -33,7 +33,22 @@ func (s *Store) Tidy() error {
 			return err
 		}
 	}
-	return errors.Join(s.sweep(doomed), s.journal.Compact())
+	if err := errors.Join(s.sweep(doomed), s.journal.Compact()); err != nil {
+		return err
+	}
+	if chores, doomed = s.chores(); len(chores)+len(doomed) > 0 {
+		s.callForTidy() // What has just gone was the last to need them.
+	}
+	return nil
+}
+
+// Rewrite writes the journal afresh from memory, which cures any rot in it.
+func (s *Store) Rewrite() error { return s.journal.Rewrite() }
+
+func (s *Store) callForTidy() {
+	if s.cfg.Untidy != nil {
+		s.cfg.Untidy()
+	}
 }
 
 // chores lists the work, oldest first, and the removed bodies that it may free.

@@ -37,6 +37,8 @@ type Config struct {
 	// Hashed, if set, hears of each full block of a draft that is still being
 	// written, so that it can be uploaded early.
 	Hashed func(draft *Draft, block int, hash wire.Hash)
+	// Untidy, if set, hears that Tidy could now free something that was in use before.
+	Untidy func()
 }
 
 // Name says whose bytes these are. The store knows it only as last told.

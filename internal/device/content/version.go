@@ -131,6 +131,9 @@ func (v *Version) release() {
 	if v.base != nil {
 		v.base.release()
 	}
+	if _, swept := v.store.swept[v.body]; swept || v.journaled && v.retired {
+		v.store.callForTidy()
+	}
 	v.dropIfDone()
 }
 

@@ -209,7 +209,18 @@ func (r *rebuilder) adopt(found *finding) bool {
 	} else {
 		r.lacking[k] = ids[1:]
 	}
-	return r.needsDownload(e) && entry.SameContent(e.Remote.Content, found.Content) && r.install(e, e.Remote, storedAs(found.Manifest))
+	return r.needsDownload(e) && entry.SameContent(e.Remote.Content, found.Content) && r.show(e, e.Remote, found, storedAs(found.Manifest))
+}
+
+// show installs a file that was found. If it is the entry's old body under a new
+// name, whoever has that open must not "repair" it back to what it used to be.
+func (r *rebuilder) show(e *file, revision *wire.Revision, found *finding, stored *entry.Stored) bool {
+	if old := e.Saved.GetBody(); old != 0 && r.isLinkTo(found, old) {
+		if version, err := r.store.Adopt(r.nameOf(e), content.Manifest{Content: stored.Content, Body: content.ID(old)}); err == nil {
+			version.Close()
+		}
+	}
+	return r.install(e, revision, stored)
 }
 
 // settleStrangers decides about each plain file that holds no current revision.
@@ -230,7 +241,7 @@ func (r *rebuilder) settleStrangers() error {
 			if id, ok := lackingAt[found.path]; ok {
 				e = r.get(key{r.folder, id})
 			}
-			settled = r.adoptAsEarlier(found) || r.adoptAsIgnored(found) || r.adoptAsDamaged(found, e)
+			settled = r.adoptAsEarlier(found) || r.adoptInPlace(found, e) || r.adoptAsIgnored(found)
 		})
 		if settled || r.safe[keyOf(found.Content)] {
 			continue
@@ -250,32 +261,37 @@ func (r *rebuilder) settleStrangers() error {
 func (r *rebuilder) adoptAsEarlier(found *finding) bool {
 	for _, revision := range slices.Backward(r.recalled[keyOf(found.Content)]) {
 		if e := r.get(key{r.folder, revision.File}); r.needsDownload(e) && e.Kind == wire.Kind_FILE && revision.Seq < e.Remote.Seq {
-			return r.install(e, revision, storedAs(found.Manifest))
+			return r.show(e, revision, found, storedAs(found.Manifest))
 		}
 	}
 	return false
 }
 
-// adoptAsDamaged takes a file as its entry's content with rot in it, if that spares
-// a download or if the entry's own body is what changed. Repair keeps the evidence.
-func (r *rebuilder) adoptAsDamaged(found *finding, e *file) bool {
-	if e == nil || e.Kind != wire.Kind_FILE || !e.Alive() {
+// adoptInPlace takes a file as the content of the entry at its path. If they differ it is
+// taken as rotten, provided that spares a download or the entry's own body is what
+// changed. Repair then keeps the evidence.
+func (r *rebuilder) adoptInPlace(found *finding, e *file) bool {
+	if e == nil || e.Kind != wire.Kind_FILE {
 		return false
 	}
-	want := e.Remote.Content
-	stored := &entry.Stored{Content: want, Body: uint64(found.Body), Attributes: e.Remote.Attributes}
+	stored := storedAs(found.Manifest)
 	switch {
 	case r.needsDownload(e):
-		if len(changedBlocks(found.Content, want)) == wire.BlockCount(want.GetSize()) || !r.install(e, e.Remote, stored) {
+		stored.Content = e.Remote.Content
+		shares := len(changedBlocks(found.Content, stored.Content)) < wire.BlockCount(stored.Content.GetSize())
+		if r.safe[keyOf(found.Content)] || !shares || !r.show(e, e.Remote, found, stored) {
 			return false
 		}
-	case e.InAgreement() && e.Draft == nil && !e.Saved.Fresh && r.isLinkTo(found, e.Saved.Body):
+	case e.Saved == nil || e.Saved.Fresh || e.Draft != nil || e.Link != 0:
+		return false
+	case entry.SameContent(e.Saved.Content, found.Content) || !e.Ignored && r.isLinkTo(found, e.Saved.Body):
+		stored.Content, stored.Attributes = e.Saved.Content, e.Saved.Attributes
 		e.Saved = stored
 		r.save(e)
 	default:
 		return false
 	}
-	r.needRepair[e.id] = true
+	r.needRepair[e.id] = !entry.SameContent(stored.Content, found.Content)
 	return true
 }
 

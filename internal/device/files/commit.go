@@ -33,7 +33,13 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		if f != nil {
 			// An op must be stored before it is sent. The transaction that queued it may not have got that far.
 			c.index.Flush()
-			c.outliveVacancies(vacancies)
+			if !c.outliveVacancies(vacancies) {
+				c.putBack(f, versions)
+				if err := sleep(ctx, retryDelay); err != nil {
+					return nil, err
+				}
+				continue
+			}
 			if request := c.assemble(ctx, f, ops, versions); request != nil {
 				return request, nil
 			}
@@ -52,10 +58,21 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 // outliveVacancies syncs the index if it has lately held a move or a deletion that
 // no op carried. Any other state that a power cut could bring back leads to the
 // same ops again, but that one would be published although the save went another way.
-func (c *Core) outliveVacancies(count uint64) {
+func (c *Core) outliveVacancies(count uint64) bool {
 	if c.syncedVacancies.Load() < count && c.index.Sync() == nil {
 		c.syncedVacancies.Store(count)
 	}
+	return c.syncedVacancies.Load() >= count
+}
+
+// putBack gives up a commit before it was assembled.
+func (c *Core) putBack(f *folder, versions []*content.Version) {
+	for _, version := range versions {
+		if version != nil {
+			version.Close()
+		}
+	}
+	c.locked(func() { f.committing = false })
 }
 
 // takeReady takes turns among the folders.

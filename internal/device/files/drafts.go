@@ -51,6 +51,13 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	n.writing.RLock()
 	defer n.writing.RUnlock()
 	c.mu.Lock()
+	if n.work != nil && n.work.Finished { // A save that could not be sealed gets one more chance to stay its own.
+		c.mu.Unlock()
+		n.writing.RUnlock()
+		_ = c.conclude(ctx, n, false)
+		n.writing.RLock()
+		c.mu.Lock()
+	}
 	w, err := c.workFor(n, p, h, change)
 	c.unlock()
 	if err != nil {

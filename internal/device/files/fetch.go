@@ -38,7 +38,7 @@ func indexOfBlock(c *wire.Content, hash wire.Hash) int {
 
 // fetch gets a block for the content store, which calls it with the core unlocked.
 func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
-	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
+	if _, rebuilding := c.gate.Load(name.Folder); rebuilding && !c.awaitRebuild(ctx, name.Folder) {
 		return nil, errRebuilding
 	}
 	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}

@@ -311,7 +311,10 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	// Attributes and the name may have changed since the Sync.
-	return asErrno(together(w.draft.Mark, c.index.Sync))
+	err := together(w.draft.Mark, c.index.Sync)
+	// Release may not fetch. If the save sits on rot, it would wait unsealed and could be overtaken by the next.
+	w.draft.Prepare(c.ctx)
+	return asErrno(err)
 }
 
 // Release is the end of a handle, and seals the save that it finishes. It waits

@@ -1,8 +1,10 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
@@ -17,8 +19,11 @@ import (
 // compared with that tree by hash, and the good bytes are adopted
 // (adopt.go). Nothing found this way is ever uploaded.
 
-// maxHistoryQuestions is how many files are asked about before the whole folder is.
-const maxHistoryQuestions = 64
+const (
+	// maxHistoryQuestions is how many files are asked about before the whole folder is.
+	maxHistoryQuestions = 64
+	rebuildPatience     = 30 * time.Second
+)
 
 var errNotCaughtUp = errors.New("the folder has not caught up yet")
 
@@ -43,6 +48,23 @@ func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }
 
 func (c *Core) nextToRebuild() *folder {
 	return c.findFolder(func(f *folder) bool { return f.Rebuilding && f.Member })
+}
+
+// awaitRebuild keeps an application's read waiting for a while, rather than failing it.
+func (c *Core) awaitRebuild(ctx context.Context, id uint64) (rebuilt bool) {
+	if ctx.Value(noFetchKey{}) != nil {
+		return false
+	}
+	for start := time.Now(); time.Since(start) < rebuildPatience; {
+		if _, rebuilding := c.gate.Load(id); !rebuilding {
+			return true
+		}
+		// A client that has just started has yet to connect.
+		if !c.connected.Load() && time.Since(start) > retryDelay || sleep(ctx, settleTick) != nil {
+			break
+		}
+	}
+	return false
 }
 
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
@@ -90,6 +112,9 @@ func (c *Core) rebuildAll() error {
 
 func (c *Core) rebuild(f *folder) error {
 	if err := c.catchUp(f); err != nil {
+		return err
+	}
+	if err := c.settle(false); err != nil {
 		return err
 	}
 	r := c.newRebuilder(f)
@@ -181,26 +206,27 @@ func (r *rebuilder) recallHistory() error {
 			unexplained[keyOf(found.Version.Manifest().Content)] = pathInFolder(found.Name.Path)
 		}
 	}
+	var paths []string
 	for _, stranger := range r.strangers {
 		unexplained[keyOf(stranger.Content)] = stranger.path
+		if len(r.lacking) > 0 { // Even a copy of another file may be an earlier revision of its own.
+			paths = append(paths, stranger.path)
+		}
 	}
-	var paths []string
 	for k, path := range unexplained {
 		if !r.safe[k] {
 			paths = append(paths, path)
 		}
 	}
-	if len(paths) > maxHistoryQuestions {
-		paths = nil
-	}
 	slices.Sort(paths)
-	for _, path := range append(slices.Compact(paths), "") {
-		if !r.anyUnsafe(unexplained) {
-			break
-		}
-		if err := r.recall(path, unexplained); err != nil {
-			return err
-		}
+	if paths = slices.Compact(paths); len(paths) > maxHistoryQuestions {
+		return r.recall("", unexplained)
+	}
+	for _, path := range paths {
+		_ = r.recall(path, unexplained) // The servers may never have heard of that path.
+	}
+	if r.anyUnsafe(unexplained) {
+		return r.recall("", unexplained)
 	}
 	return nil
 }
@@ -218,9 +244,7 @@ func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
 	request := &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(path)}
 	for {
 		reply, err := r.cfg.Remote.History(r.ctx, request)
-		if err != nil && path != "" {
-			return nil // The servers may never have heard of that path. The whole folder is asked next.
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		for _, revision := range reply.Revisions {

@@ -84,7 +84,7 @@ func (c *Core) reflectFile(job chore) error {
 // rescueBody deals with a body that has gone from the store: its link may still have the bytes.
 func (c *Core) rescueBody(job chore, body string) error {
 	if manifest, err := c.store.Identify(job.path); err == nil && entry.SameContent(manifest.Content, job.want.content) {
-		return c.cfg.Disk.Link(job.path, body)
+		return errors.Join(c.cfg.Disk.Link(job.path, body), c.cfg.Disk.SyncDir(path.Dir(body)))
 	}
 	c.locked(func() {
 		if e := c.get(key{job.folder, job.want.id}); e != nil && e.Saved.GetBody() == job.want.body && !e.Saved.Partial {

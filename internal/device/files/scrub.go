@@ -64,7 +64,7 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 		}
 	}
 	c.locked(c.hearDamage)
-	err = errors.Join(err, ctx.Err(), c.sweepLeftovers(), c.index.Rewrite(), c.settle(false))
+	err = errors.Join(err, ctx.Err(), c.sweepLeftovers(), c.index.Rewrite(), c.store.Rewrite(), c.settle(false))
 	c.locked(func() {
 		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirrorError)
 	})
@@ -172,7 +172,7 @@ func (s *scrub) resume() {
 			s.locked(func() { s.index.Put(scrubTable.in(f), encodeCount(after)) })
 		}
 	}
-	if err := errors.Join(s.auditMirror(), s.sweepLeftovers(), s.index.Rewrite()); err != nil {
+	if err := errors.Join(s.auditMirror(), s.sweepLeftovers(), s.index.Rewrite(), s.store.Rewrite()); err != nil {
 		s.cfg.Logger.Warn("cannot finish the background scrub", "error", err)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/verdict"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (c *Core) conclude(ctx context.Context, n *node, accepted bool) error {
 	switch {
 	case err == nil:
 		c.finishSave(n, version)
-	case errors.Is(err, content.ErrDamaged):
+	case errors.Is(err, content.ErrDamaged), rpc.CodeOf(err) == rpc.NotFound:
 		c.setAside(n, verdict.Lost, "it was damaged on this disk before it could be sent")
 	default:
 		// The save is whole, but a block of it needs repair or the disk is full.

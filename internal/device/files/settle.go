@@ -75,7 +75,7 @@ func (c *Core) trackVersions(e *file, old *entry.Entry) {
 		return
 	}
 	// Keep the name that quarantine would show in step with a rename.
-	if n := c.byEntry[e.key]; n != nil && n.work != nil && old.Place != nil {
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil && old.Place != nil {
 		_ = n.work.draft.SetNote(c.nameOf(e), nil)
 	} else if t := c.tracked[e.Saved.GetVersion()]; t != nil && !t.retired && e.Saved.CtimeNs != 0 {
 		_ = t.version.SetNote(c.nameOf(e), nil)

@@ -148,11 +148,18 @@ func (j *Journal) Sync() error {
 
 // Compact rewrites the journal once it is mostly history.
 func (j *Journal) Compact() error {
+	return j.rewriteIf(func() bool { return j.size >= max(minRewriteSize, 2*j.rewritten) })
+}
+
+// Rewrite replaces the file with what memory holds.
+func (j *Journal) Rewrite() error { return j.rewriteIf(func() bool { return true }) }
+
+func (j *Journal) rewriteIf(due func() bool) error {
 	j.syncMu.Lock()
 	defer j.syncMu.Unlock()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.size < max(minRewriteSize, 2*j.rewritten) {
+	if !due() {
 		return nil
 	}
 	return j.rewrite()
