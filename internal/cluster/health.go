@@ -128,7 +128,7 @@ func (s ServerHealth) describe() (detail string, ok bool) {
 	case s.Block.GetFull():
 		return "its disk is full", false
 	case s.Block != nil:
-		detail = fmt.Sprintf("%d copies, %s live, %s free", s.Block.Copies, humanize.IBytes(s.Block.LiveBytes), humanize.IBytes(s.Block.FreeBytes))
+		detail = fmt.Sprintf("copies: %d, %s live, %s free", s.Block.Copies, humanize.IBytes(s.Block.LiveBytes), humanize.IBytes(s.Block.FreeBytes))
 		if !s.Block.Settled {
 			detail += ", repairing or rebalancing"
 		}
