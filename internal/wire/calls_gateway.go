@@ -7,9 +7,6 @@ import (
 	"vouch/internal/rpc"
 )
 
-// MaxCarriedBytes is the largest block or patch that rides with a commit or an update.
-const MaxCarriedBytes = 1 << 20
-
 // DeviceBeat is the longest that a gateway leaves a device without a sign of life.
 const DeviceBeat = 1100 * time.Millisecond
 

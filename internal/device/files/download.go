@@ -26,6 +26,7 @@ type inbox struct {
 	// Large files have lanes of their own, so that they never hold up small ones.
 	small, large lane
 	donors       []*content.Version // Replaced content that a download may still want.
+	prefetches   []*prefetch
 }
 
 type lane struct {
@@ -147,7 +148,7 @@ func (c *Core) download(ctx context.Context, k key, inline map[wire.Hash]*wire.B
 	switch {
 	case err != nil:
 	case t.revision != nil:
-		version, err = c.store.Download(ctx, t.name, t.revision.Content, t.base, t.inline, nil)
+		version, err = c.downloadRevision(ctx, k, t)
 	default:
 		err = t.base.Check(ctx, nil)
 	}

@@ -25,6 +25,7 @@ func withoutFetch(ctx context.Context) context.Context {
 type sources struct {
 	want, have *wire.Content
 	donors     []*content.Version // Other files here that hold some of its blocks.
+	stage      *content.Stage     // Blocks fetched ahead of the revision. May be nil.
 }
 
 func indexOfBlock(c *wire.Content, hash wire.Hash) int {
@@ -43,6 +44,9 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 	}
 	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
 	if s, ok := ctx.Value(sourcesKey{}).(*sources); ok {
+		if data, ok := s.stage.Block(hash, size); ok {
+			return data, nil
+		}
 		for _, donor := range s.donors {
 			if data, ok := readBlock(c.ctx, donor, hash); ok {
 				return data, nil
@@ -137,6 +141,3 @@ func (c *Core) LocalBlock(id uint64, hash wire.Hash) ([]byte, bool) {
 	defer version.Close()
 	return readBlock(c.ctx, version, hash)
 }
-
-// Prefetch hears of a block that a commit will probably name soon.
-func (c *Core) Prefetch(*wire.Incoming) {}
