@@ -108,6 +108,16 @@ func spareClass(size int) (class, capacity int) {
 	return class, 1<<class + envelope
 }
 
+// borrow returns a packet whose frame has this size, and holds whatever it last held.
+func borrow(size int) packet {
+	class, capacity := spareClass(size)
+	buffer, ok := spare[class].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, capacity))
+	}
+	return packet{frame: (*buffer)[:size], borrowed: buffer}
+}
+
 func (p packet) release() {
 	if p.borrowed != nil {
 		class, _ := spareClass(len(*p.borrowed))
@@ -128,13 +138,9 @@ func pack(h header, m message) (packet, error) {
 			return packet{frame: append(h.put(make(Frame, headerSize, headerSize+len(head))), head...), tail: tail}, nil
 		}
 	}
-	class, capacity := spareClass(headerSize + size)
-	buffer, ok := spare[class].Get().(*[]byte)
-	if !ok {
-		buffer = new(make([]byte, capacity))
-	}
-	frame, err := fill((*buffer)[:headerSize+size], h, m)
-	return packet{frame: frame, borrowed: buffer}, err
+	p := borrow(headerSize + size)
+	_, err := fill(p.frame, h, m)
+	return p, err
 }
 
 // encode makes a frame that many connections can share.

@@ -10,10 +10,11 @@ import (
 
 // Method is what calls and pushes have in common.
 type Method struct {
-	ID    uint16
-	Name  string
-	roles []identity.Role
-	bulk  bool
+	ID       uint16
+	Name     string
+	roles    []identity.Role
+	bulk     bool
+	borrowed bool
 }
 
 // Caller finds the connection for a call: a Conn itself, or a redialling Client.
@@ -33,6 +34,13 @@ func NewCall[Request, Reply any](id uint16, name string, roles ...identity.Role)
 // copied. Keeping any of them keeps the whole frame.
 func (c Call[Request, Reply]) Bulk() Call[Request, Reply] {
 	c.bulk = true
+	return c
+}
+
+// Borrowed is Bulk for a handler that keeps nothing of the request once it has
+// returned, not even in its reply. The frame's memory is then used again.
+func (c Call[Request, Reply]) Borrowed() Call[Request, Reply] {
+	c.bulk, c.borrowed = true, true
 	return c
 }
 

@@ -86,8 +86,13 @@ func (c *Conn) receiveRequest(h header) error {
 		}
 		return c.SendWait(c.ctx, errorFrame(h.call, refusal))
 	}
-	payload, err := c.readPayload(h)
-	if err != nil {
+	var request packet
+	if handler.borrowed {
+		request = borrow(int(h.length))
+	} else {
+		request.frame = make(Frame, h.length)
+	}
+	if err := c.readInto(request.frame, len(request.frame)); err != nil {
 		done()
 		return err
 	}
@@ -95,7 +100,8 @@ func (c *Conn) receiveRequest(h header) error {
 	go func() {
 		defer done()
 		defer c.stopServing(h.call)
-		reply, err := handler.serve(ctx, c, payload)
+		reply, err := handler.serve(ctx, c, request.frame)
+		request.release()
 		if err == nil {
 			err = c.sendMessage(ctx, header{kind: kindReply, call: h.call}, reply)
 		}

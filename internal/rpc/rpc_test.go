@@ -24,6 +24,7 @@ var (
 	stall = rpc.NewCall[wire.Empty, wire.Empty](2, "stall", identity.Device)
 	busy  = rpc.NewCall[wire.Empty, wire.Empty](3, "busy", identity.Device)
 	count = rpc.NewCall[wire.Cursor, wire.Empty](4, "count", identity.Device)
+	sum   = rpc.NewCall[wire.Block, wire.Block](6, "sum", identity.Device).Borrowed()
 	tick  = rpc.NewPush[wire.Cursor](5, "tick", identity.Gateway)
 )
 
@@ -38,6 +39,9 @@ func start(t *testing.T) fixture {
 	f := fixture{rpctest.NewTrust(t), listener.Addr().String(), make(chan struct{})}
 	var mux rpc.Mux
 	echo.Handle(&mux, func(_ context.Context, _ *rpc.Conn, b *wire.Block) (*wire.Block, error) { return b, nil })
+	sum.Handle(&mux, func(_ context.Context, _ *rpc.Conn, b *wire.Block) (*wire.Block, error) {
+		return &wire.Block{Hash: wire.JoinHashes([]wire.Hash{wire.Sum(b.Data)})}, nil
+	})
 	stall.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {
 		<-ctx.Done()
 		close(f.cancelled)
@@ -72,6 +76,9 @@ func TestOverlappingCallsGetTheirOwnReplies(t *testing.T) {
 			reply, err := echo.Do(t.Context(), client, &wire.Block{Data: data})
 			if err == nil && !bytes.Equal(data, reply.Data) {
 				t.Errorf("call %d got another's reply", i)
+			}
+			if reply, err = sum.Do(t.Context(), client, reply); err == nil && wire.Hash(reply.Hash) != wire.Sum(data) {
+				t.Errorf("call %d was served another's bytes", i)
 			}
 			return err
 		})
