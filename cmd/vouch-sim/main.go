@@ -13,6 +13,7 @@ import (
 // commands lists every subcommand, one a line.
 var commands = []func() *cobra.Command{
 	// Keep this list in alphabetical order.
+	campaignCommand,
 	benchCommand,
 	checkCommand,
 	deviceCommand,

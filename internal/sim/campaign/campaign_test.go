@@ -1,0 +1,102 @@
+package campaign
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/wire"
+)
+
+var (
+	sliceFaults = flag.Int("faults", 600, "how many faults TestASliceOfTheCampaign injects")
+	sliceOnly   = flag.String("only", "", "inject only the faults whose name starts with this")
+)
+
+// The compressor makes its channels on first use, and they must not belong to one test's bubble.
+func init() {
+	text := make([]byte, pageSize)
+	_, _ = blockcodec.Decode(blockcodec.Encode(wire.Sum(text), text), nil)
+}
+
+// run plays a campaign on a fake clock, so that waiting costs nothing.
+func run(t *testing.T, options Options) (report Report) {
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		options.Seed, options.Parallel = 1, 4
+		report, err = Run(t.Context(), options)
+		require.NoError(t, err)
+	})
+	return report
+}
+
+func TestASliceOfTheCampaign(t *testing.T) {
+	t.Parallel()
+	report := run(t, Options{Faults: *sliceFaults, Only: *sliceOnly, MaxViolations: 20})
+	for _, violation := range report.Violations {
+		t.Error(violation)
+	}
+	t.Logf("%d faults", report.FaultsInjected)
+	require.NotZero(t, report.Saves)
+}
+
+func TestARescanningClientPoisonsItsPeers(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"rot", "writer killed", "file changed beneath", "disk missing"} {
+		require.NotZero(t, run(t, Options{Faults: 30, Only: fault, Rescanner: true}).Poisoned, fault)
+	}
+}
+
+// Each defence is taken out of the source in turn, and the campaign has to notice.
+func TestRemovingADefenceBreaksAPromise(t *testing.T) {
+	t.Parallel()
+	for _, defence := range []struct {
+		name, file, code, without, fault string
+		breach                           Breach
+	}{
+		{"reads are verified", "content/body.go", " && sums.Match(within/pageSize, pages)", "", "rot", WrongRead},
+		{"a draft is checked against what was written", "content/version.go", " || !layout.Match(run.Offset, part)", "", "rot in unsaved", Poisoned},
+		{"a close after an fsync leaves a mark", "content/sync.go", "return d.sync(true)", "return d.sync(false)", "client killed", Lost},
+		{"an fsync reaches the bytes", "content/sync.go", "group.Go(side.sync)", "_ = side", "client killed", Lost},
+		{"bad bytes are kept", "content/repair.go", "if rotten {", "if false {", "rot", Silent},
+		{"a scrub reads past the cache", "content/repair.go", "err := file.DropCache()", "_, err := file.Stat()", "rot", Unrepaired},
+		{"a killed writer has not finished", "files/drafts.go", "if closer.Killed {", "if false {", "writer killed", Poisoned},
+		{"a failed write spoils a save", "files/drafts.go", `w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())`, "", "failing disk", Poisoned},
+		{"recovery seals only what is marked", "files/recover.go", "case found.Marked:", "case true:", "client killed", Poisoned},
+		{"a doubtful index is rebuilt", "files/rebuild.go", "if condition == index.Sound {", "if true {", "index fault", Refetched},
+	} {
+		t.Run(defence.name, func(t *testing.T) {
+			t.Parallel()
+			program := buildWithout(t, filepath.Join("../../device", defence.file), defence.code, defence.without)
+			output, err := exec.Command(program, "-test.run", "ASlice", "-faults", "5000", "-only", defence.fault).CombinedOutput()
+			require.Error(t, err, "the campaign did not notice")
+			require.Contains(t, string(output), fmt.Sprintf(": %s: ", defence.breach))
+		})
+	}
+}
+
+func buildWithout(t *testing.T, file, code, without string) (program string) {
+	path, err := filepath.Abs(file)
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), code), "%s has changed: point this test at the same defence again", file)
+	dir := t.TempDir()
+	mutant, overlay, program := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "mutant.test")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutant}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+	require.NoError(t, os.WriteFile(mutant, []byte(strings.Replace(string(source), code, without, 1)), 0o600))
+	output, err := exec.Command("go", "test", "-c", "-o", program, "-overlay", overlay, "-vet=off").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}

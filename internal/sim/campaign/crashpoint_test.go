@@ -1,0 +1,119 @@
+package campaign
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+const (
+	copiedSize   = 10_000
+	overlaidSize = 270_000
+)
+
+var losses = []faultdisk.Loss{faultdisk.LoseEverything, faultdisk.LoseSome, faultdisk.LoseData, faultdisk.LoseNothing}
+
+// atEveryCrashPoint runs a scenario on a new device for point 1, 2, 3 and so on,
+// until the scenario gets to its end before the power is cut.
+func atEveryCrashPoint(t *testing.T, name string, size int, losses []faultdisk.Loss, scenario func(r *round, point int) (early bool, err error)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		points := 0
+		for early := true; early && !t.Failed(); {
+			points++
+			early = false
+			for _, loss := range losses {
+				synctest.Test(t, func(t *testing.T) {
+					e, err := newEpisode(uint64(points), startVouch, []int{size})
+					defer e.halt()
+					require.NoError(t, err)
+					e.linger = 3 * time.Second
+					time.Sleep(e.linger)
+					e.medium.SetLoss(loss)
+					r := e.newRound()
+					cut, err := scenario(r, points)
+					require.NoError(t, err)
+					early = early || cut
+					r.finish()
+					for _, violation := range e.violations {
+						t.Errorf("loss %d: %v", loss, violation)
+					}
+				})
+			}
+		}
+		require.Greater(t, points, 3)
+		t.Logf("%d crash points", points)
+	})
+}
+
+func saving(r *round, p pattern, fsync bool) func() {
+	return func() {
+		r.fsync, r.mayQuarantine = fsync, true
+		if r.run(p, r.anyFile()) == nil {
+			r.settleDown()
+		}
+	}
+}
+
+func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
+	for _, p := range savePatterns {
+		for _, size := range []int{copiedSize, overlaidSize} {
+			for _, fsync := range []bool{false, true} {
+				atEveryCrashPoint(t, fmt.Sprintf("%s/%d bytes/fsync %t", p.name, size, fsync), size, losses, func(r *round, point int) (bool, error) {
+					return r.cutDuring(point, saving(r, p, fsync))
+				})
+			}
+		}
+	}
+}
+
+func TestPowerCutAfterEveryDiskOperationOfARemoteRevision(t *testing.T) {
+	scenario := func(small bool) func(*round, int) (bool, error) {
+		return func(r *round, point int) (bool, error) {
+			return r.cutDuring(point, func() {
+				r.peerSaves(r.anyFile(), small)
+				r.settleDown()
+			})
+		}
+	}
+	atEveryCrashPoint(t, "whole", copiedSize, losses, scenario(false))
+	atEveryCrashPoint(t, "patched in place", wire.BlockSize+copiedSize, losses[1:2], scenario(true))
+}
+
+func TestPowerCutAfterEveryDiskOperationOfARepair(t *testing.T) {
+	for _, size := range []int{copiedSize, overlaidSize} {
+		atEveryCrashPoint(t, fmt.Sprint(size, " bytes"), size, losses, func(r *round, point int) (bool, error) {
+			if err := r.rotStored(r.anyFile(), false); err != nil {
+				return false, err
+			}
+			return r.cutDuring(point, func() { r.waitWhilePowered(patience, r.client.scrub) })
+		})
+	}
+}
+
+func TestPowerCutAfterEveryDiskOperationOfRecovery(t *testing.T) {
+	// The first cut finds a draft half written, a save marked, and a save being applied.
+	for _, p := range savePatterns[1:5] {
+		for _, first := range []int{5, 14, 24} {
+			atEveryCrashPoint(t, fmt.Sprintf("%s/cut after %d", p.name, first), overlaidSize, losses[1:2], func(r *round, point int) (bool, error) {
+				if _, err := r.cutDuring(first, saving(r, p, true)); err != nil {
+					return false, err
+				}
+				return r.cutDuringRecovery(point)
+			})
+		}
+	}
+	atEveryCrashPoint(t, "index rebuild", copiedSize, losses, func(r *round, point int) (bool, error) {
+		r.maxFetches = 0
+		if err := r.medium.Destroy("index"); err != nil {
+			return false, err
+		}
+		return r.cutDuringRecovery(point)
+	})
+}

@@ -1,0 +1,348 @@
+package campaign
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/disk"
+	"vouch/internal/sim/faultdisk"
+)
+
+// patience is how long a healthy device gets to catch up. It is no speed test.
+const patience = time.Minute
+
+// episode is the life of one device: round after round of a fault, some work, and a check.
+type episode struct {
+	seed      uint64
+	start     starter
+	source    *rand.ChaCha8
+	random    *rand.Rand
+	medium    *faultdisk.Disk
+	disk      disk.FS
+	servers   *servers
+	client    client
+	skew      atomic.Int64 // How wrong the device's clock is.
+	names     int
+	rounds    int
+	judged    int // How much of the log has been checked.
+	neverSent digests
+	backups   []*faultdisk.Snapshot
+	linger    time.Duration // How long a client that has caught up is left to tidy before a power cut.
+
+	storyMu       sync.Mutex
+	story, before []string // Of this round and the last.
+	violations    []Violation
+}
+
+func newEpisode(seed uint64, start starter, sizes []int) (*episode, error) {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	e := &episode{seed: seed, start: start, source: rand.NewChaCha8(key), servers: newServers(seed), neverSent: digests{}}
+	e.random, e.medium = rand.New(e.source), faultdisk.New(faultdisk.Memory(), seed)
+	e.servers.mkdir(subdirectory)
+	for _, size := range sizes {
+		e.servers.save(peerName, e.freshName(), e.bytes(size))
+	}
+	if err := e.boot(); err != nil {
+		return e, err
+	}
+	return e, errors.Join(e.catchUp(), e.medium.Settle())
+}
+
+// boot ends the client, if one runs, and starts another, offline.
+func (e *episode) boot() error {
+	e.halt()
+	e.disk = e.medium.Boot()
+	fsys := e.disk
+	started, err := e.start(machine{
+		disk: fsys, servers: e.servers, random: rand.NewChaCha8([32]byte(e.bytes(32))),
+		clock:   func() time.Time { return time.Now().Add(time.Duration(e.skew.Load())) },
+		logger:  slog.New(slog.NewTextHandler(e, nil)),
+		powered: e.medium.Running,
+	})
+	if err == nil {
+		e.client = started
+	}
+	return err
+}
+
+// halt stops the client: cleanly, unless its disk was taken away first.
+func (e *episode) halt() {
+	if e.client != nil {
+		_ = e.client.stop() // What a failure costs shows in the checks.
+		e.client = nil
+	}
+}
+
+func (e *episode) catchUp() error {
+	e.client.connect(true)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	if err := e.client.wait(ctx); err != nil {
+		return fmt.Errorf("wait: %w %q", err, e.client.problems())
+	}
+	return nil
+}
+
+// Write puts the client's log in the story.
+func (e *episode) Write(line []byte) (int, error) {
+	_, message, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" msg="))
+	e.tell("  client: %s", message)
+	return len(line), nil
+}
+
+func (e *episode) tell(format string, args ...any) {
+	e.storyMu.Lock()
+	defer e.storyMu.Unlock()
+	e.story = append(e.story, fmt.Sprintf(format, args...))
+}
+
+func (e *episode) breach(kind Breach, format string, args ...any) {
+	e.storyMu.Lock()
+	story := slices.Clone(e.story)
+	e.storyMu.Unlock()
+	for _, p := range e.servers.since(e.judged) {
+		story = append(story, fmt.Sprintf("published by %s: %s, file %x, %d bytes, deleted %t", p.Device, p.path, p.File>>48, len(p.data), p.Deleted))
+	}
+	e.violations = append(e.violations, Violation{e.seed, e.rounds, kind, fmt.Sprintf(format, args...), story, e.before})
+}
+
+// round starts and ends with the device and the servers in agreement.
+type round struct {
+	*episode
+	check *checker
+	files map[string][]byte // What applications take each file to hold.
+	fsync bool
+
+	stepsToFault int          // Applications' calls to let through before interrupt.
+	interrupt    func() error // Its error ends the application.
+	failedWrite  bool
+
+	mayQuarantine bool
+	hiddenRot     bool
+	evidence      []byte // Damaged bytes that quarantine must hold, unless a save replaced them.
+	maxFetches    int    // Negative for no limit.
+	faults        int
+}
+
+func (e *episode) newRound() *round {
+	e.storyMu.Lock()
+	e.rounds, e.before, e.story = e.rounds+1, e.story, nil
+	e.storyMu.Unlock()
+	e.judged += len(e.servers.since(e.judged))
+	e.servers.takeFetched()
+	heads := e.servers.files()
+	r := &round{episode: e, check: newChecker(heads, e.breach), files: map[string][]byte{}, maxFetches: -1}
+	for name, head := range heads {
+		r.files[name] = head.data
+	}
+	return r
+}
+
+func (r *round) step() error {
+	if r.stepsToFault--; r.stepsToFault != -1 || r.interrupt == nil {
+		return nil
+	}
+	r.faults++
+	return r.interrupt()
+}
+
+func (r *round) anyFile() string {
+	names := slices.Sorted(maps.Keys(r.files))
+	return names[r.random.IntN(len(names))]
+}
+
+func (r *round) run(p pattern, name string) error {
+	r.check.nextPattern()
+	err := p.run(r, name, r.files[name])
+	r.tell("%s on %s (%d bytes now, fsync %t): %v", p.name, name, len(r.files[name]), r.fsync, err)
+	return err
+}
+
+// work runs a few patterns, the first on the given file, until one fails.
+func (r *round) work(name string, patterns []pattern) error {
+	for range 1 + r.random.IntN(2) {
+		r.fsync = r.random.IntN(2) == 0
+		if err := r.run(patterns[r.random.IntN(len(patterns))], name); err != nil {
+			return err
+		}
+		if r.files[name] == nil || r.random.IntN(3) == 0 {
+			name = r.anyFile()
+		}
+	}
+	return nil
+}
+
+// mustWork is work that no fault excuses from succeeding.
+func (r *round) mustWork(name string, patterns []pattern) {
+	if err := r.work(name, patterns); err != nil {
+		r.breach(Unrepaired, "a save failed on a working disk: %v", err)
+	}
+}
+
+// peerSaves changes a file on another device, by a small edit or a new whole.
+func (r *round) peerSaves(name string, small bool) {
+	data := r.bytes(r.near(len(r.files[name])))
+	if small {
+		data = slices.Clone(r.files[name])
+		copy(data[r.random.IntN(len(data)-8):], r.bytes(3*pageSize/2))
+	}
+	r.tell("a peer saves %s (small edit %t)", name, small)
+	r.check.old[digestOf(data)] = true
+	r.check.became(name, data, true)
+	r.check.unfinished[digestOf(r.files[name])] = true // It may be read until the new one arrives.
+	r.files[name] = data
+	r.servers.save(peerName, name, data)
+}
+
+// waitWhilePowered lets the client work until it has caught up, or lost its disk, or had long enough.
+func (r *round) waitWhilePowered(limit time.Duration, work func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && r.medium.Running() {
+			pause(ctx, retryDelay)
+		}
+		cancel()
+	}()
+	_ = work(ctx) // The round's end judges the result.
+}
+
+// finish lifts the fault, lets the device recover, and checks every promise.
+func (r *round) finish() {
+	r.medium.Heal()
+	r.interrupt = nil
+	if err := r.recover(); err != nil {
+		r.breach(Unrepaired, "%v", err)
+		return
+	}
+	r.check.told = r.check.told || len(r.client.problems()) > 0
+	heads := r.servers.files()
+	r.check.published(r.servers.since(r.judged), heads)
+	r.compare(heads)
+	maps.Copy(r.neverSent, r.check.unfinished)
+	maps.DeleteFunc(r.neverSent, func(d digest, _ bool) bool { return r.check.old[d] })
+	for _, p := range r.servers.since(r.judged) {
+		delete(r.neverSent, digestOf(p.data))
+	}
+	if fetched := r.servers.takeFetched(); r.maxFetches >= 0 && fetched > r.maxFetches {
+		r.breach(Refetched, "%d blocks were fetched, and %d would do", fetched, r.maxFetches)
+	}
+}
+
+func (r *round) recover() error {
+	if r.client == nil || !r.medium.Running() {
+		if err := r.boot(); err != nil {
+			return fmt.Errorf("start: %w", err)
+		}
+	}
+	if err := r.catchUp(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	// A scrub may find a save lost, and then has its last good revision to wait for.
+	_ = r.client.scrub(ctx)
+	if err := errors.Join(r.catchUp(), r.inspectQuarantine(), r.releaseHeld(ctx), r.catchUp()); err != nil {
+		return err
+	}
+	return r.client.scrub(ctx)
+}
+
+func (r *round) inspectQuarantine() error {
+	items, err := r.client.quarantined()
+	kept := r.evidence == nil
+	for _, item := range items {
+		// Work that an earlier round lost may be set aside once more, since each round empties the quarantine.
+		if d := digestOf(item.data); !r.neverSent[d] {
+			r.check.setAside(item, r.mayQuarantine)
+			r.neverSent[d] = true
+		} else {
+			r.check.told = true
+		}
+		kept = kept || bytes.Contains(item.data, r.evidence)
+	}
+	if !kept {
+		r.breach(Silent, "the damaged bytes are not in quarantine")
+	}
+	return err
+}
+
+// releaseHeld does what a person would: look at each held file, then keep it or not.
+func (r *round) releaseHeld(ctx context.Context) error {
+	names, err := r.client.list()
+	for _, name := range names {
+		if !r.client.isHeld(name) {
+			continue
+		}
+		r.check.told = true
+		data, readErr := r.readUnchecked(name)
+		if readErr == nil && !r.failedWrite { // A write that failed may have stored any part.
+			r.check.read(name, data)
+		}
+		if readErr != nil || len(data) < 16 || r.random.IntN(2) == 0 {
+			r.tell("discard %s", name)
+			err = errors.Join(err, r.client.discard(name))
+			continue
+		}
+		r.tell("accept %s", name)
+		r.check.closing(name, data)
+		r.check.became(name, data, true)
+		err = errors.Join(err, r.client.accept(ctx, name))
+	}
+	_, dropErr := r.client.quarantined() // What was just discarded.
+	return errors.Join(err, dropErr)
+}
+
+// compare requires the mount and the plain files to hold what the servers do.
+func (r *round) compare(heads map[string]published) {
+	want := slices.Sorted(maps.Keys(heads))
+	names, err := r.client.list()
+	if slices.Sort(names); err != nil || !slices.Equal(names, want) {
+		r.breach(Unrepaired, "the device lists %q (%v) and the servers %q", names, err, want)
+		return
+	}
+	for _, name := range want {
+		if data, err := r.readUnchecked(name); err != nil {
+			r.breach(Unrepaired, "%s cannot be read: %v", name, err)
+		} else if !bytes.Equal(data, heads[name].data) {
+			r.breach(WrongRead, "%s differs from the servers' copy", name)
+		}
+		if r.hiddenRot { // It shows only on the medium.
+			_ = r.inPlace(path.Join(mirror, name), plainFile.DropCache)
+		}
+		if data, err := readFile(r.disk, path.Join(mirror, name)); err != nil || !bytes.Equal(data, heads[name].data) {
+			r.breach(Unrepaired, "the plain file %s differs from the servers' copy (%v)", name, err)
+		}
+	}
+}
+
+// trim keeps the folder small, and every file long enough to edit.
+func (e *episode) trim(sizes []int) error {
+	heads := e.servers.files()
+	names := slices.Sorted(maps.Keys(heads))
+	e.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	left := 0
+	for _, name := range names {
+		if left < len(sizes) && len(heads[name].data) >= 16 && path.Ext(name) == ".bin" {
+			left++
+		} else {
+			e.servers.save(peerName, name, nil)
+		}
+	}
+	for ; left < len(sizes); left++ {
+		e.servers.save(peerName, e.freshName(), e.bytes(sizes[left]))
+	}
+	return e.catchUp()
+}

@@ -1,0 +1,425 @@
+package campaign
+
+import (
+	"errors"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"vouch/internal/sim/faultdisk"
+)
+
+// fault injects one kind of trouble into a round, and runs applications around it.
+type fault struct {
+	name   string
+	inject func(*round) error
+}
+
+var faults = []fault{
+	{"power cut", (*round).powerCut},
+	{"power cut in a download", (*round).powerCutInDownload},
+	{"power cut in a repair", (*round).powerCutInRepair},
+	{"client killed", (*round).clientKilled},
+	{"writer killed", (*round).writerKilled},
+	{"rot", (*round).rot},
+	{"rot in unsaved work", (*round).rotInUnsaved},
+	{"file changed beneath", (*round).tamper},
+	{"index fault", (*round).indexFault},
+	{"index fault with unsaved work", (*round).indexFaultWithUnsaved},
+	{"disk missing", (*round).diskMissing},
+	{"wrong times", (*round).wrongTimes},
+	{"failing disk", (*round).failingDisk},
+}
+
+func (r *round) sometimes() bool { return r.random.IntN(2) == 0 }
+
+func (r *round) maybeOffline() (offline bool) {
+	if offline = r.random.IntN(3) == 0; offline {
+		r.tell("offline")
+		r.client.connect(false)
+	}
+	return offline
+}
+
+// cutDuring cuts the power after the given number of disk operations, or at the end of work.
+func (r *round) cutDuring(operations int, work func()) (early bool, err error) {
+	r.check.fragile = true
+	r.faults++
+	r.tell("power cut after %d disk operations", operations)
+	r.medium.CutPowerAfter(operations)
+	work()
+	early = !r.medium.Running()
+	return early, r.medium.CutPower()
+}
+
+// settleDown lets the client finish its work, the tidying in the background included.
+func (r *round) settleDown() {
+	r.waitWhilePowered(patience, r.client.wait)
+	if r.medium.Running() && r.linger > 0 {
+		time.Sleep(r.linger)
+	}
+}
+
+// cutDuringRecovery starts the client, and cuts the power again.
+func (r *round) cutDuringRecovery(operations int) (bool, error) {
+	r.halt()
+	r.medium.Boot()
+	return r.cutDuring(operations, func() {
+		if r.boot() == nil {
+			r.client.connect(true)
+			r.settleDown()
+		}
+	})
+}
+
+func (r *round) randomCut(work func()) error {
+	_, err := r.cutDuring(1+r.random.IntN(60), work)
+	if err == nil && r.random.IntN(3) == 0 {
+		_, err = r.cutDuringRecovery(1 + r.random.IntN(40))
+	}
+	return err
+}
+
+func (r *round) powerCut() error {
+	r.mayQuarantine = true
+	offline := r.maybeOffline()
+	return r.randomCut(func() {
+		if r.work(r.anyFile(), allPatterns) == nil && !offline {
+			r.settleDown()
+		}
+	})
+}
+
+func (r *round) powerCutInDownload() error {
+	return r.randomCut(func() {
+		r.peerSaves(r.anyFile(), r.sometimes())
+		r.settleDown()
+	})
+}
+
+func (r *round) powerCutInRepair() error {
+	// After a clean stop no recent edit is applied again, which could mend the rot unseen.
+	if err := r.boot(); err != nil {
+		return err
+	}
+	r.client.connect(true)
+	if err := r.rotStored(r.anyFile(), false); err != nil {
+		return err
+	}
+	return r.randomCut(func() { r.waitWhilePowered(patience, r.client.scrub) })
+}
+
+func (r *round) interruptAfter(steps int, interrupt func() error) {
+	r.stepsToFault, r.interrupt, r.mayQuarantine = steps, interrupt, true
+	r.tell("interrupted after %d calls", steps)
+}
+
+func (r *round) clientKilled() error {
+	r.check.fragile = true
+	r.maybeOffline()
+	r.interruptAfter(r.random.IntN(8), func() error {
+		r.medium.Kill()
+		return nil
+	})
+	if r.work(r.anyFile(), allPatterns) == nil && r.medium.Running() {
+		r.faults++
+		r.medium.Kill()
+	}
+	if r.sometimes() {
+		return nil
+	}
+	// What the dead client left unsynced is still at risk.
+	_, err := r.cutDuringRecovery(1 + r.random.IntN(40))
+	return err
+}
+
+func (r *round) writerKilled() error {
+	r.maybeOffline()
+	r.interruptAfter(1+r.random.IntN(3), func() error { return errKilled })
+	r.fsync = r.sometimes()
+	name := r.anyFile()
+	before := r.files[name]
+	if err := r.run(savePatterns[r.random.IntN(len(savePatterns))], name); err != nil && !errors.Is(err, errKilled) {
+		return err
+	}
+	r.check.became(name, before, false) // A name whose new file was never finished may go back to the old one.
+	if r.sometimes() {
+		r.tell("restart")
+		r.halt()
+	}
+	return nil
+}
+
+func (r *round) damage(name string, cached bool) (faultdisk.Damage, error) {
+	rot := faultdisk.Rot(r.random.IntN(int(faultdisk.RotKinds)))
+	done, err := r.medium.Damage(faultdisk.Damage{Rot: rot, Name: name, Offset: faultdisk.Anywhere, Cached: cached})
+	if err == nil {
+		r.faults++
+		r.tell("%v in %s at %d (cached %t)", rot, done.Name, done.Offset, cached)
+	}
+	return done, err
+}
+
+// rotStored damages a file that the servers hold.
+func (r *round) rotStored(name string, cached bool) error {
+	r.mayQuarantine, r.hiddenRot = true, cached
+	if err := r.medium.Settle(); err != nil {
+		return err
+	}
+	done, err := r.damage(path.Join(mirror, name), cached)
+	if err != nil || cached || !r.medium.Running() {
+		return err
+	}
+	data, err := readFile(r.disk, done.Name)
+	start := done.Offset / pageSize * pageSize
+	r.evidence = data[start:min(start+pageSize, int64(len(data)))]
+	return err
+}
+
+func (r *round) rot() error {
+	name, stopped := r.anyFile(), r.random.IntN(3) == 0
+	if stopped {
+		r.tell("stop")
+		r.halt()
+	}
+	if err := r.rotStored(name, r.random.IntN(4) == 0); err != nil {
+		return err
+	}
+	if stopped {
+		if err := r.boot(); err != nil {
+			return err
+		}
+		r.client.connect(true)
+	}
+	r.maxFetches = 1
+	switch r.random.IntN(4) {
+	case 0:
+	case 1:
+		r.evidence, r.maxFetches = nil, -1
+		r.peerSaves(name, r.sometimes())
+	default:
+		// The damaged block may be fetched as it was, and again as each save left it.
+		r.evidence, r.maxFetches = nil, 3
+		if !stopped && r.maybeOffline() {
+			r.check.unsealable = true
+			_ = r.work(name, allPatterns) // Without the servers, a read of the damage must fail.
+		} else {
+			r.mustWork(name, allPatterns)
+		}
+	}
+	return nil
+}
+
+func (r *round) rotInUnsaved() error {
+	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
+	r.check.unsealable = true
+	r.client.connect(false)
+	harm := func() error {
+		where := []string{"drafts", "store", mirror}[r.random.IntN(3)]
+		if _, err := r.damage(where, false); err != nil {
+			_, _ = r.damage(mirror, false) // That directory was empty.
+		}
+		return nil
+	}
+	r.interruptAfter(r.random.IntN(10), func() error {
+		r.faults--
+		return harm()
+	})
+	_ = r.work(r.anyFile(), allPatterns) // A write beside the damage may fail.
+	if r.stepsToFault >= 0 {
+		_ = harm()
+	}
+	if r.sometimes() {
+		r.tell("kill")
+		r.medium.Kill()
+	}
+	return nil
+}
+
+func (r *round) tamper() error {
+	name := r.anyFile()
+	plain, size := path.Join(mirror, name), int64(len(r.files[name]))
+	stopped := r.sometimes()
+	if stopped {
+		r.tell("stop")
+		r.halt()
+	}
+	r.faults++
+	r.mayQuarantine = true
+	foreign := r.bytes(r.near(int(size)))
+	var err error
+	how := []string{"truncated", "extended", "replaced", "deleted", "joined by a stray"}[r.random.IntN(5)]
+	switch r.tell("%s is %s", name, how); how {
+	case "truncated":
+		err = r.inPlace(plain, func(f plainFile) error { return f.Truncate(r.random.Int64N(size)) })
+	case "extended":
+		r.evidence, r.maxFetches = foreign, 0
+		err = r.inPlace(plain, func(f plainFile) error { return f.write(foreign, size, false) })
+	case "replaced":
+		r.evidence, err = foreign, replaceFile(r.disk, plain, foreign)
+	case "deleted":
+		r.mayQuarantine, err = false, r.disk.Remove(plain)
+	default:
+		r.evidence, r.maxFetches, err = foreign, 0, replaceFile(r.disk, path.Join(mirror, r.freshName()), foreign)
+	}
+	if err == nil && !stopped && r.sometimes() {
+		if how == "extended" {
+			r.evidence = nil
+		}
+		r.mustWork(name, allPatterns)
+	}
+	return err
+}
+
+func (r *round) inPlace(name string, change func(plainFile) error) error {
+	f, err := r.disk.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(change(plainFile{f}), f.Close())
+}
+
+func (r *round) backUpIndex() error {
+	backup, err := r.medium.Snapshot("index")
+	r.backups = append(r.backups, backup)
+	return err
+}
+
+// harmIndex rolls the index back, damages it or deletes it.
+func (r *round) harmIndex() error {
+	switch r.random.IntN(4) {
+	case 0:
+		r.faults++
+		r.tell("the index is deleted")
+		return r.medium.Destroy("index")
+	case 1:
+		for range 1 + r.random.IntN(4) {
+			if _, err := r.damage("index", false); err != nil {
+				return err
+			}
+		}
+		r.medium.Kill()
+		return nil
+	}
+	r.faults++
+	age := r.random.IntN(len(r.backups))
+	r.tell("the index is rolled back by %d backups", age)
+	return r.medium.Restore(r.backups[len(r.backups)-1-age])
+}
+
+func (r *round) indexFault() error {
+	if err := r.backUpIndex(); err != nil {
+		return err
+	}
+	r.mustWork(r.anyFile(), allPatterns)
+	if err := r.catchUp(); err != nil {
+		return err
+	}
+	if r.sometimes() {
+		r.tell("stop")
+		r.halt()
+	}
+	r.maxFetches = 0
+	r.servers.takeFetched()
+	if err := r.harmIndex(); err != nil {
+		return err
+	}
+	if r.sometimes() {
+		name := r.anyFile()
+		r.maxFetches = 1 + len(r.files[name])>>21
+		r.peerSaves(name, r.sometimes())
+	}
+	if r.random.IntN(4) > 0 {
+		return nil
+	}
+	_, err := r.cutDuringRecovery(1 + r.random.IntN(60))
+	return err
+}
+
+func (r *round) indexFaultWithUnsaved() error {
+	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
+	if err := r.backUpIndex(); err != nil {
+		return err
+	}
+	r.maybeOffline()
+	r.mustWork(r.anyFile(), allPatterns)
+	if r.sometimes() {
+		r.tell("stop")
+		r.halt()
+	}
+	return r.harmIndex()
+}
+
+func (r *round) diskMissing() error {
+	r.faults++
+	gone := [][]string{{"."}, {"files"}, {"files", "store"}, {"store"}, {"files", "index"}}[r.random.IntN(5)]
+	r.tell("%q is gone", gone)
+	if r.sometimes() {
+		r.halt()
+	}
+	if slices.Equal(gone, []string{"files"}) {
+		r.maxFetches = 0
+	}
+	for _, name := range gone {
+		if err := r.medium.Destroy(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) wrongTimes() error {
+	r.faults++
+	r.maxFetches = 0
+	by := time.Duration(r.random.Int64N(int64(2*365*24*time.Hour))) - 365*24*time.Hour
+	r.tell("times move by %v", by)
+	if r.sometimes() {
+		r.skew.Store(int64(by))
+	}
+	if r.sometimes() {
+		r.mustWork(r.anyFile(), allPatterns)
+	}
+	if err := r.medium.ShiftTimes([]string{".", mirror}[r.random.IntN(2)], by); err != nil {
+		return err
+	}
+	if r.sometimes() {
+		r.halt()
+	}
+	return nil
+}
+
+func (r *round) failingDisk() error {
+	r.check.fragile, r.mayQuarantine = true, true
+	offline := r.maybeOffline()
+	before := r.medium.Injected()
+	failure := faultdisk.Failure{Skip: r.random.IntN(12), Count: r.random.IntN(3), Err: syscall.EIO}
+	kinds := []faultdisk.Call{faultdisk.Writes, faultdisk.Syncs, faultdisk.Syncs, faultdisk.Reads, faultdisk.Changes, faultdisk.AnyCalls}
+	if failure.Calls = kinds[r.random.IntN(len(kinds))]; r.random.IntN(3) == 0 {
+		r.tell("the disk is full after %d writes", failure.Skip)
+		r.medium.Fill(failure.Skip)
+	} else {
+		r.tell("calls fail: %+v", failure)
+		r.medium.Fail(failure)
+		r.check.unsealable = failure.Calls&faultdisk.Reads != 0 && failure.Count != 1
+	}
+	if r.random.IntN(4) == 0 {
+		r.peerSaves(r.anyFile(), r.sometimes())
+	} else {
+		_ = r.work(r.anyFile(), allPatterns) // Applications may be told of the failure.
+	}
+	if !offline {
+		r.waitWhilePowered(time.Second, r.client.wait)
+	}
+	r.medium.Heal()
+	if r.medium.Injected() > before {
+		r.faults++
+	}
+	if r.sometimes() {
+		return nil
+	}
+	// Only a power cut shows whether a sync that followed a failed one was honest.
+	_, err := r.cutDuring(0, func() {})
+	return err
+}

@@ -1,0 +1,230 @@
+package campaign
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"sync"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/meta/folder"
+	"vouch/internal/wire"
+)
+
+const (
+	folderID   = 1
+	folderName = "shared"
+	deviceName = "sick"
+	peerName   = "healthy"
+)
+
+var errNoBlock = errors.New("the servers do not have that block")
+
+// servers stands in for the cluster: the real folder state machine, and blocks
+// that never fail. Like the real one, it takes any content whose hashes match.
+type servers struct {
+	shard *folder.Memory
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	blocks  map[wire.Hash][]byte
+	patches map[wire.Hash]*wire.Block // What rides with an update.
+	log     []published
+	heads   map[uint64]*wire.Revision
+	fetched map[wire.Hash]bool
+	changed chan struct{} // Closed and replaced at each commit.
+}
+
+// published is a revision as the other devices see it.
+type published struct {
+	*wire.Revision
+	path  string
+	data  []byte
+	wrote bool // It changed the file's bytes, or created it.
+}
+
+func newServers(seed uint64) *servers {
+	return &servers{
+		shard: folder.NewMemory(), random: rand.New(rand.NewPCG(seed, 1)), changed: make(chan struct{}),
+		blocks: map[wire.Hash][]byte{}, patches: map[wire.Hash]*wire.Block{},
+		heads: map[uint64]*wire.Revision{}, fetched: map[wire.Hash]bool{},
+	}
+}
+
+func (s *servers) put(block *wire.Block) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var base []byte
+	if block.Patch != nil {
+		if base = s.blocks[wire.Hash(block.Patch.Base)]; base == nil {
+			return errNoBlock
+		}
+	}
+	data, err := blockcodec.Decode(block, base)
+	if err == nil {
+		s.blocks[wire.Hash(block.Hash)] = slices.Clone(data)
+	}
+	return err
+}
+
+func (s *servers) has(hash wire.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.blocks[hash] != nil
+}
+
+func (s *servers) get(hash wire.Hash) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.blocks[hash] == nil {
+		return nil, errNoBlock
+	}
+	s.fetched[hash] = true
+	return slices.Clone(s.blocks[hash]), nil
+}
+
+// takeFetched counts the distinct blocks fetched since the last call.
+func (s *servers) takeFetched() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer clear(s.fetched)
+	return len(s.fetched)
+}
+
+func (s *servers) commit(device string, request *wire.CommitRequest) *wire.CommitReply {
+	for _, block := range request.Blocks {
+		_ = s.put(block) // What is refused is reported missing below.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply := &wire.CommitReply{}
+	for _, op := range request.Ops {
+		for _, hash := range wire.SplitHashes(op.Content.GetHashes()) {
+			if s.blocks[hash] == nil {
+				reply.Missing = append(reply.Missing, hash[:]...)
+			}
+		}
+	}
+	if reply.Missing != nil {
+		return reply
+	}
+	var added []*wire.Revision
+	reply.Outcomes, added = s.shard.Commit(folderID, device, request.Ops...)
+	for _, revision := range added {
+		wrote := revision.Content != nil && !revision.Content.EqualVT(s.heads[revision.File].GetContent())
+		s.heads[revision.File] = revision
+		s.log = append(s.log, published{revision, s.pathOf(revision), s.bytesOf(revision.Content), wrote})
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+	return reply
+}
+
+func (s *servers) pathOf(revision *wire.Revision) string {
+	if revision == nil {
+		return ""
+	}
+	return path.Join(s.pathOf(s.heads[revision.Place.Directory]), string(revision.Place.Name))
+}
+
+func (s *servers) bytesOf(content *wire.Content) []byte {
+	data := make([]byte, 0, content.GetSize())
+	for _, hash := range wire.SplitHashes(content.GetHashes()) {
+		data = append(data, s.blocks[hash]...)
+	}
+	return data
+}
+
+// since returns the log from its nth revision.
+func (s *servers) since(n int) []published {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.log[n:]
+}
+
+// files returns the newest revision of each living file, by path.
+func (s *servers) files() map[string]published {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	alive := map[string]published{}
+	for _, p := range s.log {
+		if s.heads[p.File] == p.Revision && !p.Deleted && p.Kind == wire.Kind_FILE {
+			alive[s.pathOf(p.Revision)] = p
+		}
+	}
+	return alive
+}
+
+// next returns the update after a cursor, and a channel that closes when there may be another.
+func (s *servers) next(after *wire.Cursor) (*wire.Update, <-chan struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply, err := folder.Log(s.shard.View(), &wire.LogRequest{Folder: folderID, After: after})
+	if err != nil {
+		return nil, nil, err
+	}
+	update := &wire.Update{Folder: folderID, After: after, Revisions: reply.Revisions, NeedsSnapshot: reply.NeedsSnapshot}
+	for _, revision := range reply.Revisions {
+		for _, hash := range wire.SplitHashes(revision.Content.GetHashes()) {
+			if patch := s.patches[hash]; patch != nil {
+				update.Blocks = append(update.Blocks, patch.CloneVT())
+			}
+		}
+	}
+	return update, s.changed, nil
+}
+
+// opFor drafts the op by which a device that has seen everything saves or, with nil data, deletes a file.
+func (s *servers) opFor(name string, data []byte) (*wire.Op, published) {
+	old, exists := s.files()[name]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	op := &wire.Op{
+		Id: fmt.Appendf(nil, "%016x", s.random.Uint64()), File: s.random.Uint64() | 2,
+		Place:      &wire.Place{Directory: wire.RootDirectory, Name: []byte(path.Base(name))},
+		Attributes: &wire.Attributes{Mode: 0o644, MtimeNs: 1},
+	}
+	for id, head := range s.heads {
+		if head.Kind == wire.Kind_DIRECTORY && !head.Deleted && s.pathOf(head) == path.Dir(name) {
+			op.Place.Directory = id
+		}
+	}
+	if exists {
+		op.Verb, op.File, op.Parent = wire.Op_WRITE, old.File, old.Id
+	}
+	if data == nil {
+		op.Verb = wire.Op_DELETE
+		return op, old
+	}
+	op.Content = &wire.Content{Size: uint64(len(data))}
+	for block := range slices.Chunk(data, wire.BlockSize) {
+		hash := wire.Sum(block)
+		op.Content.Hashes, s.blocks[hash] = append(op.Content.Hashes, hash[:]...), block
+	}
+	return op, old
+}
+
+// save is a save on a device that has seen everything. Small changes ride with the update.
+func (s *servers) save(device, name string, data []byte) {
+	op, old := s.opFor(name, data)
+	s.mu.Lock()
+	was := wire.SplitHashes(old.GetContent().GetHashes())
+	for i, hash := range wire.SplitHashes(op.Content.GetHashes()) {
+		if i >= len(was) || hash == was[i] {
+			continue
+		}
+		if ranges, total := blockcodec.Diff(s.blocks[was[i]], s.blocks[hash]); total < wire.MaxInlineBytes/8 {
+			s.patches[hash] = blockcodec.EncodePatch(hash, s.blocks[hash], was[i], ranges)
+		}
+	}
+	s.mu.Unlock()
+	s.commit(device, &wire.CommitRequest{Ops: []*wire.Op{op}})
+}
+
+func (s *servers) mkdir(name string) {
+	op, _ := s.opFor(name, []byte{})
+	op.Kind, op.Content, op.Attributes.Mode = wire.Kind_DIRECTORY, nil, 0o755
+	s.commit(peerName, &wire.CommitRequest{Ops: []*wire.Op{op}})
+}

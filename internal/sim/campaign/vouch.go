@@ -1,0 +1,336 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/meta/folder"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const retryDelay = 20 * time.Millisecond
+
+var errOffline = errors.New("offline")
+
+// vouchClient is the real file-system core, with calls where the kernel and the network would be.
+type vouchClient struct {
+	machine
+	core      *files.Core
+	online    atomic.Bool
+	hangUp    func()
+	processes atomic.Uint32
+	dying     atomic.Uint32
+}
+
+func startVouch(m machine) (client, error) {
+	c := &vouchClient{machine: m, hangUp: func() {}}
+	var err error
+	c.core, err = files.Open(files.Config{
+		Disk: m.disk, Remote: c, Device: deviceName, Processes: c, Clock: m.clock, Random: m.random,
+		Logger: m.logger,
+	})
+	return c, err
+}
+
+func (c *vouchClient) stop() error {
+	c.connect(false)
+	return c.core.Close()
+}
+
+func (c *vouchClient) Started(p files.Process) (uint64, bool) { return uint64(p), true }
+func (c *vouchClient) Killed(p files.Process) bool            { return c.dying.Load() == uint32(p) }
+
+func (c *vouchClient) newProcess() files.Process { return files.Process(c.processes.Add(1)) }
+
+func (c *vouchClient) reachable() bool { return c.online.Load() && c.powered() }
+
+func (c *vouchClient) Block(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	if !c.reachable() {
+		return nil, errOffline
+	}
+	data, err := c.servers.get(wire.Hash(request.Hash))
+	if err != nil {
+		return nil, notFound(err)
+	}
+	return &wire.Block{Hash: request.Hash, Data: data}, nil
+}
+
+func (c *vouchClient) Heads(_ context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	if !c.reachable() {
+		return nil, errOffline
+	}
+	return folder.Heads(c.servers.shard.View(), request)
+}
+
+func (c *vouchClient) History(_ context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error) {
+	if !c.reachable() {
+		return nil, errOffline
+	}
+	return folder.History(c.servers.shard.View(), request)
+}
+
+func (c *vouchClient) connect(online bool) {
+	if c.online.Swap(online) == online {
+		return
+	}
+	if !online {
+		c.hangUp()
+		c.core.SetConnected(false)
+		return
+	}
+	c.core.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: folderID, Name: folderName}, Permission: wire.Permission_WRITE}})
+	c.core.SetConnected(true)
+	ctx, cancel := context.WithCancel(context.Background())
+	var loops sync.WaitGroup
+	for _, step := range []func(context.Context) error{c.follow, c.commit, c.upload} {
+		loops.Go(func() {
+			for ctx.Err() == nil {
+				if step(ctx) != nil {
+					pause(ctx, retryDelay)
+				}
+			}
+		})
+	}
+	c.hangUp = func() {
+		cancel()
+		loops.Wait()
+	}
+}
+
+func pause(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
+
+func (c *vouchClient) follow(ctx context.Context) error {
+	subscriptions := c.core.Subscriptions()
+	if !c.reachable() || len(subscriptions) == 0 {
+		return errOffline
+	}
+	cursor := subscriptions[0].Cursor
+	update, changed, err := c.servers.next(cursor)
+	switch {
+	case err != nil:
+		return err
+	case cursor == nil || update.NeedsSnapshot:
+		return c.core.LearnSnapshot(folderID, func(page []byte) (*wire.SnapshotReply, error) {
+			return folder.Snapshot(c.servers.shard.View(), &wire.SnapshotRequest{Folder: folderID, Page: page})
+		})
+	case len(update.Revisions) > 0:
+		return c.core.Learn(update)
+	}
+	select {
+	case <-ctx.Done():
+	case <-changed:
+	}
+	return nil
+}
+
+func (c *vouchClient) commit(ctx context.Context) error {
+	request, err := c.core.NextCommit(ctx)
+	if err != nil {
+		return err
+	}
+	var reply *wire.CommitReply
+	if c.reachable() {
+		reply = c.servers.commit(deviceName, request.CloneVT())
+	}
+	c.core.FinishCommit(request, reply)
+	if reply == nil || reply.Missing != nil {
+		return errOffline
+	}
+	return nil
+}
+
+func (c *vouchClient) upload(ctx context.Context) error {
+	upload, err := c.core.NextUpload(ctx)
+	if err != nil {
+		return err
+	}
+	for _, part := range upload.Blocks {
+		if err == nil && !c.servers.has(part.Hash) {
+			err = c.put(ctx, upload, part)
+		}
+	}
+	c.core.FinishUpload(upload, err)
+	return err
+}
+
+func (c *vouchClient) put(ctx context.Context, upload *files.Upload, part files.UploadBlock) error {
+	block, err := upload.Read(ctx, part)
+	if err != nil {
+		return err
+	}
+	if !c.reachable() {
+		return errOffline
+	}
+	return notFound(c.servers.put(block))
+}
+
+func full(name string) string { return path.Join(folderName, name) }
+
+// at looks up a name for the length of a call, as the kernel would.
+func (c *vouchClient) at(name string, do func(files.Node) error) error {
+	attr, err := c.core.Resolve(full(name))
+	if err != nil {
+		return err
+	}
+	defer c.core.Forget(attr.Node, 1)
+	return do(attr.Node)
+}
+
+func (c *vouchClient) open(name string, flags int) (file, error) {
+	f := &vouchFile{client: c, process: c.newProcess()}
+	attr, err := c.core.Resolve(full(name))
+	if err == nil {
+		if f.handle, err = c.core.OpenFile(f.process, attr.Node, flags&^os.O_CREATE); err != nil {
+			c.core.Forget(attr.Node, 1)
+		}
+	} else if flags&os.O_CREATE != 0 {
+		err = c.at(path.Dir(name), func(directory files.Node) (err error) {
+			attr, f.handle, err = c.core.Create(f.process, directory, path.Base(name), flags, 0o644)
+			return err
+		})
+	}
+	f.node = attr.Node
+	return f, err
+}
+
+func (c *vouchClient) rename(from, to string) error {
+	return c.at(path.Dir(from), func(source files.Node) error {
+		return c.at(path.Dir(to), func(target files.Node) error {
+			// The process that last opened a file is the one that renames it.
+			return c.core.Rename(files.Process(c.processes.Load()), source, path.Base(from), target, path.Base(to), files.Replace)
+		})
+	})
+}
+
+func (c *vouchClient) unlink(name string) error {
+	return c.at(path.Dir(name), func(directory files.Node) error { return c.core.Unlink(directory, path.Base(name)) })
+}
+
+func (c *vouchClient) touch(name string) error {
+	return c.at(name, func(node files.Node) error {
+		_, err := c.core.SetAttr(context.Background(), c.newProcess(), node, files.Change{Mtime: new(c.clock())})
+		return err
+	})
+}
+
+func (c *vouchClient) list() (names []string, err error) {
+	for pending := []string{""}; len(pending) > 0 && err == nil; pending = pending[1:] {
+		err = c.at(pending[0], func(directory files.Node) error {
+			return c.core.ReadDir(directory, 0, false, func(entry files.DirEntry) bool {
+				if name := path.Join(pending[0], entry.Name); entry.Attr.Mode.IsDir() {
+					pending = append(pending, name)
+				} else {
+					names = append(names, name)
+				}
+				return true
+			})
+		})
+	}
+	return names, err
+}
+
+func (c *vouchClient) wait(ctx context.Context) error { return c.core.Wait(ctx) }
+
+func (c *vouchClient) scrub(ctx context.Context) error {
+	report, err := c.core.Scrub(ctx, nil)
+	for _, problem := range report.Damaged {
+		err = errors.Join(err, errors.New(problem.Path+": "+problem.Message))
+	}
+	return err
+}
+
+func (c *vouchClient) isHeld(name string) bool {
+	info, err := c.core.Inspect(full(name))
+	return err == nil && info.Held
+}
+
+func (c *vouchClient) accept(ctx context.Context, name string) error {
+	return c.core.Accept(ctx, full(name))
+}
+
+func (c *vouchClient) discard(name string) error { return c.core.Discard(full(name)) }
+
+func (c *vouchClient) quarantined() (found []setAside, err error) {
+	store := c.core.Quarantine()
+	items, err := store.List()
+	for _, item := range items {
+		kept := setAside{path: item.Path, reason: item.Reason}
+		if file, err := store.Open(item.ID); err == nil { // A directory or a link has no bytes.
+			kept.data, _ = io.ReadAll(io.NewSectionReader(file, 0, item.Size))
+			_ = file.Close()
+		}
+		found, err = append(found, kept), errors.Join(err, store.Drop(item.ID))
+	}
+	return found, err
+}
+
+func (c *vouchClient) problems() (messages []string) {
+	for _, problem := range c.core.Status().Problems {
+		messages = append(messages, problem.Path+": "+problem.Message)
+	}
+	return messages
+}
+
+type vouchFile struct {
+	client  *vouchClient
+	process files.Process
+	node    files.Node
+	handle  files.Handle
+}
+
+func (f *vouchFile) size() (int64, error) {
+	attr, err := f.client.core.GetAttr(f.node)
+	return attr.Size, err
+}
+
+func (f *vouchFile) read(p []byte, offset int64) (int, error) {
+	return f.client.core.Read(context.Background(), f.handle, p, offset)
+}
+
+func (f *vouchFile) write(p []byte, offset int64, mapped bool) error {
+	writer := f.process
+	if mapped {
+		writer = 0
+	}
+	return f.client.core.Write(context.Background(), writer, f.handle, p, offset)
+}
+
+func (f *vouchFile) truncate(size int64) error {
+	_, err := f.client.core.SetAttr(context.Background(), f.process, f.node, files.Change{Size: &size, Handle: f.handle})
+	return err
+}
+
+func (f *vouchFile) sync() error { return f.client.core.Sync(f.handle) }
+
+func (f *vouchFile) flush(killed bool) error {
+	if killed {
+		f.client.dying.Store(uint32(f.process))
+	}
+	return f.client.core.Flush(f.handle, files.Closer{Process: f.process, Exiting: killed, Killed: killed})
+}
+
+func (f *vouchFile) release() {
+	f.client.core.Release(f.handle)
+	f.client.core.Forget(f.node, 1)
+}
+
+// notFound gives a missing block the code that a gateway would.
+func notFound(err error) error {
+	if errors.Is(err, errNoBlock) {
+		return rpc.Errorf(rpc.NotFound, "%v", err)
+	}
+	return err
+}
