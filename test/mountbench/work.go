@@ -22,7 +22,7 @@ type workload struct {
 }
 
 const (
-	manyFiles = `rm -rf tree; mkdir tree; cd tree
+	manyFiles = `mkdir -p tree; cd tree
 		for d in $(seq 100); do mkdir $d; head -c 400K /dev/urandom | split -b 4K -d - $d/f; done
 		tar -cf ../tree.tar .`
 	untar      = `tar -xf $IN/tree.tar`
@@ -81,8 +81,9 @@ func (w workload) once(ctx context.Context, inputs string, p place) (took time.D
 		return 0, err
 	}
 	env := []string{"IN=" + inputs, "BACKING=" + filepath.Join(p.backing, filepath.Base(dir))}
+	// Small files are left behind, because ext4 is slow to reuse inodes that were just freed.
 	const timedStep = 2
-	for i, step := range []string{w.setup, "sync -f $IN\n" + w.warm, w.timed, w.check, `find . -mindepth 1 -delete`} {
+	for i, step := range []string{w.setup, "sync -f $IN\n" + w.warm, w.timed, w.check, `rm -f data`} {
 		start := time.Now()
 		if err := script(ctx, dir, step, env...); err != nil {
 			return 0, err

@@ -41,10 +41,6 @@ const (
 	opRename2   = 45
 )
 
-type buffers struct{ request, reply [maxTransfer + 4096]byte }
-
-var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
-
 // loop answers the kernel. One goroutine at a time is the reader: it takes
 // requests in the kernel's order and answers them in place. When an answer is
 // slow, a new reader takes over and the old one ends after replying.
@@ -53,6 +49,7 @@ type loop struct {
 	bell     int // An eventfd that wakes the reader.
 	adapter  *adapter
 	protocol *fuse.ProtocolServer
+	buffers  buffers
 
 	// turn is odd while the reader is answering. Whoever makes it even again
 	// is the reader, or starts one.
@@ -82,6 +79,7 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 	}
 	l := &loop{
 		device: device, bell: bell, adapter: adapter, protocol: fuse.NewProtocolServer(adapter, &options),
+		buffers:  make(buffers, spareBuffers),
 		watch:    make(chan struct{}, 1),
 		released: make(chan struct{}),
 		barriers: make(chan chan (<-chan struct{}), 64),
@@ -94,19 +92,19 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 }
 
 func (l *loop) read() {
-	b := bufferPool.Get().(*buffers)
-	defer bufferPool.Put(b)
-	for {
-		n, err := l.next(b.request[:])
-		if err != nil {
-			l.err = err
-			close(l.ended)
-			return
-		}
-		if !l.serve(b.request[:n], b.reply[:]) {
+	buffer, err := l.buffers.take()
+	if err == nil {
+		defer l.buffers.giveBack(buffer)
+	}
+	for err == nil {
+		request, reply := buffer[:messageBytes:messageBytes], buffer[messageBytes:]
+		var n int
+		if n, err = l.next(request); err == nil && !l.serve(request[:n], reply) {
 			return
 		}
 	}
+	l.err = err
+	close(l.ended)
 }
 
 // serve answers one request and reports whether the caller is still the reader.
@@ -129,19 +127,24 @@ func (l *loop) serve(request, reply []byte) bool {
 		after = l.released
 	}
 	if isSlow(header) {
+		l.wakeWatcher()
 		l.workers.Go(l.read)
 		l.answer(request, reply)
 		return false
 	}
 	turn := l.turn.Add(1)
-	if !l.watching.Load() && l.watching.CompareAndSwap(false, true) {
-		l.watch <- struct{}{}
-	}
+	l.wakeWatcher()
 	if after != nil {
 		<-after
 	}
 	l.answer(request, reply)
 	return l.turn.CompareAndSwap(turn, turn+1)
+}
+
+func (l *loop) wakeWatcher() {
+	if !l.watching.Load() && l.watching.CompareAndSwap(false, true) {
+		l.watch <- struct{}{}
+	}
 }
 
 func isSlow(header *fuse.InHeader) bool {
@@ -162,11 +165,16 @@ func (l *loop) send(message []byte) { _, _ = unix.Write(l.device, message) }
 
 // replaceSlowReaders ticks only while requests are coming.
 func (l *loop) replaceSlowReaders() {
+	var idle <-chan time.Time
 	for {
 		select {
 		case <-l.ended:
 			return
 		case <-l.watch:
+		case <-idle:
+			l.buffers.free()
+			idle = nil
+			continue
 		}
 		for {
 			turn := l.turn.Load()
@@ -181,6 +189,7 @@ func (l *loop) replaceSlowReaders() {
 				}
 			}
 		}
+		idle = time.After(time.Second)
 	}
 }
 
@@ -258,6 +267,7 @@ func (l *loop) stop() {
 // close waits for the last answers, and returns what ended the loop if it failed.
 func (l *loop) close() error {
 	l.workers.Wait()
+	l.buffers.free()
 	if errors.Is(l.err, errUnmounted) {
 		l.err = nil
 	}
