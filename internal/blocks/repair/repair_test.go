@@ -1,0 +1,176 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blocks/pack"
+	"vouch/internal/blocks/placement"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+// servers makes one for each letter.
+func servers(letters string) (all []*wire.Server) {
+	for _, letter := range letters {
+		all = append(all, &wire.Server{Name: string(letter), Role: "block"})
+	}
+	return all
+}
+
+func TestPlan(t *testing.T) {
+	for _, c := range []struct{ good, down, fetch, owe string }{
+		{good: "abc"},
+		{good: "abc", down: "de"},
+		{good: "ab", fetch: "c"},
+		{good: "ab", down: "c", fetch: "d", owe: "c"},
+		{good: "abd", down: "c", owe: "c"},
+		{good: "abd", fetch: "c"},
+		{good: "ab", down: "cd", fetch: "e", owe: "cd"},
+		{good: "e", down: "a", fetch: "bc", owe: "a"},
+	} {
+		good := map[string]bool{}
+		for _, server := range servers(c.good) {
+			good[server.Name] = true
+		}
+		fetch, owe := plan(servers("abcde"), good, func(name string) bool { return !strings.Contains(c.down, name) })
+		require.Equal(t, servers(c.fetch), fetch, "%+v", c)
+		require.Equal(t, servers(c.owe), owe, "%+v", c)
+	}
+}
+
+// others stands for the other servers, and records what they are asked.
+type others struct {
+	boot    map[string]uint64
+	down    map[string]bool
+	holds   map[string]map[wire.BlockKey]bool
+	probed  int
+	fetched []wire.BlockKey
+}
+
+func (o *others) wipe(name string) {
+	o.boot[name]++
+	o.holds[name] = map[wire.BlockKey]bool{}
+}
+
+func (o *others) Status(_ context.Context, on *wire.Server, request *wire.BlockStatusRequest) (*wire.BlockStatusReply, error) {
+	if o.down[on.Name] {
+		return nil, errors.New("down")
+	}
+	return &wire.BlockStatusReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, Intact: request.Seen.GetBoot() == o.boot[on.Name]}, nil
+}
+
+func (o *others) Probe(_ context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	reply := &wire.ProbeReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, MapVersion: 1}
+	for _, key := range wire.SplitKeys(request.Keys) {
+		reply.States = append(reply.States, map[bool]wire.CopyState{true: wire.CopyState_GOOD}[o.holds[on.Name][key]])
+		o.probed++
+	}
+	return reply, nil
+}
+
+func (o *others) Fetch(ctx context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	for _, key := range wire.SplitKeys(request.Keys) {
+		o.holds[on.Name][key], o.fetched = true, append(o.fetched, key)
+	}
+	return o.Probe(ctx, on, request)
+}
+
+// scene is server a, among others.
+type scene struct {
+	*others
+	t        *testing.T
+	repairer *Repairer
+	layout   *placement.Layout
+	now      time.Time
+	stored   int
+}
+
+func newScene(t *testing.T, letters string) *scene {
+	s := &scene{t: t, now: time.Unix(1e9, 0), layout: placement.New(&wire.ClusterMap{Version: 1, Servers: servers(letters)})}
+	s.others = &others{boot: map[string]uint64{}, down: map[string]bool{}, holds: map[string]map[wire.BlockKey]bool{}}
+	for _, server := range s.layout.Servers {
+		s.wipe(server.Name)
+	}
+	clock, quiet := func() time.Time { return s.now }, slog.New(slog.DiscardHandler)
+	store, err := pack.Open(t.Context(), pack.Config{FS: faultdisk.Memory(), IndexFS: vfs.NewMem(), Boot: 1, Clock: clock, Logger: quiet})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "unused"})
+	s.repairer, err = New(Config{
+		Name: "a", Store: store, Peers: s.others, Layout: func() *placement.Layout { return s.layout },
+		ReplaceAfter: time.Hour, Clock: clock, Logger: quiet, Copied: counter, Dropped: counter,
+	})
+	require.NoError(t, err)
+	return s
+}
+
+// store gives a some new blocks of which it is a home.
+func (s *scene) store(count int) {
+	var blocks []pack.Block
+	for ; len(blocks) < count; s.stored++ {
+		data := fmt.Append(nil, s.stored)
+		if key := (wire.BlockKey{Folder: 1, Hash: wire.Sum(data)}); s.isHome("a", key) {
+			blocks = append(blocks, pack.Block{Key: key, Data: data})
+		}
+	}
+	_, err := s.repairer.cfg.Store.Put(blocks)
+	require.NoError(s.t, err)
+}
+
+func (s *scene) isHome(name string, key wire.BlockKey) bool {
+	return placement.Has(s.layout.Homes(placement.PartitionOf(key.Hash)), name)
+}
+
+// work runs repair until it rests, counting afresh what it asks.
+func (s *scene) work() {
+	s.probed, s.fetched, s.now = 0, nil, s.now.Add(time.Minute)
+	for _, server := range s.layout.Servers[1:] {
+		s.repairer.Observe(s.t.Context(), server)
+	}
+	for more := true; more; {
+		var err error
+		more, err = s.repairer.Work(s.t.Context())
+		require.NoError(s.t, err)
+	}
+}
+
+func TestCostFollowsWhatChanged(t *testing.T) {
+	s := newScene(t, "abc")
+	s.store(5000)
+	s.work()
+	require.Len(t, s.fetched, 2*5000)
+	s.work()
+	require.Zero(t, s.probed, "nothing changed")
+
+	s.down["b"] = true
+	s.store(10)
+	s.work()
+	s.down["b"] = false
+	s.work()
+	require.Len(t, s.fetched, 10)
+	require.Equal(t, 3*10, s.probed, "only what b missed is looked at")
+}
+
+func TestMostExposedBlocksGoFirst(t *testing.T) {
+	s := newScene(t, "abcde")
+	s.store(5000)
+	s.work()
+	s.wipe("b")
+	s.wipe("c")
+	s.work()
+	lostTwo := func(key wire.BlockKey) bool { return s.isHome("b", key) && s.isHome("c", key) }
+	firstOther := slices.IndexFunc(s.fetched, func(key wire.BlockKey) bool { return !lostTwo(key) })
+	require.Positive(t, firstOther)
+	require.False(t, slices.ContainsFunc(s.fetched[firstOther:], lostTwo))
+}
