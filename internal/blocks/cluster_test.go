@@ -172,7 +172,7 @@ func (p pausable) Read(to []byte) (int, error) {
 
 var ports sync.Map // From *node to its current *port.
 
-func (c *cluster) add() *node {
+func (c *cluster) add() {
 	listener := rpctest.Listen(c.t)
 	n := &node{Server: &wire.Server{Name: fmt.Sprint("block", len(c.nodes)+1), Role: "block", Address: listener.Addr().String()}}
 	go func() {
@@ -194,7 +194,6 @@ func (c *cluster) add() *node {
 	c.start(n)
 	c.meta.edit(func(m *wire.ClusterMap) { m.Servers = append(m.Servers, n.Server) })
 	c.t.Cleanup(func() { n.stop() })
-	return n
 }
 
 func (n *node) wipe() { n.disk, n.index = faultdisk.New(faultdisk.Memory(), 1), vfs.NewMem() }
