@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +20,7 @@ type Limits struct {
 	DeviceRate        int // Requests a second, in bursts of twice that.
 	DeviceConnections int
 	DeviceBytes       int // In flight. A request counts as at least 256 KiB.
+	Connections       int // From all devices. A quarter are kept for the bulk transfers of those connected.
 	Commits           int // In flight, from all devices.
 	Bytes             int // Of requests in flight, from all devices.
 }
@@ -27,9 +30,17 @@ func (l Limits) withDefaults() Limits {
 		DeviceRate:        cmp.Or(l.DeviceRate, 20_000),
 		DeviceConnections: cmp.Or(l.DeviceConnections, 16),
 		DeviceBytes:       cmp.Or(l.DeviceBytes, 128<<20),
+		Connections:       cmp.Or(l.Connections, spareDescriptors()),
 		Commits:           cmp.Or(l.Commits, 2048),
 		Bytes:             cmp.Or(l.Bytes, 1<<30),
 	}
+}
+
+// spareDescriptors leaves enough for the gateway always to reach the other servers.
+func spareDescriptors() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only on a bad argument.
+	return int(min(limit.Cur, math.MaxInt32)) / 10 * 9
 }
 
 const (
@@ -45,10 +56,12 @@ const (
 
 // load is the work in progress.
 type load struct {
-	commits    atomic.Int64
-	bytes      atomic.Int64
-	background *semaphore.Weighted
-	fetches    *semaphore.Weighted
+	connections atomic.Int64
+	devices     atomic.Int64 // Main connections.
+	commits     atomic.Int64
+	bytes       atomic.Int64
+	background  *semaphore.Weighted
+	fetches     *semaphore.Weighted
 }
 
 func newLoad() *load {

@@ -23,6 +23,7 @@ const (
 	maxRiderBytes = wire.BlockSize // In one update.
 	// receipts covers a quarter of a terabyte of uploads in progress.
 	receiptCount = 1 << 16
+	receiptTime  = 10 * time.Minute
 )
 
 // cache holds blocks in the form that travels, all checked against their
@@ -36,7 +37,7 @@ type cache struct {
 	flights singleflight.Group
 
 	mu       sync.Mutex
-	receipts *simplelru.LRU[receipt, struct{}]
+	receipts *simplelru.LRU[receipt, time.Time]
 }
 
 // blockKey names a whole block, or with a base, a patch.
@@ -54,7 +55,7 @@ type receipt struct {
 }
 
 func newCache(hotBytes int) *cache {
-	receipts, _ := simplelru.NewLRU[receipt, struct{}](receiptCount, nil) // Fails only on a size below one.
+	receipts, _ := simplelru.NewLRU[receipt, time.Time](receiptCount, nil) // Fails only on a size below one.
 	return &cache{
 		small: newShelf(smallCacheBytes), riders: newShelf(riderCacheBytes),
 		passing: newShelf(passingCacheBytes), hot: newShelf(hotBytes), receipts: receipts,
@@ -138,12 +139,21 @@ func (c *cache) giveReceipts(folder uint64, d *device, hashes []wire.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, hash := range hashes {
-		c.receipts.Add(receipt{folder, hash, d}, struct{}{})
+		c.receipts.Add(receipt{folder, hash, d}, time.Now())
 	}
 }
 
-func (c *cache) takeReceipt(folder uint64, d *device, hash wire.Hash) bool {
+func (c *cache) hasReceipt(folder uint64, d *device, hash wire.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.receipts.Remove(receipt{folder, hash, d})
+	given, ok := c.receipts.Peek(receipt{folder, hash, d})
+	return ok && time.Since(given) < receiptTime
+}
+
+func (c *cache) spendReceipts(folder uint64, d *device, hashes []wire.Hash) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, hash := range hashes {
+		c.receipts.Remove(receipt{folder, hash, d})
+	}
 }

@@ -31,7 +31,7 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 		return nil, err
 	}
 	lengths := blockLengths(request.Ops)
-	e, err := sortBlocks(request, lengths, func(hash wire.Hash) bool { return s.cache.takeReceipt(folder, c.device, hash) })
+	e, err := sortBlocks(request, lengths, func(hash wire.Hash) bool { return s.cache.hasReceipt(folder, c.device, hash) })
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 			return nil, err
 		}
 		if len(missing) > 0 {
-			s.cache.giveReceipts(folder, c.device, except(e.stamped(), missing))
+			s.cache.giveReceipts(folder, c.device, except(slices.Concat(hashesOf(e.carried), e.unknown), missing))
 			return &wire.CommitReply{Missing: wire.JoinHashes(missing)}, nil
 		}
 		if err := s.permits(c.device, folder, wire.Permission_WRITE); err != nil {
@@ -55,12 +55,13 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 			return nil, err
 		}
 		if !reply.Reconfirm {
+			s.cache.spendReceipts(folder, c.device, e.receipted)
 			s.metrics.committed(len(request.Ops), time.Since(began))
 			return &wire.CommitReply{Outcomes: reply.Outcomes}, nil
 		}
 		s.metrics.reconfirmations.Inc()
 		sh.raiseEpoch(reply.Epoch)
-		e = evidence{receipted: e.stamped(), unknown: e.inherited}
+		e = evidence{receipted: slices.Concat(hashesOf(e.carried), e.receipted, e.unknown), unknown: e.inherited}
 	}
 }
 
@@ -95,20 +96,19 @@ func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, hasReceipt
 	}
 	e.inherited = slices.DeleteFunc(wire.SplitHashes(request.Inherited), func(hash wire.Hash) bool { return !first(hash) })
 	for hash := range named {
-		switch {
-		case sorted[hash]:
-		case hasReceipt(hash):
-			e.receipted = append(e.receipted, hash)
-		default:
-			e.unknown = append(e.unknown, hash)
+		if !sorted[hash] {
+			e.addStored(hash, hasReceipt(hash))
 		}
 	}
 	return e, nil
 }
 
-// stamped lists the blocks that confirming stamps.
-func (e evidence) stamped() []wire.Hash {
-	return slices.Concat(hashesOf(e.carried), e.receipted, e.unknown)
+func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
+	if hasReceipt {
+		e.receipted = append(e.receipted, hash)
+	} else {
+		e.unknown = append(e.unknown, hash)
+	}
 }
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.

@@ -45,7 +45,7 @@ func newMetrics(s *Server) *metrics {
 	gauge := func(name, help string, read func() int) {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(read()) })
 	}
-	gauge("devices", "Connected devices.", func() int { return len(s.roster.sessions()) })
+	gauge("devices", "Connected devices.", func() int { return int(s.load.devices.Load()) })
 	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })

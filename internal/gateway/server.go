@@ -64,6 +64,7 @@ type Server struct {
 	mu       sync.RWMutex
 	shards   map[uint32]*shard
 	gateways []string // The addresses that devices are told of.
+	draining bool
 }
 
 // Open returns a gateway, which serves once Run has reached the cluster.
@@ -142,6 +143,7 @@ func (s *Server) Ready() error {
 // adoptMap follows new shards and gateways, and reports whether devices should hear of it.
 func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 	var addresses, others []string
+	draining := false
 	for _, server := range m.GetServers() {
 		if server.Role == "gateway" && server.State == wire.Server_ACTIVE {
 			addresses = append(addresses, server.Address)
@@ -149,6 +151,7 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		if server.Role == "gateway" && server.Name != s.cfg.Name {
 			others = append(others, server.Address)
 		}
+		draining = draining || server.Name == s.cfg.Name && server.State == wire.Server_DRAINING
 	}
 	s.relay.setPeers(others)
 	s.mu.Lock()
@@ -159,7 +162,7 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		}
 	}
 	changed := !slices.Equal(addresses, s.gateways)
-	s.gateways = addresses
+	s.gateways, s.draining = addresses, draining && len(addresses) > 0
 	return changed
 }
 

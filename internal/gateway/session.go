@@ -33,12 +33,17 @@ func (s *Server) accept(conn *rpc.Conn) error {
 		return nil
 	}
 	c := &session{server: s, conn: conn, since: time.Now()}
+	if s.load.connections.Load() >= int64(s.cfg.Limits.Connections) {
+		return s.refuse("connections", "the gateway is at its limit of %d connections", s.cfg.Limits.Connections)
+	}
 	if err := s.roster.enter(c, s.cfg.Limits); err != nil {
 		s.metrics.refused("device_connections")
 		return err
 	}
 	conn.Session.Store(c)
+	s.load.connections.Add(1)
 	context.AfterFunc(conn.Context(), func() {
+		s.load.connections.Add(-1)
 		s.roster.leave(c)
 		c.dropIf(func(uint64) bool { return true })
 	})
@@ -84,7 +89,12 @@ func serveFolder[Request, Reply any, P interface {
 }
 
 func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
+	if most := int64(s.cfg.Limits.Connections - s.cfg.Limits.Connections/4); s.load.devices.Load() >= most {
+		return nil, s.refuse("connections", "the gateway is at its limit of %d devices", most)
+	}
 	if c.hello.Swap(&wire.HelloRequest{Build: strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])}) == nil {
+		s.load.devices.Add(1)
+		context.AfterFunc(c.conn.Context(), func() { s.load.devices.Add(-1) })
 		c.conn.Beat(wire.DeviceBeat)
 	}
 	c.welcome()
@@ -96,7 +106,7 @@ func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest
 func (c *session) welcome() {
 	s := c.server
 	s.mu.RLock()
-	gateways := s.gateways
+	gateways, draining := s.gateways, s.draining
 	s.mu.RUnlock()
 	c.mu.Lock() // An older welcome must not overtake a newer one.
 	defer c.mu.Unlock()
@@ -104,7 +114,7 @@ func (c *session) welcome() {
 	if a == nil || a.refusal != nil || c.hello.Load() == nil {
 		return
 	}
-	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: s.failsDevice(a)}) != nil {
+	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: draining || s.failsDevice(a)}) != nil {
 		c.conn.Close()
 	}
 }

@@ -148,6 +148,11 @@ func TestDevicesLeaveAFailedGatewayAndMissNothing(t *testing.T) {
 	everywhere := func(string) bool { return true }
 	for name, fail := range map[string]func(*cluster, []*device){
 		"stopped": func(c *cluster, _ []*device) { c.gateways[0].stop() },
+		"drained": func(c *cluster, _ []*device) {
+			drained := c.servers[6].CloneVT()
+			drained.State = wire.Server_DRAINING
+			c.change(&wire.Change{PutServers: []*wire.Server{drained}})
+		},
 		"silent": func(c *cluster, devices []*device) {
 			for _, d := range devices {
 				d.cable.stall(func(address string) bool { return address == c.gateways[0].address })
@@ -173,7 +178,7 @@ func TestDevicesLeaveAFailedGatewayAndMissNothing(t *testing.T) {
 			devices[1].save(nil)
 			for _, d := range devices {
 				d.hears(201)
-				require.Equal(t, c.gateways[1].address, d.Status().Gateway)
+				c.eventually(func() bool { return d.Status().Gateway == c.gateways[1].address })
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -259,4 +260,26 @@ func TestADevicePastItsLimitsWaitsAndOthersDoNot(t *testing.T) {
 		return err != nil && rpc.AsError(err).RetryAfter == time.Second
 	})
 	polite.hears(5)
+}
+
+func TestAFullGatewayTurnsDevicesAwayButServesItsOwn(t *testing.T) {
+	c := startCluster(t, gateway.Limits{Connections: 8})
+	late := c.enrol("late", wire.Permission_READ)
+	var devices []*device
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		devices = append(devices, c.join(name, wire.Permission_WRITE, 1))
+	}
+	conn := late.Client(c.gateways[1].address, identity.Gateway, nil)
+	require.ErrorContains(t, try(c, conn, wire.GatewayHello, nil), "limit of 6 devices")
+	conn.Close()
+	devices[0].save(random(wire.BlockSize))
+	devices[1].hears(1)
+}
+
+func TestCommitsPastCapacityAreRefusedAndThenSaved(t *testing.T) {
+	c := startCluster(t, gateway.Limits{Commits: 2})
+	d := c.join("writer", wire.Permission_WRITE, 0)
+	require.NoError(t, saveMany(3, 10, slices.Repeat([]*device{d}, 20)...).Wait())
+	require.Positive(t, c.gateways[0].count("refusals_total"))
+	d.hears(60)
 }

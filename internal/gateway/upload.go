@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,12 +23,15 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	if err != nil {
 		return nil, err
 	}
-	hashes := wire.SplitHashes(request.Hashes)
-	missing, err := s.blocks.Confirm(ctx, request.Folder, sh.epoch.Load(), hashes)
+	var e evidence
+	for _, hash := range wire.SplitHashes(request.Hashes) {
+		e.addStored(hash, s.cache.hasReceipt(request.Folder, c.device, hash))
+	}
+	missing, err := s.confirm(ctx, request.Folder, sh.epoch.Load(), e, nil)
 	if err != nil {
 		return nil, err
 	}
-	s.cache.giveReceipts(request.Folder, c.device, except(slices.Clone(hashes), missing))
+	s.cache.giveReceipts(request.Folder, c.device, except(e.unknown, missing))
 	return &wire.MissingReply{Hashes: wire.JoinHashes(missing)}, nil
 }
 
