@@ -216,20 +216,20 @@ func (r *round) rotInUnsaved() error {
 	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
 	r.check.unsealable = true
 	r.client.connect(false)
-	harm := func() error {
+	harm := func() {
 		where := []string{"drafts", "store", mirror}[r.random.IntN(3)]
 		if _, err := r.damage(where, false); err != nil {
 			_, _ = r.damage(mirror, false) // That directory was empty.
 		}
-		return nil
 	}
 	r.interruptAfter(r.random.IntN(10), func() error {
 		r.faults--
-		return harm()
+		harm()
+		return nil
 	})
 	_ = r.work(r.anyFile(), allPatterns) // A write beside the damage may fail.
 	if r.stepsToFault >= 0 {
-		_ = harm()
+		harm()
 	}
 	if r.sometimes() {
 		r.tell("kill")
