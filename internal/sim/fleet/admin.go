@@ -4,15 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/collect"
+	"vouch/internal/meta/metaclient"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/report"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"
 )
+
+const fsckTimeout = 20 * time.Second
 
 // The first load machine is also the administrator. On the others these do nothing.
 
@@ -67,15 +72,50 @@ func (m *machine) collect(ctx context.Context) {
 	}
 }
 
-// checkBlocks has every copy of every retained block read.
+// checkBlocks has fsck read every copy of every retained block. A large run
+// cannot wait for that, and settles for asking the servers' indexes.
 func (m *machine) checkBlocks(ctx context.Context) error {
 	if m.admin == nil {
 		return nil
 	}
+	brief, cancel := context.WithTimeout(ctx, fsckTimeout)
+	defer cancel()
+	health, err := m.collector().Fsck(brief, false)
+	read := brief.Err() == nil
+	if !read {
+		health, err = m.lookUpBlocks(ctx)
+	}
+	m.recorder.Record(func(h *check.History) { h.MissingBlocks = int(health.Missing) })
+	m.note(func(r *report.Record) { r.Blocks = &report.Blocks{Health: health, Read: read} })
+	return err
+}
+
+// lookUpBlocks counts the retained blocks, and those that two servers do not both list.
+func (m *machine) lookUpBlocks(ctx context.Context) (collect.Health, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	health, err := m.collector().Fsck(ctx, false)
-	m.recorder.Record(func(h *check.History) { h.MissingBlocks = int(health.Missing) })
-	m.note(func(r *report.Record) { r.Blocks = &health })
-	return err
+	var blocks, missing atomic.Uint64
+	shards := metaclient.Shards(m.admin.Meta.Map())
+	err := inParallel(ctx, len(shards), shards, func(shard uint32, ctx context.Context) error {
+		for after := (wire.BlockKey{}); ; {
+			keys, more, err := m.admin.Meta.Retained(ctx, shard, after)
+			if err != nil || len(keys) == 0 {
+				return err
+			}
+			byFolder := map[uint64][]wire.Hash{}
+			for _, key := range keys {
+				byFolder[key.Folder] = append(byFolder[key.Folder], key.Hash)
+			}
+			blocks.Add(uint64(len(keys)))
+			err = inParallel(ctx, 64, slices.Collect(maps.Keys(byFolder)), func(folder uint64, ctx context.Context) error {
+				absent, err := m.admin.Blocks.Present(ctx, folder, 0, byFolder[folder])
+				missing.Add(uint64(len(absent)))
+				return err
+			})
+			if after = keys[len(keys)-1]; err != nil || !more {
+				return err
+			}
+		}
+	})
+	return collect.Health{Blocks: blocks.Load(), Missing: missing.Load()}, err
 }

@@ -34,8 +34,8 @@ const (
 	drainTimeout = time.Minute
 
 	changeBatch   = 2000
-	baseBytes     = 1 << 30
-	readBackBytes = 256 << 20 // For each load process. fsck reads the rest.
+	baseBytes     = 512 << 20
+	readBackBytes = 64 << 20 // For each load process. fsck sees to the rest.
 )
 
 // simulated is a light or a full device.

@@ -25,8 +25,15 @@ type Record struct {
 	Counters    map[string]float64
 	Faults      int
 	Collections int
-	Blocks      *collect.Health
+	Blocks      *Blocks
 	Crashes     []string
+}
+
+// Blocks is the state of the retained blocks after the run.
+type Blocks struct {
+	collect.Health
+	// Read is false if there was only time to look each block up on two servers.
+	Read bool `json:"every_copy_read"`
 }
 
 // Usage is what one server, load process or full device used. Memory is resident.

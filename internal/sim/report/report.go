@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/collect"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/workload"
 )
@@ -37,18 +36,18 @@ type Report struct {
 	ClockError   Milliseconds `json:"clock_error_ms"`
 	Over10s      int          `json:"over_10_s"`
 
-	Undelivered    int             `json:"undelivered"`
-	FaultsInjected int             `json:"faults_injected"`
-	Poisoned       int             `json:"poisoned"`
-	Lost           int             `json:"lost"`
-	SetAside       int             `json:"set_aside"`
-	Failed         int             `json:"failed_saves"`
-	Dropped        int             `json:"dropped"`
-	ConflictCopies int             `json:"conflict_copies"`
-	Races          Races           `json:"races"`
-	Collections    int             `json:"collections"`
-	Blocks         *collect.Health `json:"blocks"`
-	Violations     []string        `json:"violations"`
+	Undelivered    int      `json:"undelivered"`
+	FaultsInjected int      `json:"faults_injected"`
+	Poisoned       int      `json:"poisoned"`
+	Lost           int      `json:"lost"`
+	SetAside       int      `json:"set_aside"`
+	Failed         int      `json:"failed_saves"`
+	Dropped        int      `json:"dropped"`
+	ConflictCopies int      `json:"conflict_copies"`
+	Races          Races    `json:"races"`
+	Collections    int      `json:"collections"`
+	Blocks         *Blocks  `json:"blocks"`
+	Violations     []string `json:"violations"`
 
 	Events   []Event            `json:"events"`
 	Roles    []Role             `json:"roles"`
@@ -117,6 +116,9 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool) *Report {
 	}
 	var crashes []string
 	for _, record := range records {
+		if record.Machine != nil {
+			record.History.ClockError = 0 // Its clock times faults, but no save.
+		}
 		history.Merge(record.History)
 		record.History = nil // A large run cannot afford two copies.
 		r.FaultsInjected, r.Collections = r.FaultsInjected+record.Faults, r.Collections+record.Collections

@@ -52,6 +52,9 @@ func (r *Report) WriteText(out io.Writer) error {
 
 	line("\n%d faults, %d collections: %d poisoned, %d lost, %d undelivered, %d over 10 s", r.FaultsInjected, r.Collections, r.Poisoned, r.Lost, r.Undelivered, r.Over10s)
 	line("%d conflict copies, %d saves dropped, %d failed, %d set aside", r.ConflictCopies, r.Dropped, r.Failed, r.SetAside)
+	if b := r.Blocks; b != nil {
+		line("%d blocks, %d missing (%s)", b.Blocks, b.Missing, map[bool]string{true: "every copy was read", false: "looked up on two servers each"}[b.Read])
+	}
 	if len(r.Violations) == 0 {
 		line("Every promise was kept.")
 	}
