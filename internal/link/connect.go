@@ -249,6 +249,7 @@ func retry[Reply any](ctx context.Context, c *Client, try func(*connection) (*Re
 			return reply, err
 		}
 		if n.Context().Err() == nil && ctx.Err() == nil {
+			refused(ctx, err)
 			if rpc.CodeOf(err) != rpc.Overloaded && time.Since(since) > longestPause {
 				n.doubt()
 			}

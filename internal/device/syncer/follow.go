@@ -67,7 +67,7 @@ func (s *Syncer) unfollow(folder uint64) {
 
 // follow subscribes from the core's cursor, in the background so that one
 // folder's snapshot never holds up another's updates. It needs s.mu held.
-func (s *Syncer) follow(folder uint64, failure error, needsSnapshot bool) {
+func (s *Syncer) follow(folder uint64, cause error, needsSnapshot bool) {
 	s.unfollow(folder)
 	if s.live == nil {
 		return
@@ -75,17 +75,15 @@ func (s *Syncer) follow(folder uint64, failure error, needsSnapshot bool) {
 	ctx, cancel := context.WithCancel(s.live.ctx)
 	s.followers[folder] = cancel
 	s.live.workers.Go(func() {
-		if failure != nil {
-			s.note(ctx, task{folder, learning}, failure)
+		if cause != nil {
+			_ = s.problems.attempt(ctx, task{folder, learning}, func(context.Context) error { return cause })
 		}
-		for ctx.Err() == nil && (needsSnapshot || s.cursor(folder) == nil) {
-			err := s.core.LearnSnapshot(folder, func(page []byte) (*wire.SnapshotReply, error) {
-				return s.link.SnapshotPage(ctx, &wire.SnapshotRequest{Folder: folder, Page: page})
-			})
-			s.note(ctx, task{folder, learning}, err)
-			if err == nil {
-				break
-			}
+		for needsSnapshot = needsSnapshot || s.cursor(folder) == nil; needsSnapshot && ctx.Err() == nil; {
+			needsSnapshot = s.problems.attempt(ctx, task{folder, learning}, func(ctx context.Context) error {
+				return s.core.LearnSnapshot(folder, func(page []byte) (*wire.SnapshotReply, error) {
+					return s.link.SnapshotPage(ctx, &wire.SnapshotRequest{Folder: folder, Page: page})
+				})
+			}) != nil
 		}
 		cursor := s.cursor(folder)
 		s.mu.Lock()
@@ -113,7 +111,7 @@ func (s *Syncer) onUpdate(update *wire.Update) {
 				return
 			}
 			if err = s.core.Learn(update); err == nil {
-				s.note(ctx, task{update.Folder, learning}, nil)
+				s.problems.set(task{update.Folder, learning}, failure{})
 				return
 			}
 		}

@@ -30,11 +30,28 @@ func (s *Syncer) sendCommits(run *session) {
 			return
 		}
 		run.workers.Go(func() {
-			reply, err := s.commit(run.ctx, request)
-			s.note(run.ctx, task{request.Folder, committing}, err)
+			var reply *wire.CommitReply
+			_ = s.problems.attempt(run.ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
+				reply, err = s.commit(ctx, request)
+				return err
+			})
+			if pause := linger(request); pause > 0 {
+				sleep(run.ctx, pause)
+			}
 			s.core.FinishCommit(request, reply)
 		})
 	}
+}
+
+// linger is how long a folder rests after a commit. Saves that piled up behind
+// the last one are a burst, and the rest lets more of it share the next. A lone
+// save never rests, nor does a backlog that fills its commits anyway.
+func linger(request *wire.CommitRequest) time.Duration {
+	const loneOps, perOp, longest, fullBytes = 2, 2 * time.Millisecond, 25 * time.Millisecond, 1 << 20
+	if len(request.Ops) >= wire.MaxCommitOps/2 || blockBytes(request.Blocks...) >= fullBytes {
+		return 0
+	}
+	return min(time.Duration(max(0, len(request.Ops)-loneOps))*perOp, longest)
 }
 
 func (s *Syncer) commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
@@ -64,12 +81,14 @@ func (s *Syncer) sendUploads(run *session) {
 			return
 		}
 		run.workers.Go(func() {
-			err := s.upload(run.ctx, upload)
-			if errors.Is(err, errUnreadable) {
-				sleep(run.ctx, retryPause) // The core knows, and reports it if it matters.
-			} else {
-				s.note(run.ctx, task{upload.Folder, uploading}, err)
-			}
+			var err error
+			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
+				if err = s.upload(ctx, upload); errors.Is(err, errUnreadable) {
+					sleep(ctx, retryPause)
+					return nil // The core knows, and reports it if it matters.
+				}
+				return err
+			})
 			s.core.FinishUpload(upload, err)
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -37,6 +36,7 @@ type Syncer struct {
 	putSlots chan struct{}
 	uploaded atomic.Int64
 	reach    *reach
+	problems problems
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
 	// switching makes Pause and Resume take turns.
@@ -46,7 +46,6 @@ type Syncer struct {
 	mu        sync.Mutex
 	live      *session // Nil while paused.
 	followers map[uint64]context.CancelFunc
-	problems  map[task]failure
 }
 
 // session is the work between a resume and a pause.
@@ -54,17 +53,6 @@ type session struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-}
-
-// task is work on one folder that can fail, and is then tried again.
-type task struct {
-	folder uint64
-	doing  string
-}
-
-type failure struct {
-	err error
-	at  time.Time
 }
 
 // New returns a Syncer that does nothing until Start.
@@ -75,7 +63,7 @@ func New(cfg Config) *Syncer {
 		putSlots:  make(chan struct{}, parallelPuts),
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
-		problems:  map[task]failure{},
+		problems:  problems{log: cfg.Logger, failures: map[task]failure{}},
 	}
 	s.link = link.New(link.Config{
 		Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: cfg.Build, Logger: cfg.Logger,
@@ -188,45 +176,7 @@ func (s *Syncer) Status() (Connection, []files.Problem) {
 	if connection.Err != nil {
 		status.Offline = connection.Err.Error()
 	}
-	var problems []files.Problem
-	for _, folder := range folders {
-		for _, doing := range []string{committing, uploading, learning} {
-			// An older failure is no longer being retried: its work has gone away.
-			if last := s.problems[task{folder.Folder, doing}]; time.Since(last.at) < 3*retryPause {
-				problems = append(problems, files.Problem{Path: folder.Name, Message: fmt.Sprintf("cannot %s, and will keep trying: %v", doing, last.err)})
-			}
-		}
-	}
-	return status, problems
-}
-
-const (
-	committing = "commit saves"
-	uploading  = "upload content"
-	learning   = "apply changes from other devices"
-
-	retryPause = time.Second
-)
-
-// note records how a task went. After a failure it waits before the next try.
-func (s *Syncer) note(ctx context.Context, t task, err error) {
-	if ctx.Err() != nil {
-		return
-	}
-	s.mu.Lock()
-	_, known := s.problems[t]
-	delete(s.problems, t)
-	if err != nil {
-		s.problems[t] = failure{err, time.Now()}
-	}
-	s.mu.Unlock()
-	if err == nil {
-		return
-	}
-	if !known {
-		s.cfg.Logger.Warn("cannot "+t.doing, "folder", t.folder, "error", err)
-	}
-	sleep(ctx, retryPause)
+	return status, s.problems.list(folders)
 }
 
 // sleep reports whether the whole time passed.
