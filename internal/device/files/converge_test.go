@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -207,15 +208,13 @@ func TestRandomChangesConverge(t *testing.T) {
 
 // requireNoLeftovers checks that the store holds nothing but the files that are shown.
 func requireNoLeftovers(m *member) {
-	inodes := map[uint64]bool{}
-	for name := range m.tree() {
-		if attr, _ := m.stat(name); attr.Mode.IsRegular() {
-			inodes[attr.Inode] = true
-		}
-	}
 	bodies, err := m.fs.ReadDir("store")
 	require.NoError(m.t, err)
 	if !m.crashed {
-		require.LessOrEqual(m.t, len(bodies), len(inodes), "%s leaks bodies", m.name)
+		for _, body := range bodies {
+			info, err := body.Info()
+			require.NoError(m.t, err)
+			require.Greater(m.t, int(info.Sys().(*syscall.Stat_t).Nlink), 1, "%s leaks %s %q", m.name, body.Name(), m.readPlain("store/"+body.Name()))
+		}
 	}
 }

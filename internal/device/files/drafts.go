@@ -45,8 +45,12 @@ type edit struct {
 
 // change records an edit, then makes it.
 func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change edit) error {
-	if change.offset < 0 {
+	tooLarge := change.end > wire.MaxFileSize || change.end < 0
+	switch {
+	case change.offset < 0:
 		return syscall.EINVAL
+	case tooLarge && change.data == nil: // Refusing a size loses nothing; refusing a write spoils the save.
+		return syscall.EFBIG
 	}
 	n.writing.RLock()
 	defer n.writing.RUnlock()
@@ -63,7 +67,7 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	if err != nil {
 		return asErrno(err)
 	}
-	if change.end > wire.MaxFileSize || change.end < 0 {
+	if tooLarge {
 		err = syscall.EFBIG
 	} else {
 		err = change.apply(ctx, w.draft)

@@ -43,7 +43,7 @@ func (c *Core) Audit() (err error) {
 	}
 	uses, stored := map[uint64]uint64{}, int64(0)
 	for _, f := range c.all {
-		named := 0
+		named, inodes := 0, map[uint64]uint64{}
 		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.get(key{f, id})
 			stored += storedBytes(e.Entry)
@@ -52,6 +52,9 @@ func (c *Core) Audit() (err error) {
 			}
 			if e.Place != nil {
 				named++
+				link, seen := inodes[e.inode()]
+				check(!seen || link == e.Link && link != 0, "%x shares its inode number", id)
+				inodes[e.inode()] = e.Link
 				check(c.at(f, e.Place) == e, "%x is not listed: %s", id, describeTrees(e))
 				check(c.parent(e).exists(), "%x is in no directory: %s", id, describeTrees(e))
 				check(e.Saved != nil || e.Draft != nil, "%x has no content: %s", id, describeTrees(e))

@@ -136,7 +136,9 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 		if !c.makeWay(e, e.Remote.Place) {
 			return false
 		}
-		e.Place = e.Remote.Place
+		if e.Place = e.Remote.Place; e.Remote.Parent != nil {
+			e.Inode = c.newID() // Its first inode may live on here under another name.
+		}
 	} else {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		c.linger(e)

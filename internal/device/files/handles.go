@@ -91,9 +91,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		err = c.change(c.ctx, p, n, h, truncation(0))
 		c.mu.Lock()
 	} else if err = c.openBytes(n); err == nil && h.access() != os.O_WRONLY {
-		for _, id := range n.names {
-			c.noteView(p, key{n.folder, id})
-		}
+		c.noteRead(p, n)
 	}
 	if err != nil {
 		c.dropHandle(number)

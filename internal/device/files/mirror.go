@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -44,7 +43,9 @@ type mirror struct {
 	failedMarks map[spot]bool // Tried again now and then.
 	mirrorError error
 
-	mirrored []spot // Right, but not yet durably. Guarded by roundMu.
+	// These are guarded by roundMu.
+	mirrorKnown bool   // The last round left files/ as the index says, which a crash may not have.
+	mirrored    []spot // Right, but not yet durably.
 }
 
 func newMirror() mirror {
@@ -168,6 +169,7 @@ func (c *Core) updateMirror() bool {
 	var moved map[key]string
 	c.locked(func() { marked, moved = c.takeMarks() })
 	if len(marked) == 0 {
+		c.mirrorKnown = c.mirrorKnown || len(c.mirrored) == 0
 		return true
 	}
 	var chores []chore
@@ -179,18 +181,15 @@ func (c *Core) updateMirror() bool {
 	// A change to files/ must not outlive the mark that would undo it. On a disk
 	// too full for that, the worst result is a wrong link until the next scrub.
 	_ = c.index.Sync()
-	parked := c.park(moved)
+	parked, allParked := c.park(moved)
 	slices.SortFunc(chores, func(a, b chore) int { return cmp.Compare(a.path, b.path) }) // A directory sorts before what is in it.
 
 	unlinked := true
 	var failure error
 	for _, job := range chores {
 		k := key{job.folder, job.want.id}
-		if _, didMove := moved[k]; didMove {
-			job.from = parked[k]
-			job.deep = job.deep || job.from == "" && moved[k] != ""
-			delete(parked, k)
-		}
+		job.from, job.deep = parked[k], job.deep || !allParked
+		delete(parked, k)
 		if err := c.reflect(job); err != nil {
 			failure, unlinked = err, unlinked && !errors.Is(err, errStuck)
 			c.locked(func() { c.failedMarks[job.spot] = true })
@@ -201,6 +200,7 @@ func (c *Core) updateMirror() bool {
 	for _, leftover := range parked {
 		failure = errors.Join(failure, c.clearPath(leftover, image{}))
 	}
+	c.mirrorKnown = failure == nil
 	c.mirrored = slices.AppendSeq(c.mirrored, maps.Keys(marked))
 	c.locked(func() {
 		if failure != nil || len(c.failedMarks) == 0 {
@@ -236,19 +236,19 @@ func (c *Core) takeMarks() (marked map[spot]bool, moved map[key]string) {
 }
 
 // park takes moved directories out of files/, deepest first, so that they can
-// then be put back in any order.
-func (c *Core) park(moved map[key]string) map[key]string {
-	parked := map[key]string{}
+// then be put back in any order. Any that stay behind are linked anew instead.
+func (c *Core) park(moved map[key]string) (parked map[key]string, all bool) {
+	parked, all = map[key]string{}, true
 	for _, k := range slices.SortedFunc(maps.Keys(moved), func(a, b key) int { return cmp.Compare(moved[b], moved[a]) }) {
 		if moved[k] == "" {
 			continue
 		}
-		if err := c.cfg.Disk.Mkdir(movingDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-			break
-		}
-		if to := fmt.Sprintf("%s/%x-%x", movingDir, k.folder.slot, k.id); c.cfg.Disk.Rename(moved[k], to) == nil {
+		_ = c.cfg.Disk.Mkdir(movingDir, 0o700) // If it is not there after this, the rename fails.
+		if to := fmt.Sprintf("%s/%x-%x", movingDir, k.folder.slot, k.id); c.mirrorKnown && c.cfg.Disk.Rename(moved[k], to) == nil {
 			parked[k] = to
+		} else {
+			all = false
 		}
 	}
-	return parked
+	return parked, all
 }

@@ -106,6 +106,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 	}
 	n.version = version
 	stored := c.track(version)
+	c.noteCopy(n, w.writers, stored.Content)
 	stored.Attributes, stored.CtimeNs = w.Attributes, w.ctime
 	if n.orphan != nil {
 		n.orphan.saved = stored

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
 )
 
 const (
@@ -31,8 +34,16 @@ type viewer struct {
 	// files holds nil while the process has seen what the name shows, and
 	// otherwise the parent for its next save.
 	files   map[key][]byte
+	reread  *reread
 	started uint64
 	stamped bool
+}
+
+// reread is a stale view that an open has just refreshed.
+type reread struct {
+	key
+	parent  []byte
+	content *wire.Content
 }
 
 // birth is when, by the views' clock, and by whom a file was created here.
@@ -76,6 +87,35 @@ func (c *Core) noteView(p Process, k key) {
 			v.files[k] = nil
 			return
 		}
+	}
+}
+
+// noteRead records that a process opened a file for reading.
+func (c *Core) noteRead(p Process, n *node) {
+	for _, id := range n.names {
+		k := key{n.folder, id}
+		if v := c.viewers[p]; v != nil && v.files[k] != nil {
+			v.reread = &reread{k, v.files[k], c.savedOf(n).GetContent()}
+		} else if v != nil && v.reread != nil && v.reread.key == k {
+			v.reread = nil
+		}
+		c.noteView(p, k)
+	}
+}
+
+// noteCopy hears of each sealed save. An editor that opens a file only to make a
+// backup of it, as vim does on every write, has not seen what it holds.
+func (c *Core) noteCopy(copied *node, writers []Process, content *wire.Content) {
+	for _, p := range writers {
+		v := c.viewers[p]
+		if v == nil || v.reread == nil || !entry.SameContent(v.reread.content, content) {
+			continue
+		}
+		n := c.byEntry[v.reread.key]
+		if n != nil && n != copied && slices.ContainsFunc(n.handles, func(h *handle) bool { return h.opener == p }) {
+			v.files[v.reread.key] = v.reread.parent
+		}
+		v.reread = nil
 	}
 }
 
