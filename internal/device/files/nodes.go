@@ -142,7 +142,6 @@ func (c *Core) endLingering() {
 	for len(c.lingering) > 0 && !time.Now().Before(c.lingering[0].lingerUntil) {
 		c.lingering[0].lingerUntil = time.Time{}
 		c.letGo(c.lingering[0])
-		c.unsettled.raise() // Its body may be waiting to go.
 		c.lingering = c.lingering[1:]
 	}
 }
@@ -162,6 +161,9 @@ func (c *Core) rebind(from, to *file) {
 func (c *Core) letGo(n *node) {
 	if len(n.handles) > 0 || n.lingers() {
 		return
+	}
+	if n.orphan != nil && (n.version != nil || n.work != nil) {
+		c.unsettled.raise() // Its body may be waiting to go.
 	}
 	if n.version != nil {
 		n.version.Close()

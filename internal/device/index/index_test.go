@@ -73,6 +73,12 @@ func (r *rig) contents() map[string]string {
 	return found
 }
 
+func (r *rig) backUp() *faultdisk.Snapshot {
+	snapshot, err := r.disk.Snapshot("index")
+	require.NoError(r.t, err)
+	return snapshot
+}
+
 func (r *rig) requireSoundAfterCut() {
 	require.NoError(r.t, r.disk.CutPower())
 	require.Equal(r.t, index.Sound, r.open())
@@ -128,7 +134,7 @@ func TestRotInOneCopyLosesNothing(t *testing.T) {
 func TestRollbackAndLossAreNoticed(t *testing.T) {
 	r := newRig(t, 1)
 	r.changeAndSync(10)
-	old, then := r.disk.Snapshot("index"), maps.Clone(r.model)
+	old, then := r.backUp(), maps.Clone(r.model)
 	r.changeAndSync(10)
 	require.NoError(t, r.Close())
 	require.NoError(t, r.disk.Restore(old))
@@ -150,7 +156,7 @@ func TestRunningIndexOutlivesItsFiles(t *testing.T) {
 	for name, fault := range map[string]func(r *rig){
 		"deleted": func(r *rig) { require.NoError(t, r.disk.Destroy("index")) },
 		"rolled back": func(r *rig) {
-			old := r.disk.Snapshot("index")
+			old := r.backUp()
 			r.changeAndSync(3)
 			require.NoError(t, r.disk.Restore(old))
 		},
