@@ -120,10 +120,11 @@ func inlineBytes(o *op) int {
 	switch size := o.Op.Content.GetSize(); {
 	case o.state != opReady:
 		return 0
-	case size <= wire.MaxInlineBytes:
-		return int(size)
+	case size > wire.MaxInlineBytes && len(o.Blocks) == 0:
+		return 0
+	default:
+		return int(min(size, wire.MaxCarriedBytes))
 	}
-	return len(o.Blocks) * wire.MaxInlineBytes
 }
 
 // dependencies are the files, directories and places that waiting ops touch.
@@ -206,9 +207,10 @@ func inlineBlocks(ctx context.Context, o *op, version *content.Version) (blocks 
 	if wanted.Size <= wire.MaxInlineBytes {
 		indexes = []uint32{0} // Even if the servers have it, the other members may not.
 	}
+	room := wire.MaxCarriedBytes
 	for _, index := range indexes {
 		block, _ := version.Patch(ctx, int(index))
-		if block == nil && wanted.BlockLength(int(index)) > wire.MaxInlineBytes || len(block.GetData()) > wire.MaxInlineBytes {
+		if block == nil && wanted.BlockLength(int(index)) > room || len(block.GetData()) > room {
 			return nil, false
 		}
 		if block == nil {
@@ -219,7 +221,7 @@ func inlineBlocks(ctx context.Context, o *op, version *content.Version) (blocks 
 			hash := wanted.BlockHash(int(index))
 			block = &wire.Block{Hash: hash[:], Data: data}
 		}
-		blocks = append(blocks, block)
+		blocks, room = append(blocks, block), room-len(block.Data)
 	}
 	return blocks, true
 }

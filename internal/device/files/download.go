@@ -127,9 +127,8 @@ func (c *Core) downloadInline(keys []key, blocks []*wire.Block) {
 // transfer is one attempt to get an entry's bytes.
 type transfer struct {
 	name     content.Name
-	revision *wire.Revision   // Nil to repair or fill base instead.
-	parent   []byte           // What the entry stood on at the start.
-	base     *content.Version // May be nil.
+	revision *wire.Revision // Nil to repair or fill base instead.
+	parent   []byte         // What the entry stood on at the start.
 	inline   []*wire.Block
 	sources
 }

@@ -24,6 +24,7 @@ func withoutFetch(ctx context.Context) context.Context {
 // sources is what a download knows about where its blocks can be had.
 type sources struct {
 	want, have *wire.Content
+	base       *content.Version   // The entry's own bytes. May be nil.
 	donors     []*content.Version // Other files here that hold some of its blocks.
 	stage      *content.Stage     // Blocks fetched ahead of the revision. May be nil.
 }
@@ -43,7 +44,8 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 		return nil, errRebuilding
 	}
 	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
-	if s, ok := ctx.Value(sourcesKey{}).(*sources); ok {
+	s, downloading := ctx.Value(sourcesKey{}).(*sources)
+	if downloading {
 		if data, ok := s.stage.Block(hash, size); ok {
 			return data, nil
 		}
@@ -56,11 +58,34 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 	if ctx.Value(noFetchKey{}) != nil {
 		return nil, errNoFetch
 	}
+	if downloading {
+		request.Base = s.likelyBase(hash)
+	}
 	block, err := c.cfg.Remote.Block(ctx, request)
+	if err == nil && block.Patch != nil && request.Base != nil {
+		base, _ := readBlock(c.ctx, s.base, wire.Hash(request.Base))
+		if data, err := blockcodec.Decode(block, base); err == nil {
+			return data, nil
+		}
+		request.Base = nil // The base has rotted here.
+		block, err = c.cfg.Remote.Block(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return blockcodec.Decode(block, nil)
+}
+
+// likelyBase returns the block that a wanted one was probably edited from, or nil.
+// A wrong guess costs the servers a second read.
+func (s *sources) likelyBase(hash wire.Hash) []byte {
+	i, blocks := indexOfBlock(s.want, hash), wire.BlockCount(s.want.GetSize())
+	if i < 0 || i >= wire.BlockCount(s.have.GetSize()) || s.want.BlockLength(i) <= wire.MaxInlineBytes ||
+		blocks > 1 && len(changedBlocks(s.have, s.want)) == blocks {
+		return nil
+	}
+	base := s.have.BlockHash(i)
+	return base[:]
 }
 
 func readBlock(ctx context.Context, version *content.Version, hash wire.Hash) ([]byte, bool) {

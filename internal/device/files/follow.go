@@ -256,7 +256,7 @@ func (c *Core) merge(e *file) {
 	survivor := c.get(key{e.folder, e.Landed})
 	e.Landed = 0
 	switch {
-	case survivor == nil || survivor.Kind != e.Kind || survivor.Place == nil && (survivor.Agreed != nil || len(c.queued[survivor.key]) > 0):
+	case survivor == nil || !survivor.Alive() || survivor.Kind != e.Kind || survivor.Place == nil && (survivor.Agreed != nil || len(c.queued[survivor.key]) > 0):
 		// It is gone again, there or here. This one then goes the same way.
 	case survivor.Place == nil:
 		place, agreed := e.Place, e.Agreed

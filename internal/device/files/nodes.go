@@ -40,6 +40,7 @@ type orphan struct {
 	// work. They become a conflict copy of this place, on top of this parent.
 	place  *wire.Place
 	parent []byte
+	entry  uint64 // The one that has the name.
 }
 
 type nodes struct {

@@ -34,6 +34,9 @@ func (c *Core) choose(path string, keep entry.Keep, overrides func(entry.Keep) b
 			err = errors.New("it is pinned: run `vouch unpin` first")
 			return
 		}
+		if keep == entry.Keep_ON_DEMAND {
+			c.index.Put(evictedTable.in(e.folder), present)
+		}
 		if top = e.key; overrides(c.keepOf(e)) {
 			e.Keep = keep
 			c.save(e)

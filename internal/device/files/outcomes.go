@@ -25,8 +25,15 @@ func (c *Core) finishAnswered(f *folder) {
 		case o.outcome.Result == wire.Outcome_REFUSED:
 			c.refused(o, e)
 			continue
-		case e != nil && e.Remote == nil && o.outcome.File != e.id && e.Agreed != nil:
+		case e == nil || e.Agreed == nil:
+		case e.Remote == nil && o.outcome.File != e.id:
 			e.Landed = o.outcome.File
+		case e.Remote != nil && !e.isDir():
+			// A conflict copy that has been given another name keeps it without a gap.
+			// One that has the original's name gives that up when the winner has arrived.
+			if e.Landed = 0; o.outcome.File != e.id && !e.Agreed.Place.EqualVT(e.Remote.Place) {
+				e.Landed = o.outcome.File
+			}
 		}
 		c.drop(o)
 		// A directory cannot wait for its queue: the survivor's children need its place.

@@ -19,8 +19,6 @@ const (
 	// prefetchPatience gives up on a writer that has died or stalled.
 	prefetchPatience = time.Minute
 	prefetchRoom     = 256 << 20
-
-	evictedTable table = 'o' // folder: something in it has been put on demand.
 )
 
 // prefetch downloads a large file while another device is still writing it.

@@ -88,6 +88,10 @@ func (c *Core) height(e *file) int {
 // move puts e's inode at a place, in the stead of whatever is there.
 func (c *Core) move(p Process, e *file, place *wire.Place) {
 	if occupant := c.at(e.folder, place); occupant != nil {
+		if occupant.Vacated() {
+			c.publish(occupant, true) // Its history has come to this name, and goes on here.
+			occupant = c.at(e.folder, place)
+		}
 		c.linger(occupant)
 		c.unlink(occupant)
 	}

@@ -186,7 +186,7 @@ func (c *Core) withdraw(e *file) {
 func (c *Core) retireNode(e *file, keepLinks bool) {
 	link, inode := e.Link, e.inode()
 	if n := c.disown(e); n != nil {
-		n.orphan.place, n.orphan.parent = e.Place, e.Agreed.GetParent()
+		n.orphan.place, n.orphan.parent, n.orphan.entry = e.Place, e.Agreed.GetParent(), e.id
 	}
 	if keepLinks {
 		e.Link, e.Inode = link, inode

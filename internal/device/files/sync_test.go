@@ -229,7 +229,7 @@ func TestSmallEditCostsAboutTheEdit(t *testing.T) {
 func TestRotationAndSwapMoveNoBytes(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		const size = 1 << 20
+		const size = 2 << 20
 		for i, name := range []string{"1.bak", "2.bak", "3.bak", "x", "y"} {
 			a.write(name, noise(byte(i), size))
 		}
@@ -417,5 +417,44 @@ func TestOpenSurvivesARevisionAfterItsLookup(t *testing.T) {
 		text, err := (&openFile{m: b, node: attr.Node, handle: handle}).readAll()
 		require.NoError(t, err)
 		require.Equal(t, "1", text)
+	})
+}
+
+func TestReadingAJustReplacedRevisionMakesTheReaderStale(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "1")
+		settle(a, b)
+		attr, err := b.Resolve("shared/doc")
+		require.NoError(t, err)
+		a.write("doc", "2")
+		settle(a, b)
+		editor := b.as(newProcess())
+		handle, err := b.OpenFile(editor.process, attr.Node, os.O_RDONLY)
+		require.NoError(t, err)
+		b.Release(handle)
+		editor.write("doc", "1, edited")
+		require.Equal(t, []string{"1, edited", "2"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestRenamedConflictCopyKeepsItsInode(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("f", "1")
+		settle(a, b)
+		a.disconnect()
+		b.write("f", "theirs")
+		b.wait()
+		a.write("f", "mine")
+		a.rename("f", "g")
+		time.Sleep(time.Second)
+		before, err := a.stat("g")
+		require.NoError(t, err)
+		a.connect()
+		require.Equal(t, tree{"f": "theirs", "g": "mine"}, requireSame(a, b))
+		after, err := a.stat("g")
+		require.NoError(t, err)
+		require.Equal(t, before.Inode, after.Inode)
 	})
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -15,6 +16,7 @@ const (
 	// editor has far fewer open; a search through a whole folder saves none.
 	maxViews    = 16384
 	maxSwitches = 4096
+	saveTime    = 10 * time.Second
 	maxBirths   = 1024
 )
 
@@ -33,10 +35,12 @@ type views struct {
 type viewer struct {
 	// files holds nil while the process has seen what the name shows, and
 	// otherwise the parent for its next save.
-	files   map[key][]byte
-	reread  *reread
-	started uint64
-	stamped bool
+	files       map[key][]byte
+	reread      *reread
+	saving      key
+	savingUntil time.Time
+	started     uint64
+	stamped     bool
 }
 
 // reread is a stale view that an open has just refreshed.
@@ -92,8 +96,17 @@ func (c *Core) noteView(p Process, k key) {
 
 // noteRead records that a process opened a file for reading.
 func (c *Core) noteRead(p Process, n *node) {
+	if n.orphan.where() != nil { // The open lost a race with a remote revision.
+		k := key{n.folder, n.orphan.entry}
+		if c.noteView(p, k); p != 0 && c.viewers[p].files[k] == nil {
+			c.viewers[p].files[k] = n.orphan.parent
+		}
+	}
 	for _, id := range n.names {
 		k := key{n.folder, id}
+		if c.midSave(p, k) {
+			continue
+		}
 		if v := c.viewers[p]; v != nil && v.files[k] != nil {
 			v.reread = &reread{k, v.files[k], c.savedOf(n).GetContent()}
 		} else if v != nil && v.reread != nil && v.reread.key == k {
@@ -101,6 +114,22 @@ func (c *Core) noteRead(p Process, n *node) {
 		}
 		c.noteView(p, k)
 	}
+}
+
+// midSave reports whether a stale process opens a file as part of saving it. An
+// office program that reloads a document first closes the old one; one that
+// opens the name while it still has the old one is taking a backup or a lock.
+func (c *Core) midSave(p Process, k key) bool {
+	v := c.viewers[p]
+	if v == nil || v.files[k] == nil {
+		return false
+	}
+	for _, h := range c.handles {
+		if n := h.node; h.opener == p && h.writable() && n.orphan.where() != nil && (key{n.folder, n.orphan.entry}) == k {
+			v.saving, v.savingUntil = k, time.Now().Add(saveTime)
+		}
+	}
+	return v.saving == k && time.Now().Before(v.savingUntil)
 }
 
 // noteCopy hears of each sealed save. An editor that opens a file only to make a

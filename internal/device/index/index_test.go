@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/index"
+	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -21,6 +23,7 @@ type rig struct {
 	*index.Index
 	t      *testing.T
 	disk   *faultdisk.Disk
+	fs     disk.FS
 	guard  sync.Mutex
 	random *rand.Rand
 	model  map[string]string
@@ -34,7 +37,8 @@ func newRig(t *testing.T, seed uint64) *rig {
 
 func (r *rig) open() (condition index.Condition) {
 	var err error
-	r.Index, condition, err = index.Open(r.disk.Boot(), &r.guard, r.random.Uint64())
+	r.fs = r.disk.Boot()
+	r.Index, condition, err = index.Open(r.fs, &r.guard, r.random.Uint64())
 	require.NoError(r.t, err)
 	return condition
 }
@@ -104,7 +108,7 @@ func TestPowerCutKeepsWholeChangesAndAllThatWasSynced(t *testing.T) {
 		r := newRig(t, uint64(point))
 		r.changeAndSync(5)
 		allowed := []map[string]string{maps.Clone(r.model)}
-		r.disk.CutPowerAfter(point)
+		r.disk.CutPowerAfter(1 + point)
 		for step := 0; r.disk.Running(); step++ {
 			r.change()
 			allowed = append(allowed, maps.Clone(r.model))
@@ -154,11 +158,18 @@ func TestRollbackAndLossAreNoticed(t *testing.T) {
 
 func TestRunningIndexOutlivesItsFiles(t *testing.T) {
 	for name, fault := range map[string]func(r *rig){
-		"deleted": func(r *rig) { require.NoError(t, r.disk.Destroy("index")) },
+		"deleted": func(r *rig) {
+			for _, name := range []string{"index/main", "index/spare", "index"} {
+				require.NoError(t, r.fs.Remove(name))
+			}
+		},
 		"rolled back": func(r *rig) {
-			old := r.backUp()
+			file, err := r.fs.OpenFile("index/main", os.O_RDWR, 0)
+			require.NoError(t, err)
+			old, err := file.Stat()
+			require.NoError(t, err)
 			r.changeAndSync(3)
-			require.NoError(t, r.disk.Restore(old))
+			require.NoError(t, file.Truncate(old.Size()))
 		},
 		"one fsync fails": func(r *rig) {
 			r.change()

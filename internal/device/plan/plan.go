@@ -61,7 +61,7 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 		return AwaitServers
 	case facts.InUse:
 		return AwaitWriter
-	case e.Alive() && !e.Remote.Place.EqualVT(e.Place):
+	case e.Alive() && !e.Remote.Place.EqualVT(e.Place) && e.Landed == 0:
 		return Move
 	case e.Draft != nil:
 		return AwaitWriter
@@ -81,7 +81,7 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 
 // How long a change waits for the rest of a multi-step save.
 const (
-	SettleAbsence   = 500 * time.Millisecond
+	SettleAbsence   = 400 * time.Millisecond
 	SettleTemporary = 200 * time.Millisecond
 )
 
