@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -125,8 +126,10 @@ func TestAnyServerOutlastsASlowOrFullDisk(t *testing.T) {
 		disk.slow.Store(false)
 		l.eventually("the cluster is well", func() bool { return l.RunAdmin("cluster", "status").Code == 0 })
 		disk.full.Store(true)
+		l.eventually("the status blames the full disk", func() bool {
+			return regexp.MustCompile(name + `: .*(space|full)`).MatchString(l.RunAdmin("cluster", "status").Stderr)
+		})
 		l.survives("%s full", name)
-		l.RunAdmin("cluster", "status").Fails(1, name)
 		disk.full.Store(false)
 		l.AwaitReady(name)
 		l.survives("%s has room again", name)

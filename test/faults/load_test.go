@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sort"
 	"sync"
 	"testing"
 	"time"
@@ -87,6 +88,20 @@ func (s *stream) progress() (saved, seen int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.saved), s.seen
+}
+
+// requireEverySave names the first version that is not in its place.
+func (s *stream) requireEverySave(t *testing.T, chain []testbed.Revision) {
+	if len(chain) == len(s.saved) {
+		return
+	}
+	missing := sort.Search(len(chain), func(i int) bool { return s.stored(chain[i]) != string(s.content(i)) })
+	t.Fatalf("%s has %d revisions for %d saves, and differs from version %d on, saved at %v",
+		s.folder(), len(chain), len(s.saved), missing, s.saved[min(missing, len(s.saved)-1)])
+}
+
+func (s *stream) stored(revision testbed.Revision) string {
+	return s.reader.Run("cat", s.path(s.reader), "--revision", revision.Revision).OK()
 }
 
 // load is a cluster with saves flowing through it.
@@ -204,13 +219,12 @@ func (l *load) finish() {
 		require.Equal(l.t, len(s.saved), s.seen, s.folder())
 		var chain []testbed.Revision
 		s.reader.Run("log", s.path(s.reader), "--json").JSON(&chain)
-		require.Equal(l.t, len(s.saved), len(chain), s.folder())
+		s.requireEverySave(l.t, chain)
 		parent := ""
 		for version, revision := range chain {
 			require.Equal(l.t, parent, revision.Parent)
 			if parent = revision.Revision; version%(len(chain)/5) == 0 {
-				stored := s.reader.Run("cat", s.path(s.reader), "--revision", revision.Revision).OK()
-				require.True(l.t, stored == string(s.content(version)), "%s: version %d is wrong", s.folder(), version)
+				require.True(l.t, s.stored(revision) == string(s.content(version)), "%s: version %d is wrong", s.folder(), version)
 			}
 		}
 	}

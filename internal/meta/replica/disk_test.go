@@ -119,6 +119,7 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	defer release()
 	hook.Store(new(func(errorfs.Op) error { <-hung; return nil }))
 	c.commitMany(100, 64)
+	c.awaitProblem(0, "has not finished a write")
 	release()
 	c.verify(0, 1, 2)
 }

@@ -229,6 +229,9 @@ func (h *Host) Ready() error {
 	if r.placedBy.Load() != h.layout.Load() || h.layout.Load().ClusterMap == nil {
 		return errors.New("still learning the cluster map")
 	}
+	if r.stuck.Load() {
+		return errors.New("the disk has not finished a write for several seconds")
+	}
 	for _, g := range *r.groups.Load() {
 		if problem := g.status.Load().Problem; problem != "" && problem != notHosted {
 			return fmt.Errorf("group %d %s", g.id, problem)

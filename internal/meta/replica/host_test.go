@@ -219,6 +219,8 @@ func TestADeadServerIsReplaced(t *testing.T) {
 	c := running(t, 4, 3, 0)
 	stop := c.load()
 	c.servers[0].stop()
+	c.move(1, "m0", "m1", "m2", "m3") // It joins although it cannot hear from everyone.
+	c.awaitVoters(3, "m0", "m1", "m2", "m3")
 	c.move(1, "m1", "m2", "m3")
 	c.awaitVoters(3, "m1", "m2", "m3")
 	stop()

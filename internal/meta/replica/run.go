@@ -18,8 +18,10 @@ import (
 const (
 	// A write that takes slowTicks makes the server shed leadership for shunTicks.
 	slowTicks, shunTicks = 5, 50
-	scrubPause           = time.Hour
-	complaintTicks       = 50
+	// One that takes stuckTicks also makes it unready.
+	stuckTicks     = 30
+	scrubPause     = time.Hour
+	complaintTicks = 50
 )
 
 // run is the host between one opening of its store and the next failure. To its
@@ -39,6 +41,7 @@ type run struct {
 
 	groups   atomic.Pointer[[]*group] // By id.
 	placedBy atomic.Pointer[layout]
+	stuck    atomic.Bool
 
 	tasksMu sync.Mutex
 	tasks   sync.WaitGroup
@@ -187,6 +190,7 @@ func (r *run) tick() {
 			r.shunned = shunTicks
 		}
 	}
+	r.stuck.Store(r.writing && r.writeTicks >= stuckTicks)
 	layout := r.layout.Load()
 	for id, placement := range layout.placements {
 		if slices.Contains(placement.Servers, r.cfg.Name) {

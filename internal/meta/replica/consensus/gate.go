@@ -33,7 +33,7 @@ type finding struct {
 }
 
 // weigh reads the reports, the replica's own among them.
-func weigh(reports map[string]*wire.RaftReport) finding {
+func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	var f finding
 	for _, report := range reports {
 		f.term = max(f.term, report.Term)
@@ -42,7 +42,7 @@ func weigh(reports map[string]*wire.RaftReport) finding {
 		}
 	}
 	f.floor = setAt(f.members)
-	asked := slices.Clone(f.members.GetVoters())
+	asked, intact := slices.Clone(f.members.GetVoters()), 0
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
@@ -55,12 +55,19 @@ func weigh(reports map[string]*wire.RaftReport) finding {
 		}
 		if report.Lost {
 			f.lost = append(f.lost, name)
+		} else {
+			intact++
 		}
 		// One that does not know itself a voter cannot win with its log, and
 		// need not: no command is proposed while membership is changing.
 		if slices.Contains(report.Members.GetVoters(), name) {
 			f.floor = later(f.floor, Position{report.LastTerm, report.LastIndex})
 		}
+	}
+	// A majority that knows of no change proves a learner to be one, and a
+	// learner has promised nothing. So a group can grow while a voter is down.
+	if voters := f.members.GetVoters(); len(asked) == len(voters) && !slices.Contains(voters, self) && intact > len(voters)/2 {
+		asked = nil
 	}
 	slices.Sort(asked)
 	f.silent = slices.DeleteFunc(slices.Compact(asked), func(name string) bool { return reports[name] != nil })
@@ -127,7 +134,7 @@ func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 // considerReports acts on what has been reported so far.
 func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
-	f := weigh(r.reports)
+	f := weigh(r.Self, r.reports)
 	r.finding = f
 	overridden := r.overrideAt != 0 && r.ticks >= r.overrideAt
 	switch {

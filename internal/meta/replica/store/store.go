@@ -26,7 +26,7 @@ import (
 const (
 	formatVersion = "1"
 	memTableBytes = 32 << 20
-	cacheBytes    = 256 << 20
+	cacheBytes    = 1 << 30 // Filled only as needed.
 	// minimumFree keeps a nearly full disk from joining only to fail again.
 	minimumFree = 8 << 20
 )
@@ -135,13 +135,14 @@ func (s *Store) configure(logger *slog.Logger) {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 6 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
 			BackgroundError: func(err error) { s.fail(classify(err)) },
 		},
 	}
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	s.options.Levels[0].IndexBlockSize = 256 << 10 // One level of index, so one cache lookup fewer.
 	s.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	s.options.EnsureDefaults()
 }
