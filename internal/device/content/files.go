@@ -129,9 +129,9 @@ func (s *Store) removeFile(name string) error {
 	return nil
 }
 
-// Buffers come in three sizes, so that a small file never pins a block's worth of memory.
+// Buffers come in a few sizes, so that a small file never pins a block's worth of memory.
 var (
-	bufferSizes = [...]int{4 * pageSize, smallFile + 2*pageSize, blockSize}
+	bufferSizes = [...]int{4 * pageSize, smallFile + 2*pageSize, blockSize/4 + 2*pageSize, blockSize}
 	bufferPools [len(bufferSizes)]sync.Pool
 )
 

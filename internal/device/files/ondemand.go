@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 
 	"vouch/internal/device/entry"
@@ -65,6 +66,7 @@ func (c *Core) Pin(ctx context.Context, path string, progress Progress) error {
 			delete(c.stalled, e.key)
 			c.want(e.key, e.Saved.Content)
 			c.noteStarved()
+			c.tooLittle = math.MinInt64
 		}
 	})
 	for ; len(missing) > 0 && err == nil; missing = missing[1:] {

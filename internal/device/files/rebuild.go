@@ -99,7 +99,8 @@ func (c *Core) rebuildAll() error {
 	if err := c.settleUnclaimed(c.unclaimedOf(nil), func(*wire.Content) bool { return false }); err != nil {
 		return err
 	}
-	if err := c.sweepLeftovers(); err != nil {
+	// Tidying first lets go of the bodies that the journal still named.
+	if err := errors.Join(c.store.Tidy(), c.sweepLeftovers()); err != nil {
 		return err
 	}
 	c.locked(func() {

@@ -16,7 +16,8 @@ const (
 	maxReserveBytes = 2 << 30
 	rebalanceDelay  = time.Second
 	starvedDelay    = time.Minute
-	maxRemembered   = 1 << 16 // Files whose last use is known. The rest go by their modification time.
+	minGain         = 64 << 10 // Of room, to be worth a walk over every file.
+	maxRemembered   = 1 << 16  // Files whose last use is known. The rest go by their modification time.
 )
 
 // space decides which files have their bytes on this disk.
@@ -30,11 +31,12 @@ type space struct {
 	reservedBytes int64
 	lastUse       map[key]int64
 	starvations   uint64
+	tooLittle     int64 // No file that is starved would fit in this much room.
 	rebalance     signal
 }
 
 func newSpace(budget int64) space {
-	return space{budget: budget, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
+	return space{budget: budget, tooLittle: math.MinInt64, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
 }
 
 func storedBytes(e *entry.Entry) int64 {
@@ -99,6 +101,8 @@ func (c *Core) diskRoom() int64 {
 	return int64(disk.Free) - int64(min(maxReserveBytes, disk.Total/20))
 }
 
+func (c *Core) room() int64 { return min(c.budgetRoom(), c.diskRoom()) }
+
 // reserve takes room for a download, if there is any.
 func (c *Core) reserve(k key, size int64, askDisk bool) bool {
 	if size <= 0 {
@@ -106,6 +110,7 @@ func (c *Core) reserve(k key, size int64, askDisk bool) bool {
 	}
 	if needed := c.reservedBytes + size; needed > c.budgetRoom() || askDisk && needed > c.diskRoom() {
 		c.noteStarved()
+		c.tooLittle = min(c.tooLittle, size-1)
 		return false
 	}
 	c.reservedBytes += size - c.reserved[k]
@@ -193,15 +198,17 @@ func (c *Core) shrink() (streaming bool) {
 	slices.SortFunc(victims, func(a, b victim) int { return cmp.Compare(a.lastUse, b.lastUse) })
 	inChunks(c, victims, func(v victim) {
 		if e := c.get(v.key); excess > 0 && c.evictable(e) {
-			wasPartial, freed := e.Saved.Partial, c.evict(e)
+			wasPartial := e.Saved.Partial
+			freed := c.evict(e)
 			if excess -= freed; wasPartial {
 				c.cached -= freed
 			}
 			c.noteStarved()
+			c.tooLittle = math.MinInt64
 		}
 	})
 	unsaved := false
-	c.locked(func() { unsaved = len(c.tracked) > 0 })
+	c.locked(func() { unsaved = len(c.tracked) > 0 && c.connected.Load() })
 	return streaming || excess > 0 && unsaved // What is being sent can go once it has been.
 }
 
@@ -239,25 +246,30 @@ func (c *Core) measureCache() (victims []victim, streaming bool) {
 // they fit now. It reports whether any still do not.
 func (c *Core) refill() (starved bool) {
 	var before uint64
-	c.locked(func() { starved, before = c.starved(), c.starvations })
-	if !starved {
-		return false
+	hopeful := false
+	c.locked(func() { starved, before, hopeful = c.starved(), c.starvations, c.room() > c.tooLittle })
+	if !starved || !hopeful {
+		return starved
 	}
-	starved = false
+	starved, hopeful = false, false
 	for _, f := range c.allFolders() {
 		c.eachEntry(f, func(e *file) {
 			if !e.exists() || !e.Saved.GetPartial() || !f.Member || c.keepOf(e) == entry.Keep_ON_DEMAND {
 				return
 			}
 			starved = true // Until a later pass finds it whole, so that a restart takes it up again.
-			if _, coming := c.wanted[e.key]; !coming && (c.keepOf(e) == entry.Keep_PINNED || c.reserve(e.key, int64(e.Saved.Content.GetSize()), true)) {
+			if _, coming := c.wanted[e.key]; coming || c.keepOf(e) == entry.Keep_PINNED || c.reserve(e.key, int64(e.Saved.Content.GetSize()), true) {
 				c.want(e.key, e.Saved.Content)
+				hopeful = true
 			}
 		})
 	}
 	c.locked(func() {
 		if starved = starved || c.starvations != before; !starved {
 			c.index.Delete(starvedTable.key())
+		}
+		if c.tooLittle = math.MinInt64; starved && !hopeful {
+			c.tooLittle = c.room() + minGain
 		}
 	})
 	return starved

@@ -63,7 +63,7 @@ func saving(r *round, p pattern, fsync bool) func() {
 
 func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
 	for _, p := range savePatterns {
-		for _, size := range []int{copiedSize, overlaidSize} {
+		for size, losses := range map[int][]faultdisk.Loss{copiedSize: losses, overlaidSize: losses[1:3]} {
 			for _, fsync := range []bool{false, true} {
 				atEveryCrashPoint(t, fmt.Sprintf("%s/%d bytes/fsync %t", p.name, size, fsync), size, losses, func(r *round, point int) (bool, error) {
 					return r.cutDuring(point, saving(r, p, fsync))

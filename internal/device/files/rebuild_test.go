@@ -1,0 +1,120 @@
+package files_test
+
+import (
+	"io/fs"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+func (m *member) loseIndex() {
+	m.stop()
+	require.NoError(m.t, m.disk.Destroy("index"))
+}
+
+func (m *member) comeBack() {
+	m.start()
+	m.fetched.Store(0)
+	m.connect()
+	m.wait()
+}
+
+func (m *member) flipBit(name string, offset int64) {
+	require.NoError(m.t, m.disk.Settle())
+	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "files/" + m.full(name), Offset: offset})
+	require.NoError(m.t, err)
+}
+
+func TestARebuildKeepsIgnoredFilesAndSendsNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write(".vouchignore", "build/\n")
+		a.mkdir("build")
+		a.write("build/output", "hours of compiling")
+		a.write("empty", "")
+		a.write("twin 1", "the same")
+		a.write("twin 2", "the same")
+		require.NoError(t, a.trySymlink("empty", "link"))
+		a.wait()
+		before, revisions := a.tree(), len(s.revisions())
+
+		a.loseIndex()
+		a.comeBack()
+		time.Sleep(time.Minute)
+		require.Equal(t, before, a.tree())
+		require.Equal(t, before, a.plainTree())
+		require.Len(t, s.revisions(), revisions)
+		require.Zero(t, a.fetched.Load())
+		require.Empty(t, a.Status().Problems)
+		requireNoLeftovers(a)
+	})
+}
+
+func TestARebuildFetchesOnlyTheRottenBlock(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, 3*wire.BlockSize)
+		a.write("big", text)
+		a.wait()
+		a.flipBit("big", wire.BlockSize+5)
+		a.loseIndex()
+		a.comeBack()
+		require.True(t, text == a.readPlain("files/"+a.full("big")))
+		require.EqualValues(t, wire.BlockSize, a.fetched.Load())
+		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestASaveThatTheIndexForgotIsKeptOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "sent")
+		a.wait()
+		a.disconnect()
+		a.write("notes", "never sent")
+		a.loseIndex()
+		a.comeBack()
+		require.Equal(t, "sent", a.read("notes"))
+		require.Equal(t, 1, a.Status().Quarantined)
+		require.Contains(t, a.Status().Problems[0].Message, "lost")
+	})
+}
+
+func TestTheBackgroundScrubFindsColdRotAndStrays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("cold", "nobody reads this")
+		a.wait()
+		a.flipBit("cold", 3)
+		stray := "files/" + a.full("stray")
+		file, err := a.fs.OpenFile(stray, os.O_WRONLY|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+
+		time.Sleep(time.Hour)
+		require.Equal(t, "nobody reads this", a.readPlain("files/"+a.full("cold")))
+		_, err = a.fs.Lstat(stray)
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		require.Equal(t, 2, a.Status().Quarantined)
+	})
+}
+
+func TestAScrubOfflineReportsWhatItCannotRepair(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("cold", "nobody reads this")
+		a.wait()
+		a.flipBit("cold", 3)
+		a.disconnect()
+		report, err := a.Scrub(t.Context(), nil)
+		require.NoError(t, err)
+		require.Len(t, report.Damaged, 1)
+		a.connect()
+		a.wait()
+		require.Equal(t, "nobody reads this", a.readPlain("files/"+a.full("cold")))
+	})
+}
