@@ -41,7 +41,10 @@ func (e *Entry) Copies() []*Stored {
 	if e.GetSaved() == nil {
 		return nil
 	}
-	return append(e.Earlier[:len(e.Earlier):len(e.Earlier)], e.Saved)
+	if len(e.Earlier) == 0 {
+		return []*Stored{e.Saved} // Kept apart so that it needs no allocation.
+	}
+	return append(slices.Clip(e.Earlier), e.Saved)
 }
 
 // Applied returns the newest content that is safely in its body, if any.
@@ -52,6 +55,19 @@ func (e *Entry) Applied() *Stored {
 		}
 	}
 	return nil
+}
+
+// Outline copies what the index's other tables follow from, so that it can be
+// compared with the entry after a change.
+func (e *Entry) Outline() *Entry {
+	outline := &Entry{Kind: e.Kind, Place: e.Place, Link: e.Link, ConflictOf: e.ConflictOf, Refused: e.Refused, Draft: e.Draft}
+	for _, s := range e.Copies() {
+		if outline.Saved != nil {
+			outline.Earlier = append(outline.Earlier, outline.Saved)
+		}
+		outline.Saved = &Stored{Attributes: s.Attributes, Content: s.Content, Body: s.Body, Partial: s.Partial, Version: s.Version, Fresh: s.Fresh}
+	}
+	return outline
 }
 
 // Encode stores one tree instead of three when they agree, as they nearly always do.

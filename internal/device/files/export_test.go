@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -46,6 +47,7 @@ func (c *Core) Audit() (err error) {
 		named, inodes := 0, map[uint64]uint64{}
 		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.get(key{f, id})
+			check(bytes.Equal(e.Encode(), c.index.Get(entryTable.in(f, id))), "%x was changed and not saved", id)
 			stored += storedBytes(e.Entry)
 			for _, body := range bodiesOf(e.Entry) {
 				uses[body]++

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"vouch/internal/device/content"
@@ -42,13 +41,6 @@ type folders struct {
 func newFolders() folders { return folders{gate: new(sync.Map)} }
 
 func (f *folder) root() key { return key{f, wire.RootDirectory} }
-
-func (f *folder) writable() error {
-	if !f.Writer {
-		return syscall.EROFS
-	}
-	return nil
-}
 
 func (f *folder) noteVacated(id uint64, before, after *wire.Place) {
 	if before != nil && f.vacated[before.Directory][string(before.Name)] == id {

@@ -20,10 +20,12 @@ type key struct {
 type file struct {
 	*entry.Entry
 	key
-	listed  *wire.Place // Its place in the name table.
-	vacated *wire.Place // Its place in the folder's vacated map.
-	dirty   bool
-	onList  bool // It is on the ledger's todo list.
+	listed    *wire.Place  // Its place in the name table.
+	vacated   *wire.Place  // Its place in the folder's vacated map.
+	recorded  *entry.Entry // Its outline as of the last transaction, if known.
+	unsettled bool         // Its flag in the unsettled table, if recorded is set.
+	dirty     bool
+	onList    bool // It is on the ledger's todo list.
 }
 
 func (e *file) isDir() bool  { return e.Kind == wire.Kind_DIRECTORY }
@@ -43,13 +45,16 @@ func (e *file) inode() uint64 {
 // entries are all kept here, by comparing each changed entry with its old self,
 // so that no other code has to remember them.
 type ledger struct {
-	loaded  map[key]*file
+	loaded  map[key]*file // Outlives the transaction, as a cache.
 	dirty   []*file
 	todo    []*file // Entries that may have something to publish or follow.
 	again   []*file // To revisit once the entry in hand is off that list.
 	bodies  map[uint64]bodyUses
 	pending []func() // To run once the core is unlocked.
 }
+
+// maxLoaded entries are kept decoded: enough for a commit and its directories.
+const maxLoaded = 2 * wire.MaxCommitOps
 
 // bodyUses counts the users of a body that this transaction touched.
 type bodyUses struct{ before, after uint64 }
@@ -88,7 +93,7 @@ func (c *Core) get(k key) *file {
 
 // add makes an entry that is nowhere yet.
 func (c *Core) add(k key, kind wire.Kind) *file {
-	e := &file{Entry: &entry.Entry{Kind: kind}, key: k}
+	e := &file{Entry: &entry.Entry{Kind: kind}, key: k, recorded: new(entry.Entry)}
 	c.loaded[k] = e
 	return e
 }
@@ -139,10 +144,9 @@ func (c *Core) unlock() {
 	c.countBodies()
 	c.recordSpace()
 	c.dirty = nil
-	if len(c.loaded) > chunk {
+	if len(c.loaded) > maxLoaded {
 		c.loaded = map[key]*file{}
 	}
-	clear(c.loaded)
 	changed, pending := c.index.Commit(), c.pending
 	c.pending = nil
 	if changed {
@@ -175,9 +179,9 @@ func (c *Core) drain() {
 
 // record writes an entry to the index, and updates all that follows from it.
 func (c *Core) record(e *file) {
-	old := c.peek(e.key)
+	old := e.recorded
 	if old == nil {
-		old = &entry.Entry{}
+		old = c.peek(e.key)
 	}
 	if !e.exists() && e.Agreed == nil {
 		e.Saved, e.Earlier, e.Unsent, e.AttributesUnsent, e.Ignored, e.Refused = nil, nil, nil, false, false, ""
@@ -186,10 +190,15 @@ func (c *Core) record(e *file) {
 	if forgotten {
 		c.index.Delete(entryTable.in(e.folder, e.id))
 		c.caughtUp(e)
+		delete(c.loaded, e.key)
 	} else {
 		c.index.Put(entryTable.in(e.folder, e.id), e.Encode())
 	}
-	c.setFlag(unsettledTable.in(e.folder, e.id), !forgotten && needsRecovery(e))
+	if is := !forgotten && needsRecovery(e); e.recorded == nil || is != e.unsettled {
+		e.unsettled = is
+		c.setFlag(unsettledTable.in(e.folder, e.id), is)
+	}
+	e.recorded, e.dirty = e.Outline(), false
 	if is := isConflict(e.Entry); is != isConflict(old) {
 		c.setFlag(conflictTable.in(e.folder, e.id), is)
 	}

@@ -16,9 +16,6 @@ func (c *Core) publish(e *file, force bool) {
 	verbs, settle := plan.Outgoing(e.Entry)
 	if len(verbs) == 0 {
 		delete(c.due, e.key)
-		if e.Agreed == nil && e.Place != nil && e.Saved == nil {
-			e.Ignored = c.ignores(e)
-		}
 		return
 	}
 	moves := verbs[0] == wire.Op_MOVE

@@ -47,13 +47,13 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
 	for _, k := range unsettled {
 		c.recoverEntry(r, c.get(k))
-		if len(c.loaded) > chunk {
-			c.todo = nil
+		if len(c.dirty) > chunk {
+			c.postpone()
 			c.unlock()
 			c.mu.Lock()
 		}
 	}
-	c.todo = nil
+	c.postpone()
 	c.unlock()
 
 	c.locked(func() {
@@ -73,6 +73,13 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	_ = c.clearPath(movingDir, image{})
 	c.unsettled.raise()
 	c.attend.raise()
+}
+
+func (c *Core) postpone() {
+	for _, e := range c.todo {
+		e.onList = false
+	}
+	c.todo = nil
 }
 
 // claimVersion tracks a version that the index names, and reports whether it survived.

@@ -37,11 +37,13 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	if err := c.movable(e, newParent); err != nil {
 		return err
 	}
-	if mode == Exchange {
+	switch {
+	case occupant == nil:
+	case mode == Exchange:
 		err = c.movable(occupant, oldParent)
-	} else if occupant != nil && c.within(oldParent, occupant) {
+	case c.within(oldParent, occupant):
 		err = syscall.ENOTEMPTY
-	} else if occupant != nil {
+	default:
 		err = c.removable(occupant, e.isDir())
 	}
 	if err != nil {

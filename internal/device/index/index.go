@@ -71,6 +71,10 @@ type copyFile struct {
 	name             string
 	inode            uint64
 	tableBytes, size int64
+	// probe is the bytes that ended it at the last check. If the file was cut
+	// since, appending has restored its length but not those.
+	probe   [frameHeader + 8]byte
+	probeAt int64
 }
 
 // Open loads the index. lineage, a random number, names a new one. It fails only
@@ -123,7 +127,7 @@ func (x *Index) load(name string) (*image, error) {
 // written after a successful sync, so a short one also casts doubt on what the
 // main copy's cached pages say, and the next Sync rewrites both.
 func (x *Index) reopen(name string, im *image) *copyFile {
-	file, err := x.disk.OpenFile(name, os.O_WRONLY, 0)
+	file, err := x.disk.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return nil
 	}
@@ -132,7 +136,13 @@ func (x *Index) reopen(name string, im *image) *copyFile {
 		_ = file.Close()
 		return nil
 	}
-	return &copyFile{file, name, inodeOf(info), im.tableBytes, im.goodBytes}
+	return newCopyFile(file, name, info, im.tableBytes)
+}
+
+func newCopyFile(file disk.File, name string, info fs.FileInfo, tableBytes int64) *copyFile {
+	c := &copyFile{File: file, name: name, inode: inodeOf(info), tableBytes: tableBytes, size: info.Size()}
+	c.moveProbe()
+	return c
 }
 
 func inodeOf(info fs.FileInfo) uint64 {

@@ -128,7 +128,7 @@ func TestRotInOneCopyLosesNothing(t *testing.T) {
 		r := newRig(t, seed)
 		r.changeAndSync(20)
 		r.changeAndSync(20)
-		r.disk.Settle()
+		require.NoError(t, r.disk.Settle())
 		_, err := r.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "index", Offset: faultdisk.Anywhere})
 		require.NoError(t, err)
 		r.requireSoundAfterCut()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 )
 
 // Sync makes every committed change durable. Concurrent calls share one fsync.
@@ -58,7 +59,21 @@ func (x *Index) intact(c *copyFile) bool {
 		return false
 	}
 	info, err := x.disk.Lstat(c.name)
-	return err == nil && inodeOf(info) == c.inode && info.Size() == c.size
+	if err != nil || inodeOf(info) != c.inode || info.Size() != c.size {
+		return false
+	}
+	found := c.probe
+	if _, err := c.ReadAt(found[:], c.probeAt); err != nil || found != c.probe {
+		c.inode = 0
+		return false
+	}
+	c.moveProbe()
+	return true
+}
+
+func (c *copyFile) moveProbe() {
+	c.probeAt = c.size - int64(len(c.probe))
+	_, _ = c.ReadAt(c.probe[:], c.probeAt) // A failure shows at the next check.
 }
 
 // takeUnsynced writes out what is committed, and returns all since the last call.
@@ -123,6 +138,9 @@ func (x *Index) rewrite() error {
 	x.writeMu.Unlock()
 
 	main, err := x.writeCopy(mainName, at, pages)
+	if errors.Is(err, syscall.ENOSPC) && x.disk.Remove(spareName) == nil {
+		main, err = x.writeCopy(mainName, at, pages) // The spare is also the room for this.
+	}
 	if err == nil {
 		err = x.install(main)
 	}
@@ -168,7 +186,7 @@ func (x *Index) install(main *copyFile) error {
 // writeCopy returns a durable table under a temporary name.
 func (x *Index) writeCopy(name string, at stamp, pages []page) (*copyFile, error) {
 	_ = x.disk.Remove(name + newSuffix)
-	file, err := x.disk.OpenFile(name+newSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := x.disk.OpenFile(name+newSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +200,7 @@ func (x *Index) writeCopy(name string, at stamp, pages []page) (*copyFile, error
 		_ = x.disk.Remove(name + newSuffix)
 		return nil, err
 	}
-	return &copyFile{file, name, inodeOf(info), size, size}, nil
+	return newCopyFile(file, name, info, size), nil
 }
 
 func (x *Index) replaceMain(main *copyFile) {
