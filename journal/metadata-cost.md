@@ -1,0 +1,53 @@
+# What a commit costs the metadata servers
+
+**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: missed at 8,000
+commits a second; met at saturation against etcd 3.4, and not against 3.7.**
+
+**Method.** `go run ./test/metabench cost --length 5s --etcd PATH`, with `GOMAXPROCS=8`, on an otherwise idle
+32-core AMD EPYC virtual machine. Three server processes on loopback and one disk; CPU is their user plus
+system time. Saves are skewed over 2,000 folders, 30% create a file, and every answer is checked. Vouch uses
+mutual TLS and pushes every commit to two followers. etcd has no TLS, no watchers, 200-byte values, and every
+request sent to its leader. Cells are microseconds for each commit: the median and range of three runs.
+
+| | 8,000 offered | 256 clients, flat out | Commits a second, flat out |
+|---|---|---|---|
+| First version | 1,013 (980–1,031) | | |
+| With a cache of values | 842 (821–856) | 414 (411–446) | 34,000 (33,700–40,700) |
+| And scouting (**kept**) | 845 (815–869) | 376 (371–383) | 38,200 (36,000–40,700) |
+| And a 1 ms sleep in the Raft loop | 679 (672–683) | | |
+| etcd 3.4.16 | 1,040 (1,027–1,041) | 1,202 (1,130–1,225) | 7,900 (7,900–8,600) |
+| etcd 3.7.4 | 696 (679–698) | 519 (489–532) | 13,500 (12,900–13,800) |
+
+At 8,000 a second, p50 and p99 were 3.4 and 6.9 ms for Vouch, 13.2 and 34.3 ms for etcd 3.4, and 3.5 and 8.4 ms
+for etcd 3.7. The first row is an earlier commit, so it also lacks a few minutes' other changes.
+
+## What was tried
+
+**A cache of values.** Lookups in Pebble were a third of the first profile, and 70% during a bulk load. A
+direct-mapped array with no pointers now holds the shard's state, folder heads, tree nodes and recent log
+entries. Its 64 MiB also makes Go collect garbage less often; the two effects were not separated.
+
+**Scouting.** The lookups that remain are for keys that are absent: the op's id, its block, its name. Pebble
+has to visit every level for those, and skips the filters of the last. The leader now makes them once, before
+proposing and in parallel with other commits, and sends one bit for each. A replica believes a bit only if it
+has seen every write since and none touched that key. It gave 9% at saturation and nothing at 8,000 a second,
+where these few keys are all in memory. It should give more on large data, where each is a read of a table,
+but that was not measured.
+
+**Wrong guess.** The first profiles came from an overloaded machine, where queues make large batches and
+storage is two thirds of the cost. On an idle one at 8,000 a second, each of 16 shards gets a commit every
+2 ms, nearly every commit is a Raft entry alone, and over half the cost is waking threads, small writes
+and fsyncs. That is why the cost more than halves under load, and why the storage work above barely shows.
+
+**Pacing** is `metadata-cost-pacing.patch`. A busy server proposes at most every 3 ms, and its followers apply
+once a tick. On a shared machine, alternating, it took 828, 850 and 660 µs to 629, 591 and 584, and p50 from
+3.8, 2.9 and 5.4 ms to 5.7, 5.3 and 6.3. That is still 0.58 of etcd 3.4 in the same run. It was not kept:
+it adds 2 ms to every save at peak, and adds no capacity, since a server near its limit batches by itself.
+
+**Pebble's settings.** A wider index block, more compactions and a lower threshold for level 0 made no clear
+difference at 3 million revisions. The cache was raised to 1 GiB because at 100 million the filters and indexes
+alone would overflow 256 MiB; that is an estimate.
+
+**Not tried.** Writing block references blind, one key for each block and file, would save a lookup for each
+new block and turn every presence check into a scan. Sending followers the leader's writes instead of the ops
+would save them all their lookups, but the leader would have to decide commits on top of uncommitted ones.
