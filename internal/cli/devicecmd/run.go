@@ -11,6 +11,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/config"
 	"vouch/internal/device"
+	"vouch/internal/heap"
 )
 
 func enrolCommand() *cobra.Command {
@@ -87,6 +88,7 @@ and unmounts on SIGINT or SIGTERM. After a crash, run it again.`,
 		if err := os.Chdir("/"); err != nil {
 			return err
 		}
+		go heap.RelaxWhenBusy(cmd.Context())
 		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 		return device.Run(cmd.Context(), device.Config{State: state, Logger: logger, Build: cmd.Root().Version})
 	}

@@ -53,8 +53,15 @@ func (s *Store) Edit(name Name, base *Version, note []byte) (*Draft, error) {
 }
 
 func (s *Store) beginWhole(state *record.Draft) (*Draft, error) {
-	state.Id, state.Current = uint64(s.NewID()), &record.Layout{}
+	id, spare := s.takeSpare()
+	if !spare {
+		id = s.NewID()
+	}
+	state.Id, state.Current = uint64(id), &record.Layout{}
 	if err := s.journal.Begin(state); err != nil {
+		if spare {
+			s.dropSpare(id)
+		}
 		return nil, err
 	}
 	d := &Draft{v: s.layeredVersion(state, nil).Retain()}

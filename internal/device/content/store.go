@@ -41,6 +41,7 @@ type Store struct {
 	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.
 	untidy map[*Version]struct{} // Applied but not settled, or retired but not forgotten.
 	swept  map[*body]struct{}    // With kept blocks, or doomed.
+	spares spares
 }
 
 // Close stops background work and closes files. It syncs nothing.

@@ -88,7 +88,7 @@ func (c *Core) admit(o *op) {
 	c.queued[o.key()] = append(c.queued[o.key()], o)
 	if len(o.Blocks) > maxInlineBlocks {
 		c.needUpload(o)
-	} else {
+	} else if !o.folder.committing { // Waking a thread costs the writer more than queuing the op does.
 		c.sendable.raise()
 	}
 }

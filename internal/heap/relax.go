@@ -1,0 +1,62 @@
+package heap
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// busyRoom is the least garbage between collections during a busy spell.
+	busyRoom = 64 << 20
+	// busyGap is the longest time between two collections that makes a spell busy.
+	busyGap = 250 * time.Millisecond
+	calm    = 2 * time.Second
+
+	usualPercent = 100
+)
+
+// RelaxWhenBusy suits a program with a small heap, until ctx ends. Go would
+// collect it dozens of times a second under load. This gives it room for as long
+// as that lasts, then returns the memory. It costs nothing while idle.
+func RelaxWhenBusy(ctx context.Context) {
+	collected := make(chan struct{}, 1)
+	var last time.Time
+	for {
+		runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected)
+		select {
+		case <-ctx.Done():
+			return
+		case <-collected:
+		}
+		if time.Since(last) < busyGap {
+			relax(ctx)
+		}
+		last = time.Now()
+	}
+}
+
+func relax(ctx context.Context) {
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(usualPercent)
+	for before := measure(); ctx.Err() == nil; {
+		debug.SetGCPercent(percentFor(before.live))
+		select {
+		case <-ctx.Done():
+		case <-time.After(calm):
+		}
+		now := measure()
+		if now.allocated-before.allocated < leastWaste/4 {
+			return
+		}
+		before = now
+	}
+}
+
+// percentFor is the GOGC that leaves busyRoom above the live heap. It is capped
+// because the live heap may grow a lot before the next look.
+func percentFor(live uint64) int {
+	const highest = 400
+	return int(min(max(busyRoom*100/max(live, 1), usualPercent), highest))
+}
