@@ -156,6 +156,9 @@ func (c *Core) recoverAsides(r *recovery) {
 
 func (c *Core) recoverEntry(r *recovery, e *file) {
 	e.folder.noteVacated(e.id, nil, e.vacated)
+	if r.stale {
+		c.abandonUnsent(e)
+	}
 	var kept []*entry.Stored
 	for _, stored := range e.Copies() {
 		if stored.Fresh {
@@ -180,12 +183,23 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	if e.Draft != nil {
 		c.claimDraft(r, e)
 	}
-	// The index that went on may have finished that move or deletion differently, or taken it back.
-	undecided := r.stale && e.Vacated() && (e.Place == nil || !e.isDir())
-	if e.Draft == nil && (e.Saved == nil && e.Place != nil || undecided) {
+	if e.Saved == nil && e.Draft == nil && e.Place != nil {
 		c.withdraw(e)
 	}
 	c.save(e)
+}
+
+// abandonUnsent drops from a stale index the changes that no op carries. The index
+// that went on may have finished them another way, or taken them back. The rebuild
+// finds their bytes, and quarantines those that the servers never got.
+func (c *Core) abandonUnsent(e *file) {
+	e.Draft = nil
+	unsent := e.Unsent != nil && !e.Ignored && e.Refused == "" && len(c.queued[e.key]) == 0
+	if e.isDir() && e.Place != nil || !unsent && !e.Vacated() {
+		return
+	}
+	c.withdraw(e)
+	e.Earlier, e.Unsent = nil, nil
 }
 
 // noteGone keeps what is left of a save that did not reach the disk whole.
@@ -220,6 +234,9 @@ func (c *Core) fallBack(e *file, kept []*entry.Stored) {
 		e.Unsent.Blocks = changedBlocks(nil, e.Saved.Content)
 	}
 	if e.Agreed != nil && len(c.queued[e.key]) == 0 && e.Saved.Parent != nil {
+		if e.Draft != nil && e.Draft.Parent == nil {
+			e.Draft.Parent = e.Agreed.Parent // It started from the save that is gone from here, but not from the servers.
+		}
 		e.Agreed.Parent = e.Saved.Parent
 	}
 	e.Saved.Parent = nil

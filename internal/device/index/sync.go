@@ -110,9 +110,12 @@ func (x *Index) testify(at stamp) {
 	x.durable = at.position
 	if x.witness == nil {
 		x.witness, _ = x.disk.OpenFile(witnessName, os.O_WRONLY|os.O_CREATE, 0o600)
+		_ = x.disk.SyncDir(".")
 	}
 	if x.witness != nil {
 		_, _ = x.witness.WriteAt(encodeWitness(at), 0)
+		// Otherwise, after a power cut, rot in the last changes would pass for a torn tail.
+		_ = x.witness.Sync()
 	}
 }
 
@@ -151,9 +154,6 @@ func (x *Index) rewrite() error {
 		return fmt.Errorf("write the index: %w", err)
 	}
 	x.testify(at)
-	if x.witness != nil {
-		_ = x.witness.Sync() // An old lineage coming back would call for a needless rebuild.
-	}
 	if spare, err := x.writeCopy(spareName, at, pages); err == nil {
 		x.replaceSpare(spare)
 		if x.disk.Rename(spareName+newSuffix, spareName) != nil || x.disk.SyncDir(directory) != nil {
