@@ -322,7 +322,7 @@ func (r *rebuilder) adoptAsIgnored(found *finding) bool {
 		case kind == wire.Kind_DIRECTORY:
 			continue
 		default:
-			r.retireNode(e, false)
+			r.retireNode(e)
 		}
 		r.invalidate(parent.folder, place)
 		r.noteSave(e, stored, r.newOpID(), nil, nil)

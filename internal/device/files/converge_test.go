@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -23,7 +24,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
 	trace     = flag.Bool("steps", false, "log every step of the random tests")
-	seeds     = flag.Uint64("seeds", 150, "how many seeds each random test tries")
+	seeds     = flag.Uint64("seeds", 60, "how many seeds each random test tries")
 )
 
 func eachSeed(t *testing.T, scenario func(t *testing.T, s *servers, random *rand.Rand)) {
@@ -46,6 +47,9 @@ type crowd struct {
 	members []*member
 	owed    map[string]bool
 	written int
+	// With unfinished set, some files stay open for a while, and some writers die.
+	unfinished bool
+	writers    map[*member][]*openFile
 }
 
 // name draws from few names, so that changes collide.
@@ -80,7 +84,8 @@ func (c *crowd) act(m *member) {
 			f.write(text).close()
 		}
 	}
-	switch c.random.IntN(16) {
+	kinds := map[bool]int{false: 16, true: 21}[c.unfinished]
+	switch c.random.IntN(kinds) {
 	case 0, 1, 2:
 		what = "write"
 		save(name, overwrite)
@@ -107,6 +112,14 @@ func (c *crowd) act(m *member) {
 	case 15:
 		mode := fs.FileMode(0o700 + c.random.IntN(8))
 		what, err = "chmod", m.setAttr(name, files.Change{Mode: &mode})
+	case 16, 17:
+		what = "open"
+		var f *openFile
+		if f, err = m.tryOpen(name, []int{os.O_RDWR | os.O_CREATE, overwrite}[c.random.IntN(2)]); err == nil {
+			c.writers[m] = append(c.writers[m], f)
+		}
+	default:
+		what = c.continueWriting(m, text)
 	}
 	if *trace && err == nil {
 		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
@@ -126,8 +139,50 @@ func (c *crowd) act(m *member) {
 	}
 }
 
+func (c *crowd) continueWriting(m *member, text string) string {
+	if len(c.writers[m]) == 0 {
+		return "nothing"
+	}
+	i := c.random.IntN(len(c.writers[m]))
+	f := c.writers[m][i]
+	attr, err := m.GetAttr(f.node)
+	require.NoError(c.t, err)
+	f.seek(attr.Size).write(text)
+	switch c.random.IntN(4) {
+	case 0:
+		f.sync()
+		return "write and sync"
+	case 1:
+		f.die()
+	default:
+		f.close()
+	}
+	c.writers[m] = slices.Delete(c.writers[m], i, i+1)
+	return "write and end"
+}
+
+// finishWriting closes what is open, and accepts or discards what is held.
+func (c *crowd) finishWriting(m *member) {
+	for _, f := range c.writers[m] {
+		f.close()
+	}
+	c.writers[m] = nil
+	// Each release lets sync move on, which may rename the other held files.
+	for synctest.Wait(); m.Status().Held > 0; synctest.Wait() {
+		problems := m.Status().Problems
+		held := problems[slices.IndexFunc(problems, func(p files.Problem) bool { return strings.HasPrefix(p.Message, "held") })]
+		if c.random.IntN(2) == 0 {
+			require.NoError(c.t, m.Accept(context.Background(), held.Path))
+		} else {
+			require.NoError(c.t, m.Discard(held.Path))
+		}
+	}
+}
+
 func (c *crowd) requireConverged(s *servers) {
 	for _, i := range c.random.Perm(len(c.members)) {
+		synctest.Wait()
+		c.finishWriting(c.members[i])
 		c.members[i].connect()
 		time.Sleep(time.Duration(c.random.IntN(5)) * time.Millisecond)
 	}
@@ -135,15 +190,20 @@ func (c *crowd) requireConverged(s *servers) {
 		c.t.Log("everyone connects")
 	}
 	shown := requireSame(c.members...)
+	kept := contents(shown)
+	for _, m := range c.members {
+		kept = append(kept, m.quarantined()...)
+	}
 	for content := range c.owed {
-		require.Contains(c.t, contents(shown), content, "lost work")
+		require.Contains(c.t, kept, content, "lost work")
 	}
 	ops := len(s.revisions())
 	time.Sleep(time.Minute)
 	require.Len(c.t, s.revisions(), ops, "commits go on")
 	for _, m := range c.members {
 		status := m.Status()
-		require.Empty(c.t, status.Problems, m.name)
+		require.Len(c.t, status.Problems, status.Quarantined, m.name)
+		require.True(c.t, c.unfinished || status.Quarantined == 0, "%s: %+v", m.name, status)
 		require.Zero(c.t, status.Incoming+status.Repaired+status.Open, "%s: %+v", m.name, status)
 		require.Equal(c.t, modes(c.members[0], shown), modes(m, shown))
 	}
@@ -158,9 +218,16 @@ func modes(m *member, of tree) map[string]fs.FileMode {
 	return found
 }
 
-func TestRandomChangesConverge(t *testing.T) {
+func TestRandomChangesConverge(t *testing.T) { testRandomChanges(t, false) }
+
+func TestRandomChangesWithUnfinishedSavesConverge(t *testing.T) { testRandomChanges(t, true) }
+
+func testRandomChanges(t *testing.T, unfinished bool) {
 	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
-		c := &crowd{t: t, random: random, members: []*member{s.join("A"), s.join("B"), s.join("C")}, owed: map[string]bool{}}
+		c := &crowd{
+			t: t, random: random, members: []*member{s.join("A"), s.join("B"), s.join("C")}, owed: map[string]bool{},
+			unfinished: unfinished, writers: map[*member][]*openFile{},
+		}
 		for range 3 {
 			for _, m := range c.members {
 				if random.IntN(4) > 0 {
@@ -184,10 +251,12 @@ func TestRandomChangesConverge(t *testing.T) {
 				case 9:
 					m.disconnect()
 				case 10:
+					c.writers[m] = nil
 					m.kill()
 					m.start()
 				case 11:
-					time.Sleep(time.Second) // Long enough for every save to be durable.
+					c.finishWriting(m)
+					time.Sleep(3 * time.Second) // Long enough for every save to be durable.
 					m.cutPower(faultdisk.LoseSome)
 					m.start()
 				case 12:

@@ -21,8 +21,8 @@ type inbox struct {
 	blocked  map[key]map[uint64]struct{} // Who waits for each entry.
 	learning *[]key                      // Collects the downloads that an update calls for.
 
-	wanted  map[key]bool  // Queued (false) or running (true).
-	stalled map[key]error // Failed, and tried again now and then.
+	wanted  map[key]*transfer // Nil while it is queued.
+	stalled map[key]error     // Failed, and tried again now and then.
 	// Large files have lanes of their own, so that they never hold up small ones.
 	small, large lane
 	donors       []*content.Version // Replaced content that a download may still want.
@@ -37,7 +37,7 @@ type lane struct {
 func newInbox() inbox {
 	return inbox{
 		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{},
-		wanted: map[key]bool{}, stalled: map[key]error{}, small: lane{limit: 32}, large: lane{limit: 3},
+		wanted: map[key]*transfer{}, stalled: map[key]error{}, small: lane{limit: 32}, large: lane{limit: 3},
 	}
 }
 
@@ -46,7 +46,7 @@ func (c *Core) want(k key, wanted *wire.Content) {
 	if _, already := c.wanted[k]; already {
 		return
 	}
-	c.wanted[k] = false
+	c.wanted[k] = nil
 	if c.learning != nil {
 		*c.learning = append(*c.learning, k)
 		return
@@ -193,7 +193,7 @@ func (c *Core) beginTransfer(k key, inline map[wire.Hash]*wire.Block) *transfer 
 		c.announceChange()
 		return nil
 	}
-	c.wanted[k], t.name = true, c.nameOf(e)
+	c.wanted[k], t.name = t, c.nameOf(e)
 	if t.revision != nil || e.Saved.Partial {
 		t.donors = append(t.donors, c.findDonors(e, t.want, t.have)...)
 	}
@@ -224,7 +224,7 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	e := c.get(k)
 	c.announceChange()
 	if errors.Is(err, errNoFetch) {
-		c.wanted[k] = false
+		c.wanted[k] = nil
 		c.schedule(k, t.want)
 		return
 	}

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -252,5 +253,26 @@ func TestFullDiskRecoversOnceFilesAreDeleted(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, tree{"doc": "newer", "d": "/"}, requireSame(a, b))
 		require.Empty(t, a.Status().Problems)
+	})
+}
+
+func TestReadingAFileRestoresItsPlainCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("removed", "1")
+		a.write("replaced", "2")
+		time.Sleep(time.Minute)
+		require.NoError(t, a.fs.Remove("files/shared/removed"))
+		require.NoError(t, a.fs.Remove("files/shared/replaced"))
+		file, err := a.fs.OpenFile("files/shared/replaced", os.O_WRONLY|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("X"), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+
+		require.Equal(t, tree{"removed": "1", "replaced": "2"}, a.tree())
+		requireSame(a)
+		require.Equal(t, 2, a.Status().Repaired)
+		require.Equal(t, []string{"X"}, a.quarantined())
+		require.Len(t, s.story(), 2)
 	})
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/device/content"
@@ -24,6 +25,7 @@ func withoutFetch(ctx context.Context) context.Context {
 // sources is what a download knows about where its blocks can be had.
 type sources struct {
 	want, have *wire.Content
+	fetched    atomic.Int64       // Bytes so far, for progress.
 	base       *content.Version   // The entry's own bytes. May be nil.
 	donors     []*content.Version // Other files here that hold some of its blocks.
 	stage      *content.Stage     // Blocks fetched ahead of the revision. May be nil.
@@ -59,6 +61,7 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 		return nil, errNoFetch
 	}
 	if downloading {
+		defer s.fetched.Add(int64(size))
 		request.Base = s.likelyBase(hash)
 	}
 	block, err := c.cfg.Remote.Block(ctx, request)

@@ -29,7 +29,6 @@ type folder struct {
 
 	queue      []*op
 	committing bool
-	audited    bool // files/ is about to be compared although nothing here changed it.
 }
 
 type folders struct {

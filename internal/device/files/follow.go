@@ -167,7 +167,7 @@ func (c *Core) retireContent(e *file) {
 		}
 	}
 	e.OnlyCopy = false
-	c.retireNode(e, false)
+	c.retireNode(e)
 }
 
 // makeWay reports whether an entry can take a place. If not, it is tried again when that may have changed.
@@ -277,7 +277,7 @@ func (c *Core) absorb(survivor, e *file) {
 	if survivor.Place == nil && c.byEntry[survivor.key] == nil {
 		c.rebind(e, survivor) // Programs that are working in it notice nothing.
 	} else {
-		c.retireNode(e, false)
+		c.retireNode(e)
 	}
 	c.inherit(survivor, e)
 }

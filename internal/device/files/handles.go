@@ -106,6 +106,7 @@ func (c *Core) openBytes(n *node) (err error) {
 	if e := c.entryOf(n); n.version == nil && n.work == nil && e != nil {
 		n.version, err = c.openSaved(e)
 		c.noteUse(e)
+		c.noteOpened(e)
 	}
 	return asErrno(err)
 }

@@ -40,7 +40,9 @@ type mirror struct {
 	marked map[spot]bool // True to check all that is beneath it too.
 	// shownAt is where files/ still has the directories that have since moved.
 	shownAt     map[key]*wire.Place
-	failedMarks map[spot]bool // Tried again now and then.
+	failedMarks map[spot]bool  // Tried again now and then.
+	glances     map[key]uint64 // The bodies of files that were just opened.
+	audits      map[spot]bool  // Marked because they look wrong, not because they changed.
 	mirrorError error
 
 	// These are guarded by roundMu.
@@ -49,7 +51,7 @@ type mirror struct {
 }
 
 func newMirror() mirror {
-	return mirror{marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
+	return mirror{glances: map[key]uint64{}, audits: map[spot]bool{}, marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
 }
 
 // image is what files/ should hold at a spot. The zero value is nothing.
@@ -96,7 +98,7 @@ func (c *Core) markPlace(f *folder, place *wire.Place) {
 // markDeep has the next round compare all of a folder with files/.
 func (c *Core) markDeep(f *folder) {
 	c.mark(spot{folder: f}, true)
-	f.audited = true
+	c.audits[spot{folder: f}] = true
 }
 
 func (c *Core) mark(s spot, deep bool) {
@@ -152,10 +154,10 @@ type chore struct {
 }
 
 func (c *Core) choreAt(s spot, deep bool) chore {
-	job := chore{spot: s, path: c.shownPath(s), deep: deep}
+	job := chore{spot: s, path: c.shownPath(s), deep: deep, audit: c.audits[s]}
+	delete(c.audits, s)
 	if s.directory == 0 {
 		job.want = image{kind: wire.Kind_DIRECTORY, id: wire.RootDirectory}
-		job.audit, s.folder.audited = s.folder.audited, false
 	} else if e := c.at(s.folder, s.place()); e != nil {
 		job.want = imageOf(e.id, e.Entry)
 	}

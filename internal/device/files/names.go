@@ -336,6 +336,7 @@ func (c *Core) unlink(e *file) {
 		e.Saved, e.Unsent = nil, nil
 	}
 	e.Place, e.Journal = nil, entry.Journal_NO_JOURNAL
+	delete(c.due, e.key) // Each step of a save gets the whole time to be followed by the next.
 	c.save(e)
 }
 

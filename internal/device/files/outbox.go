@@ -26,6 +26,7 @@ type op struct {
 	outcome  *wire.Outcome
 	failures int
 	uploaded bool
+	read     atomic.Int64 // Bytes handed to uploads, for progress.
 }
 
 type opState int

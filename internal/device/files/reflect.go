@@ -98,7 +98,7 @@ func (c *Core) rescueBody(job chore, body string) error {
 func (c *Core) noteRelinked(job chore) {
 	if job.audit {
 		c.locked(func() {
-			if _, changing := c.marked[job.spot]; !changing && c.index.Get(job.key()) == nil {
+			if _, changing := c.marked[job.spot]; !changing {
 				c.repaired++
 			}
 		})

@@ -105,6 +105,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 			heir = c.reclaim(e.folder, place, e.Kind)
 		}
 	}
+	delete(c.due, e.key)
 	if e.Saved != nil && !e.isDir() {
 		e.Saved.CtimeNs = c.now()
 	}

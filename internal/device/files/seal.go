@@ -150,21 +150,24 @@ func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, kn
 func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 	entries := c.entriesOf(n)
 	aside := &entry.Aside{Path: c.path(entries[0]), Reason: fmt.Sprintf("%s: %s", judged, reason)}
+	if judged == verdict.Held {
+		aside.Reason = "discarded: it was held because " + reason
+	} else {
+		c.noteIncident(aside.Path, judged)
+	}
 	if n.database {
 		c.setJournalsAside(entries[0], aside.Reason)
-	}
-	if judged != verdict.Held {
-		c.noteIncident(aside.Path, judged)
 	}
 	draft := c.endWork(n)
 	// Those who still have it open get the last save, or an error if there is none.
 	if len(n.handles) > 0 && entries[0].Saved != nil {
 		_ = c.openBytes(n)
 	}
+	link, inode := entries[0].Link, c.newID()
 	for _, e := range entries {
 		c.invalidate(e.folder, e.Place)
-		c.retireNode(e, true)
-		if e.Saved == nil {
+		c.retireNode(e)
+		if e.Link, e.Inode = link, inode; e.Saved == nil {
 			c.withdraw(e)
 		}
 	}
@@ -182,14 +185,9 @@ func (c *Core) withdraw(e *file) {
 }
 
 // retireNode has the kernel get a new node for an entry, since it caches pages by node.
-// With keepLinks, the entry stays a hard link to its siblings, which get the same treatment.
-func (c *Core) retireNode(e *file, keepLinks bool) {
-	link, inode := e.Link, e.inode()
+func (c *Core) retireNode(e *file) {
 	if n := c.disown(e); n != nil {
 		n.orphan.place, n.orphan.parent, n.orphan.entry = e.Place, e.Agreed.GetParent(), e.id
-	}
-	if keepLinks {
-		e.Link, e.Inode = link, inode
 	}
 	c.save(e)
 }
@@ -269,7 +267,7 @@ func (c *Core) discard(n *node) error {
 	case n.work == nil || n.work.Held == "" || n.orphan != nil:
 		return errNotHeld
 	}
-	c.setAside(n, verdict.Held, "discarded; "+n.work.Held)
+	c.setAside(n, verdict.Held, n.work.Held)
 	c.letGo(n)
 	return nil
 }

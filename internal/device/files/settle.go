@@ -14,8 +14,12 @@ import (
 
 const (
 	// settleDelay gathers changes, so that they share their fsyncs and none is on a save's path.
-	settleDelay = 50 * time.Millisecond
-	tidyDelay   = 2 * time.Second
+	// It grows while saves keep coming, since each round's fsyncs slow them down.
+	settleDelay    = 50 * time.Millisecond
+	maxSettleDelay = 800 * time.Millisecond
+	// Tidying syncs the whole disk, so it waits for a lull, within limits.
+	tidyDelay    = 2 * time.Second
+	maxTidyDelay = 10 * time.Second
 )
 
 // tracked is a version that the content store's journal still holds.
@@ -106,17 +110,24 @@ func (c *Core) openSaved(e *file) (*content.Version, error) {
 
 func (c *Core) settleLoop() {
 	var tidy <-chan time.Time
-	for {
+	var tidyBy time.Time
+	for delay := settleDelay; ; {
 		tidying := false
 		select {
 		case <-c.unsettled:
-			if !c.pause(settleDelay) {
+			if !c.pause(delay) {
 				return
 			}
+			tidying = tidy != nil && time.Now().After(tidyBy)
 		case <-tidy:
-			tidy, tidying = nil, true
+			tidying = true
 		case <-c.ctx.Done():
 			return
+		}
+		var busy bool
+		c.locked(func() { busy = len(c.unapplied) > 0 })
+		if delay = min(2*delay, maxSettleDelay); !busy {
+			delay = settleDelay
 		}
 		err := c.settle(tidying)
 		if err != nil {
@@ -124,7 +135,12 @@ func (c *Core) settleLoop() {
 			c.pause(time.Second)
 			c.unsettled.raise()
 		}
-		if tidy == nil && (!tidying || err != nil) {
+		switch {
+		case tidying && err == nil:
+			tidy = nil
+		case tidy == nil || tidying:
+			tidy, tidyBy = time.After(tidyDelay), time.Now().Add(maxTidyDelay)
+		case busy:
 			tidy = time.After(tidyDelay)
 		}
 	}
@@ -144,6 +160,7 @@ func (c *Core) pause(d time.Duration) bool {
 func (c *Core) settle(tidying bool) error {
 	c.roundMu.Lock()
 	defer c.roundMu.Unlock()
+	c.glance()
 	err := c.applyVersions()
 	var garbage []uint64
 	// What is garbage now has lost its links by the end of step 3.

@@ -57,6 +57,13 @@ func (s *Status) report(path, format string, args ...any) {
 	s.Problems = append(s.Problems, Problem{path, fmt.Sprintf(format, args...)})
 }
 
+func bytesIn(content *wire.Content, blocks []uint32) (total int64) {
+	for _, block := range blocks {
+		total += int64(content.BlockLength(int(block)))
+	}
+	return total
+}
+
 func (c *Core) reportFolder(s *Status, f *folder) {
 	unsent := 0
 	for _, o := range f.queue {
@@ -64,7 +71,7 @@ func (c *Core) reportFolder(s *Status, f *folder) {
 			unsent++
 		}
 		if o.state == opReady || o.state == opNeedsUpload || o.state == opUploading {
-			s.UploadBytes += min(int64(o.Op.Content.GetSize()), int64(len(o.Blocks))*wire.BlockSize)
+			s.UploadBytes += max(0, bytesIn(o.Op.Content, o.Blocks)-o.read.Load())
 		}
 	}
 	s.Pending += unsent
@@ -121,7 +128,9 @@ func (c *Core) reportDownloads(s *Status) {
 			break
 		}
 		e := c.get(k)
-		if _, wanted := c.wanted[k]; e != nil && wanted {
+		if t, wanted := c.wanted[k]; t != nil {
+			s.DownloadBytes += max(0, bytesIn(t.want, changedBlocks(t.have, t.want))-t.fetched.Load())
+		} else if e != nil && wanted {
 			s.DownloadBytes += int64(e.Remote.GetContent().GetSize())
 		} else if e != nil && e.Alive() && (behind.held || behind.byName && c.excused(k)) {
 			s.report(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")

@@ -31,7 +31,6 @@ func (c *Core) relist(e *file) {
 		}
 		c.index.Put(nameKey(e.folder, e.Place, e.id), present)
 	}
-	delete(c.due, e.key)
 }
 
 // oddName says why other systems would have trouble with an entry's name, or returns "".

@@ -1,0 +1,62 @@
+package files
+
+import (
+	"path"
+
+	"vouch/internal/device/content"
+)
+
+// maxGlances is how many opened files wait to have their links checked. The scrub finds the rest.
+const maxGlances = 256
+
+// noteOpened has the next round check that files/ still links to what an application
+// is reading. Reads do not go through that link, so they would never notice.
+func (c *Core) noteOpened(e *file) {
+	if saved := e.Saved; len(c.glances) < maxGlances && !saved.GetPartial() && saved.GetVersion() == 0 && !e.folder.Rebuilding {
+		c.glances[e.key] = saved.GetBody()
+		c.unsettled.raise()
+	}
+}
+
+// glance looks cheaply for links and folders that were removed or replaced behind the mount.
+func (c *Core) glance() {
+	var bodies map[key]uint64
+	tops := map[*folder]string{}
+	c.locked(func() {
+		if len(c.glances) > 0 {
+			bodies, c.glances = c.glances, map[key]uint64{}
+		}
+		for _, f := range c.all {
+			if top := (spot{folder: f}); !f.Rebuilding && !c.failedMarks[top] && !c.marked[top] {
+				tops[f] = path.Join(filesDir, f.Name)
+			}
+		}
+	})
+	for f, top := range tops {
+		if _, err := c.cfg.Disk.Lstat(top); isAbsence(err) {
+			c.locked(func() {
+				c.notify(f.Name, "its plain copy under files/ went missing, and is being put back. Nothing was deleted anywhere else")
+				c.markDeep(f)
+			})
+		}
+	}
+	for k, body := range bodies {
+		info, err := c.cfg.Disk.Lstat(content.Path(content.ID(body)))
+		if err != nil {
+			continue // Reading it has noticed that.
+		}
+		if _, links := statOf(info); links < 2 {
+			c.locked(func() { c.relink(c.get(k), body) })
+		}
+	}
+}
+
+func (c *Core) relink(e *file, body uint64) {
+	if !e.exists() || e.Saved.GetBody() != body || e.Saved.Partial {
+		return
+	}
+	if s := spotOf(e.folder, e.Place); c.index.Get(s.key()) == nil && len(c.shownAt) == 0 && c.mirrorError == nil {
+		c.audits[s] = true
+		c.mark(s, false)
+	}
+}
