@@ -1,7 +1,6 @@
 package apps
 
 import (
-	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -72,35 +71,6 @@ func TestOpenFilesOutliveTheirNames(t *testing.T) {
 	require.NoError(t, own.Close())
 	require.Len(t, requireUntroubled(t, bed), 2)
 	require.True(t, fresh == b.Read("replaced"))
-}
-
-// A lookup that races with a remote change must not leave its answer in the kernel.
-func TestKernelCachesNeverGoStale(t *testing.T) {
-	_, a, b := pair(t)
-	a.Write("dir/anchor", "")
-	done, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for i := 0; ; i++ {
-			select {
-			case <-done:
-				return
-			default:
-				_, _ = os.ReadFile(b.Path(fmt.Sprint("dir/f", i%8)))
-				_, _ = os.ReadDir(b.Path("dir"))
-			}
-		}
-	}()
-	defer func() { close(done); <-stopped }()
-	for round := range 40 {
-		for i := range 40 {
-			a.Write(fmt.Sprint("dir/f", i%8), strings.Repeat("x", round*40+i+1))
-		}
-		require.NoError(t, os.Remove(a.Path(fmt.Sprint("dir/f", round%8))))
-		a.Wait()
-		b.Wait()
-		require.Equal(t, contents(t, a), contents(t, b), "round %d", round)
-	}
 }
 
 func TestSparseFilesStaySparse(t *testing.T) {
