@@ -64,17 +64,16 @@ func (c *Core) take(e *file, step plan.Step) bool {
 			c.block(e, child.id, false)
 			return false
 		}
+		c.noteDeparture(e)
 		c.retireContent(e)
 		c.withdraw(e)
 	case plan.Move:
 		if !c.makeWay(e, e.Remote.Place) {
 			return false
 		}
-		if winner := c.get(key{e.folder, e.Remote.ConflictOf}); winner != nil && winner.Kind == wire.Kind_FILE && e.Kind == wire.Kind_FILE && winner.Remote.GetPlace().EqualVT(e.Place) {
-			// Its writer will find the winner under the name that it used.
-			c.outdateViews(e.key, winner.key, e.Agreed.Parent)
-		}
+		c.noteDeparture(e)
 		c.relocate(e, e.Remote.Place)
+		c.noteArrival(e)
 	case plan.Replace:
 		return c.replace(e)
 	case plan.Agree:
@@ -136,9 +135,10 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 		if !c.makeWay(e, e.Remote.Place) {
 			return false
 		}
-		if e.Place = e.Remote.Place; e.Remote.Parent != nil {
+		if e.Place = e.Remote.Place; e.Remote.Parent != nil || e.Remote.Device == c.cfg.Device {
 			e.Inode = c.newID() // Its first inode may live on here under another name.
 		}
+		c.noteArrival(e)
 	} else {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		c.linger(e)
@@ -160,7 +160,7 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 // retireContent runs before sync replaces or removes what an entry shows.
 func (c *Core) retireContent(e *file) {
 	if e.Kind == wire.Kind_FILE && e.Saved != nil {
-		c.outdateViews(e.key, e.key, e.Agreed.GetParent())
+		c.outdateViews(e.key, e.Agreed.GetParent())
 		c.keepAsDonor(e)
 		if e.OnlyCopy && !e.Saved.Partial {
 			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: "lost: the servers went back to an earlier state that lacks this revision"})

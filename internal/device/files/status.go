@@ -36,6 +36,9 @@ func (c *Core) Status() Status {
 			s.report("", "%s: %v. Check the disk and its free space; Vouch keeps trying", what, err)
 		}
 	}
+	if c.inDoubt() && len(c.all) == 0 {
+		s.report("", "the index was lost. The folders come back once the servers can be reached; until then their files are under %s", c.cfg.Disk.Path(filesDir))
+	}
 	for _, f := range c.all {
 		c.reportFolder(s, f)
 	}

@@ -458,3 +458,42 @@ func TestRenamedConflictCopyKeepsItsInode(t *testing.T) {
 		require.Equal(t, before.Inode, after.Inode)
 	})
 }
+
+func TestStaleEditorNeverOverwritesANewFileOfTheSameName(t *testing.T) {
+	for name, leave := range map[string]func(m *member){
+		"deleted": func(m *member) { m.remove("doc") },
+		"renamed": func(m *member) { m.rename("doc", "archived") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				editor := a.as(newProcess())
+				editor.write("doc", "5")
+				settle(a, b)
+				leave(b)
+				settle(b, a)
+				b.write("doc", "theirs")
+				settle(b, a)
+				editor.replace("doc", "mine")
+				shown := requireSame(a, b)
+				require.Equal(t, []string{"mine", "theirs"}, contents(shown))
+				require.Equal(t, "theirs", shown["doc"])
+			})
+		})
+	}
+}
+
+func TestLoserOfANameGoesOnSavingItsOwnCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		editor := a.as(newProcess())
+		editor.write("doc", "mine")
+		b.write("doc", "theirs")
+		b.wait()
+		a.connect()
+		settle(a, b)
+		editor.write("doc", "mine again")
+		require.Equal(t, []string{"mine again", "theirs"}, contents(requireSame(a, b)))
+	})
+}

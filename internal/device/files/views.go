@@ -29,6 +29,7 @@ type views struct {
 	viewClock uint64 // Counts remote replacements, from one.
 	switches  []contentSwitch
 	promised  map[key]promisedView
+	departed  *simplelru.LRU[spot, departure]
 	births    *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
 
@@ -50,6 +51,12 @@ type reread struct {
 	content *wire.Content
 }
 
+// departure is what each viewer's next save of a name should follow, now that its file has left.
+type departure struct {
+	entry   uint64
+	parents map[*viewer][]byte
+}
+
 // birth is when, by the views' clock, and by whom a file was created here.
 type birth struct {
 	clock  uint64
@@ -65,7 +72,8 @@ type contentSwitch struct {
 
 func newViews() views {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
-	return views{viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
+	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
+	return views{departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
 }
 
 // noteView records that a process has read or saved what an entry shows.
@@ -170,19 +178,45 @@ func (c *Core) liveViewer(p Process) *viewer {
 	return v
 }
 
-// outdateViews says that those who saw the entry seen, as it stood after the
-// revision from, will find somebody else's content at the entry now.
-func (c *Core) outdateViews(seen, now key, from []byte) {
+// outdateViews says that an entry, which stood on the revision from, now shows somebody else's content.
+func (c *Core) outdateViews(k key, from []byte) {
 	for p, v := range c.viewers {
-		if parent, ok := v.files[seen]; ok && parent == nil && c.liveViewer(p) != nil {
-			v.files[now] = from
+		if parent, ok := v.files[k]; ok && parent == nil && c.liveViewer(p) != nil {
+			v.files[k] = from
 		}
 	}
 	if len(c.switches) == maxSwitches {
 		c.switches = slices.Delete(c.switches, 0, maxSwitches/2)
 	}
-	c.switches = append(c.switches, contentSwitch{now, c.viewClock, from})
+	c.switches = append(c.switches, contentSwitch{k, c.viewClock, from})
 	c.viewClock++
+}
+
+// noteDeparture runs before sync takes a file from its name. Those who have it in
+// an editor will still save under that name, which another file may have by then.
+func (c *Core) noteDeparture(e *file) {
+	parents := map[*viewer][]byte{}
+	for _, v := range c.viewers {
+		if parent, ok := v.files[e.key]; ok && parent != nil {
+			parents[v] = parent
+		} else if ok {
+			parents[v] = e.Agreed.GetParent()
+		}
+	}
+	if len(parents) > 0 {
+		c.departed.Add(spotOf(e.folder, e.Place), departure{e.id, parents})
+	}
+}
+
+// noteArrival runs once sync has given a file a name.
+func (c *Core) noteArrival(e *file) {
+	s := spotOf(e.folder, e.Place)
+	if gone, ok := c.departed.Peek(s); ok && e.Kind == wire.Kind_FILE && gone.entry != e.id {
+		for v, parent := range gone.parents {
+			v.files[e.key] = parent
+		}
+	}
+	c.departed.Remove(s)
 }
 
 // parentFor returns the parent of a save by op, or nil if its writer started from
