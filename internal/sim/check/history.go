@@ -71,10 +71,11 @@ type Save struct {
 	Device  int32
 	Kind    workload.Kind
 	Name    string // Where the result is.
+	From    string // The name that a rename freed.
 	Size    int64
 	Base    Digest // What the application had read from the file, if anything.
 	Content Digest
-	Mtime   int64 // What a touch set.
+	Mtime   int64 // What a touch, or a save with no bytes, set.
 	Race    int32
 
 	Due, Started Time

@@ -19,9 +19,15 @@ func (s *Save) light() bool { return s.Op != wire.ID{} }
 // empty is the digest of a file with no bytes.
 var empty = DigestOf(nil)
 
-// settles reports whether a save is of an empty file on a full device. That
-// looks like the first step of a longer save, so the next one may replace it unsent.
-func (s *Save) settles() bool { return !s.light() && s.Content == empty }
+// supersededEmpty reports whether a save left a file empty on a full device, which
+// then saved that name again, moved it or deleted it before it was sent. An
+// empty file looks like the first step of a longer save, so it waits a moment.
+func (q *inquiry) supersededEmpty(i int) bool {
+	save := &q.folder.Saves[i]
+	return !save.light() && save.Content == empty && slices.ContainsFunc(q.folder.Saves[i+1:], func(next Save) bool {
+		return next.Device == save.Device && (next.Name == save.Name || next.From == save.Name)
+	})
+}
 
 // trace is what a save leaves in the log, by which a full device's is found.
 type trace struct {
@@ -49,13 +55,13 @@ func (e *entry) traces() []trace {
 // traces gives the exact trace, then the one that is left if the file was
 // moved meanwhile, or the save became a conflict copy.
 func (s *Save) traces() [2]trace {
-	switch s.Kind {
-	case workload.Delete:
+	switch {
+	case s.Kind == workload.Delete:
 		return [2]trace{{device: s.Device, deleted: true, name: s.Name}, {device: s.Device, deleted: true}}
-	case workload.Touch:
+	case s.Mtime != 0:
 		return [2]trace{{device: s.Device, mtime: s.Mtime}, {device: s.Device, mtime: s.Mtime}}
-	case workload.Rename: // If the new name is replaced at once, only the old one's deletion is left.
-		return [2]trace{{device: s.Device, name: s.Name}, {device: s.Device, deleted: true}}
+	case s.Kind == workload.Rename:
+		return [2]trace{{device: s.Device, name: s.Name}, {device: s.Device, name: s.Name}}
 	default:
 		return [2]trace{{device: s.Device, name: s.Name, content: s.Content}, {device: s.Device, content: s.Content}}
 	}
@@ -122,7 +128,7 @@ func (q *inquiry) account(i int) {
 		q.fail(SavedMeansSaved, "device %d was told that its %s of %s is revision %d, but the log does not have it", save.Device, save.Kind, save.Name, save.Seq)
 	case save.light() && save.Told == 0:
 		q.fail(RealWork, "device %d's %s of %s was never acknowledged", save.Device, save.Kind, save.Name)
-	case save.Result != wire.Outcome_REFUSED && (!save.Kind.Writes() || save.settles() || q.alreadyHeld(save)):
+	case save.Result != wire.Outcome_REFUSED && (!save.Kind.Writes() || q.supersededEmpty(i) || q.alreadyHeld(save)):
 		q.landed[i] = unneeded
 		q.Dropped++
 	case q.destroyedBeforeUpload(save):
@@ -145,7 +151,7 @@ func (q *inquiry) alreadyHeld(save *Save) bool {
 // the remains: the one copy of a save rotted, or the record of it is gone.
 func (q *inquiry) destroyedBeforeUpload(save *Save) bool {
 	forgotten := slices.ContainsFunc(q.outages[save.Device], func(o Outage) bool { return o.ForgotIndex >= save.Finished })
-	return q.kept[Kept{save.Device, save.Content, true}] || forgotten && q.kept[Kept{save.Device, save.Content, false}]
+	return q.kept[Kept{save.Device, save.Content, true}] || forgotten && (save.Content == empty || q.kept[Kept{save.Device, save.Content, false}])
 }
 
 // checkContent checks promise 3, and that stored content can still be read.

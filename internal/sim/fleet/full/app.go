@@ -173,7 +173,9 @@ func (a *app) perform(save workload.Save, record *check.Save) (err error) {
 		}
 	}
 	record.Base = a.base
-	generate := func(f *openFile) error { return f.generate(save.Content, record) }
+	generate := func(f *openFile) error {
+		return errors.Join(f.generate(save.Content, record), f.markIfEmpty(save, record))
+	}
 	const anew = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	switch save.Kind {
 	case workload.Create:
@@ -192,25 +194,31 @@ func (a *app) perform(save workload.Save, record *check.Save) (err error) {
 			return a.with(save.NewName, anew, func(f *openFile) (err error) {
 				record.Size = source.attr.Size
 				record.Content, err = scan(source, source.attr.Size, f.write)
-				return err
+				return errors.Join(err, f.markIfEmpty(save, record))
 			})
 		})
 		record.Base = record.Content // So that the checker asks where it came from.
 	case workload.Rename:
+		record.From = save.Name
 		err = a.core.Rename(a.process, a.folder, save.Name, a.folder, save.NewName, files.NoReplace)
 	case workload.Delete:
 		err = a.core.Unlink(a.folder, save.Name)
 	case workload.Touch:
-		record.Mtime = save.Mtime().UnixNano()
-		err = a.with(save.Name, os.O_WRONLY, func(f *openFile) error {
-			_, err := a.core.SetAttr(a.ctx, a.process, f.attr.Node, files.Change{Mtime: new(save.Mtime())})
-			return err
-		})
+		err = a.with(save.Name, os.O_WRONLY, func(f *openFile) error { return f.markIfEmpty(save, record) })
 	}
 	if err != nil {
 		return err
 	}
 	return a.core.SyncDir(a.folder)
+}
+
+// markIfEmpty sets a time that tells a save with no bytes from every other.
+func (f *openFile) markIfEmpty(save workload.Save, record *check.Save) (err error) {
+	if record.Size == 0 {
+		record.Mtime = save.Mtime().UnixNano()
+		_, err = f.core.SetAttr(f.ctx, f.process, f.attr.Node, files.Change{Mtime: new(save.Mtime())})
+	}
+	return err
 }
 
 func (f *openFile) generate(recipe workload.Content, record *check.Save) error {
