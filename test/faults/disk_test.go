@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -33,6 +34,7 @@ func mountBadDisk(t *testing.T, dir string) (disk *badDisk, unmount func()) {
 	disk = &badDisk{RawFileSystem: gofs.NewNodeFS(root, &gofs.Options{})}
 	server, err := fuse.NewServer(disk, dir, &fuse.MountOptions{DirectMount: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH})
 	require.NoError(t, err)
+	keepFromChildren(t, "/dev/fuse")
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
 	return disk, func() {
@@ -42,13 +44,26 @@ func mountBadDisk(t *testing.T, dir string) (disk *badDisk, unmount func()) {
 	}
 }
 
+// keepFromChildren stops servers from inheriting a descriptor. One that held
+// its own disk's would hang for good if the test died.
+func keepFromChildren(t *testing.T, path string) {
+	open, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	for _, entry := range open {
+		if target, _ := os.Readlink("/proc/self/fd/" + entry.Name()); target == path {
+			fd, _ := strconv.Atoi(entry.Name())
+			syscall.CloseOnExec(fd)
+		}
+	}
+}
+
 const noSpace = fuse.Status(syscall.ENOSPC)
 
-func (d *badDisk) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (d *badDisk) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	if d.full.Load() {
 		return 0, noSpace
 	}
-	return d.RawFileSystem.Write(cancel, in, data)
+	return d.RawFileSystem.Writev(cancel, in, data)
 }
 
 func (d *badDisk) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

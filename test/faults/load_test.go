@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sort"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,7 +57,12 @@ func (s *stream) content(version int) []byte {
 
 func (s *stream) save() error {
 	version, _ := s.progress()
-	if err := os.WriteFile(s.path(s.writer), s.content(version), 0o644); err != nil {
+	// A command forked just now would hold the file open, and so keep this save
+	// unfinished until the next had joined it.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(s.path(s.writer), s.content(version), 0o644)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()
