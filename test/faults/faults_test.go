@@ -49,6 +49,8 @@ func TestAnyServerCanBeKilledOrPaused(t *testing.T) {
 		l.survives("%s killed", name)
 		l.revive(name)
 		l.survives("%s back", name)
+	}
+	for _, name := range everyRole { // Not straight after its death, when no device would be using a gateway.
 		l.Signal(name, syscall.SIGSTOP)
 		l.survives("%s paused", name)
 		l.Signal(name, syscall.SIGCONT)
