@@ -1,0 +1,35 @@
+# Checking full devices from outside
+
+## The problem
+
+The checker must share no logic with the client, yet judge thousands of full devices that draw their own op ids, and 2.4 million commits within a minute or so.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Record each op and outcome inside the client, and model parents and ids | Not built. It would trust the client's own idea of the parent, which is the thing most likely to be wrong |
+| Model a file as a compare-and-swap register of *content*: the application read X and wrote Y, and wins exactly if the file still held X | Chosen. It needs only what an application knows, and light and full devices share it |
+| Check on each machine, shuffling histories by folder | Not built. One machine checks a synthetic history of peak's size in 3.9 s on 32 shared cores, so all records go to the first load machine |
+
+Every save has unique content, so a good history gives Porcupine one order of winners and it never backtracks. A full device's save is tied to its revision by device, name and content digest.
+
+## What it found
+
+- Thinking the model through exposed a hole in the protocol before there was code: a queued move lands on top of someone else's write, and the write queued behind it then looks current. The shard now gives such a move a derived id.
+- A silent overwrite, about once in 10,000 saves on hot files: an application read a file just as a newer revision replaced it, and was taken to have seen the newer one.
+- A false conflict, after a device's offline saves had followed a conflict copy through a rename.
+- A rename followed at once by a replace was sent as a creation and a deletion, which cut the file's history.
+
+## Where the checker was wrong
+
+Each change was reviewed by the author of the client's core.
+
+- It called a write to a deleted file an overwrite if its base was old. Nothing alive is replaced, and an edit beats a delete, so that is allowed.
+- It required every empty save to be published. An empty file waits briefly, as the first step of a longer save. The first fix excused all empty saves, and review rejected it: now only one that the same device superseded is excused. Empty saves also share one digest and were matched to each other's revisions, so the application now gives each a unique modification time.
+- A fix that let any deletion stand for a rename was also rejected in review. The client was changed instead.
+- It dated an index rollback by the plan, while the device died a few milliseconds later.
+
+## The fault disk
+
+It writes through to the wrapped file system and keeps an undo log, so a power cut is a matter of taking changes back. Keeping writes in memory until a sync would have been simpler, but then real files would not show what a program had written, and tests damage those files from outside. Removed files wait in a hidden directory. That inflated link counts, by which the client tells files apart, so the disk subtracts them.
