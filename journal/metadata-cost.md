@@ -51,3 +51,24 @@ alone would overflow 256 MiB; that is an estimate.
 **Not tried.** Writing block references blind, one key for each block and file, would save a lookup for each
 new block and turn every presence check into a scan. Sending followers the leader's writes instead of the ops
 would save them all their lookups, but the leader would have to decide commits on top of uncommitted ones.
+
+## As history grows
+
+`docs/sizing.md` has the table, taken before scouting was added. The goal was flat figures to 100 million
+revisions, and it is **not shown**. Loading ran at 38,000 revisions a second on a shared machine and was stopped
+at 55 million. There the server, confined to six cores at a load average over 100, got 1.5 cores and fell
+behind, so its latency says little. CPU for each commit had risen by half since 1 million, and resident memory
+to 2.9 GiB, well past the 1 GiB cache. The cause of that memory was not found. It was read straight after the
+bulk load, in a build with cgo, where Pebble allocates through the C library; the product is built without.
+
+`go run ./test/metabench features`, once, on the same shared machine with `GOMAXPROCS=6`:
+
+| In a folder of 1,000,000 files | Time |
+|---|---|
+| Create them, 768 to a commit, one commit at a time | 74 s |
+| Snapshot, with a save between pages | 13.8 s |
+| History of one file; of a directory of 100; of everything | 3 ms; 1.5 s; 3.8 s |
+| Plan a rewind of one file's saves; of everything | 3 ms; 17.5 s |
+| Add 120,000 devices, 24,000 folders and 360,000 memberships; list the devices | 5.5 s; 0.2 s |
+
+A snapshot is one random lookup for each file. A directory's history reads the folder's whole retained log.
