@@ -126,7 +126,7 @@ func readImage(file disk.File) (*image, error) {
 		if !ok {
 			return nil, nil
 		}
-		im.table.pages = append(im.table.pages, newPage(pairs, 0))
+		im.table.appendPage(pairs)
 	}
 	im.tableBytes = r.offset
 	for {

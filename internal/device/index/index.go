@@ -153,10 +153,7 @@ func inodeOf(info fs.FileInfo) uint64 {
 }
 
 // Get returns key's value, or nil. It is valid until the next Put or Delete.
-func (x *Index) Get(key []byte) []byte {
-	value, _ := x.table.get(key)
-	return value
-}
+func (x *Index) Get(key []byte) []byte { return x.table.get(key) }
 
 // From yields, in order, the pairs whose keys have prefix and are not below
 // start. Nothing may be put or deleted meanwhile.

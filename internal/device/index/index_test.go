@@ -47,7 +47,7 @@ func (r *rig) open() (condition index.Condition) {
 func (r *rig) change() {
 	r.guard.Lock()
 	for range 1 + r.random.IntN(20) {
-		key := fmt.Sprint(r.random.IntN(2000))
+		key := fmt.Sprint(r.random.IntN(5000))
 		size := []int{0, 10, 100, 200, 9000}[r.random.IntN(41)/10]
 		value := strings.Repeat(string(rune('a'+r.random.IntN(26))), size)
 		if r.model[key] = value; size == 0 {

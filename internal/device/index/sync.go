@@ -91,7 +91,7 @@ func (x *Index) sync() error {
 	x.writeMu.Lock()
 	frames, flushed := x.takeUnsynced()
 	main := x.main
-	usable := x.intact(main) && x.intact(x.spare) && main.size-main.tableBytes <= max(minLogBytes, main.tableBytes/2)
+	usable := x.intact(main) && x.intact(x.spare) && main.size-main.tableBytes <= max(minLogBytes, main.tableBytes/4)
 	x.writeMu.Unlock()
 	// After a failed fsync the pages may be gone although they read back, so
 	// only a new file will do.

@@ -8,19 +8,19 @@ import (
 	"sort"
 )
 
-// A page splits at either limit. They trade the scan within a page against the
-// cost of shifting the list of pages.
+// Where pages and chapters split. An insertion scans one page, and shifts one chapter.
 const (
-	pageBytes = 4096
-	pagePairs = 48
+	pageBytes    = 2048
+	pagePairs    = 48
+	chapterPages = 256
 )
 
 // table is an ordered map packed into pages of pairs. It has one pointer for
-// some thirty pairs, so it costs little more than its bytes and the collector
+// a dozen or more pairs, so it costs little more than its bytes and the collector
 // hardly sees it.
 type table struct {
-	pages []page // In key order; none is empty.
-	epoch uint32
+	chapters [][]page // In key order; no chapter or page is empty.
+	epoch    uint32
 }
 
 // page holds pairs in key order: key length, value length, key, value.
@@ -68,108 +68,135 @@ func readPair(pairs []byte) (key, value []byte, size int) {
 	return pairs[start:middle:middle], pairs[middle:size:size], size
 }
 
-// seek finds where key is or would go. size is zero if it is absent.
-func (t *table) seek(key []byte) (number, offset, size int) {
-	start := startOf(key)
-	number = max(0, sort.Search(len(t.pages), func(i int) bool {
-		if t.pages[i].start != start {
-			return t.pages[i].start > start
-		}
-		first, _, _ := readPair(t.pages[i].pairs)
-		return bytes.Compare(first, key) > 0
-	})-1)
-	if len(t.pages) == 0 {
-		return 0, 0, 0
+// position is where a key is, or would go. size is zero if it is absent.
+type position struct{ chapter, page, offset, size int }
+
+// after reports whether all of a page comes after a key that begins with start.
+func (p *page) after(key []byte, start uint64) bool {
+	if p.start != start {
+		return p.start > start
 	}
-	for pairs := t.pages[number].pairs; offset < len(pairs); offset += size {
-		var found []byte
-		found, _, size = readPair(pairs[offset:])
-		if len(found) >= 8 && binary.BigEndian.Uint64(found) < start {
-			continue
-		}
-		switch bytes.Compare(found, key) {
-		case 0:
-			return number, offset, size
-		case 1:
-			return number, offset, 0
-		}
-	}
-	return number, offset, 0
+	first, _, _ := readPair(p.pairs)
+	return bytes.Compare(first, key) > 0
 }
 
-func (t *table) get(key []byte) ([]byte, bool) {
-	number, offset, size := t.seek(key)
-	if size == 0 {
-		return nil, false
+func (t *table) seek(key []byte) (at position) {
+	if len(t.chapters) == 0 {
+		return at
 	}
-	_, value, _ := readPair(t.pages[number].pairs[offset:])
-	return value, true
+	start := startOf(key)
+	at.chapter = max(0, sort.Search(len(t.chapters), func(i int) bool { return t.chapters[i][0].after(key, start) })-1)
+	pages := t.chapters[at.chapter]
+	at.page = max(0, sort.Search(len(pages), func(i int) bool { return pages[i].after(key, start) })-1)
+	for pairs := pages[at.page].pairs; at.offset < len(pairs); {
+		found, _, size := readPair(pairs[at.offset:])
+		if len(found) < 8 || binary.BigEndian.Uint64(found) >= start {
+			switch bytes.Compare(found, key) {
+			case 0:
+				at.size = size
+				return at
+			case 1:
+				return at
+			}
+		}
+		at.offset += size
+	}
+	return at
+}
+
+func (t *table) get(key []byte) []byte {
+	at := t.seek(key)
+	if at.size == 0 {
+		return nil
+	}
+	_, value, _ := readPair(t.chapters[at.chapter][at.page].pairs[at.offset:])
+	return value
+}
+
+// appendPage adds pairs that come after all the others.
+func (t *table) appendPage(pairs []byte) {
+	if len(t.chapters) == 0 || len(t.chapters[len(t.chapters)-1]) == chapterPages {
+		t.chapters = append(t.chapters, nil)
+	}
+	last := &t.chapters[len(t.chapters)-1]
+	*last = append(*last, newPage(pairs, t.epoch))
 }
 
 // set replaces key's pair with an encoded one, or removes it if pair is empty.
 // It reports whether anything changed.
 func (t *table) set(key, pair []byte) bool {
-	number, offset, size := t.seek(key)
-	if len(t.pages) == 0 {
+	if len(t.chapters) == 0 {
 		if len(pair) > 0 {
-			t.pages = append(t.pages, newPage(pair, t.epoch))
+			t.appendPage(pair)
 		}
 		return len(pair) > 0
 	}
-	p := &t.pages[number]
-	if bytes.Equal(p.pairs[offset:offset+size], pair) {
+	at := t.seek(key)
+	p, end := &t.chapters[at.chapter][at.page], at.offset+at.size
+	if bytes.Equal(p.pairs[at.offset:end], pair) {
 		return false
 	}
-	if length := len(p.pairs) - size + len(pair); p.epoch != t.epoch || length > cap(p.pairs) || length < cap(p.pairs)/2 {
+	if length := len(p.pairs) - at.size + len(pair); p.epoch != t.epoch || length > cap(p.pairs) || length < cap(p.pairs)/2 {
 		// Not append's doubling: slack here is most of an idle device's memory.
-		p.pairs, p.epoch = slices.Concat(p.pairs[:offset], pair, p.pairs[offset+size:]), t.epoch
+		p.pairs, p.epoch = slices.Concat(p.pairs[:at.offset], pair, p.pairs[end:]), t.epoch
 	} else {
-		p.pairs = slices.Replace(p.pairs, offset, offset+size, pair...)
+		p.pairs = slices.Replace(p.pairs, at.offset, end, pair...)
 	}
-	if len(p.pairs) == 0 {
-		t.pages = slices.Delete(t.pages, number, number+1)
-		return true
+	p.count += uint32(min(len(pair), 1)) - uint32(min(at.size, 1))
+	if len(p.pairs) > 0 {
+		first, _, _ := readPair(p.pairs)
+		p.start = startOf(first)
 	}
-	first, _, _ := readPair(p.pairs)
-	p.start, p.count = startOf(first), p.count+uint32(min(len(pair), 1))-uint32(min(size, 1))
-	t.split(number)
+	if p.count == 0 || p.overfull() {
+		t.replacePage(at, p.split())
+	}
 	return true
 }
 
-// split halves a page until every part is small or holds a single pair.
-func (t *table) split(number int) {
-	pairs := t.pages[number].pairs
-	if len(pairs) <= pageBytes && t.pages[number].count <= pagePairs {
-		return
+func (p *page) overfull() bool { return p.count > pagePairs || p.count > 1 && len(p.pairs) > pageBytes }
+
+// split halves a page until no part is overfull. An empty one has no parts.
+func (p *page) split() []page {
+	if !p.overfull() {
+		return []page{*p}[:min(p.count, 1)]
 	}
-	_, _, cut := readPair(pairs)
-	if cut == len(pairs) {
-		return
-	}
-	for cut < len(pairs)/2 {
-		_, _, size := readPair(pairs[cut:])
-		if cut+size == len(pairs) {
+	_, _, cut := readPair(p.pairs)
+	for cut < len(p.pairs)/2 {
+		_, _, size := readPair(p.pairs[cut:])
+		if cut+size == len(p.pairs) {
 			break
 		}
 		cut += size
 	}
-	t.pages[number] = newPage(pairs[:cut], t.epoch)
-	t.pages = slices.Insert(t.pages, number+1, newPage(pairs[cut:], t.epoch))
-	t.split(number + 1)
-	t.split(number)
+	left, right := newPage(p.pairs[:cut], p.epoch), newPage(p.pairs[cut:], p.epoch)
+	return append(left.split(), right.split()...)
+}
+
+func (t *table) replacePage(at position, with []page) {
+	pages := slices.Replace(t.chapters[at.chapter], at.page, at.page+1, with...)
+	switch half := len(pages) / 2; {
+	case len(pages) == 0:
+		t.chapters = slices.Delete(t.chapters, at.chapter, at.chapter+1)
+	case len(pages) > chapterPages:
+		t.chapters = slices.Replace(t.chapters, at.chapter, at.chapter+1, slices.Clone(pages[:half]), slices.Clone(pages[half:]))
+	default:
+		t.chapters[at.chapter] = pages
+	}
 }
 
 // from yields the pairs at and after key. The table must not change meanwhile.
 func (t *table) from(key []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		number, offset, _ := t.seek(key)
-		for ; number < len(t.pages); number, offset = number+1, 0 {
-			for pairs := t.pages[number].pairs[offset:]; len(pairs) > 0; {
-				key, value, size := readPair(pairs)
-				if !yield(key, value) {
-					return
+		for at := t.seek(key); at.chapter < len(t.chapters); at = (position{chapter: at.chapter + 1}) {
+			for _, p := range t.chapters[at.chapter][at.page:] {
+				for pairs := p.pairs[at.offset:]; len(pairs) > 0; {
+					key, value, size := readPair(pairs)
+					if !yield(key, value) {
+						return
+					}
+					pairs = pairs[size:]
 				}
-				pairs = pairs[size:]
+				at.offset = 0
 			}
 		}
 	}
@@ -178,5 +205,5 @@ func (t *table) from(key []byte) iter.Seq2[[]byte, []byte] {
 // freeze returns the pages as they are now, safe to read while the table changes.
 func (t *table) freeze() []page {
 	t.epoch++
-	return slices.Clone(t.pages)
+	return slices.Concat(t.chapters...)
 }
