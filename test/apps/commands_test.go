@@ -114,6 +114,25 @@ func TestConflictsAreListedAndResolved(t *testing.T) {
 	require.Equal(t, []string{"base\n", "a\n", "b\n"}, versions(b, "y.txt"))
 }
 
+func TestQuarantineNeverRestoresAFragmentOverItsFile(t *testing.T) {
+	bed, a, _ := pair(t)
+	content := strings.Repeat(random(4<<20), 17)
+	a.Write("large", content)
+	bed.Sync()
+	overwrite(t, a.Stored("large"), 100, []byte("rot"))
+	a.Run("scrub").OK()
+	id := quarantine(a)[0].ID
+	a.Run("quarantine", "restore", id).Fails(1, "--to")
+	a.Run("quarantine", "restore", id, "--to", a.Path("large")).Fails(1, "exists")
+	outside := t.TempDir() + "/evidence"
+	a.Run("quarantine", "restore", id, "--to", outside).OK()
+	require.Equal(t, "rot", sh(t, a, "dd status=none bs=1 skip=100 count=3 if="+outside))
+	a.Run("quarantine", "drop", id).OK()
+	a.Run("quarantine", "drop", id).Fails(1, "no such item")
+	requireUntroubled(t, bed)
+	require.True(t, content == a.Read("large"))
+}
+
 func TestFilesOnDemand(t *testing.T) {
 	bed, a, b := pair(t)
 	const size = 32 << 20

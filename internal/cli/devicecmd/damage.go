@@ -128,6 +128,8 @@ Look at them first: the list gives their place on disk. The item stays until it 
 			return fmt.Errorf("%q: %w", args[0], quarantine.ErrNotFound)
 		case *to != "" && exists(*to):
 			return fmt.Errorf("%s already exists", *to)
+		case *to == "" && items[i].IsFragment():
+			return fmt.Errorf("it holds only the damaged parts of %s, so it cannot replace it: copy it elsewhere with --to", items[i].Path)
 		case *to == "" && !filepath.IsLocal(items[i].Path):
 			return errors.New("its old name is not known: choose one with --to")
 		case *to == "":

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
@@ -210,7 +211,7 @@ func (s *Store) keepEvidence(name Name, b *body, size, offset, end int64) (strin
 	reason := "the stored file changed, and no application wrote to it"
 	fill := func(to disk.File) error { return copyRange(to, b.file, 0, size) }
 	if size > maxWholeEvidence {
-		reason, fill = reason+"; only the changed blocks are kept", justRange
+		reason, fill = reason+quarantine.OnlyChangedBlocks, justRange
 	}
 	item, err := s.cfg.Quarantine.Keep(name.Path, reason, fill)
 	if err == nil {
