@@ -3,6 +3,7 @@ package content
 import (
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -299,5 +300,31 @@ func TestIdentifyFindsTheContentOfAFile(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, want.Content.EqualVT(got.Content))
 		require.Equal(t, want.Record, got.Record)
+	}
+}
+
+func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		r := newRig(t, 1)
+		want := r.data(2*blockSize + 1000)
+		d := r.create(want[:blockSize])
+		if fails {
+			r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Skip: 2, Count: 1})
+		}
+		for at := blockSize; at < len(want); at += minBehindWrite + 1 {
+			chunk := slices.Clone(want[at:min(len(want), at+minBehindWrite+1)])
+			if d.WriteAt(r.ctx, chunk, int64(at)) == nil {
+				require.EqualValues(t, at+len(chunk), d.Size())
+			}
+			clear(chunk) // The caller's buffer is its own again.
+		}
+		if !fails {
+			r.requireReads(want, d)
+			require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
+			continue
+		}
+		require.ErrorIs(t, d.Sync(), syscall.EIO)
+		_, err := d.Seal(r.ctx)
+		require.ErrorIs(t, err, ErrDamaged)
 	}
 }

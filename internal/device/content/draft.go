@@ -15,6 +15,7 @@ import (
 type Draft struct {
 	v       *Version
 	hashing sync.WaitGroup
+	behind  behind
 	unsure  bool // The last sync may not be durable, so the one before still needs its pages.
 
 	// Under v.mu.
@@ -117,6 +118,9 @@ func (d *Draft) ID() ID { return d.v.ID() }
 
 // Size returns the draft's length.
 func (d *Draft) Size() int64 {
+	if end := d.behind.end.Load(); end > 0 {
+		return end
+	}
 	d.v.mu.RLock()
 	defer d.v.mu.RUnlock()
 	return d.v.state.Current.Size
@@ -127,6 +131,9 @@ func (d *Draft) SetNote(name Name, note []byte) error { return d.v.SetNote(name,
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
 func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if err := d.catchUp(); err != nil {
+		return 0, err
+	}
 	v := d.v
 	v.mu.RLock()
 	if v.content != nil {
@@ -149,6 +156,13 @@ func (d *Draft) read(ctx context.Context, p []byte, offset int64) (int, error) {
 
 // change runs an edit that ends at end, if the draft can take one.
 func (d *Draft) change(offset, end int64, edit func() error) error {
+	if err := d.catchUp(); err != nil {
+		return err
+	}
+	return d.changeNow(offset, end, edit)
+}
+
+func (d *Draft) changeNow(offset, end int64, edit func() error) error {
 	switch {
 	case offset < 0 || end < offset:
 		return syscall.EINVAL
@@ -173,9 +187,22 @@ func (d *Draft) change(offset, end int64, edit func() error) error {
 
 // WriteAt records and stores all of p. It first verifies the rest of any page
 // that it changes in part. After an error the range may be unreadable.
+//
+// In the midst of a large stream, with room to spare, it may return before the
+// bytes are stored. A failure then fails every later call, and Seal with ErrDamaged.
 func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
+	if d.writeBehind(p, offset) {
+		return nil
+	}
+	if err := d.catchUp(); err != nil {
+		return err
+	}
+	return d.writeNow(ctx, p, offset)
+}
+
+func (d *Draft) writeNow(ctx context.Context, p []byte, offset int64) error {
 	end := offset + int64(len(p))
-	return d.change(offset, end, func() error {
+	return d.changeNow(offset, end, func() error {
 		sequential := offset == d.next || offset >= d.v.state.Current.Size
 		if err := d.write(ctx, p, offset); err != nil {
 			return err
@@ -324,6 +351,7 @@ func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
 // Discard ends a draft that was not sealed. After a power cut it may be
 // recovered again, until the next Tidy.
 func (d *Draft) Discard() {
+	_ = d.catchUp()
 	v := d.v
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -89,7 +89,16 @@ func (d *Draft) ReadBlock(ctx context.Context, block int, hash wire.Hash) ([]byt
 	}
 	defer v.Close()
 	data := make([]byte, blockSize)
-	if _, err := d.ReadAt(ctx, data, blockStart(block)); err != nil {
+	var err error
+	if v.state.Overlay {
+		_, err = d.ReadAt(ctx, data, blockStart(block))
+	} else { // Without the lock, so that the writer never waits for an upload.
+		v.mu.RLock()
+		layout := v.state.Current.Only(int64(block))
+		v.mu.RUnlock()
+		err = v.readLayered(ctx, layout, data, blockStart(block))
+	}
+	if err != nil {
 		return nil, err
 	}
 	if wire.Sum(data) != hash {
@@ -112,6 +121,9 @@ func (v *Version) retainIfNeeded() bool {
 // failure the draft is unchanged. ErrUnavailable means that a block it edited
 // needs repair first: Mark it, and try again when connected.
 func (d *Draft) Seal(ctx context.Context) (*Version, error) {
+	if err := d.catchUp(); err != nil {
+		return nil, err
+	}
 	d.v.mu.Lock()
 	defer d.v.mu.Unlock()
 	if d.ended {

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -18,8 +19,9 @@ const (
 	settleDelay    = 50 * time.Millisecond
 	maxSettleDelay = 800 * time.Millisecond
 	// Tidying syncs the whole disk, so it waits for a lull, within limits.
-	tidyDelay    = 2 * time.Second
-	maxTidyDelay = 10 * time.Second
+	burstVersions = 2000
+	tidyDelay     = 2 * time.Second
+	maxTidyDelay  = 10 * time.Second
 )
 
 // tracked is a version that the content store's journal still holds.
@@ -44,7 +46,8 @@ type settler struct {
 	unsettled signal
 	diskError error // From the last round.
 
-	roundMu *sync.Mutex // One round at a time. Taken before the core's lock.
+	forgotten int         // Versions, since memory was last given back. Guarded by roundMu.
+	roundMu   *sync.Mutex // One round at a time. Taken before the core's lock.
 }
 
 func newSettler() settler {
@@ -293,6 +296,12 @@ func (c *Core) tidy(garbage []uint64) error {
 	})
 	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
 	c.forgetMirrored()
+	var calm bool
+	c.locked(func() { calm = len(c.tracked) == 0 })
+	if c.forgotten += len(spent); calm && c.forgotten > burstVersions {
+		c.forgotten = 0
+		debug.FreeOSMemory() // An idle device would not collect the remains of a burst for minutes.
+	}
 	return nil
 }
 

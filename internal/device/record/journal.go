@@ -12,8 +12,11 @@ import (
 	"vouch/internal/disk"
 )
 
-// minRewriteSize bounds how much of a journal is history, and so the time to replay it.
-const minRewriteSize = 4 << 20
+// These bound how much of a journal is history, and so the time to replay it.
+const (
+	minRewriteSize     = 4 << 20
+	minIdleRewriteSize = 64 << 10
+)
 
 // Journal is the one log that all of a device's drafts share, so that a small
 // file costs no second file. It is safe for concurrent use.
@@ -148,7 +151,9 @@ func (j *Journal) Sync() error {
 
 // Compact rewrites the journal once it is mostly history.
 func (j *Journal) Compact() error {
-	return j.rewriteIf(func() bool { return j.size >= max(minRewriteSize, 2*j.rewritten) })
+	return j.rewriteIf(func() bool {
+		return j.size >= max(minRewriteSize, 2*j.rewritten) || len(j.drafts) == 0 && j.size >= minIdleRewriteSize
+	})
 }
 
 // Rewrite replaces the file with what memory holds.

@@ -1,0 +1,106 @@
+package content
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/wire"
+)
+
+const (
+	minBehindWrite = 128 << 10
+	maxBehindWrite = 1 << 20
+	behindDepth    = 4
+	// Writes are stored behind only while this much is free, so a full disk still fails the call that meets it.
+	minBehindSpace = 1 << 30
+)
+
+// behind lets a program that streams a large file hand over its next buffer
+// while the last is still being stored. Every other call waits for it to catch up.
+type behind struct {
+	mu      sync.Mutex // Orders the writes, and keeps out new ones while someone waits.
+	slots   chan struct{}
+	last    chan struct{} // Closed once the latest write is stored. Nil if there is none to wait for.
+	roomy   bool
+	end     atomic.Int64 // Of the latest write, until it has been waited for.
+	failure atomic.Pointer[error]
+}
+
+// writeBehind reports whether it took the write, which it does only for a large append to a large draft.
+func (d *Draft) writeBehind(p []byte, offset int64) bool {
+	if len(p) < minBehindWrite || len(p) > maxBehindWrite || offset < blockSize {
+		return false
+	}
+	b, s := &d.behind, d.v.store
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.failure.Load() != nil || !d.continues(offset, len(p)) {
+		return false
+	}
+	if b.slots == nil {
+		b.slots = make(chan struct{}, behindDepth)
+	}
+	b.slots <- struct{}{}
+	data, giveBack := borrow(len(p))
+	copy(data, p)
+	previous, done := b.last, make(chan struct{})
+	finish := func() {
+		giveBack()
+		<-b.slots
+	}
+	if !s.spawn(d.v, func() {
+		if previous != nil {
+			<-previous
+		}
+		if b.failure.Load() == nil {
+			if err := d.writeNow(offline, data, offset); err != nil {
+				b.failure.Store(new(fmt.Errorf("%w: an earlier write failed: %w", ErrDamaged, err)))
+			}
+		}
+		finish()
+		close(done)
+	}) {
+		finish()
+		return false
+	}
+	b.last = done
+	b.end.Store(offset + int64(len(p)))
+	return true
+}
+
+// continues needs b.mu.
+func (d *Draft) continues(offset int64, length int) bool {
+	b, end := &d.behind, offset+int64(length)
+	if b.last == nil {
+		d.v.mu.RLock()
+		appends := !d.ended && !d.v.state.Overlay && offset == d.v.state.Current.Size
+		d.v.mu.RUnlock()
+		if !appends {
+			return false
+		}
+	} else if offset != b.end.Load() {
+		return false
+	}
+	if b.last == nil || end/blockSize != offset/blockSize {
+		space, err := d.v.store.cfg.Disk.Space()
+		b.roomy = err == nil && space.Free >= minBehindSpace
+	}
+	return b.roomy && end <= wire.MaxFileSize
+}
+
+// catchUp waits for the writes that are behind, and reports if one ever failed.
+func (d *Draft) catchUp() error {
+	b := &d.behind
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.last != nil {
+		<-b.last
+		b.last = nil
+		b.end.Store(0)
+	}
+	if failure := b.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
