@@ -129,8 +129,8 @@ func (s ServerHealth) describe() (detail string, ok bool) {
 		return "its disk is full", false
 	case s.Block != nil:
 		detail = fmt.Sprintf("copies: %d, %s live, %s free", s.Block.Copies, humanize.IBytes(s.Block.LiveBytes), humanize.IBytes(s.Block.FreeBytes))
-		if !s.Block.Settled {
-			detail += ", repairing or rebalancing"
+		if s.Block.MissingCopies > 0 {
+			detail += fmt.Sprintf(", about %d to repair", s.Block.MissingCopies)
 		}
 		return detail, true
 	case len(s.Gateway.GetStaleShards()) > 0:

@@ -27,4 +27,3 @@ func LocalPlan(metas, blocks, gateways int) (Plan, error) {
 	add(identity.Gateway, gateways)
 	return plan, nil
 }
-

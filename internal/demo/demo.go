@@ -97,15 +97,19 @@ func lockDir(dir string) (*os.File, error) {
 func (d *Demo) launch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	done := make(chan error, 1)
-	go func() { done <- d.startAll(ctx) }()
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = d.startAll(ctx)
+	}()
 	select {
-	case err := <-done:
+	case <-done:
 		return err
-	case err := <-d.died:
+	case death := <-d.died:
 		cancel()
 		<-done
-		return err
+		return death
 	}
 }
 
