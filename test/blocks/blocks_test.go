@@ -170,7 +170,10 @@ func TestADiskEmptiedUnderARunningServerFillsAgain(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(bed.Server("block2").Dir, name)))
 	}
 	awaitHealth(t, bed)
-	require.NotEmpty(t, packs(t, bed, "block2"))
+	// A stand-in may have made the cluster healthy before the server itself is refilled.
+	require.Eventually(t, func() bool { return len(packs(t, bed, "block2")) > 0 }, testbed.Patience, 50*time.Millisecond)
+	bed.AwaitReady("block2")
+	require.True(t, fsck(t, bed).OK())
 }
 
 func TestDrainEmptiesAServer(t *testing.T) {

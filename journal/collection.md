@@ -1,0 +1,84 @@
+# Collecting blocks without clocks
+
+**Problem.** A block may be deleted only if no retained revision names it, and no commit ever will on the
+strength of a copy that is about to go. The shard knows the first; the second is a race between a collector
+and an uploader that has been told "already have it". Either can be paused for any length of time.
+
+| Option | Flaw |
+|---|---|
+| A grace period alone | A pause longer than the grace period loses a saved file |
+| Reference counts on the block servers | A second round of writes for each commit, and an old disk brings back a wrong count |
+| Uploaders hold leases in the shard | A Raft entry for each upload, and leases need clocks |
+| Epochs and stamps | A commit in flight during a collection has to confirm again |
+
+**Chosen: epochs and stamps.** Storing or confirming a block stamps the copy durably with the shard's epoch,
+and the commit carries that epoch. A collector raises the floor through Raft, then reads what is
+unreferenced, then sends deletes that carry its own floor. A server deletes a copy only if its stamp is below
+that floor, under the same lock that raises stamps. The argument is at the top of `internal/collect/collect.go`.
+
+The epoch and the floor are one number. Keeping the floor an epoch behind would spare commits in flight, but
+the collector instead asks first and raises the floor only when it has found garbage, at most once for a
+shard in a round. A cluster without garbage never sees a raise.
+
+The grace period (one hour) is a courtesy, judged by each block server on its own clock. A wrong clock costs
+an uploader a resend, or keeps garbage longer.
+
+## Repair carries the source's stamp, not a fresh epoch
+
+The starting design had repair read the epoch from the shard before dropping a source. We carry the source's
+own stamp with every question instead: "do you have it?" also means "then raise your stamp to mine". A source
+is dropped only if its stamp is still the one that it sent. Three reasons:
+
+- Repair needs no metadata server, so it goes on while a shard is down.
+- Moving garbage does not make it young again.
+- It closes a hole that a fresh epoch at drop time does not. A commit confirms two copies, so the third can
+  keep an old stamp and fall to a late delete, with nobody noticing. Here each new stamp is announced, and
+  within about a second the third copy has been either stamped or remade.
+
+## Finding garbage at the cost of what changed
+
+| Source of garbage | Who knows | How it is found |
+|---|---|---|
+| The last revision expired | The shard | A queue of released blocks, trimmed once every home has been told |
+| The commit never came | Only the block server | The server's feed of new blocks, read once, a grace period late |
+| Anything else | Nobody | A patrol of 32,768 index entries a round, which covers 100 million in eleven days |
+
+We first built only the top two rows, believing them complete. The simulation showed garbage staying for good
+on a disk that had been rolled back: the block had been examined while it was in use, and released while the
+disk was away. The patrol has a fixed cost and needs no theory of which leaks exist.
+
+While a block server is down, a shard's queue waits at the first page that names it. Garbage is then a few
+days late at worst, against 90 days of retention. `vouch admin gc` does not depend on the queue.
+
+A delete leaves no record in the packs. Tombstones would have to be carried through every rewrite for as long
+as an older pack holds the block. Without them a rebuilt index brings garbage back, which is safe, and a
+rebuild puts every block on the feed.
+
+## The simulation
+
+`internal/collect/simulation` runs the real stores on disks that lose power, the real repair and collector,
+and the real shard state machine. Gateways and the network are models. One actor runs at a time, and a seed
+decides every delay, so a seed replays exactly. A request is an actor of its own, and can arrive after its
+sender has died. Each run has six editors reusing a few contents, two collectors looping with no grace period,
+each server's own collection, power cuts, index rebuilds, maps that keep changing, and one empty or old disk.
+Every third seed adds fifty racers on one parent.
+
+The first checker asked only that each retained block had two good copies. With 40 seeds it missed four of
+ten removed defences, because harm needs a late delete to land in a narrow window. It now leaves out any copy
+that *some delete ever sent* would take if it arrived again, and holds a block to three such copies once it
+has had them. That, longer pauses just before a hand-over, and losing the disk after the cluster has settled,
+exposed the other four. `TestRemovingADefenceBreaksAPromise` builds each variant from the real source.
+
+| Removed | Noticed within |
+|---|---|
+| The stamp check on delete; the second look after raising the floor; a late delete's own floor | 4 seeds each |
+| The commit's epoch; stamps across a restart; the fsync; stamps carried by repair | 4 seeds each |
+| Keeping a copy that was stamped during its hand-over | 12 seeds |
+| One map for a hand-over; noticing an old or empty disk | 16 seeds each |
+
+Besides the leak above, it found one bug, in 1 of 600 seeds. Repair settled a batch under the newest map but
+scheduled sweeps by comparing the maps that it saw between batches. If the map changed and changed back
+within a batch, a stray copy was judged to be at home and never looked at again.
+
+With both fixed, `go test ./internal/collect/simulation -run NeverTakes -seeds 2000` passes. The simulation does
+not cover the block client's own hedging and batching, rot, or Raft; other tests do.
