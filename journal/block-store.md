@@ -72,6 +72,10 @@ cost of writing every byte twice.
 128 MiB cache and the memory tables. A clean start reads one row for each pack. A start after a crash replays
 at most the memory tables, about 40 to 65 µs a record, mostly index look-ups with a cold cache.
 
-Two things are flattered. The store is filled in order of hash, so the million random puts that are timed meet
+That benchmark has few packs, since its blocks are tiny. A separate trial with 75,000 one-block packs, as many
+as a full 20 TB disk has, opened in 1.3 s with a warm cache, so start time does follow bytes stored, gently.
+Adding up those packs for the metrics holds writers for about 5 ms.
+
+Two more things are flattered. The store is filled in order of hash, so the million random puts that are timed meet
 a fully compacted index, and the cost of compaction over weeks is not measured. And the index fitted in the
 page cache; where it does not, a look-up costs a read, so it belongs on flash.

@@ -80,5 +80,5 @@ Besides the leak above, it found one bug, in 1 of 600 seeds. Repair settled a ba
 scheduled sweeps by comparing the maps that it saw between batches. If the map changed and changed back
 within a batch, a stray copy was judged to be at home and never looked at again.
 
-With both fixed, `go test ./internal/collect/simulation -run NeverTakes -seeds 2000` passes. The simulation does
+With both fixed, seeds 0 to 2,999 pass (`go test ./internal/collect/simulation -run NeverTakes -seeds 3000`). The simulation does
 not cover the block client's own hedging and batching, rot, or Raft; other tests do.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,12 @@ import (
 const testShard = 1
 
 var testFolder = wire.FolderID(testShard, 1)
+
+// Every test runs several servers, and on many cores the race detector spends most of its time contending.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 6))
+	m.Run()
+}
 
 // oneShard stands in for the metadata servers.
 type oneShard struct {

@@ -128,7 +128,8 @@ func TestSpecimenOfFormat1(t *testing.T) {
 	r.requireHeld(blockOf([]byte("first"), 6), blockOf([]byte("second"), 2))
 }
 
-// Whatever a pack holds, the store opens, serves only right bytes, and can empty it.
+// Whatever a pack holds, the store opens, serves only right bytes, and can empty
+// it. Pass -fuzzminimizetime 1x: the index's background work makes coverage noisy.
 func FuzzPack(f *testing.F) {
 	content, err := os.ReadFile("testdata/specimen.v1")
 	require.NoError(f, err)
