@@ -13,6 +13,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// followerBatch entries are applied without waiting for the next tick.
+const followerBatch = 64
+
 // group ties one consensus.Replica to the disk, the network and its callers.
 type group struct {
 	id     uint32
@@ -32,6 +35,7 @@ type group struct {
 	barriers barriers
 	applies  []*consensus.Apply // Not yet handed to the applier.
 	applying bool
+	applyDue bool // Without waiting for more.
 	offered  *store.Import
 }
 
@@ -100,6 +104,7 @@ func (g *group) tick(placement consensus.Placement, slowDisk bool) {
 	// Requests outlast the moment between two terms, which is all that a
 	// peer's restart costs, but not a second tick without leadership.
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
+	g.applyDue = true
 	g.replica.Tick(placement, slowDisk)
 	g.replica.Flush()
 	if g.publish(); deposed {
@@ -205,7 +210,12 @@ func (g *group) Write(w *consensus.Write) {
 }
 
 // Apply implements consensus.Effects.
-func (g *group) Apply(a *consensus.Apply) { g.applies = append(g.applies, a) }
+func (g *group) Apply(a *consensus.Apply) {
+	g.applies = append(g.applies, a)
+	// Nobody waits for a follower, and one large batch costs far less than many.
+	// But a machine must hear at once that it no longer leads.
+	g.applyDue = g.applyDue || g.status.Load().Leader == g.run.cfg.Name || len(a.Entries) >= followerBatch || len(g.applies) >= followerBatch
+}
 
 // Confirmed implements consensus.Effects.
 func (g *group) Confirmed(round, index uint64) {
@@ -219,14 +229,14 @@ func (g *group) Confirmed(round, index uint64) {
 
 // startApplying hands the applier its next job, with the requests that it ends.
 func (g *group) startApplying(applied uint64) {
-	if !g.applying && g.applies != nil {
+	if !g.applying && g.applies != nil && (g.applyDue || g.replica.Leads() || len(g.proposed) > 0) {
 		job := applyJob{applies: g.applies}
 		for _, a := range job.applies {
 			if len(a.Entries) > 0 {
 				job.requests = append(job.requests, takeUpTo(&g.proposed, a.Entries[len(a.Entries)-1].GetIndex())...)
 			}
 		}
-		g.applies, g.applying = nil, true
+		g.applies, g.applying, g.applyDue = nil, true, false
 		g.work <- job
 	}
 	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {
