@@ -1,0 +1,73 @@
+# The device's index lives in memory
+
+## The problem
+
+The index names every file, its checksums and the queue of unsent changes. Four goals pull on it:
+
+- mounted and syncing within 1 s of a crash with 100,000 files, and under 40 MiB idle;
+- a folder of 1,000,000 files;
+- no fsync for each file;
+- it is as mortal as the files: a full disk, a failed fsync, a flipped bit, a rollback or a deletion must cost
+  no work and cause no panic, with the client stopped **or running**.
+
+## Options
+
+None of the first three was built. They were ruled out by the last goal, not by a measurement.
+
+| Option | Why not |
+|---|---|
+| Pebble, as on the servers | It treats a failed write or fsync of its log as fatal. A full laptop disk is routine. |
+| bbolt | No checksums on data pages, and it maps the file, which bypasses the disk seam and turns a truncated index into SIGBUS. |
+| Our own sorted runs on disk, with a cache | Every lookup can then fail, under the core's lock, and rot found while running needs a rebuild under open files. That puts an error path in every line of the core. |
+| A Go map of structs, with a log | Simple, but a struct with its slices is several hundred bytes a file, and the collector scans all of it. |
+
+**Chosen:** an ordered map packed into byte pages, all in memory. The files on disk are only a way to get it back.
+Reading cannot fail, so the core has no error path for it. Any doubt about the files (a failed write, a failed
+fsync, a changed inode or length) has one remedy, which is to write them anew from memory.
+
+The price is memory in proportion to the number of files, about 180 bytes each. At a million files that is more
+than a disk-backed index would need. We took that trade: the goal for memory is set at 100,000.
+
+## Details that matter
+
+- **One tree stored instead of three.** An entry holds the local, last agreed and remote state. When they agree,
+  which is nearly always, only the local one is encoded.
+- **Names are not stored twice.** The name table's key is directory, a 62-bit hash of the name, and file id. The
+  hash doubles as the directory cookie, so a listing needs no handle. Its upper bits come from the case-folded,
+  normalised name, so names that would clash on Windows or macOS are neighbours and cost nothing to find.
+- **A witness outside the index** holds the last position known to be durable. It is written after the fsync and
+  never synced itself, so it can lag but never lead. An index that ends before the witness was rolled back or has
+  rotted; one that merely has a torn tail does not. A rebuilt index starts a new lineage, or its own progress would
+  soon pass for the lost one's.
+- **A spare copy** is appended to after each successful fsync of the main one, and is not synced itself. One
+  flipped bit then costs nothing, where it would otherwise send every unsent save to quarantine. The spare is also
+  the room for a rewrite on a full disk.
+- **Changes are written at once and synced later.** A killed client loses nothing. An fsync by an application
+  syncs the index; otherwise a background round does, within a second.
+
+## Figures
+
+`go test ./internal/device/files -run '^$' -bench LargeFolder -benchtime 1x -cpu 8 -files N`. The core alone, files
+kept on demand, 20-byte names, a tenth of them in one directory. One run each on a 32-core VM at a load of over
+100, so times are upper bounds and only large differences mean anything.
+
+| | 100,000 files | 1,000,000 | 1,000,000, one flat list of pages |
+|---|---|---|---|
+| Live heap | 18 MiB | 179 MiB | 176 MiB |
+| Open | 38 ms | 0.54 s | 3.4 s |
+| Take in a snapshot | 2.3 s | 22 s | 29 s |
+| List the large directory | 34 ms | 0.43 s | 0.59 s |
+| Rename that directory | 0.2 ms | 0.2 ms | 0.2 ms |
+| Status | 0.1 ms | 0.1 ms | 0.1 ms |
+
+The last column also allowed a log of half the table's size before a rewrite, against a quarter now.
+
+## Wrong guesses
+
+- We estimated that shifting one flat list of pages at each split would be negligible. At a million files it was
+  a quarter of a snapshot's time. Pages are now grouped in chapters of 256.
+- Comparing a file's length with what we had written was meant to catch a rollback under a running client. It does
+  not if the client appends before it looks: the write restores the length and leaves a hole. A test found this.
+  Each sync now also reads back the bytes that ended the file at the previous one.
+- We expected decoding entries on every access to dominate small-file work. It was about 40 µs of 290 for each
+  file. Recent entries now stay decoded, but creating the body (`openat`) costs far more than the index does.

@@ -1,0 +1,60 @@
+# Plain files and crash recovery on a device
+
+## The problem
+
+`STATE/files/FOLDER/a/b.psd` must be the last finished save, as a plain file. But a save may not wait for an fsync,
+a directory rename must cost one operation, and after a power cut any unsynced change to the index or to a
+directory may be missing, each on its own. Recovery may only look at what was in flight.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the bytes in that tree, and rename there in step with the mount | The index and the tree disagree after a cut, and finding a file's bytes becomes a search. The old save is gone before the new one is durable |
+| The same, but lazily, with an intent logged before each move | Correct, but swaps and chains of renames need parking and two barriers a round, and every read has to know where its file is at that moment. We designed this and did not build it |
+| **Bytes never move; the tree is hard links to them** | Chosen |
+
+Each version lives at `store/ID` for good. `files/` is derived state that the core never reads through, so it needs
+no protocol: the index lists the places that may be wrong, and putting one right can be repeated at will. Damage
+done through `files/` still reaches the real bytes, since it is the same inode. A file there with a single link was
+put there by someone else, which is how strays are told from our own leftovers.
+
+The costs: one more `link` for each file, in the background; a backup tool that ignores hard links takes twice the
+room; `files/` must be on the same disk as the rest of the state; and a deleted or replaced link is noticed only
+when the file is opened or scrubbed.
+
+## The order of things
+
+A sealed save is readable and sent at once, with no fsync. Its entry keeps the earlier saves until it is durable,
+so a power cut falls back on the newest that survived. A background round then:
+
+1. syncs new versions and the index;
+2. applies them to their bodies, and lets go of the earlier saves;
+3. syncs the index again and updates `files/`;
+4. in a lull, syncs the disk and deletes what nothing names.
+
+The first round comes 50 ms after a change. The pause doubles, up to 800 ms, while saves keep coming.
+
+An op is written to the index before it is sent, but not synced. If the power fails in between, the device has
+forgotten an op that the servers applied, and hears of it as it would from anyone else. The one way to send it twice
+would be to seal the same marked draft again, so a draft draws its op's id when it begins.
+
+An op whose bytes did not survive is sent all the same. It may have been committed already; only the servers' answer
+that blocks are missing proves that it was not, and only then is it taken out of its file's chain.
+
+## One transaction for each hold of the lock
+
+The tables that follow from the entries (names, uses of each body, garbage, places to put right, what recovery must
+look at) are updated in one place, by comparing each changed entry with its old self as the lock is released. We
+first planned explicit reference counts at each call site, and gave that up on paper: a rename over a hard-linked
+file with an unsent save touches five holders.
+
+## What the random test found
+
+- Step 3 at first ran without its sync. A link could then outlive the mark that would have removed it.
+- Marks were cleared on the belief that tidying had synced the disk. It skips that when it has nothing to delete
+  yet, as happens offline, and a cut then lost all of `files/FOLDER`.
+- After a crash a directory's old place may hold anything, so the first round links moved directories anew
+  instead of renaming them.
+- A disk too full to write the index could never be freed, because deletions waited for the index. On ENOSPC they
+  now go ahead. (Found by reading, not by the test.)

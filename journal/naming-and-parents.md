@@ -1,0 +1,87 @@
+# Which file a save belongs to, and what it follows
+
+## The problem
+
+Applications save by truncating, by renaming a temporary file over the name, by moving the old file away and
+creating a new one, or by deleting and creating. People expect one history under the name in every case, and other
+devices must never see the gap. Separately, an editor that read revision 5 and saves after 6 arrived must not
+overwrite 6, while one person working alone must never get a conflict.
+
+## History follows the name
+
+The obvious model gives each inode a file id. Then every save by rename is a deletion and a creation, and history
+has to be stitched together afterwards by path.
+
+We made the id belong to the **name's history**, and the inode a payload that moves between entries. A name that a
+file has just left is remembered until an op says so. Whatever arrives there first, of the same kind, continues
+that entry. Four save patterns, log rotation and swapping two files all fall out of that one rule, and none needs a
+move onto a taken name.
+
+Directories keep their ids, since their children name them, and their moves are queued at once and in order. So no
+sequence of ops from one device can form a cycle.
+
+| Change | Waits | Why |
+|---|---|---|
+| A save with content | nothing | It is the common case, and the one that is measured |
+| A new file with a name like `x.tmp` or `.x` | 200 ms | A folder has one commit out at a time, so sending the temporary file would make the real save wait a round trip |
+| A deletion, a file's move, an empty file | 400 ms, and then for as long as a draft is open at that name | It may be the first step of a save |
+
+The wait began at 500 ms. In a simulated fleet, where 7% of saves are renames and deletions, that alone was the 99th
+percentile (520 ms), just over the goal. We did not go lower than 400: a shell script on a loaded machine can take
+that long between `mv` and the next command, and a gap that colleagues can see is worse than a slow deletion.
+
+## Local changes first, then follow
+
+The planner never merges. A file's local changes become ops on the last agreed state; the servers settle any race;
+and only when it has nothing left to say is it made to match the remote tree. A dropped move or deletion is undone
+by that same step, with no code of its own. A conflict copy is simply a new remote file, built from blocks that are
+already here.
+
+Two cases do need more:
+
+- A directory, or a file with equal content, that the servers merged with an existing one is folded into it.
+- A conflict copy that had been renamed locally is folded into the copy. Without that its name was empty for one
+  download, and a save in that gap made a false conflict (about 1 save in 10,000 in a racing fleet).
+
+An entry that cannot take its place waits for the entry in its way. When they wait in a circle, as after a swap
+that arrives in a snapshot, one steps aside under a temporary name within the same transaction.
+
+## The parent
+
+For each live process the core remembers which files it has read or saved. That costs nothing until a remote
+revision replaces one of them: only then is the old revision noted as that process's parent. Local saves never make
+a view stale, which is why one person gets no conflict. After a stale save is queued, the view moves on to that op,
+so later saves follow it into the same copy.
+
+Each of these was found by a test with real programs, a fleet or random changes, and each overwrote somebody's work:
+
+| What we had | What happened | Now |
+|---|---|---|
+| Any open for reading refreshes the view | vim with `backupcopy=yes` opens the file at every write, to copy it | If the process seals another file with the same bytes while that open lasts, the stale view comes back |
+| The same | LibreOffice opens the name again while saving | A process that still has the old revision open for writing stays stale for 10 s |
+| An open sees what the name shows | An open can land on a node that was replaced after the kernel's lookup | It records that node's revision |
+| Any rename over a file is a save, with the parent from when its source was created | `mv` of an ordinary file took a stale parent that led into a conflict copy, and overwrote it. Renaming a conflict copy over its original wrote the copy onto itself and then deleted it | Only a file created here, by that process or still unpublished or named like a temporary one, counts as a save |
+
+Reasoning about the last of these turned up one more: if a colleague deletes or renames a file and a new one takes
+the name, the editor had no view of the new one. Views now pass to whatever takes the name.
+
+Answering every open of a replaced node with ESTALE, so that the kernel looks the name up again, was also wrong.
+The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
+now stays openable for a second.
+
+**Not covered:** views are in memory. An editor that stays open across a restart of the client is taken to have
+seen whatever the name shows when it saves. History still has the revision that it replaced.
+
+## Hard links
+
+Refusing them breaks `cp -a`. Syncing them needs a concept that the servers and other systems lack. So the names
+share one inode on the device that made them, and each is a file of its own everywhere else. A save through one
+name is a revision of each. A remote change to one name gives that name a new inode.
+
+## Evidence
+
+`go test ./internal/device/files -run Random -seeds 1000`: three devices make colliding changes of every kind,
+offline and online, with kills, power cuts and snapshots, against the real folder state machine. They must end with
+equal trees, in the mount and under `files/`; commits must stop; and every content must be present unless someone
+replaced it while looking at it. A second test adds files that stay open and writers that die. After each step the
+core's derived tables are recomputed and compared. The seed fixes the changes but not how goroutines interleave.
