@@ -3,9 +3,9 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -45,11 +45,6 @@ func (s *Server) freshness() (fresh, stale []uint32) {
 	}
 	slices.Sort(stale)
 	return fresh, stale
-}
-
-func (s *Server) reportFresh(context.Context, *rpc.Conn, *wire.Empty) (*wire.FreshShards, error) {
-	fresh, _ := s.freshness()
-	return &wire.FreshShards{Shards: fresh}, nil
 }
 
 // failsDevice reports whether the device should look for another gateway.
@@ -100,25 +95,33 @@ func (s *Server) shed(stale []uint32) {
 // freshElsewhere returns those stale groups that another gateway hears from.
 // If no other answers, this one is probably cut off, and it returns them all.
 func (s *Server) freshElsewhere(stale []uint32) []uint32 {
-	peers := s.relay.peerClients()
-	if len(stale) == 0 || len(peers) == 0 {
+	if len(stale) == 0 || len(s.relay.peerClients()) == 0 {
 		return nil
 	}
+	standings := s.askPeers()
+	var fresh []uint32
+	for _, standing := range standings {
+		fresh = append(fresh, standing.FreshGroups...)
+	}
+	return slices.DeleteFunc(stale, func(group uint32) bool { return len(standings) > 0 && !slices.Contains(fresh, group) })
+}
+
+// askPeers returns the standing of each other gateway that answers promptly, by address.
+func (s *Server) askPeers() map[string]*wire.Standing {
 	ctx, cancel := context.WithTimeout(s.life, peerPatience)
 	defer cancel()
-	replies := make(chan *wire.FreshShards, len(peers))
-	for _, peer := range peers {
-		go func() {
-			reply, _ := wire.GatewayFresh.Do(ctx, peer, &wire.Empty{})
-			replies <- reply
-		}()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	standings := map[string]*wire.Standing{}
+	for address, peer := range s.relay.peerClients() {
+		asking.Go(func() {
+			if standing, err := wire.GatewayStanding.Do(ctx, peer, &wire.Empty{}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				standings[address] = standing
+			}
+		})
 	}
-	var fresh []uint32
-	answered := false
-	for range peers {
-		if reply := <-replies; reply != nil {
-			fresh, answered = append(fresh, reply.Shards...), true
-		}
-	}
-	return slices.DeleteFunc(stale, func(group uint32) bool { return answered && !slices.Contains(fresh, group) })
+	asking.Wait()
+	return standings
 }

@@ -58,11 +58,12 @@ func (r *relay) setPeers(addresses []string) {
 	}
 }
 
-func (r *relay) peerClients() (clients []*rpc.Client) {
+func (r *relay) peerClients() map[string]*rpc.Client {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	for _, p := range r.peers {
-		clients = append(clients, p.client)
+	clients := make(map[string]*rpc.Client, len(r.peers))
+	for address, p := range r.peers {
+		clients[address] = p.client
 	}
 	return clients
 }

@@ -110,7 +110,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayEnrol.Handle(mux, s.certificate)
 
 	wire.GatewayInterest.Handle(mux, s.relay.noteInterest)
-	wire.GatewayFresh.Handle(mux, s.reportFresh)
+	wire.GatewayStanding.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.Standing, error) { return s.standing(), nil })
 	wire.GatewaySupply.Handle(mux, s.supplyPeer)
 	wire.GatewayWant.Handle(mux, s.restore)
 	wire.GatewayObserve.Handle(mux, s.stats)
@@ -120,6 +120,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 func (s *Server) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	s.workers.Go(s.watchFreshness)
+	s.workers.Go(s.balance)
 	s.workers.Go(func() { s.cache.expire(s.life) })
 	s.workers.Go(func() { heap.TrimWhenQuiet(s.life) })
 	s.watchControl()

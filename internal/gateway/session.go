@@ -103,7 +103,10 @@ func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest
 
 // welcome tells the device how things stand, which makes it subscribe afresh.
 // If its access is being read again, the welcome follows that.
-func (c *session) welcome() {
+func (c *session) welcome() { c.welcomeTo("") }
+
+// welcomeTo may also suggest another gateway.
+func (c *session) welcomeTo(address string) {
 	s := c.server
 	s.mu.RLock()
 	gateways, draining := s.gateways, s.draining
@@ -114,7 +117,8 @@ func (c *session) welcome() {
 	if a == nil || a.refusal != nil || c.hello.Load() == nil {
 		return
 	}
-	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: draining || s.failsDevice(a)}) != nil {
+	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: draining || s.failsDevice(a), MoveTo: address}
+	if wire.DeviceWelcome.Send(c.conn, welcome) != nil {
 		c.conn.Close()
 	}
 }

@@ -239,3 +239,17 @@ func TestACursorFromAnotherHistoryNeedsASnapshot(t *testing.T) {
 	}
 	d.hears(2)
 }
+
+func TestAnEmptyGatewayIsGivenDevices(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	var devices []*device
+	for i := range 60 {
+		devices = append(devices, c.join(fmt.Sprint("d", i), wire.Permission_WRITE, 0))
+		devices[i].roam()
+	}
+	c.eventually(func() bool { return c.gateways[1].count("devices") >= 7 })
+	devices[0].save(nil)
+	for _, d := range devices {
+		d.hears(1)
+	}
+}

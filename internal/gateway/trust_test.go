@@ -161,7 +161,7 @@ func TestCertificatesOpenOnlyTheirOwnDoors(t *testing.T) {
 		"stats":       try(c, at(6), wire.GatewayObserve, nil),
 		"want":        try(c, at(6), wire.GatewayWant, nil),
 		"supply":      try(c, at(6), wire.GatewaySupply, nil),
-		"fresh":       try(c, at(6), wire.GatewayFresh, nil),
+		"standing":    try(c, at(6), wire.GatewayStanding, nil),
 		"enrol":       try(c, at(6), wire.GatewayEnrol, nil),
 		"change":      try(c, at(0), wire.MetaChange, &wire.Change{CreateFolders: []string{"mine"}}),
 		"commit":      try(c, at(0), wire.MetaCommit, nil),

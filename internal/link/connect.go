@@ -30,14 +30,16 @@ type connection struct {
 	*rpc.Conn
 	client  *Client
 	address string
-	doubted chan struct{} // Holds a token when another gateway may do better.
+	doubted chan string // Holds a gateway that may do better, or "" for any.
 	bulk    bulkPool
 	welcome *wire.Welcome // Guarded by client.mu.
 }
 
-func (n *connection) doubt() {
+func (n *connection) doubt() { n.suggest("") }
+
+func (n *connection) suggest(address string) {
 	select {
-	case n.doubted <- struct{}{}:
+	case n.doubted <- address:
 	default:
 	}
 }
@@ -82,8 +84,8 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 			return n
 		case <-settled:
 			doubted = n.doubted
-		case <-doubted:
-			n = c.move(ctx, n)
+		case address := <-doubted:
+			n = c.move(ctx, n, address)
 			doubted, settled = nil, time.After(settleTime)
 		}
 	}
@@ -92,7 +94,7 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 // move leaves n only once another gateway has accepted the device. If n was
 // merely slow and speaks again it is kept, or a busy cluster would lose its
 // requests in flight and gain a handshake from every device.
-func (c *Client) move(ctx context.Context, n *connection) *connection {
+func (c *Client) move(ctx context.Context, n *connection, suggested string) *connection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(n.Context(), cancel)()
@@ -104,7 +106,13 @@ func (c *Client) move(ctx context.Context, n *connection) *connection {
 			cancel()
 		}()
 	}
-	better, err := c.connect(ctx, c.gatewaysExcept(n.address))
+	addresses := []string{suggested}
+	if suggested == "" {
+		addresses = c.gatewaysExcept(n.address)
+	} else {
+		defer time.AfterFunc(settleTime, cancel).Stop() // A move that is only for balance must not delay a needed one.
+	}
+	better, err := c.connect(ctx, addresses)
 	if err != nil {
 		return n
 	}
@@ -191,7 +199,7 @@ func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *c
 		failed <- err
 		return
 	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan struct{}, 1)}
+	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan string, 2)}
 	conn.Session.Store(n)
 	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
 		conn.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/rpc"
@@ -96,6 +97,8 @@ func (c *Client) applyWelcome() {
 	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
 	if welcome.Stale {
 		c.current.doubt()
+	} else if welcome.MoveTo != "" {
+		c.current.suggest(welcome.MoveTo)
 	}
 	var renewed []*subscription
 	for _, grant := range welcome.Grants {
@@ -123,6 +126,11 @@ func (n *connection) updated(update *wire.Update) {
 	if err := checkUpdate(update); err != nil {
 		n.reject(err)
 		return
+	}
+	// Blocks stay in their frame, but revisions are kept, and must not keep it alive.
+	for i, revision := range update.Revisions {
+		update.Revisions[i] = revision.CloneVT()
+		update.Revisions[i].Device = strings.Clone(revision.Device)
 	}
 	c := n.client
 	c.mu.Lock()

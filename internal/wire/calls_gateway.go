@@ -30,7 +30,7 @@ var (
 // What a gateway sends to a device.
 var (
 	DeviceWelcome  = rpc.NewPush[Welcome](130, "welcome", identity.Gateway)
-	DeviceUpdate   = rpc.NewPush[Update](131, "update", identity.Gateway)
+	DeviceUpdate   = rpc.NewPush[Update](131, "update", identity.Gateway).Bulk()
 	DeviceIncoming = rpc.NewPush[Incoming](132, "incoming", identity.Gateway)
 	// DeviceSupply asks a member for a block that has no good copy on a server.
 	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
@@ -40,7 +40,7 @@ var (
 var (
 	GatewayInterest = rpc.NewPush[Interest](150, "interest", identity.Gateway)
 	GatewayRelay    = rpc.NewPush[Relay](151, "relay", identity.Gateway).Bulk()
-	GatewayFresh    = rpc.NewCall[Empty, FreshShards](152, "fresh shards", identity.Gateway)
+	GatewayStanding = rpc.NewCall[Empty, Standing](152, "standing", identity.Gateway)
 	GatewayObserve  = rpc.NewCall[GatewayStatsRequest, GatewayStats](153, "gateway stats", identity.Admin)
 	// GatewaySupply is DeviceSupply, asked of the members on another gateway.
 	GatewaySupply = rpc.NewCall[GetBlockRequest, Block](154, "supply from members", identity.Gateway).Bulk()

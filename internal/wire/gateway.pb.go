@@ -73,7 +73,8 @@ type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
 	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	Stale         bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"` // This gateway is draining, or has lost touch with a shard: look for another.
+	Stale         bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`                // This gateway is draining, or has lost touch with a shard: look for another.
+	MoveTo        string                 `protobuf:"bytes,4,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // A gateway with fewer devices.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (x *Welcome) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *Welcome) GetMoveTo() string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return ""
 }
 
 // SubscribeRequest starts, or restarts, the push of updates after each cursor.
@@ -942,28 +950,30 @@ func (x *Relay) GetIncoming() *Incoming {
 	return nil
 }
 
-// FreshShards lists the shards that a gateway is hearing from.
-type FreshShards struct {
+// Standing is how a gateway is doing, for the others to compare themselves with.
+type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	FreshGroups   []uint32               `protobuf:"varint,1,rep,packed,name=fresh_groups,json=freshGroups,proto3" json:"fresh_groups,omitempty"` // The metadata groups that it is hearing from.
+	Devices       uint32                 `protobuf:"varint,2,opt,name=devices,proto3" json:"devices,omitempty"`
+	Welcoming     bool                   `protobuf:"varint,3,opt,name=welcoming,proto3" json:"welcoming,omitempty"` // Fit to take more.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FreshShards) Reset() {
-	*x = FreshShards{}
+func (x *Standing) Reset() {
+	*x = Standing{}
 	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FreshShards) String() string {
+func (x *Standing) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FreshShards) ProtoMessage() {}
+func (*Standing) ProtoMessage() {}
 
-func (x *FreshShards) ProtoReflect() protoreflect.Message {
+func (x *Standing) ProtoReflect() protoreflect.Message {
 	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -975,16 +985,30 @@ func (x *FreshShards) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FreshShards.ProtoReflect.Descriptor instead.
-func (*FreshShards) Descriptor() ([]byte, []int) {
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
 	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *FreshShards) GetShards() []uint32 {
+func (x *Standing) GetFreshGroups() []uint32 {
 	if x != nil {
-		return x.Shards
+		return x.FreshGroups
 	}
 	return nil
+}
+
+func (x *Standing) GetDevices() uint32 {
+	if x != nil {
+		return x.Devices
+	}
+	return 0
+}
+
+func (x *Standing) GetWelcoming() bool {
+	if x != nil {
+		return x.Welcoming
+	}
+	return false
 }
 
 type GatewayStatsRequest struct {
@@ -1286,11 +1310,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"a\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"z\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"a\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x17\n" +
+	"\amove_to\x18\x04 \x01(\tR\x06moveTo\"a\n" +
 	"\x10SubscribeRequest\x129\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x13.vouch.SubscriptionR\rsubscriptions\x12\x12\n" +
 	"\x04drop\x18\x02 \x03(\x04R\x04drop\"K\n" +
@@ -1346,9 +1371,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"%\n" +
-	"\vFreshShards\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"E\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"e\n" +
+	"\bStanding\x12!\n" +
+	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
+	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
+	"\twelcoming\x18\x03 \x01(\bR\twelcoming\"E\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\"\xaa\x03\n" +
@@ -1404,7 +1431,7 @@ var file_gateway_proto_goTypes = []any{
 	(*Wanted)(nil),              // 12: vouch.Wanted
 	(*Interest)(nil),            // 13: vouch.Interest
 	(*Relay)(nil),               // 14: vouch.Relay
-	(*FreshShards)(nil),         // 15: vouch.FreshShards
+	(*Standing)(nil),            // 15: vouch.Standing
 	(*GatewayStatsRequest)(nil), // 16: vouch.GatewayStatsRequest
 	(*GatewayStats)(nil),        // 17: vouch.GatewayStats
 	(*ConnectedDevice)(nil),     // 18: vouch.ConnectedDevice

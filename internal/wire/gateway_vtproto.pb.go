@@ -45,6 +45,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	}
 	r := new(Welcome)
 	r.Stale = m.Stale
+	r.MoveTo = m.MoveTo
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -409,15 +410,17 @@ func (m *Relay) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FreshShards) CloneVT() *FreshShards {
+func (m *Standing) CloneVT() *Standing {
 	if m == nil {
-		return (*FreshShards)(nil)
+		return (*Standing)(nil)
 	}
-	r := new(FreshShards)
-	if rhs := m.Shards; rhs != nil {
+	r := new(Standing)
+	r.Devices = m.Devices
+	r.Welcoming = m.Welcoming
+	if rhs := m.FreshGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Shards = tmpContainer
+		r.FreshGroups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -426,7 +429,7 @@ func (m *FreshShards) CloneVT() *FreshShards {
 	return r
 }
 
-func (m *FreshShards) CloneMessageVT() proto.Message {
+func (m *Standing) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -592,6 +595,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		}
 	}
 	if this.Stale != that.Stale {
+		return false
+	}
+	if this.MoveTo != that.MoveTo {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1065,26 +1071,32 @@ func (this *Relay) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *FreshShards) EqualVT(that *FreshShards) bool {
+func (this *Standing) EqualVT(that *Standing) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Shards) != len(that.Shards) {
+	if len(this.FreshGroups) != len(that.FreshGroups) {
 		return false
 	}
-	for i, vx := range this.Shards {
-		vy := that.Shards[i]
+	for i, vx := range this.FreshGroups {
+		vy := that.FreshGroups[i]
 		if vx != vy {
 			return false
 		}
 	}
+	if this.Devices != that.Devices {
+		return false
+	}
+	if this.Welcoming != that.Welcoming {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *FreshShards) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FreshShards)
+func (this *Standing) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Standing)
 	if !ok {
 		return false
 	}
@@ -1329,6 +1341,13 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MoveTo) > 0 {
+		i -= len(m.MoveTo)
+		copy(dAtA[i:], m.MoveTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MoveTo)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Stale {
 		i--
@@ -2149,7 +2168,7 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FreshShards) MarshalVT() (dAtA []byte, err error) {
+func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2162,12 +2181,12 @@ func (m *FreshShards) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FreshShards) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Standing) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FreshShards) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2179,14 +2198,29 @@ func (m *FreshShards) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Shards) > 0 {
+	if m.Welcoming {
+		i--
+		if m.Welcoming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Devices != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Devices))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.FreshGroups) > 0 {
 		var pksize2 int
-		for _, num := range m.Shards {
+		for _, num := range m.FreshGroups {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Shards {
+		for _, num := range m.FreshGroups {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2526,6 +2560,10 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.Stale {
 		n += 2
 	}
+	l = len(m.MoveTo)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2831,18 +2869,24 @@ func (m *Relay) SizeVT() (n int) {
 	return n
 }
 
-func (m *FreshShards) SizeVT() (n int) {
+func (m *Standing) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Shards) > 0 {
+	if len(m.FreshGroups) > 0 {
 		l = 0
-		for _, e := range m.Shards {
+		for _, e := range m.FreshGroups {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Devices != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Devices))
+	}
+	if m.Welcoming {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3161,6 +3205,38 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MoveTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5085,7 +5161,7 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FreshShards) UnmarshalVT(dAtA []byte) error {
+func (m *Standing) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5108,10 +5184,10 @@ func (m *FreshShards) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FreshShards: wiretype end group for non-group")
+			return fmt.Errorf("proto: Standing: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FreshShards: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Standing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5131,7 +5207,7 @@ func (m *FreshShards) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Shards = append(m.Shards, v)
+				m.FreshGroups = append(m.FreshGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5166,8 +5242,8 @@ func (m *FreshShards) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.FreshGroups) == 0 {
+					m.FreshGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -5185,11 +5261,50 @@ func (m *FreshShards) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Shards = append(m.Shards, v)
+					m.FreshGroups = append(m.FreshGroups, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshGroups", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)
+			}
+			m.Devices = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Devices |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Welcoming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Welcoming = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6216,6 +6331,42 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MoveTo = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8120,7 +8271,7 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FreshShards) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8143,10 +8294,10 @@ func (m *FreshShards) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FreshShards: wiretype end group for non-group")
+			return fmt.Errorf("proto: Standing: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FreshShards: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Standing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8166,7 +8317,7 @@ func (m *FreshShards) UnmarshalVTUnsafe(dAtA []byte) error {
 						break
 					}
 				}
-				m.Shards = append(m.Shards, v)
+				m.FreshGroups = append(m.FreshGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -8201,8 +8352,8 @@ func (m *FreshShards) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.FreshGroups) == 0 {
+					m.FreshGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -8220,11 +8371,50 @@ func (m *FreshShards) UnmarshalVTUnsafe(dAtA []byte) error {
 							break
 						}
 					}
-					m.Shards = append(m.Shards, v)
+					m.FreshGroups = append(m.FreshGroups, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshGroups", wireType)
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)
+			}
+			m.Devices = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Devices |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Welcoming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Welcoming = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,87 @@
+# Speed between the device and the servers
+
+Figures marked *busy* come from a shared 32-core virtual machine at a load of 60 to 120, so only
+their ratios mean much. *Quiet* is the same kind of machine with nothing else running.
+`go test ./test/network -bench .` times the servers and the link without a mount.
+
+## Idle devices cost more than the peak's deliveries
+
+Failing over within 3 s needs a sign of life about every second, and 120,000 of those a second
+outnumber the 80,000 deliveries.
+
+| Liveness | Gateway CPU for each idle device (busy, 10,000 devices) |
+|---|---|
+| The device pings after 600 ms of silence, and the gateway answers | 93 µs/s |
+| The gateway sends a beat after 1.1 s of its own silence; timers fire in 20 batches a period | 29 µs/s |
+
+A ping was an epoll wake-up, two reads, a goroutine and a write. On separate machines pings were also
+two thirds of all packets. A beat does not show that the gateway can hear, so it counts for nothing
+while a call is waiting.
+
+An idle device takes 23 KiB of gateway memory, and 27 KiB just after all have connected. The guess
+that TLS buffers would need replacing was wrong: an idle connection has one goroutine and borrows its
+write buffers. What did show in a fleet's figure was the block cache and Go's habit of keeping twice the
+live heap, so caches now expire after 3 s and the heap is trimmed once the gateway goes quiet.
+
+## Overload became a handshake storm
+
+With the machine starved (peak workload, 9,600 devices, load 170) one gateway was seen holding 3,478 of
+its 4,800 or so. A late pong looked like death, and each reconnection cost a handshake and resent every
+request in flight. Now silence only starts a search for another gateway, which is called off if the old
+one speaks. A gateway whose own timers run late also stops blaming the network.
+
+With 300 light devices at 100 saves a second (busy), the slowest save when one server failed for 7 s:
+
+| | Killed | Paused | Partitioned |
+|---|---|---|---|
+| Gateway | 0.44 s | 2.27 s | 2.37 s |
+| Metadata server | 0.54 s | 1.23 s | 1.36 s |
+
+## Exchanges at a 20 ms round trip
+
+A block over 256 KiB took four: ask what is missing, put, commit, fetch.
+
+| A 600 KB save, p50 (busy, run side by side) | No delay | 20 ms |
+|---|---|---|
+| Blocks ride up to 256 KiB | 51 ms | 135 ms |
+| Blocks ride up to 1 MiB | 45 ms | 65 ms |
+
+The price is that such a block is sent without asking whether the servers have it, and reaches members
+that keep the file on demand. Above 1 MiB the transfer outweighs the exchanges, and would hold up
+small saves on the main connection.
+
+## 1 GiB
+
+| Step (quiet) | First write to readable | Of which writing |
+|---|---|---|
+| Baseline: upload while writing, then download | 3.9 s | 2.5 s |
+| Receivers stage blocks as they are announced; no second read at close | 2.35 s | 2.3 s |
+
+The second read was a surprise. At close the device asks about all 256 blocks, and "already have it"
+meant reading each again on two servers. Receipts (see gateway-fan-out.md) were meant to prevent that,
+but only the commit used them. What is left after the last write is 60 ms; the rest is the mount's.
+
+A receiver cannot know where an announced file will land, so it stages nothing in a folder that has
+anything on demand, or when it has a budget.
+
+## Copies and system calls
+
+Go's TLS makes a system call for each 16 KiB record, and each frame was a fresh allocation. Records are
+now gathered beneath TLS, frames sent once come from a pool, and a block is sent from where it lies.
+
+| One call on one core, both ends (two alternating runs) | Before | After |
+|---|---|---|
+| 300 B | 37, 37 µs | 33, 42 µs |
+| 16 KiB | 83, 83 µs | 58, 82 µs |
+| 200 KiB | 574, 609 µs | 346, 446 µs |
+| 4 MiB | 11.9, 13.3 ms | 8.9, 11.5 ms |
+
+The time saved is modest, because 45% of it is AES-GCM at 2 GB/s a core and 32% is the kernel. The
+memory matters more: 500 members fetching one block no longer make 500 copies. Kernel TLS or a record
+layer of our own would go further, and were not worth owning cryptographic plumbing.
+
+## A lone 16 KiB save
+
+Quiet, p50 5.4 ms from close to readable. The gateway sees 3.5 ms of it: 1.0 in a block server, 1.3 in
+the shard (0.5 of that an fsync), and the rest waking processes. The two fsyncs are in series because a
+commit may not be proposed before its blocks are safe.
