@@ -14,6 +14,8 @@ import (
 const (
 	// fsckBatch keeps a call short even if every block in it is a full one.
 	fsckBatch = 64
+	// fsckCalls is how many are in flight to each server, to keep its disk busy.
+	fsckCalls = 8
 	// thirdCopyTime is allowed for a copy that was still in flight.
 	thirdCopyTime = 250 * time.Millisecond
 )
@@ -174,23 +176,30 @@ func (r *round) ask(ctx context.Context, findings []*finding,
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for server := range questions {
-		calls.Go(func() {
-			for some := range slices.Chunk(questions[server], fsckBatch) {
-				reply, err := call(ctx, server, &wire.ProbeRequest{
-					Keys: wire.JoinKeys(keysOf(some)), Stamps: slices.Repeat([]uint64{stamp}, len(some)), Depth: wire.ProbeRequest_MEDIUM,
-				})
-				mu.Lock()
-				if r.note(server, err); err == nil {
-					for i, f := range some {
-						f.copies[server.Name] = reply.States[i]
+	for server, all := range questions {
+		batches := make(chan []*finding, len(all)/fsckBatch+1)
+		for some := range slices.Chunk(all, fsckBatch) {
+			batches <- some
+		}
+		close(batches)
+		for range fsckCalls {
+			calls.Go(func() {
+				for some := range batches {
+					reply, err := call(ctx, server, &wire.ProbeRequest{
+						Keys: wire.JoinKeys(keysOf(some)), Stamps: slices.Repeat([]uint64{stamp}, len(some)), Depth: wire.ProbeRequest_MEDIUM,
+					})
+					mu.Lock()
+					if r.note(server, err); err == nil {
+						for i, f := range some {
+							f.copies[server.Name] = reply.States[i]
+						}
+					}
+					mu.Unlock()
+					if err != nil {
+						return
 					}
 				}
-				mu.Unlock()
-				if err != nil {
-					return
-				}
-			}
-		})
+			})
+		}
 	}
 }
