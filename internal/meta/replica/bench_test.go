@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,24 @@ func BenchmarkCommit(b *testing.B) {
 			c.verify(0)
 		})
 	}
+}
+
+// BenchmarkRebuild times a wiped host's return to 300 MB of state, by snapshots.
+func BenchmarkRebuild(b *testing.B) {
+	c := newCluster(b, 3, 4)
+	for i, s := range c.servers {
+		s.cfg.LogBytes = 8 << 20
+		c.start(i)
+	}
+	c.commitMany(30_000, 10_000)
+	b.SetBytes(30_000 * 10_000)
+	for b.Loop() {
+		c.servers[0].stop()
+		require.NoError(b, os.RemoveAll(c.servers[0].cfg.Dir))
+		c.start(0)
+		c.awaitReady(0)
+	}
+	c.verify(0)
 }
 
 func BenchmarkIdle(b *testing.B) {

@@ -154,6 +154,30 @@ func TestPowerLossOnEveryServerLosesNothingAcknowledged(t *testing.T) {
 	c.verify(0, 1, 2)
 }
 
+func TestADiskEmptiedUnderARunningServerFillsAgain(t *testing.T) {
+	c := running(t, 3, 2, 0)
+	c.commitMany(50, 64)
+	dir := c.servers[0].cfg.Dir
+	require.NoError(t, os.Rename(dir, dir+".gone"))
+	c.eventually(func() error { _, err := os.Stat(filepath.Join(dir, "raft")); return err })
+	c.awaitReady(0)
+	c.verify(0, 1, 2)
+}
+
+func TestAnotherClustersDiskIsRefusedUntouched(t *testing.T) {
+	c := running(t, 3, 1, 0)
+	c.commitMany(10, 64)
+	c.stopAll()
+	stranger := newCluster(t, 3, 1).servers[0].cfg
+	stranger.Dir = c.servers[0].cfg.Dir
+	host, err := replica.Open(stranger)
+	require.NoError(t, err)
+	require.ErrorContains(t, host.Run(t.Context()), "belongs to another cluster")
+	require.NoDirExists(t, filepath.Join(stranger.Dir, "damaged"))
+	c.start(0, 1, 2)
+	c.verify(0)
+}
+
 func TestASecondProcessCannotTakeTheDisk(t *testing.T) {
 	c := running(t, 3, 1, 0)
 	_, err := replica.Open(c.servers[0].cfg)

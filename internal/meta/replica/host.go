@@ -83,7 +83,7 @@ func (h *Host) Run(ctx context.Context) error {
 		err := h.runOnce(ctx)
 		if ctx.Err() != nil {
 			return nil
-		} else if errors.Is(err, store.ErrFormat) {
+		} else if errors.Is(err, store.ErrForeign) {
 			return err
 		}
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrGap) {

@@ -311,10 +311,16 @@ func (r *run) write(batch []groupWrite) error {
 }
 
 func (r *run) watchStore() {
-	select {
-	case <-r.store.Failed():
-		r.stop(r.store.Err())
-	case <-r.stopped:
+	for {
+		select {
+		case <-time.After(time.Second):
+			r.store.CheckPresent()
+		case <-r.store.Failed():
+			r.stop(r.store.Err())
+			return
+		case <-r.stopped:
+			return
+		}
 	}
 }
 

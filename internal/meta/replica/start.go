@@ -48,6 +48,7 @@ func (h *Host) found(st *store.Store) error {
 		return err
 	}
 	startedBefore := h.started || err == nil && h.cfg.SettingsDir != ""
+	cluster := h.cfg.Dialer.Credentials.Cluster()
 	if st.Fresh() {
 		groups := map[uint32]consensus.Stored{}
 		for _, group := range h.cfg.Founding.GetGroups() {
@@ -55,9 +56,12 @@ func (h *Host) found(st *store.Store) error {
 				groups[group.Id] = consensus.Founded(group.Servers, startedBefore)
 			}
 		}
-		if err := st.Found(groups); err != nil {
+		if err := st.Found(cluster, groups); err != nil {
 			return err
 		}
+	}
+	if err := st.CheckCluster(cluster); err != nil {
+		return err
 	}
 	if !startedBefore && h.cfg.SettingsDir != "" {
 		if err := disk.WritePrivateFile(marker, []byte("1\n")); err != nil {

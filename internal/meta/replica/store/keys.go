@@ -4,6 +4,7 @@ import "encoding/binary"
 
 // The keys. g is a group id and i a log index, both big-endian.
 //
+//	"c"         the cluster's identity
 //	"f"         the format's version
 //	"h"         the chain of writes
 //	"l" g i     a log entry (wire.RaftEntry)
@@ -14,8 +15,9 @@ import "encoding/binary"
 //
 // A snapshot replaces everything under "s" g.
 var (
-	formatKey = []byte("f")
-	writesKey = []byte("h")
+	clusterKey = []byte("c")
+	formatKey  = []byte("f")
+	writesKey  = []byte("h")
 )
 
 const (

@@ -6,10 +6,10 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"sync/atomic"
@@ -17,7 +17,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/wire"
@@ -34,63 +33,9 @@ const (
 var (
 	// ErrDamaged means that stored bytes are wrong, and only peers can help.
 	ErrDamaged = errors.New("the metadata on this disk is damaged")
-	// ErrFormat means that another version of Vouch wrote the database.
-	ErrFormat = errors.New("the metadata on this disk has an unknown format")
+	// ErrForeign means that another cluster, or another version of Vouch, wrote the database.
+	ErrForeign = errors.New("this server cannot use the metadata on its disk")
 )
-
-// Disk is a data directory, locked against other processes. It holds:
-//
-//	raft/      the database
-//	incoming/  snapshots being received
-//	damaged/   a damaged database, until its replacement has caught up
-type Disk struct {
-	fs   vfs.FS
-	dir  string
-	lock io.Closer
-}
-
-// Lock takes a data directory, creating it if need be.
-func Lock(files vfs.FS, dir string) (*Disk, error) {
-	if err := makeDirDurably(files, dir); err != nil {
-		return nil, err
-	}
-	lock, err := files.Lock(files.PathJoin(dir, "raft.lock"))
-	if err != nil {
-		return nil, fmt.Errorf("lock %s (is another server using it?): %w", dir, err)
-	}
-	return &Disk{files, dir, lock}, nil
-}
-
-func makeDirDurably(files vfs.FS, dir string) error {
-	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := errors.Join(makeDirDurably(files, files.PathDir(dir)), files.MkdirAll(dir, 0o700)); err != nil {
-		return err
-	}
-	parent, err := files.OpenDir(files.PathDir(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
-}
-
-// Close releases the directory.
-func (d *Disk) Close() error { return d.lock.Close() }
-
-func (d *Disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
-
-// SetAside makes the next Open start from nothing. The damaged database is kept
-// for now, in case peers turn out to be worse off; the first such is the best.
-func (d *Disk) SetAside() error {
-	if _, err := d.fs.Stat(d.path("damaged")); err == nil {
-		return d.fs.RemoveAll(d.path("raft"))
-	}
-	return d.fs.Rename(d.path("raft"), d.path("damaged"))
-}
-
-// DropDamaged deletes what SetAside kept.
-func (d *Disk) DropDamaged() error { return d.fs.RemoveAll(d.path("damaged")) }
 
 // Store is an open database.
 type Store struct {
@@ -161,7 +106,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	if version != nil && string(version) != formatVersion {
-		return fmt.Errorf("%w: version %q, where this program reads %s", ErrFormat, version, formatVersion)
+		return fmt.Errorf("%w: its format is %q, and this program reads %s", ErrForeign, version, formatVersion)
 	}
 	chain, err := readChain(s.db, writesKey)
 	s.writes = chain.to
@@ -173,7 +118,7 @@ func (s *Store) open() (err error) {
 func classify(err error) error {
 	errno, fromSystem := errors.AsType[syscall.Errno](err)
 	passing := fromSystem && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist)
-	if passing || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat) {
+	if passing || errors.Is(err, ErrDamaged) || errors.Is(err, ErrForeign) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -203,9 +148,27 @@ func (s *Store) Close() {
 // Fresh reports whether nothing was ever written.
 func (s *Store) Fresh() bool { return s.writes == 0 }
 
-// Found gives a fresh store its first groups.
-func (s *Store) Found(groups map[uint32]consensus.Stored) error {
+// CheckCluster refuses a store that another cluster founded. Its log could win
+// an election, and replace this cluster's.
+func (s *Store) CheckCluster(cluster []byte) error {
+	owner, err := get(s.db, clusterKey)
+	if err == nil && !bytes.Equal(owner, cluster) {
+		return fmt.Errorf("%w: %s belongs to another cluster; empty it, or use that cluster's settings", ErrForeign, s.disk.dir)
+	}
+	return s.check(err)
+}
+
+// CheckPresent fails the store if its files have been deleted, which open ones do not show.
+func (s *Store) CheckPresent() {
+	if names, err := s.disk.fs.List(s.disk.path("raft")); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		s.fail(fmt.Errorf("%s has been emptied", s.disk.dir))
+	}
+}
+
+// Found gives a fresh store its cluster and its first groups.
+func (s *Store) Found(cluster []byte, groups map[uint32]consensus.Stored) error {
 	batch := s.db.NewBatch()
+	_ = batch.Set(clusterKey, cluster, nil)
 	_ = batch.Set(formatKey, []byte(formatVersion), nil) // Batches fail only when committed.
 	for group, stored := range groups {
 		put(batch, groupKey(recordKind, group), stored.Record)

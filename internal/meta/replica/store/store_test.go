@@ -26,7 +26,7 @@ func founded(t *testing.T) (string, *store.Disk, *store.Store) {
 	s, err := disk.Open(quiet)
 	require.NoError(t, err)
 	members := consensus.Founded([]string{"a"}, false)
-	require.NoError(t, s.Found(map[uint32]consensus.Stored{1: members, 2: members}))
+	require.NoError(t, s.Found([]byte("cluster"), map[uint32]consensus.Stored{1: members, 2: members}))
 	return dir, disk, s
 }
 
