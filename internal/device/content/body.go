@@ -88,6 +88,11 @@ func (v *Version) readWhole(block int, data []byte) bool {
 
 // readRaw reads part of a block unverified, and reports whether it was all there.
 func (v *Version) readRaw(block int, p []byte, within int) bool {
+	n, err := v.readStored(block, p, within)
+	return err == nil && n == len(p)
+}
+
+func (v *Version) readStored(block int, p []byte, within int) (int, error) {
 	b, hash := v.body, v.content.BlockHash(block)
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -96,8 +101,7 @@ func (v *Version) readRaw(block int, p []byte, within int) bool {
 		file, offset = v.store.lazy(b.keptPath(hash)), 0
 		defer file.close()
 	}
-	n, err := file.read(p, offset+int64(within))
-	return err == nil && n == len(p)
+	return file.read(p, offset+int64(within))
 }
 
 // fetchAhead starts on the next blocks once a reader moves from one block to the next.

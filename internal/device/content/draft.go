@@ -269,8 +269,11 @@ func (d *Draft) store(pages []byte, changed, size int64) error {
 		for ; last < count && d.sideFor(start/pageSize+int64(last), changed) == side; last++ {
 			change.Pages = record.AppendPage(change.Pages, side, record.PageOf(pages, last))
 		}
-		d.v.written[side-record.SideA] = true
 		d.v.hasSide[side-record.SideA] = d.v.state.Overlay || side == record.SideB
+		if _, err := d.v.side(side).open(os.O_CREATE); err != nil {
+			return err
+		}
+		d.v.written[side-record.SideA] = true
 		d.scattered = d.scattered || side == record.SideB
 		if err := d.v.side(side).write(pages[first*pageSize:min(last*pageSize, len(pages))], start+int64(first)*pageSize); err != nil {
 			return err

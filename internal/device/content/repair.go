@@ -71,6 +71,9 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		good = v.rebuildEdit(ctx, name, block)
 	}
 	if good == nil {
+		if failure := v.readFailure(block); failure != nil {
+			err = fmt.Errorf("%w: %w", ErrUnreadable, failure)
+		}
 		err = fmt.Errorf("%q, block %d: %w", name.Path, block, err)
 		if !v.body.partial.Load() {
 			v.store.report(Damage{Name: name, Err: err})
@@ -86,6 +89,13 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		v.learnSums(block, good)
 	}
 	return good, nil
+}
+
+func (v *Version) readFailure(block int) error {
+	data, giveBack := borrow(v.content.BlockLength(block))
+	defer giveBack()
+	_, err := v.readStored(block, data, 0)
+	return err
 }
 
 func (s *Store) report(damage Damage) {

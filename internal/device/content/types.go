@@ -16,6 +16,9 @@ var (
 	// ErrUnavailable means that bytes are damaged or absent here, and could not
 	// be fetched. It wraps the error from Config.Fetch.
 	ErrUnavailable = errors.New("no good copy is available")
+	// ErrUnreadable means that the disk refuses to read bytes which could not be
+	// fetched either. Unlike damage, that may pass.
+	ErrUnreadable = errors.New("the disk cannot read it")
 	// ErrDamaged means that bytes which never left this device no longer match their record.
 	ErrDamaged = errors.New("unsaved bytes are damaged")
 	// ErrEnded means that the draft was sealed or discarded.

@@ -276,8 +276,10 @@ func (v *Version) readSide(layout *record.Layout, run record.Run, part []byte) e
 	n, err := v.side(run.Source).read(part, run.Offset)
 	if err == nil && (n < len(part) || !layout.Match(run.Offset, part)) {
 		return fmt.Errorf("%q, bytes %d to %d: %w", v.currentName().Path, run.Offset, run.End, ErrDamaged)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	return err
+	return nil
 }
 
 // Block returns a whole block, checked against its hash, for an upload. If that

@@ -206,7 +206,7 @@ func (c *Core) record(e *file) {
 		c.index.Delete(linkTable.in(e.folder, old.Link, e.id))
 		c.setFlag(linkTable.in(e.folder, e.Link, e.id), e.Link != 0)
 	}
-	if e.Vacated() {
+	if old.Vacated() {
 		c.vacancies++
 	}
 	c.useBodies(bodiesOf(old), bodiesOf(e.Entry))

@@ -22,11 +22,12 @@ type op struct {
 	tracked *tracked
 	frozen  *content.Version
 
-	state    opState
-	outcome  *wire.Outcome
-	failures int
-	uploaded bool
-	read     atomic.Int64 // Bytes handed to uploads, for progress.
+	state        opState
+	outcome      *wire.Outcome
+	failures     int
+	troubleSince time.Time // When the disk first refused to read its bytes.
+	uploaded     bool
+	read         atomic.Int64 // Bytes handed to uploads, for progress.
 }
 
 type opState int
@@ -52,7 +53,7 @@ type outbox struct {
 	uploads         []*op
 	lastPosition    uint64
 	nextFolder      int
-	vacancies       uint64 // How often an entry was recorded with a move or a deletion that no op carried.
+	vacancies       uint64 // How often an entry changed while it had a move or a deletion that no op carried.
 	syncedVacancies atomic.Uint64
 	sendable        signal
 	uploadable      signal
@@ -60,7 +61,8 @@ type outbox struct {
 
 func newOutbox() outbox {
 	return outbox{
-		due: map[key]time.Time{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
+		vacancies: 1, // The last run may have left some unsynced.
+		due:       map[key]time.Time{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
 		sent: map[*wire.CommitRequest][]*op{}, sendable: newSignal(), uploadable: newSignal(),
 	}
 }

@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/device/content"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// maxReadFailures is how often a save's own disk may fail it before it counts as lost.
-const maxReadFailures = 3
+const (
+	// maxReadFailures is how often a save's own disk may fail it before it counts as lost.
+	maxReadFailures = 3
+	// A disk that refuses to read may only be unplugged, and giving up would keep nothing.
+	unreadablePatience = 10 * time.Minute
+)
 
 // Upload is large blocks that must be on the servers before their commit.
 type Upload struct {
@@ -25,6 +30,7 @@ type Upload struct {
 	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
 	// unreadable is set when the fault is this device's, not the network's.
 	unreadable atomic.Bool
+	refused    atomic.Bool // The disk gave an error, rather than wrong bytes.
 }
 
 // UploadBlock is one block of an Upload.
@@ -51,6 +57,7 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 		var refusal *rpc.Error
 		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || errors.As(err, &refusal) && refusal.Code == rpc.NotFound) {
 			u.unreadable.Store(true)
+			u.refused.Store(errors.Is(err, content.ErrUnreadable))
 		}
 		return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
 	}
@@ -136,7 +143,10 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	if upload.unreadable.Load() {
+	if upload.refused.Load() && o.troubleSince.IsZero() {
+		o.troubleSince = time.Now()
+	}
+	if upload.unreadable.Load() && (!upload.refused.Load() || time.Since(o.troubleSince) > unreadablePatience) {
 		o.failures++
 	}
 	switch {

@@ -118,6 +118,9 @@ func (c *campaign) play(ctx context.Context, seed uint64) {
 			r.finish()
 		}
 		c.count(f, r)
+		if err == nil && len(e.violations) == 0 && r.check.soleCopyHarmed {
+			err = e.boot() // A clean stop frees superseded saves, whose rot the next round would be blamed for.
+		}
 		if err == nil && len(e.violations) == 0 {
 			err = e.trim(sizesFor(seed))
 		}
