@@ -37,6 +37,12 @@ With 300 light devices at 100 saves a second (busy), the slowest save when one s
 | Gateway | 0.44 s | 2.27 s | 2.37 s |
 | Metadata server | 0.54 s | 1.23 s | 1.36 s |
 
+A gateway that was slow but alive (100 ms added to each read and write) kept its devices, and saves took
+4.6 s. Having it compare itself with its peers was rejected: a gateway that sheds everyone whenever it is
+busy sinks the next. Moving after any late commit would add handshakes just when the block servers are
+the trouble. So a device with a late commit times an empty request, and moves only if that is slow too
+and another gateway is quick. The slowest save is now 0.65 s.
+
 ## Exchanges at a 20 ms round trip
 
 A block over 256 KiB took four: ask what is missing, put, commit, fetch.

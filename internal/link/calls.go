@@ -16,6 +16,7 @@ const enrolTimeout = 5 * time.Second
 // SendCommit is one round of Commit: the reply has an outcome for each op, or names missing blocks.
 func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
+		defer time.AfterFunc(slowCommit, n.checkPace).Stop()
 		return transfer(ctx, n, request.SizeVT(), wire.GatewayCommit, request)
 	})
 	if err == nil && len(reply.Missing) == 0 && len(reply.Outcomes) != len(request.Ops) {

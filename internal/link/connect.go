@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/identity"
@@ -30,16 +31,23 @@ type connection struct {
 	*rpc.Conn
 	client  *Client
 	address string
-	doubted chan string // Holds a gateway that may do better, or "" for any.
+	doubted chan move
+	pacing  atomic.Bool
 	bulk    bulkPool
 	welcome *wire.Welcome // Guarded by client.mu.
 }
 
-func (n *connection) doubt() { n.suggest("") }
+// move is a reason to try another gateway.
+type move struct {
+	address  string        // Empty for any.
+	patience time.Duration // How long the other has to accept the device.
+}
 
-func (n *connection) suggest(address string) {
+func (n *connection) doubt() { n.consider(move{patience: greetTimeout}) }
+
+func (n *connection) consider(m move) {
 	select {
-	case n.doubted <- address:
+	case n.doubted <- m:
 	default:
 	}
 }
@@ -84,9 +92,11 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 			return n
 		case <-settled:
 			doubted = n.doubted
-		case address := <-doubted:
-			n = c.move(ctx, n, address)
-			doubted, settled = nil, time.After(settleTime)
+		case m := <-doubted:
+			next := c.move(ctx, n, m)
+			if next != n || m.patience == greetTimeout {
+				n, doubted, settled = next, nil, time.After(settleTime)
+			}
 		}
 	}
 }
@@ -94,8 +104,8 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 // move leaves n only once another gateway has accepted the device. If n was
 // merely slow and speaks again it is kept, or a busy cluster would lose its
 // requests in flight and gain a handshake from every device.
-func (c *Client) move(ctx context.Context, n *connection, suggested string) *connection {
-	ctx, cancel := context.WithCancel(ctx)
+func (c *Client) move(ctx context.Context, n *connection, m move) *connection {
+	ctx, cancel := context.WithTimeout(ctx, m.patience)
 	defer cancel()
 	defer context.AfterFunc(n.Context(), cancel)()
 	if n.Silent() {
@@ -106,11 +116,9 @@ func (c *Client) move(ctx context.Context, n *connection, suggested string) *con
 			cancel()
 		}()
 	}
-	addresses := []string{suggested}
-	if suggested == "" {
+	addresses := nonEmpty(m.address)
+	if addresses == nil {
 		addresses = c.gatewaysExcept(n.address)
-	} else {
-		defer time.AfterFunc(settleTime, cancel).Stop() // A move that is only for balance must not delay a needed one.
 	}
 	better, err := c.connect(ctx, addresses)
 	if err != nil {
@@ -194,18 +202,22 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*connection, 
 }
 
 func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *connection, failed chan<- error) {
+	began := time.Now()
 	conn, err := c.cfg.Dialer.Dial(ctx, address, identity.Gateway, mux)
 	if err != nil {
 		failed <- err
 		return
 	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan string, 2)}
+	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan move, 2)}
 	conn.Session.Store(n)
 	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
 		conn.Close()
 		failed <- err
 		return
 	}
+	c.mu.Lock()
+	c.quickestGreeting = min(c.quickestGreeting, time.Since(began))
+	c.mu.Unlock()
 	select {
 	case greeted <- n:
 	case <-ctx.Done():

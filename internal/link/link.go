@@ -47,13 +47,14 @@ type Config struct {
 type Client struct {
 	cfg Config
 
-	mu            sync.Mutex
-	current       *connection   // Nil while disconnected.
-	connected     chan struct{} // Closed when current is set; nil if nobody waits.
-	problem       error
-	gateways      []string
-	subscriptions map[uint64]*subscription
-	inbox         inbox
+	mu               sync.Mutex
+	current          *connection   // Nil while disconnected.
+	connected        chan struct{} // Closed when current is set; nil if nobody waits.
+	problem          error
+	gateways         []string
+	subscriptions    map[uint64]*subscription
+	inbox            inbox
+	quickestGreeting time.Duration
 }
 
 // Status is how the link stands.
@@ -72,7 +73,7 @@ func New(cfg Config) *Client {
 			n.doubt()
 		}
 	}
-	return &Client{cfg: cfg, gateways: cfg.Gateways, subscriptions: map[uint64]*subscription{}}
+	return &Client{cfg: cfg, gateways: cfg.Gateways, quickestGreeting: greetTimeout, subscriptions: map[uint64]*subscription{}}
 }
 
 // Status reports on the connection.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/rpc"
@@ -98,7 +99,7 @@ func (c *Client) applyWelcome() {
 	if welcome.Stale {
 		c.current.doubt()
 	} else if welcome.MoveTo != "" {
-		c.current.suggest(welcome.MoveTo)
+		c.current.consider(move{address: welcome.MoveTo, patience: time.Second})
 	}
 	var renewed []*subscription
 	for _, grant := range welcome.Grants {
