@@ -80,7 +80,7 @@ func TestWrongHintsCostTimeAndNothingElse(t *testing.T) {
 	files := [][]byte{random(1000), random(1000), random(2 << 20)}
 	ops := []*wire.Op{writer.create(files[0]), writer.create(files[1]), writer.create(files[2])}
 	// Stored, but under an old epoch and named by no revision.
-	require.NoError(t, writer.Upload(c.ctx, link.Part{Folder: c.folder, Upload: 1, Hash: wire.Sum(files[2]), Data: files[2]}))
+	require.NoError(t, writer.Put(c.ctx, &wire.PutBlockRequest{Folder: c.folder, Blocks: []*wire.Block{{Hash: ops[2].Content.Hashes, Data: files[2]}}}))
 	_, err := c.admin.RaiseFloor(c.ctx, wire.ShardOf(c.folder))
 	require.NoError(t, err)
 	require.NoError(t, writer.commit(c.ctx, link.Commit{

@@ -36,15 +36,6 @@ type Patch struct {
 	Ranges []*wire.Range
 }
 
-// Part is one block of a large file, sent ahead of its commit.
-type Part struct {
-	Folder uint64
-	Upload uint64 // Any non-zero id shared by one file's parts.
-	Index  int
-	Hash   wire.Hash
-	Data   []byte
-}
-
 // slot is where a commit first names a block.
 type slot struct {
 	hash   wire.Hash
@@ -191,17 +182,6 @@ func (c *Client) putBatch(ctx context.Context, commit *Commit, batch []slot) err
 		request.Upload, request.Index = batch[0].file, uint32(batch[0].index)
 	}
 	return c.Put(ctx, request)
-}
-
-// Upload stores a block ahead of its commit, unless the servers have it. It is
-// only a head start: Commit sends whatever is still missing.
-func (c *Client) Upload(ctx context.Context, part Part) error {
-	missing, err := c.Missing(ctx, &wire.MissingRequest{Folder: part.Folder, Hashes: part.Hash[:]})
-	if err != nil || len(missing.Hashes) == 0 {
-		return err
-	}
-	blocks := []*wire.Block{blockcodec.Encode(part.Hash, part.Data)}
-	return c.Put(ctx, &wire.PutBlockRequest{Folder: part.Folder, Blocks: blocks, Upload: part.Upload, Index: uint32(part.Index)})
 }
 
 func setOf(hashes []wire.Hash) map[wire.Hash]bool {

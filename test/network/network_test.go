@@ -178,7 +178,8 @@ func BenchmarkLargeFile(b *testing.B) {
 		require.NoError(b, inParallel(ctx, blocks, parallel, func(i int) error {
 			data := pool[i*64:][:wire.BlockSize]
 			hashes[i] = wire.Sum(data)
-			return writer.Upload(ctx, link.Part{Folder: folders[0], Upload: 1, Index: i, Hash: hashes[i], Data: data})
+			block := &wire.Block{Hash: hashes[i][:], Data: data}
+			return writer.Put(ctx, &wire.PutBlockRequest{Folder: folders[0], Blocks: []*wire.Block{block}, Upload: 1, Index: uint32(i)})
 		}))
 		_, err := writer.Commit(ctx, link.Commit{Folder: folders[0], Ops: create(blocks*wire.BlockSize, hashes...)})
 		require.NoError(b, err)
