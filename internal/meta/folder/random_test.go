@@ -200,6 +200,15 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 				kept[r.File] = head.Content
 			}
 		}
+		touched := map[uint64]bool{}
+		for _, r := range s.log {
+			touched[r.File] = touched[r.File] || r.Device == "dev0"
+		}
+		for file, head := range s.heads {
+			if isDirectory(head) && !head.Deleted && !touched[file] {
+				kept[file] = nil
+			}
+		}
 		s.rewind(&wire.RewindRequest{Device: "dev0"})
 		for file, content := range kept {
 			require.True(t, !s.heads[file].Deleted && s.heads[file].Content.EqualVT(content))
