@@ -22,7 +22,7 @@ three hosts in one process, TLS, one disk, 300-byte commands that each read one 
 | 256 | 35,900 | 6.1 ms | 22 ms | 190 µs |
 
 Sixteen idle groups take 1.2% of a core on each host, so idle groups still send heartbeats. A first start takes
-0.43 s. [The cost of a real commit](metadata-cost.md) has the comparison with etcd.
+0.43 s, and a wiped host regains 300 MB in 1.2 s. [The cost of a real commit](metadata-cost.md) has the comparison with etcd.
 
 ## Failover
 

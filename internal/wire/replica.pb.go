@@ -685,6 +685,51 @@ func (x *RaftSnapshotHeader) GetMembers() *RaftMembers {
 	return nil
 }
 
+// RaftOverride names the servers that are up. Stopped groups wait for no others.
+type RaftOverride struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       []string               `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftOverride) Reset() {
+	*x = RaftOverride{}
+	mi := &file_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftOverride) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftOverride) ProtoMessage() {}
+
+func (x *RaftOverride) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftOverride.ProtoReflect.Descriptor instead.
+func (*RaftOverride) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RaftOverride) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
 // RaftOverrideReply lists the groups that will now go on without waiting.
 type RaftOverrideReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -695,7 +740,7 @@ type RaftOverrideReply struct {
 
 func (x *RaftOverrideReply) Reset() {
 	*x = RaftOverrideReply{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +752,7 @@ func (x *RaftOverrideReply) String() string {
 func (*RaftOverrideReply) ProtoMessage() {}
 
 func (x *RaftOverrideReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +765,7 @@ func (x *RaftOverrideReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftOverrideReply.ProtoReflect.Descriptor instead.
 func (*RaftOverrideReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftOverrideReply) GetGroups() []uint32 {
@@ -800,7 +845,9 @@ const file_replica_proto_rawDesc = "" +
 	"leaderTerm\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12,\n" +
-	"\amembers\x18\x05 \x01(\v2\x12.vouch.RaftMembersR\amembers\"+\n" +
+	"\amembers\x18\x05 \x01(\v2\x12.vouch.RaftMembersR\amembers\"(\n" +
+	"\fRaftOverride\x12\x18\n" +
+	"\aservers\x18\x01 \x03(\tR\aservers\"+\n" +
 	"\x11RaftOverrideReply\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groupsB\x15Z\x13vouch/internal/wireb\x06proto3"
 
@@ -816,7 +863,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_replica_proto_goTypes = []any{
 	(*RaftMembers)(nil),        // 0: vouch.RaftMembers
 	(*RaftRecord)(nil),         // 1: vouch.RaftRecord
@@ -826,23 +873,24 @@ var file_replica_proto_goTypes = []any{
 	(*RaftBatch)(nil),          // 5: vouch.RaftBatch
 	(*RaftSnapshotChunk)(nil),  // 6: vouch.RaftSnapshotChunk
 	(*RaftSnapshotHeader)(nil), // 7: vouch.RaftSnapshotHeader
-	(*RaftOverrideReply)(nil),  // 8: vouch.RaftOverrideReply
-	(*ClusterMap)(nil),         // 9: vouch.ClusterMap
+	(*RaftOverride)(nil),       // 8: vouch.RaftOverride
+	(*RaftOverrideReply)(nil),  // 9: vouch.RaftOverrideReply
+	(*ClusterMap)(nil),         // 10: vouch.ClusterMap
 }
 var file_replica_proto_depIdxs = []int32{
-	0, // 0: vouch.RaftRecord.removed_by:type_name -> vouch.RaftMembers
-	0, // 1: vouch.RaftReport.members:type_name -> vouch.RaftMembers
-	0, // 2: vouch.RaftReport.proposed:type_name -> vouch.RaftMembers
-	2, // 3: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
-	3, // 4: vouch.RaftMessage.report:type_name -> vouch.RaftReport
-	4, // 5: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
-	9, // 6: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
-	0, // 7: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: vouch.RaftRecord.removed_by:type_name -> vouch.RaftMembers
+	0,  // 1: vouch.RaftReport.members:type_name -> vouch.RaftMembers
+	0,  // 2: vouch.RaftReport.proposed:type_name -> vouch.RaftMembers
+	2,  // 3: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
+	3,  // 4: vouch.RaftMessage.report:type_name -> vouch.RaftReport
+	4,  // 5: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
+	10, // 6: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
+	0,  // 7: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -857,7 +905,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

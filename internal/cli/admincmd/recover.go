@@ -22,7 +22,7 @@ If one machine is gone, start its settings directory on another, at the same add
 empty data directory.
 
 Otherwise this command makes the stopped groups go on with the servers that answer. A majority
-must be running, even if with empty disks. Commits that only the missing disks held are lost.`,
+must be running, and one of them must have its disk. Commits that only the missing disks held are lost.`,
 	}
 	accept := cmd.Flags().Bool("accept-loss", false, "go on, although acknowledged commits may be lost")
 	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
@@ -33,14 +33,22 @@ must be running, even if with empty disks. Commits that only the missing disks h
 		if err != nil {
 			return err
 		}
-		released := 0
+		var remaining wire.RaftOverride
 		for _, status := range statuses {
-			groups, err := overrideGate(ctx, admin, status)
-			if released += len(groups); err != nil {
-				cmd.PrintErrf("%s is left out: %v\n", status.Server, err)
+			if len(status.Groups) == 0 && status.Problem != "" {
+				cmd.PrintErrf("%s is left out: %s\n", status.Server, status.Problem)
 			} else {
-				cmd.PrintErrf("%s goes on with %d stopped groups.\n", status.Server, len(groups))
+				remaining.Servers = append(remaining.Servers, status.Server)
 			}
+		}
+		released := 0
+		for _, name := range remaining.Servers {
+			groups, err := overrideGate(ctx, admin, name, &remaining)
+			if err != nil {
+				return err
+			}
+			released += len(groups)
+			cmd.PrintErrf("%s no longer waits in %d groups.\n", name, len(groups))
 		}
 		if released == 0 {
 			return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
@@ -49,14 +57,11 @@ must be running, even if with empty disks. Commits that only the missing disks h
 	})
 }
 
-func overrideGate(ctx context.Context, admin *cluster.Admin, status *wire.MetaStatus) ([]uint32, error) {
-	if len(status.Groups) == 0 && status.Problem != "" {
-		return nil, errors.New(status.Problem)
-	}
-	server, err := admin.Meta.Server(status.Server)
+func overrideGate(ctx context.Context, admin *cluster.Admin, name string, remaining *wire.RaftOverride) ([]uint32, error) {
+	server, err := admin.Meta.Server(name)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := wire.OverrideRestartGate.Do(ctx, server, &wire.Empty{})
+	reply, err := wire.OverrideRestartGate.Do(ctx, server, remaining)
 	return reply.GetGroups(), err
 }

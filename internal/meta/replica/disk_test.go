@@ -117,7 +117,7 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	hung := make(chan struct{})
 	release := sync.OnceFunc(func() { close(hung) })
 	defer release()
-	hook.Store(new(func(errorfs.Op) error { <-hung; return nil }))
+	hook.Store(new(func(errorfs.Op) error { <-hung; return t.Context().Err() }))
 	c.commitMany(100, 64)
 	c.awaitProblem(0, "has not finished a write")
 	release()

@@ -68,8 +68,8 @@ func (h *Host) Register(mux *rpc.Mux) {
 		}
 		return &wire.Empty{}, g.receiveSnapshot(ctx, conn, header)
 	})
-	wire.OverrideRestartGate.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.RaftOverrideReply, error) {
-		groups, err := h.Override()
+	wire.OverrideRestartGate.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.RaftOverride) (*wire.RaftOverrideReply, error) {
+		groups, err := h.Override(request.Servers...)
 		return &wire.RaftOverrideReply{Groups: groups}, err
 	})
 }
@@ -241,19 +241,19 @@ func (h *Host) Ready() error {
 }
 
 // Override makes every group that the restart gate has stopped here go on with
-// the peers that still answer, and lists them. Acknowledged commits that only
+// the remaining servers, and lists them. Acknowledged commits that only
 // the others held are lost.
-func (h *Host) Override() (groups []uint32, err error) {
+func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
 	r := h.run.Load()
 	if r == nil || !r.call(func() {
 		for _, g := range *r.groups.Load() {
-			if g.replica.Override() {
+			if g.replica.Override(remaining) {
 				groups = append(groups, g.id)
 			}
 		}
 	}) {
 		return nil, errors.New(*h.outage.Load())
 	}
-	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups)
+	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups, "remaining", remaining)
 	return groups, nil
 }

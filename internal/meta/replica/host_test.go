@@ -72,7 +72,8 @@ func TestALeaderAloneConfirmsNothing(t *testing.T) {
 	c.servers[2].stop()
 	require.Error(t, c.host(0).Barrier(t.Context(), 0))
 	_, err := c.host(0).Propose(t.Context(), 0, make([]byte, 16))
-	require.ErrorContains(t, err, "no leader")
+	require.Error(t, err)
+	c.awaitProblem(0, "no leader")
 }
 
 func TestOneServerIsACluster(t *testing.T) {
@@ -147,10 +148,33 @@ func TestAMajorityOfWipedDisksStopsTheGroupUntilOverridden(t *testing.T) {
 		c.awaitProblem(i, "a majority lost their disks (m0, m1)")
 	}
 	for i := range 3 {
-		_, err := c.host(i).Override()
+		_, err := c.host(i).Override("m0", "m1", "m2")
 		require.NoError(t, err)
 	}
 	c.commitMany(50, 64)
+	c.verify(0, 1, 2)
+}
+
+func TestEmptyDisksAloneCannotOverrideTheOneThatIsDown(t *testing.T) {
+	c := running(t, 3, 1, 0)
+	c.commitMany(50, 64)
+	c.verify(2)
+	c.stopAll()
+	for i := range 2 {
+		require.NoError(t, os.RemoveAll(c.servers[i].cfg.Dir))
+		c.start(i)
+	}
+	for i := range 2 {
+		c.awaitProblem(i, "a majority lost their disks")
+		_, err := c.host(i).Override("m0", "m1")
+		require.NoError(t, err)
+	}
+	require.Never(t, func() bool { return c.host(0).Leader(0) != "" }, 2*time.Second, 50*time.Millisecond)
+	c.start(2)
+	c.eventually(func() error {
+		_, err := c.host(2).Override("m0", "m1", "m2")
+		return err
+	})
 	c.verify(0, 1, 2)
 }
 
@@ -161,7 +185,7 @@ func TestTwoServersGoOnWithoutTheThirdWhenOverridden(t *testing.T) {
 	c.start(0, 1)
 	for i := range 2 {
 		c.awaitProblem(i, "until it hears from m2;")
-		groups, err := c.host(i).Override()
+		groups, err := c.host(i).Override("m0", "m1")
 		require.NoError(t, err)
 		require.Equal(t, []uint32{0, 1}, groups)
 	}
@@ -183,7 +207,7 @@ func TestAServerLeftOutOfAnOverrideForgetsWhatOnlyItHad(t *testing.T) {
 			c.start(1, 2)
 			for i := 1; i <= 2; i++ {
 				c.awaitProblem(i, "until it hears from m0;")
-				_, err := c.host(i).Override()
+				_, err := c.host(i).Override("m1", "m2")
 				require.NoError(t, err)
 			}
 			c.commitMany(afterwards, 64)

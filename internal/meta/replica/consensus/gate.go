@@ -28,6 +28,7 @@ type finding struct {
 	members *wire.RaftMembers // The newest known to be committed.
 	silent  []string          // Those who must still report.
 	lost    []string          // The voters that lost their disks, if too many did.
+	intact  int               // The voters that reported, and did not.
 	term    uint64
 	floor   Position
 }
@@ -42,7 +43,7 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 		}
 	}
 	f.floor = setAt(f.members)
-	asked, intact := slices.Clone(f.members.GetVoters()), 0
+	asked := slices.Clone(f.members.GetVoters())
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
@@ -56,7 +57,7 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 		if report.Lost {
 			f.lost = append(f.lost, name)
 		} else {
-			intact++
+			f.intact++
 		}
 		// One that does not know itself a voter cannot win with its log, and
 		// need not: no command is proposed while membership is changing.
@@ -66,7 +67,7 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	}
 	// A majority that knows of no change proves a learner to be one, and a
 	// learner has promised nothing. So a group can grow while a voter is down.
-	if voters := f.members.GetVoters(); len(asked) == len(voters) && !slices.Contains(voters, self) && intact > len(voters)/2 {
+	if voters := f.members.GetVoters(); len(asked) == len(voters) && !slices.Contains(voters, self) && f.intact > len(voters)/2 {
 		asked = nil
 	}
 	slices.Sort(asked)
@@ -79,21 +80,25 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 
 func (f finding) conclusive() bool { return f.members != nil && len(f.silent) == 0 && f.lost == nil }
 
-// gate is a replica's progress through the restart gate.
-type gate struct {
-	inquiry    uint64
-	reports    map[string]*wire.RaftReport
-	finding    finding
-	floor      Position // Zero once reached.
-	firstTerm  uint64
-	caller     string // The last server that treated this replica as a member.
-	overrideAt uint64 // The tick at which to stop waiting for peers; 0 for never.
+// conclusiveAmong is conclusive for an administrator who has given up on all but
+// some servers. Empty disks alone may not outvote one that is merely down.
+func (f finding) conclusiveAmong(remaining []string) bool {
+	awaited := slices.ContainsFunc(f.silent, func(name string) bool { return slices.Contains(remaining, name) })
+	return remaining != nil && !awaited && (f.intact > 0 || len(f.silent) == 0)
 }
 
-const (
-	inquiryTicks  = 5
-	overrideTicks = 10
-)
+// gate is a replica's progress through the restart gate.
+type gate struct {
+	inquiry   uint64
+	reports   map[string]*wire.RaftReport
+	finding   finding
+	floor     Position // Zero once reached.
+	firstTerm uint64
+	caller    string   // The last server that treated this replica as a member.
+	remaining []string // Set by Override, until it has taken effect.
+}
+
+const inquiryTicks = 5
 
 // inquire asks for the reports that are missing, and now and then for fresh
 // ones: a floor may have been overwritten, or the group may have moved on.
@@ -136,7 +141,7 @@ func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
 	f := weigh(r.Self, r.reports)
 	r.finding = f
-	overridden := r.overrideAt != 0 && r.ticks >= r.overrideAt
+	overridden := f.conclusiveAmong(r.remaining)
 	switch {
 	case f.members == nil:
 	case !isMember(f.members, r.Self):
@@ -149,12 +154,12 @@ func (r *Replica) considerReports() {
 		r.checkFloor()
 	}
 	if overridden {
-		r.overrideAt = 0
+		r.remaining = nil
 	}
 }
 
 func (r *Replica) enter(f finding) {
-	r.floor, r.firstTerm = f.floor, f.term+1
+	r.floor, r.firstTerm, r.remaining = f.floor, f.term+1, nil
 	r.record.Term, r.record.Vote = r.firstTerm, raft.None
 	// A member removed by this entry may be gone, so do not wait for its vote.
 	if at := setAt(f.members); r.log.has(at) {
@@ -168,7 +173,7 @@ func (r *Replica) enter(f finding) {
 // checkFloor lifts the gate's last limits once the log has reached the floor.
 func (r *Replica) checkFloor() {
 	if r.floor != (Position{}) && !r.log.last.Before(r.floor) {
-		r.floor = Position{}
+		r.floor, r.remaining = Position{}, nil
 		r.recordChanged = r.recordChanged || r.record.Lost
 		r.record.Lost = false
 	}
@@ -214,14 +219,14 @@ func (r *Replica) closeGate() {
 	r.gate = gate{inquiry: r.Rand.Uint64() | 1, reports: map[string]*wire.RaftReport{}}
 }
 
-// Override makes a replica that the gate holds back go on with the peers that
-// answer within the next second, and reports whether it was held back. What
-// only the others had is lost.
-func (r *Replica) Override() bool {
+// Override makes a replica that the gate holds back go on once the remaining
+// servers have reported, and says whether it was held back. What only the
+// others had is lost.
+func (r *Replica) Override(remaining []string) bool {
 	held := r.hosted() && r.leader == raft.None && (r.raft == nil || r.floor != Position{})
 	if held {
 		clear(r.reports)
-		r.overrideAt = r.ticks + overrideTicks
+		r.remaining = remaining
 	}
 	return held
 }
