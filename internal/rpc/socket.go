@@ -62,6 +62,12 @@ func (s *socket) cork() {
 	s.out.Reset(s.Conn)
 }
 
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.out.Flush()
+}
+
 func (s *socket) uncork() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -121,7 +123,7 @@ func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
 		c.socket.cork()
 		defer func() { err = cmp.Or(err, c.socket.uncork()) }()
 	}
-	if only := packets[0]; len(packets) == 1 && only.tail == nil {
+	if only := packets[0]; len(packets) == 1 && only.tail == nil && bytes < longBytes {
 		defer only.release()
 		_, err = c.tls.Write(only.frame)
 		return err
@@ -131,11 +133,39 @@ func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
 	defer records.Reset(nil)
 	records.Reset(c.tls)
 	for _, p := range packets {
-		_, _ = records.Write(p.frame) // Flush reports the error.
-		_, _ = records.Write(p.tail)
+		for _, part := range [][]byte{p.frame, p.tail} {
+			if len(part) < longBytes {
+				_, _ = records.Write(part) // Flush reports the error.
+			} else if err := cmp.Or(records.Flush(), c.writeLong(part)); err != nil {
+				return err
+			}
+		}
 		p.release()
 	}
 	return records.Flush()
+}
+
+// longBytes is more than any save that rides with its commit.
+const longBytes = 3 << 19
+
+// longTurns keeps most processors, and the run queue, free for small frames
+// when hundreds of connections have long ones to send.
+var longTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))
+
+// writeLong holds a turn while it encrypts into the corked socket, never while it waits for the peer.
+func (c *Conn) writeLong(data []byte) error {
+	for chunk := range slices.Chunk(data, burstBytes-recordBytes) {
+		if err := c.socket.flush(); err != nil {
+			return err
+		}
+		longTurns <- struct{}{}
+		_, err := c.tls.Write(chunk)
+		<-longTurns
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // next accounts for what was written and takes what has been queued since.
