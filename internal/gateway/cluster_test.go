@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blocks"
@@ -55,8 +57,13 @@ type server interface {
 	Ready() error
 }
 
+// clusters bounds how many run at once. Each is eight servers, and other packages' tests share the machine.
+var clusters = make(chan struct{}, min(3, 1+runtime.GOMAXPROCS(0)/4))
+
 func startCluster(t *testing.T, limits gateway.Limits) *cluster {
 	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx}
@@ -90,7 +97,7 @@ func startCluster(t *testing.T, limits gateway.Limits) *cluster {
 		node.stop, started = run(t, s, listeners[i], dialer.Credentials), append(started, s)
 	}
 	for _, s := range started {
-		c.eventually(func() bool { return s.Ready() == nil })
+		require.EventuallyWithT(t, func(t *assert.CollectT) { require.NoError(t, s.Ready()) }, patience, 20*time.Millisecond)
 	}
 	c.admin = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: c.Dialer(identity.Admin, "admin")})
 	t.Cleanup(c.admin.Close)
