@@ -55,13 +55,15 @@ func BenchmarkRestart(b *testing.B) {
 	}
 	time.Sleep(idle)
 	b.ReportMetric(float64(slowest.Milliseconds()), "worst-ms")
-	b.ReportMetric(residentMiB(b, bed.PID("dev1")), "idle-MiB")
+	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "resident-MiB")
+	// The rest is the program's own file, which is shared and can be dropped at any time.
+	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "private-MiB")
 }
 
-func residentMiB(b *testing.B, pid int) float64 {
+func memoryMiB(b *testing.B, pid int, field string) float64 {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	require.NoError(b, err)
-	kib, err := strconv.ParseFloat(string(regexp.MustCompile(`VmRSS:\s+(\d+)`).FindSubmatch(status)[1]), 64)
+	kib, err := strconv.ParseFloat(string(regexp.MustCompile(field + `:\s+(\d+)`).FindSubmatch(status)[1]), 64)
 	require.NoError(b, err)
 	return kib / 1024
 }

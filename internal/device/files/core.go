@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,29 @@ func (c *Core) locked(change func()) {
 	c.mu.Lock()
 	defer c.unlock()
 	change()
+}
+
+// freeMaps returns the memory that a burst left in maps, which never get smaller by themselves.
+func (c *Core) freeMaps() {
+	renew(&c.due)
+	renew(&c.queued)
+	renew(&c.borrowers)
+	renew(&c.tracked)
+	renew(&c.spent)
+	renew(&c.incoming)
+	renew(&c.blocked)
+	renew(&c.wanted)
+	renew(&c.shownAt)
+	renew(&c.byNumber)
+	renew(&c.byEntry)
+	c.loaded = map[key]*file{}
+	c.pruneViewers()
+}
+
+func renew[K comparable, V any](m *map[K]V) {
+	if len(*m) <= 4*chunk {
+		*m = maps.Collect(maps.All(*m))
+	}
 }
 
 func (c *Core) now() int64 { return c.cfg.Clock().UnixNano() }

@@ -296,6 +296,7 @@ func (c *Core) tidy(garbage []uint64) error {
 	})
 	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
 	c.forgetMirrored()
+	c.locked(c.freeMaps)
 	var calm bool
 	c.locked(func() { calm = len(c.tracked) == 0 })
 	if c.forgotten += len(spent); calm && c.forgotten > burstVersions {
