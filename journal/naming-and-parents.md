@@ -69,8 +69,11 @@ Answering every open of a replaced node with ESTALE, so that the kernel looks th
 The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
 now stays openable for a second.
 
-**Not covered:** views are in memory. An editor that stays open across a restart of the client is taken to have
-seen whatever the name shows when it saves. History still has the revision that it replaced.
+Views began in memory only, so an editor that stayed open across a restart of the client could overwrite a revision.
+Those of a process that has lived for a second now go in the index, with its start time, and a view turns stale in
+the same transaction as the revision that outdates it. Short-lived processes, which are nearly all of them, still
+cost no write. Two gaps remain: a crash within about two seconds of a program's first open, and a lost or
+rolled-back index, whose views are dropped because they would turn the device's own later saves into conflicts.
 
 ## Hard links
 

@@ -102,6 +102,7 @@ func (c *Core) Close() error {
 	}
 	c.stop()
 	c.background.Wait()
+	c.locked(c.reviewViewers)
 	c.publishDue(true) // So that each has its id, and no copy of this index can send it twice.
 	return errors.Join(c.settle(true), c.index.Close(), c.store.Close())
 }
@@ -167,7 +168,7 @@ func (c *Core) freeMaps() {
 	renew(&c.byNumber)
 	renew(&c.byEntry)
 	c.loaded = map[key]*file{}
-	c.pruneViewers()
+	c.reviewViewers()
 }
 
 func renew[K comparable, V any](m *map[K]V) {

@@ -216,7 +216,7 @@ func TestHotJournalHoldsItsDatabase(t *testing.T) {
 		a.write("travel-journal", "an ordinary file")
 		settle(a, b)
 
-		program := a.as(newProcess())
+		program := a.as(newEditor())
 		database := program.open("db", os.O_RDWR)
 		journal := program.open("db-journal", overwrite).write(journalHeader + "old")
 		database.seek(16).write("n")

@@ -9,6 +9,15 @@ import (
 	"vouch/internal/device/entry"
 )
 
+// PretendNames has every folder count this many names.
+func (c *Core) PretendNames(count uint64) {
+	c.locked(func() {
+		for _, f := range c.all {
+			f.names = count
+		}
+	})
+}
+
 // Behind describes the entries that have not caught up, for a failure's message.
 func (c *Core) Behind() string {
 	c.mu.Lock()
@@ -68,6 +77,7 @@ func (c *Core) Audit() (err error) {
 			check(e.Journal == entry.Journal_NO_JOURNAL || e.Place != nil, "%x is a journal without a name", id)
 		}
 		check(named == len(c.lastParts(nameTable.in(f))), "the name table has extra rows")
+		check(uint64(named) == f.names, "%d names, not %d", named, f.names)
 		for _, o := range f.queue {
 			if body := o.Bytes.GetBody(); body != 0 {
 				uses[body]++

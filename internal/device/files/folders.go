@@ -19,7 +19,8 @@ import (
 // folder is one shared folder. Its slot and Id never change.
 type folder struct {
 	*entry.Folder
-	slot uint64 // Stands for it in the index's keys.
+	names uint64 // How many files, directories and links it has here.
+	slot  uint64 // Stands for it in the index's keys.
 	// vacated holds the names that files have left, by directory, until an op says so.
 	vacated map[uint64]map[string]uint64
 
@@ -72,6 +73,10 @@ func (c *Core) folderWithID(id uint64) *folder {
 	return c.findFolder(func(f *folder) bool { return f.Id == id })
 }
 
+func (c *Core) folderInSlot(slot uint64) *folder {
+	return c.findFolder(func(f *folder) bool { return f.slot == slot })
+}
+
 func (c *Core) findFolder(match func(*folder) bool) *folder {
 	if i := slices.IndexFunc(c.all, match); i >= 0 {
 		return c.all[i]
@@ -102,6 +107,7 @@ func (c *Core) loadFolders() {
 		f.slot, _ = binary.Uvarint(key[1:])
 		_ = f.UnmarshalVT(value) // It passed the index's checksum.
 		f.rules, _ = ignore.Parse(c.index.Get(rulesTable.in(f)))
+		f.names = decodeCount(c.index.Get(countTable.in(f)))
 		c.all = append(c.all, f)
 	}
 }

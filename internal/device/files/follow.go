@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -160,7 +161,10 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 // retireContent runs before sync replaces or removes what an entry shows.
 func (c *Core) retireContent(e *file) {
 	if e.Kind == wire.Kind_FILE && e.Saved != nil {
-		c.outdateViews(e.key, e.Agreed.GetParent())
+		// A restore made on this device is the same person's doing, like any local save.
+		if e.Remote.GetDevice() != c.cfg.Device || !bytes.Equal(e.Remote.GetParent(), e.Agreed.GetParent()) {
+			c.outdateViews(e.key, e.Agreed.GetParent())
+		}
 		c.keepAsDonor(e)
 		if e.OnlyCopy && !e.Saved.Partial {
 			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: "lost: the servers went back to an earlier state that lacks this revision"})

@@ -46,6 +46,9 @@ func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs
 		}
 		return c.lookedUp(e), h, nil
 	}
+	if parent.folder.full() {
+		return Attr{}, 0, syscall.EDQUOT
+	}
 	// The draft comes first, so that a full disk leaves no name behind.
 	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)}, nil)
 	if err != nil {

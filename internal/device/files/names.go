@@ -113,11 +113,19 @@ func (c *Core) target(directory Node, name string) (*file, *wire.Place, error) {
 	return parent, placeIn(parent.id, name), nil
 }
 
+// MaxNames is how many files, directories and links a folder may have. A device
+// refuses to make more, but takes in all that others made at the same time.
+const MaxNames = 2_000_000
+
+func (f *folder) full() bool { return f.names >= MaxNames }
+
 // freeTarget is target for a name that must not exist yet.
 func (c *Core) freeTarget(directory Node, name string) (*file, *wire.Place, error) {
 	parent, place, err := c.target(directory, name)
 	if err == nil && c.at(parent.folder, place) != nil {
 		err = syscall.EEXIST
+	} else if err == nil && parent.folder.full() {
+		err = syscall.EDQUOT
 	}
 	return parent, place, err
 }

@@ -87,6 +87,9 @@ func (c *Core) reportFolder(s *Status, f *folder) {
 	case f.Rebuilding:
 		s.report(f.Name, "the index was lost or out of date. It is being rebuilt from the servers; nothing needs doing")
 	}
+	if f.full() {
+		s.report(f.Name, "it has reached the limit of %d files. Delete some, or move them to another folder, to make new ones", MaxNames)
+	}
 	if f.rulesProblem != nil {
 		s.report(f.Name+"/.vouchignore", "%v. The previous rules still apply", f.rulesProblem)
 	}

@@ -143,7 +143,7 @@ func TestStaleEditorMakesOneCopy(t *testing.T) {
 				a, b := s.join("a"), s.join("b")
 				a.write("doc", "5")
 				settle(a, b)
-				editor := a.as(newProcess())
+				editor := a.as(newEditor())
 				editor.read("doc")
 				b.write("doc", "6")
 				settle(b, a)
@@ -165,7 +165,7 @@ func TestOnePersonGetsNoConflict(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		a.write("doc", "1")
-		editor := a.as(newProcess())
+		editor := a.as(newEditor())
 		editor.read("doc")
 		a.replace("doc", "by another program")
 		a.wait()
@@ -429,7 +429,7 @@ func TestReadingAJustReplacedRevisionMakesTheReaderStale(t *testing.T) {
 		require.NoError(t, err)
 		a.write("doc", "2")
 		settle(a, b)
-		editor := b.as(newProcess())
+		editor := b.as(newEditor())
 		handle, err := b.OpenFile(editor.process, attr.Node, os.O_RDONLY)
 		require.NoError(t, err)
 		b.Release(handle)
@@ -467,7 +467,7 @@ func TestStaleEditorNeverOverwritesANewFileOfTheSameName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, b := s.join("a"), s.join("b")
-				editor := a.as(newProcess())
+				editor := a.as(newEditor())
 				editor.write("doc", "5")
 				settle(a, b)
 				leave(b)
@@ -487,7 +487,7 @@ func TestLoserOfANameGoesOnSavingItsOwnCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.disconnect()
-		editor := a.as(newProcess())
+		editor := a.as(newEditor())
 		editor.write("doc", "mine")
 		b.write("doc", "theirs")
 		b.wait()
@@ -495,5 +495,60 @@ func TestLoserOfANameGoesOnSavingItsOwnCopy(t *testing.T) {
 		settle(a, b)
 		editor.write("doc", "mine again")
 		require.Equal(t, []string{"mine again", "theirs"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestStaleEditorOutlivesTheClient(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "5")
+		editor := newEditor()
+		a.as(editor).read("doc")
+		time.Sleep(3 * time.Second)
+		settle(a, b)
+		b.write("doc", "6")
+		for _, text := range []string{"mine", "mine again"} {
+			a.kill()
+			a.start()
+			a.connect()
+			settle(b, a)
+			a.kill()
+			a.start()
+			a.connect()
+			a.as(editor).write("doc", text)
+			require.Equal(t, []string{"6", text}, contents(requireSame(a, b)))
+		}
+	})
+}
+
+func TestOwnRestoreMakesNobodyStale(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		editor := a.as(newEditor())
+		editor.write("doc", "1")
+		editor.write("doc", "2")
+		a.wait()
+		first, last := s.revisions()[0], s.revisions()[1]
+		s.commit("a", &wire.CommitRequest{Ops: []*wire.Op{{
+			Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: last.File, Parent: last.Id, Place: last.Place, Content: first.Content,
+		}}})
+		a.wait()
+		editor.write("doc", "3")
+		require.Equal(t, tree{"doc": "3"}, requireSame(a))
+	})
+}
+
+func TestFullFolderRefusesNewNames(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.PretendNames(files.MaxNames - 1)
+		a.write("last", "1")
+		_, err := a.tryOpen("one more", overwrite)
+		require.ErrorIs(t, err, syscall.EDQUOT)
+		require.ErrorIs(t, a.tryMkdir("one more"), syscall.EDQUOT)
+		require.Len(t, a.Status().Problems, 1)
+		a.write("last", "2")
+		a.remove("last")
+		a.mkdir("one more")
 	})
 }

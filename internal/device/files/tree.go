@@ -20,6 +20,12 @@ func nameKey(f *folder, place *wire.Place, id uint64) []byte {
 
 // relist moves an entry's name in the name table.
 func (c *Core) relist(e *file) {
+	if e.listed == nil {
+		e.folder.names++
+	} else if e.Place == nil {
+		e.folder.names--
+	}
+	c.index.Put(countTable.in(e.folder), encodeCount(e.folder.names))
 	if e.listed != nil {
 		c.index.Delete(nameKey(e.folder, e.listed, e.id))
 		c.index.Delete(oddNameTable.in(e.folder, e.id))

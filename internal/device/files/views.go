@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// maxViews is how many files one process is remembered to have read. An
-	// editor has far fewer open; a search through a whole folder saves none.
-	maxViews    = 16384
 	maxSwitches = 4096
 	saveTime    = 10 * time.Second
 	maxBirths   = 1024
@@ -24,24 +21,14 @@ const (
 // which saves over a revision it never saw makes a conflict copy. Only remote
 // revisions make a view stale: one person working alone gets no conflict.
 type views struct {
-	viewers   map[Process]*viewer
-	pruneAt   int
-	viewClock uint64 // Counts remote replacements, from one.
-	switches  []contentSwitch
-	promised  map[key]promisedView
-	departed  *simplelru.LRU[spot, departure]
-	births    *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
-}
-
-type viewer struct {
-	// files holds nil while the process has seen what the name shows, and
-	// otherwise the parent for its next save.
-	files       map[key][]byte
-	reread      *reread
-	saving      key
-	savingUntil time.Time
-	started     uint64
-	stamped     bool
+	viewers      map[Process]*viewer
+	pruneAt      int
+	youngViewers bool   // Some may yet turn out to be lasting.
+	viewClock    uint64 // Counts remote replacements, from one.
+	switches     []contentSwitch
+	promised     map[key]promisedView
+	departed     *simplelru.LRU[spot, departure]
+	births       *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
 
 // reread is a stale view that an open has just refreshed.
@@ -76,38 +63,12 @@ func newViews() views {
 	return views{departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
 }
 
-// noteView records that a process has read or saved what an entry shows.
-func (c *Core) noteView(p Process, k key) {
-	if p == 0 {
-		return
-	}
-	v := c.viewers[p]
-	if v == nil {
-		if len(c.viewers) >= c.pruneAt {
-			c.pruneViewers()
-		}
-		v = &viewer{files: map[key][]byte{}}
-		c.viewers[p] = v
-	}
-	if _, known := v.files[k]; known || len(v.files) < maxViews {
-		v.files[k] = nil
-		return
-	}
-	for other, parent := range v.files {
-		if parent == nil {
-			delete(v.files, other)
-			v.files[k] = nil
-			return
-		}
-	}
-}
-
 // noteRead records that a process opened a file for reading.
 func (c *Core) noteRead(p Process, n *node) {
 	if n.orphan.where() != nil { // The open lost a race with a remote revision.
 		k := key{n.folder, n.orphan.entry}
 		if c.noteView(p, k); p != 0 && c.viewers[p].files[k] == nil {
-			c.viewers[p].files[k] = n.orphan.parent
+			c.setView(c.viewers[p], k, n.orphan.parent)
 		}
 	}
 	for _, id := range n.names {
@@ -150,39 +111,17 @@ func (c *Core) noteCopy(copied *node, writers []Process, content *wire.Content) 
 		}
 		n := c.byEntry[v.reread.key]
 		if n != nil && n != copied && slices.ContainsFunc(n.handles, func(h *handle) bool { return h.opener == p }) {
-			v.files[v.reread.key] = v.reread.parent
+			c.setView(v, v.reread.key, v.reread.parent)
 		}
 		v.reread = nil
 	}
-}
-
-func (c *Core) pruneViewers() {
-	for p := range c.viewers {
-		c.liveViewer(p)
-	}
-	c.pruneAt = 256 + 2*len(c.viewers)
-}
-
-// liveViewer returns a process's views, unless they were those of a dead namesake.
-func (c *Core) liveViewer(p Process) *viewer {
-	v := c.viewers[p]
-	if v == nil {
-		return nil
-	}
-	started, alive := c.cfg.Processes.Started(p)
-	if !alive || v.stamped && v.started != started {
-		delete(c.viewers, p)
-		return nil
-	}
-	v.started, v.stamped = started, true
-	return v
 }
 
 // outdateViews says that an entry, which stood on the revision from, now shows somebody else's content.
 func (c *Core) outdateViews(k key, from []byte) {
 	for p, v := range c.viewers {
 		if parent, ok := v.files[k]; ok && parent == nil && c.liveViewer(p) != nil {
-			v.files[k] = from
+			c.setView(v, k, from)
 		}
 	}
 	if len(c.switches) == maxSwitches {
@@ -213,7 +152,7 @@ func (c *Core) noteArrival(e *file) {
 	s := spotOf(e.folder, e.Place)
 	if gone, ok := c.departed.Peek(s); ok && e.Kind == wire.Kind_FILE && gone.entry != e.id {
 		for v, parent := range gone.parents {
-			v.files[e.key] = parent
+			c.setView(v, e.key, parent)
 		}
 	}
 	c.departed.Remove(s)
@@ -244,7 +183,7 @@ func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []
 		}
 	}
 	if v := c.viewers[writers[0]]; parent != nil && v != nil {
-		v.files[e.key] = parent
+		c.setView(v, e.key, parent)
 		c.promise(v, e.key, op)
 	}
 	return parent
@@ -264,7 +203,7 @@ type promisedView struct {
 func (c *Core) keepPromise(k key, op []byte) {
 	if promised, ok := c.promised[k]; ok && bytes.Equal(promised.op, op) {
 		if promised.viewer.files[k] != nil {
-			promised.viewer.files[k] = op
+			c.setView(promised.viewer, k, op)
 		}
 		delete(c.promised, k)
 	}
