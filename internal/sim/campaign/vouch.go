@@ -45,8 +45,12 @@ func (c *vouchClient) stop() error {
 	return c.core.Close()
 }
 
-func (c *vouchClient) Started(p files.Process) (uint64, bool) { return uint64(p), true }
-func (c *vouchClient) Killed(p files.Process) bool            { return c.dying.Load() == uint32(p) }
+// Started knows only this life's processes: ids start again with each one.
+func (c *vouchClient) Started(p files.Process) (uint64, bool) {
+	return uint64(p), uint32(p) <= c.processes.Load()
+}
+
+func (c *vouchClient) Killed(p files.Process) bool { return c.dying.Load() == uint32(p) }
 
 func (c *vouchClient) newProcess() files.Process { return files.Process(c.processes.Add(1)) }
 
