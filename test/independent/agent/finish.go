@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/test/independent/content"
+	"vouch/test/independent/record"
+)
+
+// finish lets the cluster come to rest, then records this device's files, the
+// history, and its share of every revision's bytes.
+func (d *device) finish(ctx context.Context) error {
+	wait := func() error { return d.do(ctx, "wait") }
+	steps := []func() error{
+		func() error { return d.allReady(ctx) },
+		wait,
+		func() error { return d.discardHeld(ctx, "") },
+		func() error { return d.do(ctx, "scrub") },
+		wait,
+		func() error { return d.gc(ctx, "0") },
+		// The devices meet through the folder itself, so each knows that no more saves will come.
+		d.sayDone,
+		d.allDone,
+		wait,
+		func() error { return d.quarantine(ctx) },
+		func() error { return d.fsck(ctx, "--repair") },
+	}
+	for _, step := range steps {
+		if err := eventually(ctx, "the cluster to settle", step); err != nil {
+			return err
+		}
+	}
+
+	e := record.Event{Start: time.Now(), Final: &record.Final{}}
+	var errs [4]error
+	e.Final.Mount, errs[0] = shapesIn(d.folder())
+	e.Final.Plain, errs[1] = shapesIn(d.plainFolder())
+	e.Final.Status, errs[2] = d.status(ctx)
+	e.Final.Log, errs[3] = d.log(ctx, "")
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	var fetchers sync.WaitGroup
+	share := make(chan string)
+	for range 4 {
+		fetchers.Go(func() {
+			for revision := range share {
+				// The checker reports a revision that could not be fetched.
+				_ = d.cat(ctx, revision)
+			}
+		})
+	}
+	for i, revision := range e.Final.Log {
+		if i%len(d.layout.Devices) == d.number() && !revision.Deleted {
+			share <- revision.Revision
+		}
+	}
+	close(share)
+	fetchers.Wait()
+	d.rec.Finish(e, nil)
+	return nil
+}
+
+func doneName(node Node) string { return "done-" + node.Name + ".bin" }
+
+func (d *device) sayDone() error {
+	job := Job{Node: d.node.Name, Record: d.recordFile(), Dir: d.folder(), Cells: 1}
+	job.Save = record.Save{ID: uint64(d.number() + 1), Path: doneName(d.node), Pattern: record.Overwrite, Fsync: true}
+	return job.spawn()
+}
+
+func (d *device) allDone() error {
+	if slices.ContainsFunc(d.layout.Devices, func(node Node) bool { return !exists(filepath.Join(d.folder(), doneName(node))) }) {
+		return errors.New("another device has not finished")
+	}
+	return nil
+}
+
+func shapesIn(dir string) (map[string]content.Shape, error) {
+	entries, err := os.ReadDir(dir)
+	shapes := map[string]content.Shape{}
+	for _, entry := range entries {
+		data, readErr := os.ReadFile(filepath.Join(dir, entry.Name()))
+		shapes[entry.Name()], err = content.Describe(data), errors.Join(err, readErr)
+	}
+	return shapes, err
+}

@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// process keeps a node running as a service manager would.
+type process struct {
+	argv []string
+	log  string
+	died func(error) // called when it exits unasked
+
+	mu      sync.Mutex
+	running *os.Process
+	gone    chan struct{}
+}
+
+func (p *process) start() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.startLocked()
+}
+
+func (p *process) startLocked() error {
+	log, err := os.OpenFile(p.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.argv[0], p.argv[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	gone := make(chan struct{})
+	p.running, p.gone = cmd.Process, gone
+	go func() {
+		err := cmd.Wait()
+		close(gone)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.running == cmd.Process {
+			p.died(err)
+			time.Sleep(time.Second)
+			if err := p.startLocked(); err != nil {
+				p.died(err)
+			}
+		}
+	}()
+	return nil
+}
+
+// stop sends sig and returns once the process is gone.
+func (p *process) stop(sig syscall.Signal) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running == nil {
+		return
+	}
+	running := p.running
+	p.running = nil
+	_ = running.Signal(sig)
+	defer time.AfterFunc(20*time.Second, func() { _ = running.Kill() }).Stop()
+	<-p.gone
+}
+
+func (p *process) pause(d time.Duration) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.running.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	time.Sleep(d)
+	return p.running.Signal(syscall.SIGCONT)
+}

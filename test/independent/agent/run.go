@@ -1,0 +1,180 @@
+// Package agent runs one node of a cluster, injects its faults and, on a
+// device, plays its users. Agents never talk to each other: they share a seed
+// and a starting time, from which each works out the same timetable.
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"vouch/test/independent/record"
+)
+
+// Layout is the layout.json of vouch demo, or the same for separate machines.
+type Layout struct {
+	Admin            string
+	Servers, Devices []Node
+	// Separate machines may lose power, so what a fault does to a disk is flushed.
+	Separate bool
+}
+
+// Node is a server or a device.
+type Node struct {
+	Name             string
+	Argv             []string
+	Role, Dir, Ready string
+	State, Mount     string
+}
+
+// Run is what all agents of one run agree on.
+type Run struct {
+	Layout   string // the file
+	Records  string // the directory for records and logs
+	Seed     uint64
+	Start    time.Time
+	Duration time.Duration
+	Pace     time.Duration // an application's mean rest between saves
+}
+
+// agent is what the agents of servers and devices share.
+type agent struct {
+	Run
+	layout  Layout
+	node    Node
+	rec     *record.Writer
+	process *process
+}
+
+// ReadLayout reads a layout file.
+func ReadLayout(name string) (layout Layout, err error) {
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return layout, err
+	}
+	return layout, json.Unmarshal(data, &layout)
+}
+
+// Play runs the named node: a server until ctx ends, and a device until it has
+// recorded its final state. Called again after a power cut, it carries on.
+func (r Run) Play(ctx context.Context, name string) (err error) {
+	a := &agent{Run: r}
+	if a.layout, err = ReadLayout(r.Layout); err != nil {
+		return err
+	}
+	for _, node := range append(a.layout.Servers, a.layout.Devices...) {
+		if node.Name == name {
+			a.node = node
+		}
+	}
+	if a.node.Name == "" {
+		return fmt.Errorf("%s has no node %q", r.Layout, name)
+	}
+	if a.rec, err = record.Open(a.recordFile(), name); err != nil {
+		return err
+	}
+	earlier, err := record.Load(a.recordFile())
+	if err != nil {
+		return err
+	}
+	booted := func() {}
+	if len(earlier) > 0 {
+		cut := record.Event{Start: earlier[len(earlier)-1].Start.Add(1), Fault: a.fault(record.PowerCut)}
+		a.rec.Add(cut)
+		booted = func() { a.rec.Finish(cut, nil) }
+	}
+	a.process = &process{argv: a.node.Argv, log: filepath.Join(r.Records, name+".log"), died: func(err error) {
+		a.rec.Finish(record.Event{Start: time.Now(), Fault: a.fault(record.Died)}, err)
+	}}
+	go a.beat(ctx)
+	if a.node.Role != "" {
+		return a.playServer(ctx, booted)
+	}
+	return (&device{agent: a}).play(ctx, booted)
+}
+
+func (a *agent) recordFile() string { return filepath.Join(a.Records, a.node.Name+".jsonl") }
+
+func (a *agent) fault(kind record.FaultKind) *record.Fault {
+	return &record.Fault{Kind: kind, Server: a.node.Role != ""}
+}
+
+// during records a fault around inject, which returns once the node serves again.
+func (a *agent) during(fault *record.Fault, inject func() error) error {
+	e := record.Event{Start: time.Now(), Fault: fault}
+	a.rec.Add(e)
+	err := inject()
+	a.rec.Finish(e, err)
+	return err
+}
+
+// beat dates a power cut, and notices a machine too busy to be timed.
+func (a *agent) beat(ctx context.Context) {
+	const every = 250 * time.Millisecond
+	for e := (record.Event{Start: time.Now()}); sleep(ctx, every); e = (record.Event{Start: time.Now()}) {
+		if time.Since(e.Start) > every+time.Second {
+			e.Fault = a.fault(record.Starved)
+		}
+		a.rec.Finish(e, nil)
+	}
+}
+
+// slots calls turn at the start of each of this node's slots in the timetable.
+// Nodes take turns in an order that is shuffled for each round.
+func (a *agent) slots(ctx context.Context, nodes []Node, length time.Duration, turn func(dice *rand.Rand, end time.Time) error) error {
+	var order []int
+	for slot := range int(a.Duration / length) {
+		dice := rand.New(rand.NewPCG(a.Seed, uint64(slot)<<40+uint64(length)))
+		if slot%len(nodes) == 0 {
+			order = dice.Perm(len(nodes))
+		}
+		start := a.Start.Add(time.Duration(slot) * length)
+		if nodes[order[slot%len(nodes)]].Name != a.node.Name || time.Since(start) > length/2 {
+			continue
+		}
+		if !sleep(ctx, time.Until(start)) {
+			return nil
+		}
+		if err := turn(dice, start.Add(length)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sleep reports whether ctx lasted for d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// patience is how long a node may take to recover before it counts as stuck.
+const patience = 3 * time.Minute
+
+// eventually retries try until it succeeds or patience runs out.
+func eventually(ctx context.Context, what string, try func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("waiting for %s: %w", what, err)
+		}
+	}
+}
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+func upTo(dice *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(dice.Int64N(int64(d)))
+}

@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"vouch/test/independent/record"
+)
+
+const serverSlot = 3 * time.Second
+
+func (a *agent) playServer(ctx context.Context, booted func()) error {
+	defer a.process.stop(syscall.SIGKILL)
+	if err := a.startServer(ctx); err != nil {
+		return err
+	}
+	booted()
+	err := a.slots(ctx, a.layout.Servers, serverSlot, func(dice *rand.Rand, end time.Time) error {
+		kind := pick(dice, record.Kill, record.Pause)
+		if a.node.Role != "gateway" {
+			kind = pick(dice, kind, kind, record.Rot, record.OldDisk, record.OldDisk, record.EmptyDisk)
+		}
+		if kind == record.OldDisk && !exists(backup(a.node.Dir)) {
+			kind = record.Kill
+		}
+		// The margin lets the next slot's owner see this fault.
+		if !a.mayFail(ctx, kind, end.Add(-serverSlot/6)) {
+			return nil
+		}
+		return a.during(a.fault(kind), func() error { return a.failServer(ctx, dice, kind) })
+	})
+	<-ctx.Done()
+	return err
+}
+
+// mayFail keeps to the documented assumption: one server is out at a time, and
+// a block server's disk is harmed only after fsck has exited 0.
+func (a *agent) mayFail(ctx context.Context, kind record.FaultKind, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	harmsBlocks := a.node.Role == "block" && kind != record.Kill && kind != record.Pause
+	return eventually(ctx, "a whole cluster", func() error {
+		if err := a.allReady(ctx); err != nil || !harmsBlocks {
+			return err
+		}
+		return a.fsck(ctx, "--repair")
+	}) == nil && ctx.Err() == nil
+}
+
+func (a *agent) allReady(ctx context.Context) error {
+	for _, server := range a.layout.Servers {
+		if err := ready(ctx, server); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.FaultKind) error {
+	// Now and then an outage outlasts the promised ten seconds.
+	lasts := upTo(dice, 2*time.Second)
+	if dice.IntN(12) == 0 {
+		lasts = 12 * time.Second
+	}
+	dir := a.node.Dir
+	switch {
+	case kind == record.Pause:
+		return errors.Join(a.process.pause(time.Second+lasts), a.awaitReady(ctx))
+	case kind == record.Rot && a.node.Role == "block" && dice.IntN(2) == 0:
+		return rot(dice, dir)
+	}
+	a.process.stop(syscall.SIGKILL)
+	var err error
+	switch kind {
+	case record.Kill:
+		err = a.copyOver(dir, backup(dir))
+	case record.Rot:
+		err = errors.Join(a.copyOver(dir, backup(dir)), rot(dice, dir))
+	case record.OldDisk:
+		err = a.copyOver(backup(dir), dir)
+	case record.EmptyDisk:
+		err = errors.Join(os.RemoveAll(backup(dir)), os.Rename(dir, backup(dir)), os.Mkdir(dir, 0o700), a.flush(dir))
+	}
+	sleep(ctx, lasts)
+	return errors.Join(err, a.startServer(ctx))
+}
+
+func (a *agent) startServer(ctx context.Context) error {
+	if err := a.process.start(); err != nil {
+		return err
+	}
+	return a.awaitReady(ctx)
+}
+
+func (a *agent) awaitReady(ctx context.Context) error {
+	return eventually(ctx, a.node.Name, func() error { return ready(ctx, a.node) })
+}
+
+func ready(ctx context.Context, server Node) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.Ready, nil)
+	if err != nil {
+		return err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	why, err := io.ReadAll(reply.Body)
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s is not ready: %s", server.Name, why)
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+// Command audit checks Vouch's promises from outside. See docs/independent-check.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"vouch/test/independent/agent"
+	"vouch/test/independent/check"
+	"vouch/test/independent/record"
+)
+
+const usage = `usage:
+  audit local -vouch PROGRAM -dir DIR [run flags]     run and check on this machine
+  audit plan -vouch PROGRAM -dir DIR -data DIR HOST...  plan a run on separate machines
+  audit node -layout FILE -records DIR -start UNIX [run flags] NAME
+  audit check [-skew 100ms] RECORD...
+run flags: -seed N -for DURATION -pace DURATION`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := dispatch(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func dispatch(ctx context.Context, args []string) error {
+	if len(args) == 0 {
+		return errors.New(usage)
+	}
+	var run agent.Run
+	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
+	program := flags.String("vouch", "", "the absolute path of the vouch program")
+	dir := flags.String("dir", "", "an absolute path for the cluster's settings")
+	data := flags.String("data", "", "each machine's directory on the disk that loses power")
+	start := flags.Int64("start", 0, "when the load starts, in Unix seconds")
+	skew := flags.Duration("skew", 0, "how far the machines' clocks may differ")
+	flags.StringVar(&run.Layout, "layout", "", "the layout.json that plan wrote")
+	flags.StringVar(&run.Records, "records", "", "a directory that survives power cuts")
+	flags.Uint64Var(&run.Seed, "seed", 1, "chooses the faults and the saves")
+	flags.DurationVar(&run.Duration, "for", time.Minute, "how long load and faults last")
+	flags.DurationVar(&run.Pace, "pace", 200*time.Millisecond, "an application's mean rest between saves")
+	if err := flags.Parse(args[1:]); err != nil {
+		return err
+	}
+	switch args[0] {
+	case "local":
+		return local(ctx, *program, *dir, run)
+	case "plan":
+		return plan(*program, *dir, *data, flags.Args())
+	case "node":
+		run.Start = time.Unix(*start, 0)
+		return run.Play(ctx, flags.Arg(0))
+	case "check":
+		return judge(flags.Args(), *skew)
+	case "save":
+		var job agent.Job
+		if err := json.Unmarshal([]byte(flags.Arg(0)), &job); err != nil {
+			return err
+		}
+		return job.Do()
+	}
+	return errors.New(usage)
+}
+
+func judge(records []string, skew time.Duration) error {
+	events, err := record.Load(records...)
+	if err != nil {
+		return err
+	}
+	report := check.Check(events, skew)
+	fmt.Print(report)
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("%d violations", len(report.Violations))
+	}
+	return nil
+}

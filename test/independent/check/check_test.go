@@ -1,0 +1,190 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/test/independent/content"
+	"vouch/test/independent/record"
+)
+
+const (
+	name     = "a.bin"
+	copyName = "a (conflict from dev2).bin"
+
+	first  content.Shape = "0000000000000001*4"
+	second content.Shape = "0000000000000002*4"
+	loser  content.Shape = "0000000000000003*4"
+	killed content.Shape = "0000000000000004*4"
+	later  content.Shape = "0000000000000005*4"
+)
+
+func at(seconds float64) time.Time {
+	return time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// story is a record in the making.
+type story struct {
+	events     []record.Event
+	log        []record.Revision
+	bytes      map[string]content.Shape // by revision
+	files      map[string]content.Shape // on both devices at the end
+	quarantine []record.Item            // on dev2 at the end
+}
+
+func (s *story) add(node string, seconds float64, e record.Event) *record.Event {
+	e.Node, e.Start, e.End = node, at(seconds), at(seconds+0.1)
+	s.events = append(s.events, e)
+	return &s.events[len(s.events)-1]
+}
+
+func (s *story) save(node string, seconds float64, id uint64, base, result content.Shape) *record.Event {
+	return s.add(node, seconds, record.Event{Save: &record.Save{ID: id, Path: name, Pattern: record.Overwrite, Fsync: true, Base: base, Result: result}})
+}
+
+func (s *story) read(node string, seconds float64, shape content.Shape) *record.Event {
+	return s.add(node, seconds, record.Event{Read: &record.Read{Path: name, Shape: shape}})
+}
+
+func (s *story) command(node string, seconds float64, c record.Command) {
+	s.add(node, seconds, record.Event{Command: &c})
+}
+
+func (s *story) wait(node string, seconds float64) {
+	s.command(node, seconds, record.Command{Name: "wait"})
+}
+
+func (s *story) fault(node string, seconds float64, kind record.FaultKind) {
+	s.add(node, seconds, record.Event{Fault: &record.Fault{Kind: kind, Path: name}})
+}
+
+func (s *story) revise(id, parent, name string, shape content.Shape) {
+	s.log = append(s.log, record.Revision{Revision: id, Parent: parent, Device: "dev1", Path: "shared/" + name, Time: at(60), Deleted: shape == content.Absent})
+	s.bytes[id], s.files[name] = shape, shape
+}
+
+// honest has two saves in a row, a third that loses a race, and a killed writer.
+func honest() *story {
+	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
+	s.save("dev1", 1, 1, content.Absent, first)
+	s.wait("dev1", 2)
+	s.read("dev2", 3, first)
+	s.save("dev1", 4, 2, first, second)
+	s.save("dev2", 4, 3, first, loser)
+	s.wait("dev1", 5)
+	e := s.save("dev2", 30, 4, second, killed)
+	e.Save.Killed, e.Err = true, "killed"
+	s.wait("dev2", 40)
+	s.read("dev2", 41, second)
+	s.revise("r1", "", name, first)
+	s.revise("r2", "r1", name, second)
+	s.revise("r3", "", copyName, loser)
+	s.quarantine = []record.Item{{ID: "q1", Path: "shared/" + name, Shape: killed}}
+	return s
+}
+
+func (s *story) broken() []Rule {
+	for _, node := range []string{"dev1", "dev2"} {
+		s.wait(node, 90)
+		s.add(node, 100, record.Event{Final: &record.Final{Log: s.log, Mount: s.files, Plain: s.files, Status: record.Status{Connected: true}}})
+	}
+	s.command("dev2", 95, record.Command{Name: "quarantine", Quarantine: s.quarantine})
+	for id, shape := range s.bytes {
+		s.command("dev1", 101, record.Command{Name: "cat", Revision: id, Shape: shape})
+	}
+	slices.SortStableFunc(s.events, func(a, b record.Event) int { return a.Start.Compare(b.Start) })
+	rules := map[Rule]bool{}
+	for _, v := range Check(s.events, 0).Violations {
+		rules[v.Rule] = true
+	}
+	return slices.Collect(maps.Keys(rules))
+}
+
+// crashAfterSave adds a save that never reaches the history.
+func crashAfterSave(kind record.FaultKind, fsync bool) func(*story) {
+	return func(s *story) {
+		s.save("dev2", 50, 5, second, later).Save.Fsync = fsync
+		s.fault("dev2", 51, kind)
+	}
+}
+
+func TestHonestRecordsPass(t *testing.T) {
+	for what, tell := range map[string]func(*story){
+		"as it is":                   func(*story) {},
+		"a read nine seconds behind": func(s *story) { s.read("dev2", 14, first) },
+		"a late read while cut off":  func(s *story) { s.fault("dev2", 12, record.CutOff); s.read("dev2", 20, first) },
+		"a power cut before fsync":   crashAfterSave(record.PowerCut, false),
+		"a lost index, and quarantine": func(s *story) {
+			crashAfterSave(record.NoIndex, true)(s)
+			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
+		},
+		"two saves in one revision": func(s *story) {
+			s.save("dev1", 50, 6, second, "0000000000000006*4")
+			s.save("dev1", 51, 5, "0000000000000006*4", later)
+			s.revise("r4", "r2", name, later)
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			s := honest()
+			tell(s)
+			require.Empty(t, s.broken())
+		})
+	}
+}
+
+func TestDoctoredRecordsFail(t *testing.T) {
+	for _, c := range []struct {
+		what   string
+		breaks Rule
+		doctor func(*story)
+	}{
+		{"a save vanishes", Acknowledged, func(s *story) { s.save("dev1", 50, 5, second, later) }},
+		{"a save is merged after wait", Acknowledged, func(s *story) {
+			s.save("dev1", 50, 6, second, "0000000000000006*4")
+			s.wait("dev1", 51)
+			s.save("dev1", 52, 5, "0000000000000006*4", later)
+			s.revise("r4", "r2", name, later)
+		}},
+		{"a deletion vanishes", Acknowledged, func(s *story) { s.save("dev1", 50, 5, second, content.Absent).Save.Pattern = record.Delete }},
+		{"a listed revision vanishes", Stable, func(s *story) {
+			s.command("dev1", 6, record.Command{Name: "log", Log: []record.Revision{{Revision: "r9"}}})
+		}},
+		{"a revision's bytes change", Stable, func(s *story) { s.command("dev1", 6, record.Command{Name: "cat", Revision: "r1", Shape: second}) }},
+		{"the chain forks", OneChain, func(s *story) { s.log[2].Parent = "r1" }},
+		{"the loser overwrites the winner", KnownParent, func(s *story) { s.log = s.log[:2]; s.revise("r3", "r2", name, loser) }},
+		{"the conflict copy is deleted", Visible, func(s *story) { s.revise("r4", "r3", copyName, content.Absent) }},
+		{"a save is replayed", Once, func(s *story) { s.revise("r4", "", "a (conflict from dev1).bin", second) }},
+		{"a flipped bit is read", RightBytes, func(s *story) { s.read("dev2", 50, "0000000000000002*3 wrong*1") }},
+		{"two revisions mix", WholeReads, func(s *story) { s.read("dev2", 50, "0000000000000001*2 0000000000000002*2") }},
+		{"a truncation shows", WholeReads, func(s *story) { s.read("dev2", 50, content.Empty) }},
+		{"a killed writer's draft is published", WholeHistory, func(s *story) { s.revise("r4", "r2", name, killed) }},
+		{"absence becomes deletion", NoAbsence, func(s *story) { s.revise("r4", "r2", name, content.Absent) }},
+		{"a read goes back", InOrder, func(s *story) { s.read("dev2", 6, second); s.read("dev2", 7, first) }},
+		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},
+		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.read("dev2", 16, first) }},
+		{"wait returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, first) }},
+		{"a device lacks a file", Converged, func(s *story) { delete(s.files, copyName) }},
+		{"a device never finishes", Converged, func(s *story) { s.read("dev3", 3, first) }},
+		{"an old revision is collected", Retained, func(s *story) { delete(s.bytes, "r1") }},
+		{"a block is missing", NoneMissing, func(s *story) { s.command("dev1", 6, record.Command{Name: "fsck", Fsck: &record.Fsck{Missing: 1}}) }},
+		{"a power cut takes an fsynced save", Survives, crashAfterSave(record.PowerCut, true)},
+		{"a kill takes a closed save", Survives, crashAfterSave(record.Kill, false)},
+		{"a lost index takes a save", Survives, crashAfterSave(record.NoIndex, true)},
+		{"a draft is thrown away", SetAside, func(s *story) { s.quarantine = nil }},
+		{"an item leaves quarantine", SetAside, func(s *story) {
+			s.command("dev2", 6, record.Command{Name: "quarantine", Quarantine: []record.Item{{ID: "q0", Shape: first}}})
+		}},
+		{"a read fails for no reason", Available, func(s *story) { s.read("dev2", 50, content.Absent).Err = "input/output error" }},
+		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
+	} {
+		t.Run(c.what, func(t *testing.T) {
+			s := honest()
+			c.doctor(s)
+			require.Contains(t, s.broken(), c.breaks)
+		})
+	}
+}

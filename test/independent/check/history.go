@@ -1,0 +1,164 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/test/independent/content"
+	"vouch/test/independent/record"
+)
+
+// revision is an entry of the final log, with its bytes.
+type revision struct {
+	record.Revision
+	name    string // within the folder
+	shape   content.Shape
+	fetched bool
+	parent  *revision
+}
+
+// state is what a name held from some revision on.
+type state struct {
+	shape    content.Shape
+	revision *revision
+}
+
+// history is what the servers hold at the end.
+type history struct {
+	log       []*revision
+	byID      map[string]*revision
+	timeline  map[string][]state // by name, each starting with its absence
+	published map[content.Shape]bool
+}
+
+func (c *checker) buildHistory() {
+	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}}
+	for _, entry := range c.finals[0].Final.Log {
+		r := &revision{Revision: entry, name: strings.TrimPrefix(entry.Path, record.Folder+"/"), parent: c.byID[entry.Parent]}
+		c.log = append(c.log, r)
+		c.byID[entry.Revision] = r
+	}
+	for _, e := range c.commands["cat"] {
+		if r := c.byID[e.Command.Revision]; r != nil && !r.Deleted && e.succeeded() {
+			// Only a fetch after the last collection shows that the blocks were kept.
+			r.shape, r.fetched = e.Command.Shape, e.Start.After(c.finals[0].Start.Add(-c.skew))
+			c.published[r.shape] = true
+		}
+	}
+	for _, r := range c.log {
+		if r.parent != nil && (r.Deleted || r.parent.name != r.name) {
+			if states := c.states(r.parent.name); states[len(states)-1].revision == r.parent {
+				c.timeline[r.parent.name] = append(states, state{content.Absent, r})
+			}
+		}
+		if !r.Deleted {
+			c.timeline[r.name] = append(c.states(r.name), state{r.shape, r})
+		}
+	}
+	c.Happened["revisions"] = len(c.log)
+}
+
+func (h *history) states(name string) []state {
+	if states, ok := h.timeline[name]; ok {
+		return states
+	}
+	return []state{{}}
+}
+
+// scratch reports whether a name is one that a save only passes through.
+func scratch(name string) bool {
+	return strings.Contains(name, record.TemporaryMark) || strings.Contains(name, record.BackupMark)
+}
+
+// lineage lists what the writer of save had seen: its base, and the bases of
+// the saves beneath it that were merged into it and so never published.
+func (c *checker) lineage(save *event) []content.Shape {
+	seen := []content.Shape{save.Save.Base}
+	for {
+		base := c.author[seen[len(seen)-1]]
+		if base == nil || base.Node != save.Node {
+			return seen
+		}
+		if slices.ContainsFunc(c.log, func(r *revision) bool { return r.shape == base.Save.Result && !scratch(r.name) }) {
+			return seen
+		}
+		seen = append(seen, base.Save.Base)
+	}
+}
+
+func (c *checker) checkHistory() {
+	child := map[string]string{}
+	first := map[content.Shape]*revision{}
+	for _, r := range c.log {
+		id := r.Revision.Revision
+		if r.Parent != "" {
+			c.demand(OneChain, r.parent != nil && child[r.Parent] == "",
+				"%s of %s has parent %s, which is unknown or also has child %s", id, r.name, r.Parent, child[r.Parent])
+			child[r.Parent] = id
+		}
+		if r.Deleted {
+			continue
+		}
+		c.demand(Retained, r.fetched, "%s of %s could not be fetched at the end", id, r.name)
+		if r.shape == content.Absent {
+			continue
+		}
+		save := c.author[r.shape]
+		whole := save != nil && record.Family(save.Save.Path) == record.Family(r.name)
+		c.demand(WholeHistory, whole, "%s of %s from %s at %v is %q, which no finished save of it wrote", id, r.name, r.Device, r.Time, r.shape)
+		if !whole || scratch(r.name) || r.parent != nil && r.parent.shape == r.shape {
+			continue
+		}
+		if strings.Contains(r.name, "conflict") && r.parent == nil {
+			c.Happened["conflict copies"]++
+		}
+		if strings.HasSuffix(r.name, record.RenamedMark) {
+			// Renaming over a file carries published content into that file's chain.
+			continue
+		}
+		c.demand(Once, first[r.shape] == nil, "%v is both %v and %v", save, first[r.shape], r)
+		first[r.shape] = r
+		if r.parent != nil && !r.parent.Deleted {
+			// A writer that found no file has read nothing, and takes whatever is there when it starts.
+			seen := c.lineage(save)
+			c.demand(KnownParent, slices.Contains(seen, r.parent.shape) || slices.Contains(seen, content.Absent),
+				"%v became %v, over %v", save, r, r.parent)
+		}
+	}
+	for name, states := range c.timeline {
+		for _, s := range states[1:] {
+			if s.shape == content.Absent && (s.revision.Deleted || s.revision.name != name) && !scratch(name) {
+				c.demand(NoAbsence, c.removed(name, s.revision), "%s was taken away by %v", name, s.revision)
+			}
+		}
+	}
+}
+
+// momentary is how long a multi-step save may take and still count as one.
+const momentary = 250 * time.Millisecond
+
+// removed reports whether an application on r's device had taken name away,
+// for good or for more than a moment.
+func (c *checker) removed(name string, r *revision) bool {
+	return slices.ContainsFunc(c.family[record.Family(name)], func(e *event) bool {
+		if e.Node != r.Device || e.Start.After(r.Time.Add(c.skew)) {
+			return false
+		}
+		// A disk from the past may bring back a queue of any age.
+		sent := c.settled(e.Node, e.End)
+		if r.Time.After(sent.Add(c.skew)) && !c.struck(e.Node, setBack, e.Start, r.Time) {
+			return false
+		}
+		interrupted := !e.succeeded() || e.End.Sub(e.Start) > momentary ||
+			c.struck(e.Node, setBack, e.Start, sent) || !e.Save.Fsync && c.struck(e.Node, crashes, e.Start, sent)
+		return e.Save.Result == content.Absent || e.Save.Pattern == record.MoveAway && interrupted
+	})
+}
+
+func (r *revision) String() string {
+	if r == nil {
+		return "none"
+	}
+	return "{" + strings.Join([]string{r.Revision.Revision, r.name, r.Device, r.Time.UTC().Format("15:04:05.000"), string(r.shape)}, ", ") + "}"
+}

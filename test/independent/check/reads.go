@@ -1,0 +1,174 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/test/independent/content"
+	"vouch/test/independent/record"
+)
+
+const promised = 10 * time.Second
+
+func (c *checker) checkReads() {
+	type place struct{ node, name string }
+	type sighting struct {
+		read     *event
+		position int
+	}
+	acknowledged := c.acknowledgments()
+	last := map[place]sighting{}
+	for _, e := range c.reads {
+		if !c.checkBytes(e) {
+			continue
+		}
+		states := c.states(e.Read.Path)
+		// found is the first position from floor on that explains the read.
+		found := func(floor int) int {
+			i := slices.IndexFunc(states[floor:], func(s state) bool { return s.shape == e.Read.Shape })
+			if i < 0 {
+				return -1
+			}
+			return floor + i
+		}
+		// newest is the last position that was surely acknowledged before t.
+		newest := func(t time.Time) (position int) {
+			for i, s := range states[1:] {
+				if acknowledged[s.revision].Add(c.skew).Before(t) {
+					position = i + 1
+				}
+			}
+			return position
+		}
+		if c.ownUnsettled(e) {
+			continue
+		}
+
+		here := place{e.Node, e.Read.Path}
+		before := last[here]
+		if before.read != nil && c.struck(e.Node, setBack, before.read.Start, e.End) {
+			before = sighting{}
+		}
+		position := found(before.position)
+		c.demand(InOrder, position >= 0, "%v is not in the name's history at or after %v", e, before.read)
+		last[here] = sighting{e, max(position, 0)}
+
+		if wait := c.lastWait(e.Node, e.Start); !wait.IsZero() && !c.struck(e.Node, setBack, wait, e.End) {
+			floor := newest(wait)
+			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
+		}
+		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && c.withinAssumptions(from, e.End) {
+			floor := newest(from)
+			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
+		}
+	}
+	for _, e := range c.saves {
+		if !e.Save.Killed {
+			c.checkError(e, e.Save.Path)
+		}
+	}
+}
+
+// checkBytes judges a read by itself, and reports whether it shows a version of its file.
+func (c *checker) checkBytes(e *event) bool {
+	read := e.Read
+	c.checkError(e, read.Path)
+	if e.Err != "" {
+		return false
+	}
+	if read.Shape == content.Absent {
+		// A dead client's mount point is an empty directory.
+		return !read.Draft && !c.struck(e.Node, crashes, e.Start, e.End)
+	}
+	c.demand(RightBytes, !read.Shape.Damaged(), "%v", e)
+	if read.Draft {
+		return false
+	}
+	save := c.author[read.Shape]
+	whole := save != nil && record.Family(save.Save.Path) == record.Family(read.Path)
+	c.demand(WholeReads, whole, "%v is not what any finished save of that file wrote", e)
+	return whole
+}
+
+// checkError allows errors from a crashed client, and EIO from a file that has
+// rotted while it could not be repaired.
+func (c *checker) checkError(e *event, name string) {
+	if c.struck(e.Node, crashes, e.Start, e.End) {
+		return
+	}
+	unrepaired := strings.Contains(e.Err, "input/output error") &&
+		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
+		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
+			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
+	c.demand(Available, e.succeeded() || unrepaired, "%v", e)
+}
+
+// unsent reports whether e's device had a change to name that no wait had vouched for.
+func (c *checker) unsent(e *event, name string) bool {
+	wait := c.lastWait(e.Node, e.Start)
+	return slices.ContainsFunc(c.family[record.Family(name)], func(save *event) bool {
+		return save.Node == e.Node && save.overlaps(wait, e.End)
+	})
+}
+
+// ownUnsettled reports whether a read shows its own device's change, which may
+// yet be merged, lost to a fault or turned into a conflict copy.
+func (c *checker) ownUnsettled(e *event) bool {
+	wait := c.lastWait(e.Node, e.Start)
+	// A disk from the past brings back what was unsettled then.
+	if c.struck(e.Node, setBack, wait, e.End) {
+		wait = time.Time{}
+	}
+	return slices.ContainsFunc(c.family[record.Family(e.Read.Path)], func(save *event) bool {
+		if save.Node != e.Node || !save.overlaps(wait, e.End) {
+			return false
+		}
+		return save.Save.Result == e.Read.Shape ||
+			save.Save.Pattern == record.Rename && save.Save.Base == e.Read.Shape && e.Read.Path != save.Save.Path ||
+			save.Save.Pattern == record.MoveAway && !save.succeeded() && e.Read.Shape == content.Absent
+	})
+}
+
+// acknowledgments bounds when each revision was acknowledged, by the first
+// sign of it or of a later one: a log that lists it, another device reading
+// it, or its writer's wait. A revision's own time is not trusted.
+func (c *checker) acknowledgments() map[*revision]time.Time {
+	listed, shown := map[string]time.Time{}, map[content.Shape]time.Time{}
+	for _, e := range c.commands["log"] {
+		for _, entry := range e.Command.Log {
+			listed[entry.Revision] = earliest(listed[entry.Revision], e.End)
+		}
+	}
+	for _, e := range c.reads {
+		if save := c.author[e.Read.Shape]; save != nil && save.Node != e.Node {
+			shown[e.Read.Shape] = earliest(shown[e.Read.Shape], e.End)
+		}
+	}
+	// Content may pass through several names. Only its sole revision is dated by it.
+	revisions := map[content.Shape]int{}
+	for _, r := range c.log {
+		revisions[r.shape]++
+	}
+	times, bound := map[*revision]time.Time{}, never
+	for _, r := range slices.Backward(c.log) {
+		bound = earliest(listed[r.Revision.Revision], bound)
+		if save := c.author[r.shape]; save != nil && revisions[r.shape] == 1 {
+			bound = earliest(shown[r.shape], bound)
+			sent := c.settled(save.Node, save.End)
+			if save.succeeded() && save.Save.Path == r.name && !c.struck(save.Node, setBack, save.Start, sent) {
+				bound = earliest(sent, bound)
+			}
+		}
+		times[r] = bound
+	}
+	return times
+}
+
+// earliest is the earlier time, where a zero first one is unknown.
+func earliest(known, t time.Time) time.Time {
+	if !known.IsZero() && known.Before(t) {
+		return known
+	}
+	return t
+}

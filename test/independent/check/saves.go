@@ -1,0 +1,118 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"vouch/test/independent/content"
+	"vouch/test/independent/record"
+)
+
+// checkSaves accounts for every save that its application saw succeed.
+func (c *checker) checkSaves() {
+	visible := map[content.Shape]bool{}
+	for _, shape := range c.live() {
+		visible[shape] = true
+	}
+	// heirs are the changes that took effect, by the content that their writers had seen.
+	heirs := map[content.Shape][]*event{}
+	for _, e := range c.saves {
+		if !e.Save.Killed && (c.published[e.Save.Result] || e.Save.Result == content.Absent) {
+			for _, shape := range c.lineage(e) {
+				heirs[shape] = append(heirs[shape], e)
+			}
+		}
+	}
+	for _, e := range c.saves {
+		result := e.Save.Result
+		if result == content.Absent {
+			c.checkRemoval(e)
+			continue
+		}
+		if c.published[result] && !e.Save.Killed {
+			c.demand(Visible, visible[result] || len(heirs[result]) > 0 || c.replacedUnread(e), "%v is gone, and no writer that read it replaced it", e)
+		}
+		if e.succeeded() {
+			c.checkKept(e, heirs[result])
+		}
+	}
+}
+
+// replacedUnread reports whether a save was replaced by one of the two changes
+// that name no content: a rename onto its name, or a writer that found no file.
+func (c *checker) replacedUnread(save *event) bool {
+	return slices.ContainsFunc(c.log, func(r *revision) bool {
+		if r.parent == nil || r.parent.shape != save.Save.Result {
+			return false
+		}
+		heir := c.author[r.shape]
+		return heir != nil && heir != save && slices.Contains(c.lineage(heir), content.Absent) ||
+			r.parent.name == renamed(save.Save.Path) && heir != save
+	})
+}
+
+func renamed(name string) string { return record.Family(name) + record.RenamedMark }
+
+// checkKept follows the table "What survives" in docs/integrity.md.
+func (c *checker) checkKept(e *event, heirs []*event) {
+	settled := c.settled(e.Node, e.End)
+	struck := func(kinds ...record.FaultKind) bool { return c.struck(e.Node, kinds, e.Start, settled) }
+	// Saves may become one revision, but not once wait has vouched for the first.
+	kept := c.published[e.Save.Result] || slices.ContainsFunc(heirs, func(heir *event) bool {
+		return heir.Node == e.Node && c.replacedBefore(e, settled)
+	})
+	rotted := c.rotted(e.Node, e.Save.Path, c.lastWait(e.Node, e.Start), settled)
+	switch {
+	case !struck(crashes...) && !rotted:
+		c.demand(Acknowledged, kept, "%v is not in the history, though wait returned at %v", e, settled)
+	case struck(newDisk...), !e.Save.Fsync && struck(record.PowerCut):
+		// Nothing is promised.
+	case rotted:
+		c.demand(Survives, kept || c.quarantined(e.Node, func(item record.Item) bool {
+			return record.Family(item.Path) == record.Family(e.Save.Path)
+		}), "%v rotted, and is neither in the history nor in quarantine", e)
+	case struck(lostIndex...) || !e.Save.Fsync:
+		c.demand(Survives, kept || c.setAside(e), "%v is neither in the history nor in quarantine", e)
+	default:
+		c.demand(Survives, kept, "%v was fsynced and closed, and is not in the history", e)
+	}
+}
+
+// replacedBefore reports whether the next change on top of save began before t.
+func (c *checker) replacedBefore(save *event, t time.Time) bool {
+	return slices.ContainsFunc(c.successors(save), func(next *event) bool { return next.Start.Before(t) })
+}
+
+func (f *facts) successors(save *event) (next []*event) {
+	for _, e := range f.family[record.Family(save.Save.Path)] {
+		if e.Node == save.Node && e.Save.Base == save.Save.Result && !e.Save.Killed {
+			next = append(next, e)
+		}
+	}
+	return next
+}
+
+// setAside reports whether save, or one that replaced it, is in quarantine.
+func (f *facts) setAside(save *event) bool {
+	return save.Save.Result != content.Absent &&
+		(f.quarantined(save.Node, holding(save)) || slices.ContainsFunc(f.successors(save), f.setAside))
+}
+
+// checkRemoval demands that a name is gone from the history once wait has
+// vouched for its deletion or renaming, unless it was written again first.
+func (c *checker) checkRemoval(e *event) {
+	settled := c.settled(e.Node, e.End)
+	if !e.succeeded() || c.struck(e.Node, crashes, e.Start, settled) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), settled) ||
+		slices.ContainsFunc(c.family[record.Family(e.Save.Path)], func(later *event) bool {
+			return later.Start.After(e.Start) && later.Start.Before(settled)
+		}) {
+		return
+	}
+	var held state
+	for _, s := range c.states(e.Save.Path)[1:] {
+		if s.shape == e.Save.Base || held.shape == e.Save.Base {
+			held = s
+		}
+	}
+	c.demand(Acknowledged, held.shape == content.Absent, "%v is not in the history, where the name goes on to hold %v", e, held.revision)
+}

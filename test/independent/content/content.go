@@ -1,0 +1,101 @@
+// Package content makes bytes that say who wrote them and where they belong,
+// so that any read can be judged without a copy of what was written.
+package content
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"strings"
+)
+
+// CellSize is the unit of content: a save's id, then bytes that follow from
+// that id and the cell's position in the file.
+const CellSize = 64
+
+// Shape names a file's bytes exactly, as runs of "writer*cells". Two intact
+// files are equal if their shapes are.
+type Shape string
+
+const (
+	// Absent stands for no file.
+	Absent Shape = ""
+	// Empty is a file of no bytes.
+	Empty Shape = "empty"
+
+	wrong = "wrong"
+	zeros = "zeros"
+)
+
+// Fill writes the cells that save id puts at offset.
+func Fill(buf []byte, id uint64, offset int) {
+	for at := 0; at < len(buf); at += CellSize {
+		fillCell(buf[at:at+CellSize], id, offset+at)
+	}
+}
+
+func fillCell(cell []byte, id uint64, offset int) {
+	binary.LittleEndian.PutUint64(cell, id)
+	word := id ^ uint64(offset)*0x9e3779b97f4a7c15
+	for at := 8; at < CellSize; at += 8 {
+		// One save in four repeats its word, and so compresses.
+		if at == 8 || id%4 != 0 {
+			word = (word^word>>31)*0xbf58476d1ce4e5b9 + 1
+		}
+		binary.LittleEndian.PutUint64(cell[at:], word)
+	}
+}
+
+// Describe finds the shape of data.
+func Describe(data []byte) Shape {
+	if len(data) == 0 {
+		return Empty
+	}
+	var runs []string
+	for at := 0; at < len(data); {
+		first, cells := writerAt(data, at), 0
+		for ; at < len(data) && writerAt(data, at) == first; at += CellSize {
+			cells++
+		}
+		runs = append(runs, fmt.Sprintf("%s*%d", first, cells))
+	}
+	return Shape(strings.Join(runs, " "))
+}
+
+// writer is who made a cell. The zero value means that nobody did.
+type writer struct {
+	id     uint64
+	intact bool
+}
+
+func (w writer) String() string {
+	switch {
+	case !w.intact:
+		return wrong
+	case w.id == 0:
+		return zeros
+	}
+	return fmt.Sprintf("%016x", w.id)
+}
+
+func writerAt(data []byte, offset int) writer {
+	if offset+CellSize > len(data) {
+		return writer{}
+	}
+	cell := data[offset : offset+CellSize]
+	id := binary.LittleEndian.Uint64(cell)
+	var want [CellSize]byte
+	if id != 0 {
+		fillCell(want[:], id, offset)
+	}
+	if !bytes.Equal(cell, want[:]) {
+		return writer{}
+	}
+	return writer{id, true}
+}
+
+// Damaged reports whether some cell is not one that a save wrote at that place.
+func (s Shape) Damaged() bool { return strings.Contains(string(s), wrong) }
+
+// Holds reports whether any cell is from save id.
+func (s Shape) Holds(id uint64) bool { return strings.Contains(string(s), writer{id, true}.String()) }

@@ -1,0 +1,21 @@
+package content
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryFlippedBitAndMovedCellShows(t *testing.T) {
+	data := make([]byte, 3*CellSize)
+	Fill(data, 4, 0)
+	Fill(data[CellSize:2*CellSize], 7, CellSize)
+	require.Equal(t, Shape("0000000000000004*1 0000000000000007*1 0000000000000004*1"), Describe(data))
+	for bit := range 8 * len(data) {
+		data[bit/8] ^= 1 << (bit % 8)
+		require.True(t, Describe(data).Damaged(), "bit %d", bit)
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+	require.True(t, Describe(data[CellSize:]).Damaged())
+	require.True(t, Describe(data[:CellSize+1]).Damaged())
+}

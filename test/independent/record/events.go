@@ -1,0 +1,152 @@
+// Package record holds what applications and commands sent and got back, and
+// the faults that were injected meanwhile.
+package record
+
+import (
+	"path"
+	"strings"
+	"time"
+
+	"vouch/test/independent/content"
+)
+
+// Event is one line of a record. It has one of the pointers, or none if it
+// only shows that its node's recorder was alive.
+type Event struct {
+	Node  string
+	Start time.Time
+	// End is zero in the line written before a save or a fault. A second line
+	// with the same Node and Start follows, if the writer lives that long.
+	End time.Time `json:",omitzero"`
+	Err string    `json:",omitempty"`
+
+	Save    *Save    `json:",omitempty"`
+	Read    *Read    `json:",omitempty"`
+	Fault   *Fault   `json:",omitempty"`
+	Command *Command `json:",omitempty"`
+	Final   *Final   `json:",omitempty"`
+}
+
+// Pattern is a way to change a file.
+type Pattern string
+
+// The patterns. Those up to Mapped write content.
+const (
+	Overwrite Pattern = "overwrite" // create or truncate, then write
+	Replace   Pattern = "replace"   // write a temporary file, and rename it over
+	MoveAway  Pattern = "move-away" // rename to a backup, create, remove the backup
+	InPlace   Pattern = "in-place"
+	Append    Pattern = "append"
+	Mapped    Pattern = "mapped"
+	Rename    Pattern = "rename"
+	Delete    Pattern = "delete"
+)
+
+// Save is one change, by a process that first read the file.
+type Save struct {
+	ID      uint64
+	Path    string // within the folder
+	Pattern Pattern
+	Fsync   bool
+	Killed  bool          // the process kills itself before it closes the file
+	Base    content.Shape // what it read
+	Result  content.Shape // the whole file if it finishes; Absent for Rename and Delete
+}
+
+// Read is a whole file, read through one handle.
+type Read struct {
+	Path  string
+	Shape content.Shape
+	Draft bool `json:",omitempty"` // an unfinished save may be held here
+}
+
+// FaultKind is what was done to a node, or befell it.
+type FaultKind string
+
+// The faults. The last three are noticed and not injected.
+const (
+	Kill      FaultKind = "kill"
+	Pause     FaultKind = "pause"
+	CutOff    FaultKind = "cut-off"
+	Rot       FaultKind = "rot"
+	Stray     FaultKind = "stray"
+	OldDisk   FaultKind = "old-disk"
+	EmptyDisk FaultKind = "empty-disk"
+	OldIndex  FaultKind = "old-index"
+	NoIndex   FaultKind = "no-index"
+	RotIndex  FaultKind = "rot-index"
+	PowerCut  FaultKind = "power-cut"
+	Starved   FaultKind = "starved" // the machine did not run the recorder for a second
+	Died      FaultKind = "died"    // the node exited by itself
+)
+
+// Fault lasts until its node serves again.
+type Fault struct {
+	Kind   FaultKind
+	Server bool   `json:",omitempty"`
+	Path   string `json:",omitempty"` // for Rot and Stray on a device
+}
+
+// Command is a vouch command and its answer.
+type Command struct {
+	Name       string
+	Path       string        `json:",omitempty"`
+	Revision   string        `json:",omitempty"`
+	Shape      content.Shape `json:",omitempty"`
+	Log        []Revision    `json:",omitempty"`
+	Status     *Status       `json:",omitempty"`
+	Quarantine []Item        `json:",omitempty"`
+	Fsck       *Fsck         `json:",omitempty"`
+}
+
+// Revision is an entry of vouch log.
+type Revision struct {
+	Revision, Parent, Device, Path string
+	Time                           time.Time
+	Deleted                        bool
+}
+
+// Status is the answer of vouch status.
+type Status struct {
+	Connected           bool
+	Pending, Held, Open int
+	Problems            []struct{ Path, Message string } `json:",omitempty"`
+}
+
+// Item is an entry of vouch quarantine list, with the shape of its kept bytes.
+type Item struct {
+	ID, Path, Reason, File string
+	Shape                  content.Shape
+}
+
+// Fsck is the answer of vouch admin fsck.
+type Fsck struct {
+	Blocks, Missing, Corrupt int
+	UnderReplicated          int `json:"under_replicated"`
+	Unreachable              []string
+}
+
+// Final is a device's state once all load and faults have ended.
+type Final struct {
+	Log          []Revision
+	Mount, Plain map[string]content.Shape // through the mount, and under STATE/files
+	Status       Status
+}
+
+// Folder is the folder that the load runs in.
+const Folder = "shared"
+
+// Extensions of the files that a save passes through, and of a renamed file.
+const (
+	TemporaryMark = ".tmp"
+	BackupMark    = ".bak"
+	RenamedMark   = ".moved"
+)
+
+// Family is the part of a name that a file shares with its temporary files,
+// backups, conflict copies and later names.
+func Family(name string) string {
+	name, _, _ = strings.Cut(path.Base(name), ".")
+	name, _, _ = strings.Cut(name, " ")
+	return name
+}
