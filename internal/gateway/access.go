@@ -18,16 +18,17 @@ import (
 
 // lease is how long cached permissions hold after the control group last
 // vouched for them. It outlasts an election, and bounds a revocation's delay.
-const lease = 4 * time.Second
+const lease = 4500 * time.Millisecond
 
 var (
-	errNoLease = rpc.Errorf(rpc.Unavailable, "this gateway cannot reach the metadata servers' control group")
+	errNoLease = overloaded(retryPause, "this gateway cannot reach the metadata servers' control group")
 	errChanged = rpc.Errorf(rpc.Unavailable, "the device's permissions have just changed")
 )
 
 // roster holds the connected devices, and the lease on what they may do.
 type roster struct {
 	confirmed instant // When the last answered watch was sent.
+	heard     instant // When it was answered.
 
 	mu      sync.Mutex
 	devices map[string][]*device // By name. A revoked key may share one with its successor.
@@ -141,7 +142,7 @@ func (s *Server) watchControl() {
 	request := &wire.WatchRequest{}
 	for s.life.Err() == nil {
 		sent := time.Now()
-		ctx, cancel := context.WithTimeout(s.life, lease/2)
+		ctx, cancel := context.WithTimeout(s.life, lease)
 		reply, err := s.meta.Watch(ctx, request)
 		cancel()
 		if err != nil {
@@ -152,11 +153,12 @@ func (s *Server) watchControl() {
 		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion()}
 		moved := s.adoptMap(m)
 		changed := s.roster.invalidate(reply)
-		lapsed := s.roster.confirmed.set(sent) > lease
+		s.roster.confirmed.set(sent)
+		s.roster.heard.set(time.Now())
 		for _, d := range changed {
 			go s.refresh(d)
 		}
-		if moved || lapsed {
+		if moved {
 			for _, c := range s.roster.sessions() {
 				c.welcome()
 			}
@@ -261,14 +263,11 @@ func without[T comparable](list []T, unwanted T) []T {
 // instant is a moment that is safe to share. The zero value is long ago.
 type instant struct{ at atomic.Pointer[time.Time] }
 
-func (i *instant) age() time.Duration { return ageOf(i.at.Load()) }
+func (i *instant) set(t time.Time) { i.at.Store(&t) }
 
-// set returns the age of the moment that it replaces.
-func (i *instant) set(t time.Time) time.Duration { return ageOf(i.at.Swap(&t)) }
-
-func ageOf(t *time.Time) time.Duration {
-	if t == nil {
-		return time.Since(time.Time{})
+func (i *instant) age() time.Duration {
+	if t := i.at.Load(); t != nil {
+		return time.Since(*t)
 	}
-	return time.Since(*t)
+	return time.Since(time.Time{})
 }

@@ -52,6 +52,7 @@ const (
 	fetchSlots      = 128
 
 	shortRetry = 100 * time.Millisecond
+	busyRetry  = 250 * time.Millisecond
 )
 
 // load is the work in progress.
@@ -126,7 +127,7 @@ func sizeLimit(method rpc.Method) int {
 
 func (s *Server) refuse(reason, format string, args ...any) error {
 	s.metrics.refused(reason)
-	return overloaded(shortRetry, format, args...)
+	return overloaded(busyRetry, format, args...)
 }
 
 // yield waits for a turn at work that matters less than live saves.

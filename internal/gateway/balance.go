@@ -30,7 +30,7 @@ func (s *Server) balance() {
 		sessions := s.roster.sessions()
 		rand.Shuffle(len(sessions), func(i, j int) { sessions[i], sessions[j] = sessions[j], sessions[i] })
 		for i, address := range planMoves(len(sessions), loads) {
-			sessions[i].welcomeTo(address)
+			sessions[i].adviseMove(address)
 		}
 	}
 }
@@ -55,7 +55,5 @@ func planMoves(own int, others map[string]int) (moves []string) {
 
 func (s *Server) standing() *wire.Standing {
 	fresh, stale := s.freshness()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return &wire.Standing{FreshGroups: fresh, Devices: uint32(s.load.devices.Load()), Welcoming: len(stale) == 0 && !s.draining}
+	return &wire.Standing{FreshGroups: fresh, Devices: uint32(s.load.devices.Load()), Welcoming: len(stale) == 0 && !s.draining.Load()}
 }

@@ -47,9 +47,9 @@ func sameCursor(a, b *wire.Cursor) bool {
 }
 
 // publish sends on the revisions that follow the head. It returns false if
-// they leave a gap. The caller holds the shard's lock.
+// they leave a gap, or the lease has run out: they are then read again later. The caller holds the shard's lock.
 func (f *feed) publish(revisions []*wire.Revision) bool {
-	if f.head == nil || len(revisions) > 0 && revisions[0].Seq > f.head.Seq+1 {
+	if f.head == nil || f.shard.server.roster.checkLease() != nil || len(revisions) > 0 && revisions[0].Seq > f.head.Seq+1 {
 		return false
 	}
 	for len(revisions) > 0 && revisions[0].Seq <= f.head.Seq {
@@ -68,7 +68,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	// The author has the content already, so there are two encodings at most.
 	author, riders := soleAuthor(revisions), s.cache.takeRiders(f.folder, revisions)
 	var bare, laden rpc.Frame
-	leased, delivered := s.roster.checkLease() == nil, 0
+	delivered := 0
 	for _, sub := range f.subscribers {
 		if !sub.live {
 			continue
@@ -80,7 +80,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 		if *frame == nil {
 			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
 		}
-		if *frame != nil && leased && sub.keepsUp() && sub.session.conn.Send(*frame) == nil {
+		if *frame != nil && sub.keepsUp() && sub.session.conn.Send(*frame) == nil {
 			delivered += len(revisions)
 		} else {
 			sub.fallBack()
@@ -150,7 +150,9 @@ func (f *feed) readGap(ctx context.Context, head *wire.Cursor) error {
 			f.restartAt(head)
 			return nil
 		}
-		f.publish(reply.Revisions)
+		if !f.publish(reply.Revisions) {
+			return errNoLease
+		}
 		more = reply.More && f.head.Seq < head.GetSeq()
 	}
 	return nil

@@ -10,20 +10,34 @@ import (
 )
 
 const (
-	// staleAfter is several missed heartbeats, or two missed watches.
-	staleAfter     = 1200 * time.Millisecond
+	// staleAfter is several missed heartbeats. The control group's silence
+	// matters only when the lease is near its end.
+	staleAfter        = 1200 * time.Millisecond
+	controlStaleAfter = 2 * staleAfter
+	// downAfter is when a shard's commits are refused. Any sooner, and a gateway
+	// that merely lags would have their content sent to it again and again.
+	downAfter = 5 * time.Second
+
 	freshnessCheck = 200 * time.Millisecond
 	starvedLag     = 50 * time.Millisecond
 	peerPatience   = 250 * time.Millisecond
-	// shedInterval is how often devices that have stayed are told again to move.
-	shedInterval = 3 * time.Second
+
+	// Devices are sent away in waves, so that a brief silence costs few of them.
+	firstWave    = 200
+	waveInterval = 100 * time.Millisecond
+	// shedInterval is how often devices that have stayed are told again.
+	shedInterval = 2 * time.Second
 )
 
-// servingShard refuses at once for a silent shard, so that requests for it
-// cannot fill the slots that the other shards need.
+// servingShard refuses at once for a shard that is down, so that requests for
+// it cannot fill the slots that the other shards need.
 func (s *Server) servingShard(folder uint64) (*shard, error) {
+	return s.shardHeardWithin(folder, downAfter)
+}
+
+func (s *Server) shardHeardWithin(folder uint64, limit time.Duration) (*shard, error) {
 	sh := s.shardOf(folder)
-	if sh == nil || sh.heard.age() > staleAfter {
+	if sh == nil || sh.heard.age() > limit {
 		s.metrics.refused("stale_shard")
 		return nil, overloaded(retryPause, "metadata shard %d has no leader that this gateway can reach", wire.ShardOf(folder))
 	}
@@ -32,16 +46,16 @@ func (s *Server) servingShard(folder uint64) (*shard, error) {
 
 // freshness sorts the metadata groups, the control group among them.
 func (s *Server) freshness() (fresh, stale []uint32) {
-	sort := func(group uint32, heard *instant) {
-		if heard.age() > staleAfter {
+	sort := func(group uint32, isStale bool) {
+		if isStale {
 			stale = append(stale, group)
 		} else {
 			fresh = append(fresh, group)
 		}
 	}
-	sort(wire.ControlGroup, &s.roster.confirmed)
+	sort(wire.ControlGroup, s.roster.heard.age() > controlStaleAfter)
 	for _, sh := range s.allShards() {
-		sort(sh.id, &sh.heard)
+		sort(sh.id, sh.heard.age() > staleAfter)
 	}
 	slices.Sort(stale)
 	return fresh, stale
@@ -49,9 +63,10 @@ func (s *Server) freshness() (fresh, stale []uint32) {
 
 // failsDevice reports whether the device should look for another gateway.
 func (s *Server) failsDevice(a *access) bool {
-	return a != nil && slices.ContainsFunc(a.grants, func(grant *wire.Grant) bool {
+	controlStale := s.roster.heard.age() > controlStaleAfter
+	return s.draining.Load() || a != nil && slices.ContainsFunc(a.grants, func(grant *wire.Grant) bool {
 		sh := s.shardOf(grant.Folder.Id)
-		return sh != nil && sh.failed.Load()
+		return sh != nil && sh.failed.Load() && (controlStale || sh.heard.age() > staleAfter)
 	})
 }
 
@@ -66,44 +81,57 @@ func (s *Server) watchFreshness() {
 			// The silence may be this process's own. Shedding all its devices would only sink the next gateway.
 			continue
 		}
-		_, stale := s.freshness()
-		now := s.freshElsewhere(stale)
+		var now []uint32
+		if fresh, stale := s.freshness(); len(stale) > 0 && len(s.relay.peerClients()) > 0 {
+			now = ownFault(fresh, stale, s.askPeers())
+		}
 		// Twice in a row, because a peer may hear of a new leader a moment sooner.
 		failed := func(group uint32) bool { return slices.Contains(now, group) && slices.Contains(before, group) }
-		anyFailed := false
+		mustShed := s.draining.Load()
 		for _, sh := range s.allShards() {
 			sh.failed.Store(failed(sh.id) || failed(wire.ControlGroup))
-			anyFailed = anyFailed || sh.failed.Load()
+			mustShed = mustShed || sh.failed.Load()
 		}
-		before = now
-		if anyFailed && time.Since(shed) > shedInterval {
-			shed = time.Now()
+		if before = now; mustShed && time.Since(shed) > shedInterval {
 			s.shed(now)
+			shed = time.Now()
 		}
 	}
 }
 
+// ownFault returns the stale groups that another gateway hears from. If none
+// answers, this one is cut off or only congested, and a congested one still
+// hears from some shard.
+func ownFault(fresh, stale []uint32, peers map[string]*wire.Standing) []uint32 {
+	if len(peers) == 0 && !slices.ContainsFunc(fresh, func(group uint32) bool { return group != wire.ControlGroup }) {
+		return stale
+	}
+	return slices.DeleteFunc(stale, func(group uint32) bool {
+		for _, peer := range peers {
+			if slices.Contains(peer.FreshGroups, group) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// shed sends larger waves the longer the trouble lasts, and none once it is over.
 func (s *Server) shed(stale []uint32) {
-	s.log.Warn("out of touch with metadata groups; sending devices to other gateways", "groups", stale)
+	told, wave := 0, firstWave
 	for _, c := range s.roster.sessions() {
-		if s.failsDevice(c.device.current()) {
-			c.welcome()
+		if !s.failsDevice(c.device.current()) {
+			continue
+		}
+		c.adviseMove("")
+		if told++; told == wave {
+			wave += wave/4 + firstWave
+			pause(s.life, waveInterval)
 		}
 	}
-}
-
-// freshElsewhere returns those stale groups that another gateway hears from.
-// If no other answers, this one is probably cut off, and it returns them all.
-func (s *Server) freshElsewhere(stale []uint32) []uint32 {
-	if len(stale) == 0 || len(s.relay.peerClients()) == 0 {
-		return nil
+	if told > 0 {
+		s.log.Warn("sent devices to other gateways", "devices", told, "silent_groups", stale, "draining", s.draining.Load())
 	}
-	standings := s.askPeers()
-	var fresh []uint32
-	for _, standing := range standings {
-		fresh = append(fresh, standing.FreshGroups...)
-	}
-	return slices.DeleteFunc(stale, func(group uint32) bool { return len(standings) > 0 && !slices.Contains(fresh, group) })
 }
 
 // askPeers returns the standing of each other gateway that answers promptly, by address.

@@ -13,7 +13,7 @@ func inBackground[Request, Reply any, P interface {
 	GetFolder() uint64
 }](s *Server, read func(context.Context, *Request) (*Reply, error)) handler[Request, Reply] {
 	return func(ctx context.Context, _ *session, request *Request) (*Reply, error) {
-		if _, err := s.servingShard(P(request).GetFolder()); err != nil {
+		if _, err := s.shardHeardWithin(P(request).GetFolder(), staleAfter); err != nil {
 			return nil, err
 		}
 		done, err := s.yield(ctx)

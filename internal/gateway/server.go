@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,7 +65,7 @@ type Server struct {
 	mu       sync.RWMutex
 	shards   map[uint32]*shard
 	gateways []string // The addresses that devices are told of.
-	draining bool
+	draining atomic.Bool
 }
 
 // Open returns a gateway, which serves once Run has reached the cluster.
@@ -163,7 +164,8 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		}
 	}
 	changed := !slices.Equal(addresses, s.gateways)
-	s.gateways, s.draining = addresses, draining && len(addresses) > 0
+	s.gateways = addresses
+	s.draining.Store(draining && len(addresses) > 0)
 	return changed
 }
 

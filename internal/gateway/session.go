@@ -98,18 +98,18 @@ func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest
 		c.conn.Beat(wire.DeviceBeat)
 	}
 	c.welcome()
+	if s.failsDevice(c.device.current()) {
+		c.adviseMove("")
+	}
 	return &wire.Empty{}, nil
 }
 
 // welcome tells the device how things stand, which makes it subscribe afresh.
 // If its access is being read again, the welcome follows that.
-func (c *session) welcome() { c.welcomeTo("") }
-
-// welcomeTo may also suggest another gateway.
-func (c *session) welcomeTo(address string) {
+func (c *session) welcome() {
 	s := c.server
 	s.mu.RLock()
-	gateways, draining := s.gateways, s.draining
+	gateways := s.gateways
 	s.mu.RUnlock()
 	c.mu.Lock() // An older welcome must not overtake a newer one.
 	defer c.mu.Unlock()
@@ -117,10 +117,14 @@ func (c *session) welcomeTo(address string) {
 	if a == nil || a.refusal != nil || c.hello.Load() == nil {
 		return
 	}
-	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Stale: draining || s.failsDevice(a), MoveTo: address}
-	if wire.DeviceWelcome.Send(c.conn, welcome) != nil {
+	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways}) != nil {
 		c.conn.Close()
 	}
+}
+
+// adviseMove needs no retry: it is repeated for as long as there is cause.
+func (c *session) adviseMove(address string) {
+	_ = wire.DeviceMove.Send(c.conn, &wire.MoveAdvice{Address: address})
 }
 
 // enforce brings the connection into line with new access.
@@ -153,7 +157,7 @@ func (s *Server) subscribe(conn *rpc.Conn, request *wire.SubscribeRequest) {
 	for _, wanted := range request.Subscriptions {
 		folder := wanted.GetFolder()
 		shard := s.shardOf(folder)
-		if shard == nil || s.permits(c.device, folder, wire.Permission_READ) != nil || conn.Context().Err() != nil {
+		if shard == nil || c.device.current().check(folder, wire.Permission_READ) != nil || conn.Context().Err() != nil {
 			continue
 		}
 		if c.subscriptions == nil {

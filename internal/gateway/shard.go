@@ -99,7 +99,7 @@ func (sh *shard) mend() {
 			sh.doubtful = map[*feed]struct{}{}
 			sh.mu.Unlock()
 			for batch := range slices.Chunk(feeds, headsBatch) {
-				for sh.readGaps(batch) != nil && pause(life, retryPause) {
+				for (sh.server.roster.checkLease() != nil || sh.readGaps(batch) != nil) && pause(life, retryPause) {
 				}
 			}
 		}

@@ -99,7 +99,7 @@ func (sub *subscription) restart(after *wire.Cursor) {
 // join makes the subscription live, if the feed remembers all that it missed.
 func (sub *subscription) join() bool {
 	missed, remembered := sub.feed.since(sub.wanted)
-	if !remembered || len(missed) > 0 && sub.session.conn.Backlog() >= slowBacklog {
+	if !remembered || len(missed) > 0 && (!sub.keepsUp() || sub.session.server.roster.checkLease() != nil) {
 		return false
 	}
 	after := sub.wanted
@@ -124,7 +124,7 @@ func (sub *subscription) page() {
 		f.shard.mu.Unlock()
 		reply, err := sub.readLog(after)
 		if err != nil {
-			pause(conn.Context(), max(retryPause, rpc.AsError(err).RetryAfter))
+			pause(conn.Context(), max(shortRetry, rpc.AsError(err).RetryAfter))
 		}
 		f.shard.mu.Lock()
 		if err == nil && sub.wanted == after {
@@ -137,6 +137,9 @@ func (sub *subscription) page() {
 func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
 	c := sub.session
 	if err := c.conn.WaitForBacklog(c.conn.Context(), slowBacklog/8); err != nil {
+		return nil, err
+	}
+	if err := c.server.permits(c.device, sub.feed.folder, wire.Permission_READ); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(c.conn.Context(), workTimeout)

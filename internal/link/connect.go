@@ -15,11 +15,7 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a gateway has to answer before the next is tried too.
-	hedgeDelay   = 500 * time.Millisecond
 	greetTimeout = 10 * time.Second
-	// settleTime spaces out moves, in case every gateway is as bad.
-	settleTime = 2 * time.Second
 
 	firstPause   = 20 * time.Millisecond
 	longestPause = time.Second
@@ -31,25 +27,10 @@ type connection struct {
 	*rpc.Conn
 	client  *Client
 	address string
-	doubted chan move
+	doubted chan string // Holds a gateway that may do better, or "" for any.
 	pacing  atomic.Bool
 	bulk    bulkPool
 	welcome *wire.Welcome // Guarded by client.mu.
-}
-
-// move is a reason to try another gateway.
-type move struct {
-	address  string        // Empty for any.
-	patience time.Duration // How long the other has to accept the device.
-}
-
-func (n *connection) doubt() { n.consider(move{patience: greetTimeout}) }
-
-func (n *connection) consider(m move) {
-	select {
-	case n.doubted <- m:
-	default:
-	}
 }
 
 // Run keeps the client connected until ctx ends. It may then be called again,
@@ -63,7 +44,7 @@ func (c *Client) Run(ctx context.Context) {
 			since := time.Now()
 			n = c.stay(ctx, n)
 			last, err = n.address, context.Cause(n.Context())
-			if time.Since(since) > settleTime {
+			if time.Since(since) > firstSettle {
 				pause = backoff{}
 			}
 		}
@@ -77,56 +58,6 @@ func (c *Client) Run(ctx context.Context) {
 		pause.wait(ctx, err)
 	}
 	c.disconnected(nil)
-}
-
-// stay uses n, or a better connection if it is doubted, until that one ends.
-func (c *Client) stay(ctx context.Context, n *connection) *connection {
-	c.adopt(n)
-	var settled <-chan time.Time
-	for doubted := n.doubted; ; {
-		select {
-		case <-ctx.Done():
-			n.Close()
-			return n
-		case <-n.Context().Done():
-			return n
-		case <-settled:
-			doubted = n.doubted
-		case m := <-doubted:
-			next := c.move(ctx, n, m)
-			if next != n || m.patience == greetTimeout {
-				n, doubted, settled = next, nil, time.After(settleTime)
-			}
-		}
-	}
-}
-
-// move leaves n only once another gateway has accepted the device. If n was
-// merely slow and speaks again it is kept, or a busy cluster would lose its
-// requests in flight and gain a handshake from every device.
-func (c *Client) move(ctx context.Context, n *connection, m move) *connection {
-	ctx, cancel := context.WithTimeout(ctx, m.patience)
-	defer cancel()
-	defer context.AfterFunc(n.Context(), cancel)()
-	if n.Silent() {
-		go func() {
-			for n.Silent() && ctx.Err() == nil {
-				sleep(ctx, firstPause)
-			}
-			cancel()
-		}()
-	}
-	addresses := nonEmpty(m.address)
-	if addresses == nil {
-		addresses = c.gatewaysExcept(n.address)
-	}
-	better, err := c.connect(ctx, addresses)
-	if err != nil {
-		return n
-	}
-	c.adopt(better)
-	n.Close()
-	return better
 }
 
 func (c *Client) adopt(n *connection) {
@@ -172,29 +103,29 @@ func nonEmpty(address string) []string {
 }
 
 // connect returns the first gateway to accept. A paused one never answers, so
-// later addresses get their turn without waiting for it, at growing intervals
-// lest a busy cluster be swamped with handshakes.
+// a second is tried without waiting for it.
 func (c *Client) connect(ctx context.Context, addresses []string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	greeted, failed := make(chan *connection), make(chan error, len(addresses))
-	err := errNoGateway
-	for running := 0; running > 0 || len(addresses) > 0; {
+	began, err := time.Now(), errNoGateway
+	for running := 0; running > 0 || len(addresses) > 0 || ctx.Err() != nil; {
 		var hedge <-chan time.Time
-		if len(addresses) > 0 {
+		if len(addresses) > 0 && ctx.Err() == nil {
 			go c.greetFor(ctx, addresses[0], greeted, failed)
-			addresses, hedge = addresses[1:], time.After(hedgeDelay<<running)
+			addresses, hedge = addresses[1:], time.After(c.currentPace().hedge()<<(2*running))
 			running++
 		}
 		select {
 		case n := <-greeted:
 			return n, nil
 		case err = <-failed:
-			if running--; IsDenied(err) || ctx.Err() != nil {
+			if running--; IsDenied(err) {
 				return nil, err
 			}
 		case <-hedge:
 		case <-ctx.Done():
+			c.timeGreeting(time.Since(began), false)
 			return nil, fmt.Errorf("no gateway answered: %w", ctx.Err())
 		}
 	}
@@ -208,16 +139,14 @@ func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *c
 		failed <- err
 		return
 	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan move, 2)}
+	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan string, 1)}
 	conn.Session.Store(n)
 	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
 		conn.Close()
 		failed <- err
 		return
 	}
-	c.mu.Lock()
-	c.quickestGreeting = min(c.quickestGreeting, time.Since(began))
-	c.mu.Unlock()
+	c.timeGreeting(time.Since(began), true)
 	select {
 	case greeted <- n:
 	case <-ctx.Done():
@@ -287,13 +216,20 @@ func call[Request, Reply any](ctx context.Context, c *Client, method rpc.Call[Re
 }
 
 // backoff doubles its pauses, and spreads them so that a crowd does not return as one.
-type backoff struct{ last time.Duration }
+type backoff struct {
+	last     time.Duration
+	refusals int
+}
 
 func (b *backoff) wait(ctx context.Context, after error) {
+	const mostRefusals = 4
 	b.last = min(max(2*b.last, firstPause), longestPause)
 	pause := b.last/2 + rand.N(b.last/2)
-	if after != nil {
-		pause += rpc.AsError(after).RetryAfter
+	// A refused commit is sent again with its content, so insisting makes an overload worse.
+	if after != nil && rpc.AsError(after).RetryAfter > 0 {
+		b.refusals = min(b.refusals+1, mostRefusals)
+		asked := rpc.AsError(after).RetryAfter * time.Duration(b.refusals)
+		pause += asked + rand.N(asked)
 	}
 	sleep(ctx, pause)
 }

@@ -47,14 +47,14 @@ type Config struct {
 type Client struct {
 	cfg Config
 
-	mu               sync.Mutex
-	current          *connection   // Nil while disconnected.
-	connected        chan struct{} // Closed when current is set; nil if nobody waits.
-	problem          error
-	gateways         []string
-	subscriptions    map[uint64]*subscription
-	inbox            inbox
-	quickestGreeting time.Duration
+	mu            sync.Mutex
+	current       *connection   // Nil while disconnected.
+	connected     chan struct{} // Closed when current is set; nil if nobody waits.
+	problem       error
+	gateways      []string
+	subscriptions map[uint64]*subscription
+	inbox         inbox
+	pace          pace
 }
 
 // Status is how the link stands.
@@ -73,7 +73,7 @@ func New(cfg Config) *Client {
 			n.doubt()
 		}
 	}
-	return &Client{cfg: cfg, gateways: cfg.Gateways, quickestGreeting: greetTimeout, subscriptions: map[uint64]*subscription{}}
+	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}}
 }
 
 // Status reports on the connection.
@@ -112,6 +112,7 @@ func newMux() *rpc.Mux {
 	wire.DeviceWelcome.Handle(m, routed((*connection).welcomed))
 	wire.DeviceUpdate.Handle(m, routed((*connection).updated))
 	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
+	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(advice.Address) }))
 	wire.DeviceSupply.Handle(m, supply)
 	return m
 }

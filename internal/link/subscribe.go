@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/rpc"
@@ -96,11 +95,6 @@ func (c *Client) applyWelcome() {
 	}
 	c.current.welcome = nil
 	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
-	if welcome.Stale {
-		c.current.doubt()
-	} else if welcome.MoveTo != "" {
-		c.current.consider(move{address: welcome.MoveTo, patience: time.Second})
-	}
 	var renewed []*subscription
 	for _, grant := range welcome.Grants {
 		if s := c.subscriptions[grant.Folder.Id]; s != nil {

@@ -6,7 +6,7 @@ import "time"
 const (
 	idlePingTicks  = 2
 	silentTicks    = 3
-	reprievedTicks = 8
+	reprievedTicks = 16
 )
 
 var (

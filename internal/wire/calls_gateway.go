@@ -32,6 +32,7 @@ var (
 	DeviceWelcome  = rpc.NewPush[Welcome](130, "welcome", identity.Gateway)
 	DeviceUpdate   = rpc.NewPush[Update](131, "update", identity.Gateway).Bulk()
 	DeviceIncoming = rpc.NewPush[Incoming](132, "incoming", identity.Gateway)
+	DeviceMove     = rpc.NewPush[MoveAdvice](134, "move", identity.Gateway)
 	// DeviceSupply asks a member for a block that has no good copy on a server.
 	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
 )

@@ -73,8 +73,6 @@ type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
 	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	Stale         bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`                // This gateway is draining, or has lost touch with a shard: look for another.
-	MoveTo        string                 `protobuf:"bytes,4,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"` // A gateway with fewer devices.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,16 +121,48 @@ func (x *Welcome) GetGateways() []string {
 	return nil
 }
 
-func (x *Welcome) GetStale() bool {
-	if x != nil {
-		return x.Stale
-	}
-	return false
+// MoveAdvice asks a device to try another gateway: this one is draining, has
+// lost touch with a shard, or has more than its share.
+type MoveAdvice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Welcome) GetMoveTo() string {
+func (x *MoveAdvice) Reset() {
+	*x = MoveAdvice{}
+	mi := &file_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveAdvice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveAdvice) ProtoMessage() {}
+
+func (x *MoveAdvice) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[2]
 	if x != nil {
-		return x.MoveTo
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveAdvice.ProtoReflect.Descriptor instead.
+func (*MoveAdvice) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MoveAdvice) GetAddress() string {
+	if x != nil {
+		return x.Address
 	}
 	return ""
 }
@@ -148,7 +178,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_gateway_proto_msgTypes[2]
+	mi := &file_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +190,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[2]
+	mi := &file_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +203,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{2}
+	return file_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubscribeRequest) GetSubscriptions() []*Subscription {
@@ -200,7 +230,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_gateway_proto_msgTypes[3]
+	mi := &file_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +242,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[3]
+	mi := &file_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +255,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{3}
+	return file_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Subscription) GetFolder() uint64 {
@@ -261,7 +291,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_gateway_proto_msgTypes[4]
+	mi := &file_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +303,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[4]
+	mi := &file_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +316,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{4}
+	return file_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Update) GetFolder() uint64 {
@@ -346,7 +376,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +388,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +401,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{5}
+	return file_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitRequest) GetFolder() uint64 {
@@ -412,7 +442,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +454,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +467,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{6}
+	return file_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitReply) GetOutcomes() []*Outcome {
@@ -465,7 +495,7 @@ type MissingRequest struct {
 
 func (x *MissingRequest) Reset() {
 	*x = MissingRequest{}
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +507,7 @@ func (x *MissingRequest) String() string {
 func (*MissingRequest) ProtoMessage() {}
 
 func (x *MissingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +520,7 @@ func (x *MissingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRequest.ProtoReflect.Descriptor instead.
 func (*MissingRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{7}
+	return file_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MissingRequest) GetFolder() uint64 {
@@ -516,7 +546,7 @@ type MissingReply struct {
 
 func (x *MissingReply) Reset() {
 	*x = MissingReply{}
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +558,7 @@ func (x *MissingReply) String() string {
 func (*MissingReply) ProtoMessage() {}
 
 func (x *MissingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +571,7 @@ func (x *MissingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReply.ProtoReflect.Descriptor instead.
 func (*MissingReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MissingReply) GetHashes() []byte {
@@ -565,7 +595,7 @@ type PutBlockRequest struct {
 
 func (x *PutBlockRequest) Reset() {
 	*x = PutBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +607,7 @@ func (x *PutBlockRequest) String() string {
 func (*PutBlockRequest) ProtoMessage() {}
 
 func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +620,7 @@ func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBlockRequest.ProtoReflect.Descriptor instead.
 func (*PutBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutBlockRequest) GetFolder() uint64 {
@@ -637,7 +667,7 @@ type Incoming struct {
 
 func (x *Incoming) Reset() {
 	*x = Incoming{}
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +679,7 @@ func (x *Incoming) String() string {
 func (*Incoming) ProtoMessage() {}
 
 func (x *Incoming) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +692,7 @@ func (x *Incoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incoming.ProtoReflect.Descriptor instead.
 func (*Incoming) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Incoming) GetFolder() uint64 {
@@ -720,7 +750,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +762,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +775,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBlockRequest) GetFolder() uint64 {
@@ -794,7 +824,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +836,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +849,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Wanted) GetFolder() uint64 {
@@ -847,7 +877,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +889,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +902,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Interest) GetAdded() []uint64 {
@@ -901,7 +931,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +943,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +956,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Relay) GetFolder() uint64 {
@@ -962,7 +992,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1004,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1017,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standing) GetFreshGroups() []uint32 {
@@ -1021,7 +1051,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1063,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1076,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -1086,7 +1116,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1128,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1141,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1196,7 +1226,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1238,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1251,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -1262,7 +1292,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1304,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1317,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1310,12 +1340,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"$\n" +
 	"\fHelloRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"z\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"K\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
-	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x17\n" +
-	"\amove_to\x18\x04 \x01(\tR\x06moveTo\"a\n" +
+	"\bgateways\x18\x02 \x03(\tR\bgateways\"&\n" +
+	"\n" +
+	"MoveAdvice\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"a\n" +
 	"\x10SubscribeRequest\x129\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x13.vouch.SubscriptionR\rsubscriptions\x12\x12\n" +
 	"\x04drop\x18\x02 \x03(\x04R\x04drop\"K\n" +
@@ -1414,52 +1445,53 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
-	(*SubscribeRequest)(nil),    // 2: vouch.SubscribeRequest
-	(*Subscription)(nil),        // 3: vouch.Subscription
-	(*Update)(nil),              // 4: vouch.Update
-	(*CommitRequest)(nil),       // 5: vouch.CommitRequest
-	(*CommitReply)(nil),         // 6: vouch.CommitReply
-	(*MissingRequest)(nil),      // 7: vouch.MissingRequest
-	(*MissingReply)(nil),        // 8: vouch.MissingReply
-	(*PutBlockRequest)(nil),     // 9: vouch.PutBlockRequest
-	(*Incoming)(nil),            // 10: vouch.Incoming
-	(*GetBlockRequest)(nil),     // 11: vouch.GetBlockRequest
-	(*Wanted)(nil),              // 12: vouch.Wanted
-	(*Interest)(nil),            // 13: vouch.Interest
-	(*Relay)(nil),               // 14: vouch.Relay
-	(*Standing)(nil),            // 15: vouch.Standing
-	(*GatewayStatsRequest)(nil), // 16: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 17: vouch.GatewayStats
-	(*ConnectedDevice)(nil),     // 18: vouch.ConnectedDevice
-	(*Histogram)(nil),           // 19: vouch.Histogram
-	(*Grant)(nil),               // 20: vouch.Grant
-	(*Cursor)(nil),              // 21: vouch.Cursor
-	(*Revision)(nil),            // 22: vouch.Revision
-	(*Block)(nil),               // 23: vouch.Block
-	(*Op)(nil),                  // 24: vouch.Op
-	(*Outcome)(nil),             // 25: vouch.Outcome
+	(*MoveAdvice)(nil),          // 2: vouch.MoveAdvice
+	(*SubscribeRequest)(nil),    // 3: vouch.SubscribeRequest
+	(*Subscription)(nil),        // 4: vouch.Subscription
+	(*Update)(nil),              // 5: vouch.Update
+	(*CommitRequest)(nil),       // 6: vouch.CommitRequest
+	(*CommitReply)(nil),         // 7: vouch.CommitReply
+	(*MissingRequest)(nil),      // 8: vouch.MissingRequest
+	(*MissingReply)(nil),        // 9: vouch.MissingReply
+	(*PutBlockRequest)(nil),     // 10: vouch.PutBlockRequest
+	(*Incoming)(nil),            // 11: vouch.Incoming
+	(*GetBlockRequest)(nil),     // 12: vouch.GetBlockRequest
+	(*Wanted)(nil),              // 13: vouch.Wanted
+	(*Interest)(nil),            // 14: vouch.Interest
+	(*Relay)(nil),               // 15: vouch.Relay
+	(*Standing)(nil),            // 16: vouch.Standing
+	(*GatewayStatsRequest)(nil), // 17: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 18: vouch.GatewayStats
+	(*ConnectedDevice)(nil),     // 19: vouch.ConnectedDevice
+	(*Histogram)(nil),           // 20: vouch.Histogram
+	(*Grant)(nil),               // 21: vouch.Grant
+	(*Cursor)(nil),              // 22: vouch.Cursor
+	(*Revision)(nil),            // 23: vouch.Revision
+	(*Block)(nil),               // 24: vouch.Block
+	(*Op)(nil),                  // 25: vouch.Op
+	(*Outcome)(nil),             // 26: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	20, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	3,  // 1: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	21, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
-	22, // 3: vouch.Update.revisions:type_name -> vouch.Revision
-	23, // 4: vouch.Update.blocks:type_name -> vouch.Block
-	21, // 5: vouch.Update.after:type_name -> vouch.Cursor
-	24, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
-	23, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	25, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	23, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	23, // 10: vouch.Relay.blocks:type_name -> vouch.Block
-	10, // 11: vouch.Relay.incoming:type_name -> vouch.Incoming
-	18, // 12: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	18, // 13: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	19, // 14: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
-	19, // 15: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	21, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	4,  // 1: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
+	22, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
+	23, // 3: vouch.Update.revisions:type_name -> vouch.Revision
+	24, // 4: vouch.Update.blocks:type_name -> vouch.Block
+	22, // 5: vouch.Update.after:type_name -> vouch.Cursor
+	25, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
+	24, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	26, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	24, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	24, // 10: vouch.Relay.blocks:type_name -> vouch.Block
+	11, // 11: vouch.Relay.incoming:type_name -> vouch.Incoming
+	19, // 12: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	19, // 13: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	20, // 14: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
+	20, // 15: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1480,7 +1512,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

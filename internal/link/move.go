@@ -1,0 +1,148 @@
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+const (
+	firstSettle = 2 * time.Second
+	firstHedge  = 500 * time.Millisecond
+	// greetingMargin is how much slower than its best a greeting may be on a healthy network.
+	greetingMargin = 400 * time.Millisecond
+	mostStrikes    = 5
+
+	slowCommit   = 500 * time.Millisecond
+	slowMargin   = 100 * time.Millisecond
+	paceInterval = 5 * time.Second
+)
+
+// pace tells one failed gateway from a congested network, where every gateway
+// looks bad and each move makes it worse. Only in the first case is another
+// gateway quick to greet. Each slow greeting halves the device's eagerness.
+type pace struct {
+	quickest time.Duration
+	strikes  int
+}
+
+func (p pace) after(greeting time.Duration, accepted bool) pace {
+	switch {
+	case greeting >= p.quickest+greetingMargin:
+		p.strikes = min(p.strikes+1, mostStrikes)
+	case accepted:
+		p.strikes = 0
+	}
+	if accepted {
+		p.quickest = min(p.quickest, greeting)
+	}
+	return p
+}
+
+// hedge is how long a gateway has to answer before another is tried too.
+func (p pace) hedge() time.Duration { return firstHedge << p.strikes }
+
+// patience is how long another gateway has to accept a device that could also stay.
+func (p pace) patience() time.Duration { return (p.quickest + 2*greetingMargin) << p.strikes }
+
+// settle is how long a device stays put after trying to move.
+func (p pace) settle() time.Duration {
+	if p.strikes == 0 {
+		return firstSettle
+	}
+	return firstSettle<<p.strikes + rand.N(firstSettle<<p.strikes)
+}
+
+func (c *Client) currentPace() pace {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pace
+}
+
+func (c *Client) timeGreeting(took time.Duration, accepted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pace = c.pace.after(took, accepted)
+}
+
+func (n *connection) doubt() { n.consider("") }
+
+func (n *connection) consider(address string) {
+	select {
+	case n.doubted <- address:
+	default:
+	}
+}
+
+// stay uses n, or a better connection if it is doubted, until that one ends.
+func (c *Client) stay(ctx context.Context, n *connection) *connection {
+	c.adopt(n)
+	var settled <-chan time.Time
+	for doubted := n.doubted; ; {
+		select {
+		case <-ctx.Done():
+			n.Close()
+			return n
+		case <-n.Context().Done():
+			return n
+		case <-settled:
+			// A cause that still holds will be heard of again, except silence.
+			if doubted = n.doubted; len(doubted) > 0 {
+				<-doubted
+			}
+			if n.Silent() {
+				n.doubt()
+			}
+		case address := <-doubted:
+			n = c.move(ctx, n, address)
+			doubted, settled = nil, time.After(c.currentPace().settle())
+		}
+	}
+}
+
+// move leaves n only once another gateway has accepted the device. If n was
+// merely slow and speaks again it is kept, with the requests in flight on it.
+func (c *Client) move(ctx context.Context, n *connection, address string) *connection {
+	addresses, patience, silent := []string{address}, c.currentPace().patience(), n.Silent()
+	if address == "" || silent {
+		addresses = c.gatewaysExcept(n.address)
+	}
+	if silent {
+		patience = greetTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer context.AfterFunc(n.Context(), cancel)()
+	if silent {
+		go func() {
+			for n.Silent() && ctx.Err() == nil {
+				sleep(ctx, firstPause)
+			}
+			cancel()
+		}()
+	}
+	better, err := c.connect(ctx, addresses)
+	if err != nil {
+		return n
+	}
+	c.adopt(better)
+	n.Close()
+	return better
+}
+
+// checkPace runs when a commit is late. That is usually the servers behind the
+// gateway, and then moving would only add to the load. It may be the gateway
+// if an empty request takes longer than a whole greeting once did.
+func (n *connection) checkPace() {
+	if !n.pacing.CompareAndSwap(false, true) {
+		return
+	}
+	defer time.AfterFunc(paceInterval, func() { n.pacing.Store(false) })
+	ctx, cancel := context.WithTimeout(n.Context(), n.client.currentPace().quickest+slowMargin)
+	defer cancel()
+	if _, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{}); err != nil && ctx.Err() != nil {
+		n.doubt()
+	}
+}
