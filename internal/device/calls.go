@@ -18,7 +18,7 @@ const (
 	CallStatus     local.Call[local.None, Status]            = "status"
 	CallPause      local.Call[bool, local.None]              = "pause"
 	CallLimits     local.Call[Limits, Limits]                = "limits"
-	CallLog        local.Call[string, []Version]             = "log"
+	CallLog        local.Call[LogRequest, []Version]         = "log"
 	CallCat        local.Call[RevisionRequest, local.None]   = "cat"
 	CallRestore    local.Call[RevisionRequest, local.None]   = "restore"
 	CallPlanRewind local.Call[RewindRequest, Plan]           = "plan rewind"
@@ -47,7 +47,9 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallLimits, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)
 	})
-	query(d, mux, CallLog, func(ctx context.Context, path string, _ *local.Stream) ([]Version, error) { return d.Log(ctx, path) })
+	query(d, mux, CallLog, func(ctx context.Context, request LogRequest, s *local.Stream) ([]Version, error) {
+		return d.Log(ctx, request, s.Progress)
+	})
 	query(d, mux, CallPlanRewind, func(ctx context.Context, request RewindRequest, _ *local.Stream) (Plan, error) {
 		return d.PlanRewind(ctx, request)
 	})

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -16,31 +15,19 @@ import (
 	"vouch/internal/wire"
 )
 
-// Version is one line of a log.
-type Version struct {
-	Revision string    `json:"revision"`
-	Parent   string    `json:"parent"`
-	Device   string    `json:"device"`
-	Size     uint64    `json:"size"`
-	Time     time.Time `json:"time"`
-	Path     string    `json:"path"`
-	Change   string    `json:"change"` // created, edited, moved, attributes, deleted or restored.
-	Deleted  bool      `json:"deleted"`
-	Coming   bool      `json:"coming"` // Saved elsewhere, and not shown here yet.
-}
-
 // location is a path, taken apart for the servers.
 type location struct {
 	folder     uint64
 	folderName string
 	rest       []byte
+	learned    uint64 // How much of the folder's log this device has.
 }
 
 func (d *Device) locate(path string) (location, error) {
 	name, rest, _ := strings.Cut(path, "/")
 	for _, folder := range d.core.Subscriptions() {
 		if folder.Name == name {
-			return location{folder.Folder, name, []byte(rest)}, nil
+			return location{folder.Folder, name, []byte(rest), folder.Cursor.GetSeq()}, nil
 		}
 	}
 	if name == "" {
@@ -51,63 +38,6 @@ func (d *Device) locate(path string) (location, error) {
 
 func (l location) pathOf(rest []byte) string {
 	return strings.TrimSuffix(l.folderName+"/"+string(rest), "/")
-}
-
-// Log returns the revisions of a file, or of everything in a directory, oldest first.
-func (d *Device) Log(ctx context.Context, path string) ([]Version, error) {
-	at, err := d.locate(path)
-	if err != nil {
-		return nil, err
-	}
-	request := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
-	info, inspectErr := d.core.Inspect(path)
-	if inspectErr == nil && len(at.rest) > 0 && info.Shown.GetKind() != wire.Kind_DIRECTORY {
-		request.File = info.File
-	}
-	history, err := d.syncer.History(ctx, request)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if len(history.Revisions) == 0 && inspectErr != nil {
-		return nil, fmt.Errorf("%s has no history: no such file is known", path)
-	}
-	return versionsOf(history, at, info), nil
-}
-
-func versionsOf(history *wire.HistoryReply, at location, info files.FileInfo) []Version {
-	versions := make([]Version, len(history.Revisions))
-	latest, pastShown := map[uint64]*wire.Revision{}, false
-	for i, r := range history.Revisions {
-		versions[i] = Version{
-			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device,
-			Size: r.Content.GetSize(), Time: time.Unix(0, r.TimeNs), Path: at.pathOf(at.rest),
-			Change: changeOf(latest[r.File], r), Deleted: r.Deleted,
-			Coming: info.Coming != nil && r.File == info.File && (pastShown || r.Seq >= info.Coming.Seq),
-		}
-		if i < len(history.Paths) {
-			versions[i].Path = at.pathOf(history.Paths[i])
-		}
-		latest[r.File], pastShown = r, pastShown || bytes.Equal(r.Id, info.Shown.GetId())
-	}
-	return versions
-}
-
-// changeOf names what a revision did. The one before is nil if it has expired.
-func changeOf(before, r *wire.Revision) string {
-	switch {
-	case r.Deleted:
-		return "deleted"
-	case len(r.Parent) == 0:
-		return "created"
-	case before.GetDeleted():
-		return "restored"
-	case before == nil || !bytes.Equal(before.ContentId, r.ContentId):
-		return "edited"
-	case !before.Place.EqualVT(r.Place):
-		return "moved"
-	default:
-		return "attributes"
-	}
 }
 
 // revisionOf finds a revision in the history of a path. A prefix of its id is enough.

@@ -86,10 +86,7 @@ func (c *Client) History(ctx context.Context, request *wire.HistoryRequest) (*wi
 	request = request.CloneVT()
 	all := &wire.HistoryReply{}
 	for {
-		reply, err := call(ctx, c, wire.GatewayHistory, request)
-		if err == nil {
-			err = checkRevisions(reply.Revisions)
-		}
+		reply, err := c.HistoryPage(ctx, request)
 		if err != nil {
 			return nil, err
 		}

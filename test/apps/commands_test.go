@@ -62,6 +62,7 @@ func TestHistoryRestoresFilesAndTrees(t *testing.T) {
 
 	sh(t, a, "rm -r project")
 	bed.Sync()
+	require.Regexp(t, `^REVISION.*\n.* deleted +shared/project\n$`, b.Run("log", b.Path("."), "--last", "1").OK())
 	require.Regexp(t, `deleted +shared/project/sub/f`, b.Run("log", b.Path(".")).OK())
 	require.Equal(t, "two", b.Run("cat", b.Path("project/sub/f"), "-r", b.History("project/sub/f")[1].Revision).OK())
 	b.Run("restore", b.Path("project")).OK()
@@ -129,7 +130,9 @@ func TestQuarantineNeverRestoresAFragmentOverItsFile(t *testing.T) {
 	require.Equal(t, "rot", sh(t, a, "dd status=none bs=1 skip=100 count=3 if="+outside))
 	a.Run("quarantine", "drop", id).OK()
 	a.Run("quarantine", "drop", id).Fails(1, "no such item")
-	requireUntroubled(t, bed)
+	settle(t, bed)
+	require.Empty(t, a.Status().Problems)
+	require.Equal(t, 1, a.Status().Repaired)
 	require.True(t, content == a.Read("large"))
 }
 

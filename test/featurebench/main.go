@@ -39,6 +39,7 @@ var steps = [][2]string{
 	{"restore a revision", `vouch restore wide/7 -r $(vouch log wide/7 | awk 'NR == 2 {print $1}'); grep -q "file 7" wide/7`},
 	{"log of 1,000 files", `test $(vouch log d0 | wc -l) = 1002`},
 	{"log of the folder", `test $(vouch log . | wc -l) -gt $FILES`},
+	{"its last 20 revisions", `test $(vouch log . --last 20 | wc -l) = 21`},
 	{"conflicts", `test "$(vouch conflicts --json)" = "[]"`},
 	{"rename the wide directory, and wait", `mv wide moved; vouch wait; mv moved wide; vouch wait`},
 	{"delete 1,000 files, and wait", `rm -r d0; vouch wait`},

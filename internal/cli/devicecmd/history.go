@@ -23,12 +23,13 @@ func logCommand() *cobra.Command {
 		Use:     "log PATH",
 		Short:   "List the revisions of a file or a directory",
 		Long:    "List revisions, oldest first. For a directory, that is of everything in it, deleted files too.",
-		Example: "  vouch log cover.psd\n  vouch log ~/Vouch/shared --json",
+		Example: "  vouch log cover.psd\n  vouch log ~/Vouch/shared --last 20 --json",
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := cliutil.JSONFlag(cmd)
+	last := cmd.Flags().Uint32P("last", "n", 0, "list only this `many` of the newest")
 	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
-		versions, err := ask(cmd, at.state, device.CallLog, at.path)
+		versions, err := askCounting(cmd, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: int(*last)}, humanize.Comma)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,9 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	// The core's own writes fill a page cache already. Skipping this one saves a copy.
-	if flags&unix.O_ACCMODE == unix.O_WRONLY && a.minorVersion.Load() >= coherentDirectWrites {
+	// Databases read what they write, but never open with O_TRUNC.
+	fills := flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0
+	if fills && a.minorVersion.Load() >= coherentDirectWrites {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 }

@@ -20,7 +20,7 @@ var options = fuse.MountOptions{
 	ExplicitDataCacheControl: true,
 	EnableSymlinkCaching:     true,
 	// KILLPRIV_V2 spares a request before every write. No file here is setuid.
-	ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+	ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	// Writes that bypassed the core would go unrecorded.
 	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	// The core recovers from a crash, but not from a half-made change.
@@ -60,7 +60,18 @@ func (m *Mount) Serve(core *files.Core) error {
 	if err := declinePolling(m.dir); err != nil {
 		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
 	}
+	widenReadAhead(m.dir)
 	return nil
+}
+
+// widenReadAhead lets several reads of one file be verified at once. FUSE itself
+// offers at most 128 KiB, and only root may ask for more.
+func widenReadAhead(dir string) {
+	const kibibytes = "4096"
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) == nil {
+		_ = os.WriteFile(fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(stat.Dev), unix.Minor(stat.Dev)), []byte(kibibytes), 0)
+	}
 }
 
 // declinePolling makes the kernel learn now that files here cannot be polled.

@@ -50,6 +50,22 @@ func (s *Syncer) History(ctx context.Context, request *wire.HistoryRequest) (*wi
 	})
 }
 
+// HistoryPages offers a history a page at a time, since a folder's may have millions of revisions.
+func (s *Syncer) HistoryPages(ctx context.Context, request *wire.HistoryRequest, use func(*wire.HistoryReply)) error {
+	for request = request.CloneVT(); ; {
+		page, err := whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.HistoryReply, error) {
+			return s.link.HistoryPage(ctx, request)
+		})
+		if err != nil || len(page.Revisions) == 0 {
+			return err
+		}
+		if use(page); !page.More {
+			return nil
+		}
+		request.AfterSeq = page.Revisions[len(page.Revisions)-1].Seq
+	}
+}
+
 // Rewind returns the steps that would bring back an earlier state.
 func (s *Syncer) Rewind(ctx context.Context, request *wire.RewindRequest) ([]*wire.RewindStep, error) {
 	return whileOnline(ctx, s.reach, func(ctx context.Context) ([]*wire.RewindStep, error) {

@@ -1,0 +1,119 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/link"
+	"vouch/internal/wire"
+)
+
+// Version is one line of a log.
+type Version struct {
+	Revision string    `json:"revision"`
+	Parent   string    `json:"parent"`
+	Device   string    `json:"device"`
+	Size     uint64    `json:"size"`
+	Time     time.Time `json:"time"`
+	Path     string    `json:"path"`
+	Change   string    `json:"change"` // created, edited, moved, attributes, deleted, restored, or just changed.
+	Deleted  bool      `json:"deleted"`
+	Coming   bool      `json:"coming"` // Saved elsewhere, and not shown here yet.
+}
+
+// LogRequest asks for the revisions of a file, or of everything in a directory.
+type LogRequest struct {
+	Path string
+	Last int // If above zero, only this many of the newest.
+}
+
+// Log returns revisions, oldest first.
+func (d *Device) Log(ctx context.Context, request LogRequest, progress files.Progress) ([]Version, error) {
+	at, err := d.locate(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	question := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
+	info, inspectErr := d.core.Inspect(request.Path)
+	switch {
+	case len(at.rest) == 0 && request.Last > 0:
+		question.AfterSeq = at.learned - min(at.learned, uint64(request.Last))
+	case len(at.rest) > 0 && inspectErr == nil && info.Shown.GetKind() != wire.Kind_DIRECTORY:
+		question.File = info.File
+	}
+	log := logBuilder{at: at, info: info, latest: map[uint64]standing{}}
+	err = d.syncer.HistoryPages(ctx, question, func(page *wire.HistoryReply) {
+		log.add(page)
+		if seq := page.Revisions[len(page.Revisions)-1].Seq; progress != nil {
+			progress(int64(seq), int64(max(seq, at.learned)))
+		}
+	})
+	switch {
+	case link.IsNotFound(err) && inspectErr == nil:
+		return nil, nil // It is here, but has not been sent.
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", request.Path, err)
+	case request.Last > 0:
+		return log.versions[max(0, len(log.versions)-request.Last):], nil
+	}
+	return log.versions, nil
+}
+
+type logBuilder struct {
+	at        location
+	info      files.FileInfo
+	latest    map[uint64]standing // By file.
+	pastShown bool
+	versions  []Version
+}
+
+// standing is enough of a revision to say what the next one changed.
+type standing struct {
+	content, name string
+	directory     uint64
+	deleted       bool
+}
+
+func standingOf(r *wire.Revision) standing {
+	return standing{string(r.ContentId), string(r.Place.Name), r.Place.Directory, r.Deleted}
+}
+
+func (b *logBuilder) add(page *wire.HistoryReply) {
+	for i, r := range page.Revisions {
+		path := b.at.rest
+		if i < len(page.Paths) {
+			path = page.Paths[i]
+		}
+		b.versions = append(b.versions, Version{
+			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device,
+			Size: r.Content.GetSize(), Time: time.Unix(0, r.TimeNs), Path: b.at.pathOf(path),
+			Change: changeOf(b.latest[r.File], r), Deleted: r.Deleted,
+			Coming: b.info.Coming != nil && r.File == b.info.File && (b.pastShown || r.Seq >= b.info.Coming.Seq),
+		})
+		b.latest[r.File], b.pastShown = standingOf(r), b.pastShown || bytes.Equal(r.Id, b.info.Shown.GetId())
+	}
+}
+
+// changeOf names what a revision did. before is zero if the last one is not in the log.
+func changeOf(before standing, r *wire.Revision) string {
+	switch now := standingOf(r); {
+	case r.Deleted:
+		return "deleted"
+	case len(r.Parent) == 0:
+		return "created"
+	case before.deleted:
+		return "restored"
+	case before == standing{} && !bytes.Equal(r.ContentId, r.Id):
+		return "changed"
+	case before.content != now.content:
+		return "edited"
+	case before != now:
+		return "moved"
+	default:
+		return "attributes"
+	}
+}
