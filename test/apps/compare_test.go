@@ -214,7 +214,7 @@ var calls = map[string]func(*caller) (any, error){
 	"getxattr": func(c *caller) (any, error) {
 		value := make([]byte, pick(c, 0, 1, 8))
 		n, err := unix.Getxattr(filepath.Join(c.root, c.path()), pick(c, "user.a", "user.b"), value)
-		return fmt.Sprint(n, value), err
+		return fmt.Sprintf("%d %q", n, value), err
 	},
 	"removexattr": func(c *caller) (any, error) {
 		return nil, unix.Removexattr(filepath.Join(c.root, c.path()), pick(c, "user.a", "user.b"))

@@ -48,13 +48,14 @@ func fill(ctx context.Context, state string, count int) error {
 			members = append(members, op)
 		}
 	}
-	read := func(hash wire.Hash) ([]byte, error) { return blocks[hash], nil }
 	for _, ops := range [][]*wire.Op{directories, members} {
 		var commits errgroup.Group
 		commits.SetLimit(4)
 		for batch := range slices.Chunk(ops, wire.MaxCommitOps) {
 			commits.Go(func() error {
-				_, err := client.Commit(ctx, link.Commit{Folder: folder, Ops: batch, Read: read})
+				_, err := client.Commit(ctx, link.Commit{
+					Folder: folder, Ops: batch, Read: func(hash wire.Hash) ([]byte, error) { return blocks[hash], nil },
+				})
 				return err
 			})
 		}
