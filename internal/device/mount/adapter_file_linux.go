@@ -11,11 +11,11 @@ import (
 )
 
 // openFlags are the flags of open that matter to the core.
-const openFlags = unix.O_ACCMODE | os.O_APPEND | os.O_CREATE | os.O_EXCL | os.O_TRUNC | os.O_SYNC
+const openFlags = unix.O_ACCMODE | os.O_APPEND | os.O_CREATE | os.O_EXCL | os.O_TRUNC
 
 // coherentDirectWrites is a protocol version from which the kernel drops cached
 // pages after a direct write, so that readers cannot be left with old bytes.
-const coherentDirectWrites = 45
+const coherentDirectWrites = 46
 
 func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 	// A node's content changes only through the mount, so its pages stay good.
@@ -57,7 +57,12 @@ func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (ui
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		writer = a.processes.owner(in.Pid)
 	}
-	return in.Size, status(a.core.Write(a.ctx, writer, files.Handle(in.Fh), data[0], int64(in.Offset)))
+	err := a.core.Write(a.ctx, writer, files.Handle(in.Fh), data[0], int64(in.Offset))
+	// The kernel follows a synchronous write with FSYNC only if it went through the cache.
+	if err == nil && in.Flags&unix.O_DSYNC != 0 {
+		err = a.core.Sync(files.Handle(in.Fh))
+	}
+	return in.Size, status(err)
 }
 
 func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
