@@ -2,11 +2,13 @@ package pack
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -205,5 +207,31 @@ func TestRottenIndexLosesNothing(t *testing.T) {
 			}
 			r.requireHeld(p.sorted()...)
 		})
+	}
+}
+
+// Pebble takes rot in its manifest for a torn write, and opens as it was before.
+func TestRottenManifestLosesNothing(t *testing.T) {
+	t.Parallel()
+	const parts = 8
+	for part := range int64(parts) {
+		r, p := newRig(t, 1), promises{}
+		for epoch := range uint64(30) {
+			r.act(p, epoch)
+			require.NoError(t, r.Flush(t.Context()))
+		}
+		require.NoError(t, r.Close())
+		dir := r.fs.Path("index")
+		names, err := r.index.List(dir)
+		require.NoError(t, err)
+		newest := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
+		file, err := r.index.OpenReadWrite(dir+"/"+newest, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		info, err := file.Stat()
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("rot"), info.Size()*part/parts)
+		require.NoError(t, errors.Join(err, file.Close()))
+		r.open()
+		r.requireHeld(p.sorted()...)
 	}
 }

@@ -184,12 +184,17 @@ var blockBuffers = sync.Pool{New: func() any { return new([wire.BlockSize]byte) 
 
 // verify returns a block's entry, having just checked its data.
 func (s *Store) verify(key wire.BlockKey) (entry, error) {
-	if e, err := s.index.entry(key); e.pack == 0 {
+	e, err := s.index.entry(key)
+	if e.pack == 0 {
 		return e, err
 	}
-	buffer := blockBuffers.Get().(*[wire.BlockSize]byte)
-	defer blockBuffers.Put(buffer)
-	_, e, err := s.read(key, buffer[:])
+	var buffer []byte
+	if e.length > wire.MaxInlineBytes {
+		pooled := blockBuffers.Get().(*[wire.BlockSize]byte)
+		defer blockBuffers.Put(pooled)
+		buffer = pooled[:]
+	}
+	_, e, err = s.read(key, buffer)
 	return e, err
 }
 
