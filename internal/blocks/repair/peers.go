@@ -24,6 +24,7 @@ type peer struct {
 	seen     *wire.StoreMark // Covers every copy of the peer's that was counted.
 	up, full bool
 	heard    time.Time
+	failed   bool // The last question to it went unanswered. One that is only slow has not failed.
 	replaced bool // It has been down so long that stand-ins were called for.
 
 	// The walk through what it is owed.
@@ -108,7 +109,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	defer r.mu.Unlock()
 	switch {
 	case err != nil || reply.Mark == nil:
-		p.up = false
+		p.up, p.failed = false, true
 		if !p.replaced && r.cfg.Clock().Sub(p.heard).Abs() > r.cfg.ReplaceAfter {
 			r.cfg.Logger.Warn("copying an unreachable server's blocks to others", "server", server.Name, "error", err)
 			p.replaced = true
@@ -131,6 +132,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	if !p.up || p.full && !reply.Full {
 		p.owing, p.remains, p.due, p.retry = true, true, time.Time{}, 0
 	}
+	p.failed = false
 	p.up, p.full, p.heard, p.replaced, p.servedUs = true, reply.Full, r.cfg.Clock(), false, reply.PeerServed
 }
 
@@ -179,7 +181,7 @@ func (r *Repairer) CaughtUp() error {
 	defer r.mu.Unlock()
 	for _, server := range layout.Servers {
 		p := r.peer(server.Name)
-		silent := !p.up && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore
+		silent := p.failed && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore
 		if !r.caughtUp && server.Name != r.cfg.Name && !p.servedUs && !silent {
 			return fmt.Errorf("catching up from %s", server.Name)
 		}

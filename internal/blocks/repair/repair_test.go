@@ -174,3 +174,13 @@ func TestMostExposedBlocksGoFirst(t *testing.T) {
 	require.Positive(t, firstOther)
 	require.False(t, slices.ContainsFunc(s.fetched[firstOther:], lostTwo))
 }
+
+func TestOnlyAPeerThatFailsIsNotWaitedFor(t *testing.T) {
+	s := newScene(t, "ab")
+	require.Error(t, s.repairer.CaughtUp())
+	s.now = s.now.Add(time.Minute)
+	require.ErrorContains(t, s.repairer.CaughtUp(), "catching up from b", "its answer may only be slow")
+	s.down["b"] = true
+	s.work()
+	require.NoError(t, s.repairer.CaughtUp())
+}
