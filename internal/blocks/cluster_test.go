@@ -38,6 +38,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// slots leaves each cluster two cores, however many tests may run in parallel.
+var slots = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), 6)/2))
+
 // oneShard stands in for the metadata servers.
 type oneShard struct {
 	cluster atomic.Pointer[wire.ClusterMap]
@@ -126,6 +129,8 @@ type cluster struct {
 }
 
 func startCluster(t testing.TB, servers int, tune func(*Config)) *cluster {
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
 	c := &cluster{t: t, trust: rpctest.NewTrust(t), tune: tune, random: rand.NewChaCha8([32]byte{})}
 	c.meta = &oneShard{epoch: 1, retained: map[wire.BlockKey]bool{}}
 	c.meta.cluster.Store(&wire.ClusterMap{Version: 1, Groups: []*wire.Group{{Id: 0}, {Id: testShard}}})
@@ -256,25 +261,32 @@ func keyOf(block blockclient.Block) wire.BlockKey {
 	return wire.BlockKey{Folder: testFolder, Hash: block.Hash}
 }
 
-// upload stores blocks that no revision names.
-func (c *cluster) upload(count, size int) []blockclient.Block {
+func (c *cluster) newBlocks(count, size int) []blockclient.Block {
 	blocks := make([]blockclient.Block, count)
 	for i := range blocks {
 		blocks[i] = c.newBlock(size)
 	}
+	return blocks
+}
+
+func (c *cluster) put(blocks []blockclient.Block) []blockclient.Block {
 	epoch, _ := c.meta.Epoch(c.t.Context(), testShard)
 	require.NoError(c.t, c.client.Put(c.t.Context(), testFolder, epoch, blocks...))
 	return blocks
 }
 
+// upload stores blocks that no revision names.
+func (c *cluster) upload(count, size int) []blockclient.Block { return c.put(c.newBlocks(count, size)) }
+
+// save retains blocks before it stores them, since oneShard has no floor to refuse a slow upload with.
 func (c *cluster) save(count, size int) []blockclient.Block {
-	blocks := c.upload(count, size)
+	blocks := c.newBlocks(count, size)
 	c.meta.locked(func() {
 		for _, block := range blocks {
 			c.meta.retained[keyOf(block)] = true
 		}
 	})
-	c.blocks = append(c.blocks, blocks...)
+	c.blocks = append(c.blocks, c.put(blocks)...)
 	return blocks
 }
 

@@ -184,9 +184,13 @@ func TestServerIsWholeBeforeItIsReady(t *testing.T) {
 				c.eventually("the index is rebuilt", c.atHome)
 			}
 			for i, holders := range c.holders(c.blocks) {
-				require.Subset(t, holders, c.homes(c.blocks[i]))
+				homes := c.homes(c.blocks[i])
+				if disk != "empty" && !slices.Contains(homes, n.Name) { // Its packs bring back what it had handed over.
+					holders = slices.DeleteFunc(holders, func(name string) bool { return name == n.Name })
+				}
+				require.Equal(t, homes, holders, "block %d", i)
 			}
-			c.eventually("at rest", c.settled) // A rebuild brings back what was handed over.
+			c.eventually("at rest", c.settled)
 		})
 	}
 }
@@ -345,6 +349,7 @@ func TestCollectionRunsByItself(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4, func(cfg *Config) { cfg.Grace, cfg.CollectEvery = 2*time.Second, 50*time.Millisecond })
 	expiring := c.save(50, 10_000)
+	c.eventually("three copies", c.settled)
 	c.blocks = nil
 	c.save(5, 100)
 	c.eventually("abandoned uploads go", c.copiesOf(c.upload(50, 10_000), 0))

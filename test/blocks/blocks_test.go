@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/blocks/placement"
 	"vouch/internal/cluster"
 	"vouch/internal/collect"
 	"vouch/internal/demo"
@@ -31,7 +33,7 @@ func random(size int) []byte {
 	return data
 }
 
-// fill saves a small and a large file, and returns once every block has three copies.
+// fill saves a small and a large file, and returns once every block is on its three homes.
 func fill(t *testing.T, bed *testbed.Bed) (small, large []byte) {
 	small, large = random(5000), random(9<<20)
 	bed.Device(1).Write("small", string(small))
@@ -40,7 +42,7 @@ func fill(t *testing.T, bed *testbed.Bed) (small, large []byte) {
 		bed.Device(1).Write(rand.Text(), rand.Text())
 	}
 	bed.Sync()
-	awaitHealth(t, bed)
+	awaitHomes(t, bed)
 	return small, large
 }
 
@@ -66,12 +68,36 @@ func packs(t *testing.T, bed *testbed.Bed, servers ...string) (paths []string) {
 	return paths
 }
 
-// rot damages the block that content starts with, on up to limit servers. A
+// awaitHomes returns once every retained block reads well on its homes, and is nowhere else.
+func awaitHomes(t *testing.T, bed *testbed.Bed) {
+	admin, folder := openAdmin(t, bed.Admin)
+	keys, more, err := admin.Meta.Retained(t.Context(), wire.ShardOf(folder), wire.BlockKey{})
+	require.NoError(t, err)
+	require.True(t, len(keys) > 0 && !more)
+	layout, request := admin.Blocks.Layout(), &wire.ProbeRequest{Keys: wire.JoinKeys(keys), Depth: wire.ProbeRequest_MEDIUM}
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		for _, server := range layout.Servers {
+			want := make([]wire.CopyState, len(keys))
+			for i, key := range keys {
+				if want[i] = wire.CopyState_ABSENT; placement.Has(layout.Homes(placement.PartitionOf(key.Hash)), server.Name) {
+					want[i] = wire.CopyState_GOOD
+				}
+			}
+			reply, err := admin.Blocks.Probe(t.Context(), server, request)
+			require.NoError(c, err)
+			require.Equal(c, want, reply.States, server.Name)
+		}
+	}, testbed.Patience, 100*time.Millisecond)
+}
+
+// rot damages the block that content starts with, on that many of its homes. A
 // pack may hold it twice, if a gateway and repair both brought it.
-func rot(t *testing.T, bed *testbed.Bed, content []byte, limit int) {
-	rotted := map[string]int{}
-	for _, server := range blockServers {
-		for _, path := range packs(t, bed, server) {
+func rot(t *testing.T, bed *testbed.Bed, content []byte, copies int) {
+	admin, _ := openAdmin(t, bed.Admin)
+	hash := wire.Sum(content[:min(len(content), wire.BlockSize)])
+	for _, home := range admin.Blocks.Layout().Homes(placement.PartitionOf(hash))[:copies] {
+		rotted := 0
+		for _, path := range packs(t, bed, home.Name) {
 			stored, err := os.ReadFile(path)
 			require.NoError(t, err)
 			for at := bytes.Index(stored, content[:100]); at >= 0; at = bytes.Index(stored, content[:100]) {
@@ -80,15 +106,11 @@ func rot(t *testing.T, bed *testbed.Bed, content []byte, limit int) {
 				require.NoError(t, err)
 				_, err = file.WriteAt(stored[at:at+1], int64(at))
 				require.NoError(t, errors.Join(err, file.Close()))
-				rotted[server]++
+				rotted++
 			}
 		}
-		if len(rotted) == limit {
-			break
-		}
+		require.Positive(t, rotted, home.Name)
 	}
-	t.Log("rotted", rotted)
-	require.GreaterOrEqual(t, len(rotted), min(limit, 3))
 }
 
 // requireServed reads a file from the block servers, past every gateway's cache.
@@ -121,7 +143,7 @@ func TestRotIsReportedAndHealed(t *testing.T) {
 	rot(t, bed, large, 1)
 	health := fsck(t, bed)
 	require.Equal(t, collect.Health{Blocks: 34, Corrupt: 2, UnderReplicated: 2, Unreachable: []string{}}, health)
-	awaitHealth(t, bed)
+	awaitHomes(t, bed)
 
 	rot(t, bed, large[wire.BlockSize:], 2)
 	requireServed(t, bed, large)
@@ -138,8 +160,8 @@ func TestADeviceSuppliesWhatEveryServerLost(t *testing.T) {
 		bed.Restart(gateway)
 		bed.AwaitReady(gateway)
 	}
-	rot(t, bed, small, 100)
-	rot(t, bed, large, 100)
+	rot(t, bed, small, placement.Copies)
+	rot(t, bed, large, placement.Copies)
 	require.EqualValues(t, 2, fsck(t, bed, "--repair").Missing)
 
 	bed.Device(1).Run("resume").OK()
@@ -170,8 +192,7 @@ func TestADiskEmptiedUnderARunningServerFillsAgain(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(bed.Server("block2").Dir, name)))
 	}
 	awaitHealth(t, bed)
-	// A stand-in may have made the cluster healthy before the server itself is refilled.
-	require.Eventually(t, func() bool { return len(packs(t, bed, "block2")) > 0 }, testbed.Patience, 50*time.Millisecond)
+	awaitHomes(t, bed) // A stand-in can make the cluster healthy, so that alone says nothing of this server.
 	bed.AwaitReady("block2")
 	require.True(t, fsck(t, bed).OK())
 }
