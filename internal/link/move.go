@@ -14,6 +14,8 @@ const (
 	// greetingMargin is how much slower than its best a greeting may be on a healthy network.
 	greetingMargin = 400 * time.Millisecond
 	mostStrikes    = 5
+	// silenceStrikes is when even a silent gateway is given until its connection ends.
+	silenceStrikes = 3
 
 	slowCommit   = 500 * time.Millisecond
 	slowMargin   = 100 * time.Millisecond
@@ -80,7 +82,7 @@ func (n *connection) consider(address string) {
 func (c *Client) stay(ctx context.Context, n *connection) *connection {
 	c.adopt(n)
 	var settled <-chan time.Time
-	for doubted := n.doubted; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			n.Close()
@@ -88,16 +90,15 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 		case <-n.Context().Done():
 			return n
 		case <-settled:
-			// A cause that still holds will be heard of again, except silence.
-			if doubted = n.doubted; len(doubted) > 0 {
-				<-doubted
-			}
-			if n.Silent() {
+			if settled = nil; n.Silent() {
 				n.doubt()
 			}
-		case address := <-doubted:
-			n = c.move(ctx, n, address)
-			doubted, settled = nil, time.After(c.currentPace().settle())
+		case address := <-n.doubted:
+			// Any other cause that still holds will be heard of again.
+			if settled == nil || n.Silent() && c.currentPace().strikes < silenceStrikes {
+				n = c.move(ctx, n, address)
+				settled = time.After(c.currentPace().settle())
+			}
 		}
 	}
 }
