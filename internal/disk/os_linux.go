@@ -36,8 +36,14 @@ func openDirectory(root int, path string) (fd int, err error) {
 	return fd, err
 }
 
-// SyncAll implements FS.
-func (d *Dir) SyncAll() error { return os.NewSyscallError("syncfs", unix.Syncfs(int(d.root.Fd()))) }
+// SyncAll implements FS. On ext4 without a journal, syncfs writes inodes after
+// it has flushed the drive's cache, so an fsync flushes that again.
+func (d *Dir) SyncAll() error {
+	if err := unix.Syncfs(int(d.root.Fd())); err != nil {
+		return os.NewSyscallError("syncfs", err)
+	}
+	return d.root.Sync()
+}
 
 func (f osFile) Sync() error { return f.call("sync", unix.Fdatasync) }
 
