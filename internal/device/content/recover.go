@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -55,6 +56,9 @@ func (r *recovery) run() error {
 	}
 	var states []*record.Draft
 	for _, draft := range replayed {
+		if draft.Sealed == nil && !draft.Overlay && r.isLinked(ID(draft.Id)) {
+			continue // It was finished, and rot took the entries that said so. Its body is the caller's.
+		}
 		if err := r.restore(draft); err != nil {
 			return err
 		}
@@ -232,6 +236,15 @@ func (r *recovery) claimFiles() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) isLinked(body ID) bool {
+	info, err := s.cfg.Disk.Lstat(Path(body))
+	if err != nil {
+		return false
+	}
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && stat.Nlink > 1
 }
 
 func (s *Store) isEmpty(name string) bool {

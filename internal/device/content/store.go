@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -34,8 +35,11 @@ type Store struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 
-	tidyMu sync.Mutex
-	redo   bool // A sync failed, so what was applied since the last one may be lost.
+	syncAllMu sync.Mutex
+	failures  atomic.Uint64 // Failed syncs of the whole disk. Each may have dropped any unsynced page.
+
+	tidyMu  sync.Mutex
+	tidyFor uint64 // The failures that every applied page has been written again for.
 
 	mu     sync.Mutex
 	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.

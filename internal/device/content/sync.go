@@ -1,7 +1,9 @@
 package content
 
 import (
+	"fmt"
 	"path"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -134,13 +136,32 @@ func (s *Store) syncTogether(versions []*Version) error {
 		}
 		return nil
 	}
+	failures := s.failures.Load()
 	if err := each((*Version).rewriteIfSuspect); err != nil {
 		return err
 	}
-	if err := s.cfg.Disk.SyncAll(); err != nil {
+	if err := s.syncAllSince(failures); err != nil {
 		return err
 	}
 	return each((*Version).becomeDurable)
+}
+
+// SyncAll syncs the whole disk. Nothing else may: the kernel reports a dropped
+// page once, to whoever asks first, and its owner has to hear of it.
+func (s *Store) SyncAll() error { return s.syncAllSince(s.failures.Load()) }
+
+// syncAllSince also fails if another sync has, since the count was as given.
+func (s *Store) syncAllSince(failures uint64) error {
+	s.syncAllMu.Lock()
+	defer s.syncAllMu.Unlock()
+	if err := s.cfg.Disk.SyncAll(); err != nil {
+		s.failures.Add(1)
+		return err
+	}
+	if s.failures.Load() != failures {
+		return fmt.Errorf("another sync of the disk has just failed: %w", syscall.EIO)
+	}
+	return nil
 }
 
 func (v *Version) becomeDurable() error {
@@ -178,8 +199,10 @@ func (v *Version) syncSides() error {
 // rewriteIfSuspect precedes each sync. After a failed one the kernel has marked
 // pages clean that it never wrote, and only writing them again saves them.
 func (v *Version) rewriteIfSuspect() error {
-	if !v.suspect {
-		v.suspect = true // Until the sync succeeds.
+	failures := v.store.failures.Load()
+	suspect := v.suspect || v.heeded != failures
+	v.suspect, v.heeded = true, failures // Until the sync succeeds.
+	if !suspect {
 		return nil
 	}
 	return v.eachUnsynced(func(side *lazyFile, data []byte, offset int64) error { return side.write(data, offset) })

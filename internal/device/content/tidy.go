@@ -24,9 +24,10 @@ type chore struct {
 func (s *Store) Tidy() error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
+	failures := s.failures.Load()
 	chores, doomed := s.chores()
 	if len(chores)+len(doomed) > 0 {
-		if err := s.settle(chores); err != nil {
+		if err := s.settle(chores, failures); err != nil {
 			return err
 		}
 		if err := s.forget(chores); err != nil {
@@ -73,17 +74,16 @@ func (s *Store) chores() (chores []chore, doomed map[*body]bool) {
 	return chores, doomed
 }
 
-func (s *Store) settle(chores []chore) error {
-	if s.redo {
+func (s *Store) settle(chores []chore, failures uint64) error {
+	if s.tidyFor != failures {
 		if err := s.applyAgain(chores); err != nil {
 			return err
 		}
 	}
-	if err := s.cfg.Disk.SyncAll(); err != nil {
-		s.redo = true
+	if err := s.syncAllSince(failures); err != nil {
 		return err
 	}
-	s.redo = false
+	s.tidyFor = failures
 	for _, c := range chores {
 		if err := c.v.log(&record.Entry{Settle: c.settle, Retire: c.retire}); err != nil {
 			return err

@@ -31,6 +31,7 @@ type Version struct {
 	written [2]bool // Sides with unsynced pages.
 	named   [2]bool // Sides whose names are durable.
 	suspect bool    // A sync may have failed, so unsynced pages must be written again.
+	heeded  uint64  // The store's failures that suspect accounts for.
 	durable atomic.Bool
 
 	mu sync.RWMutex

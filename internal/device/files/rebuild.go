@@ -29,7 +29,8 @@ var errNotCaughtUp = errors.New("the folder has not caught up yet")
 
 // doubt runs at the start, and decides whether the index can be trusted to describe the disk.
 func (c *Core) doubt(condition index.Condition, inFlight bool) {
-	if condition == index.Sound {
+	// A rebuild that was cut short starts over: what was in flight has to be judged again.
+	if condition == index.Sound && !c.inDoubt() {
 		return
 	}
 	if bodies, _ := c.store.List(); condition == index.Absent && !inFlight && len(bodies) == 0 {
@@ -38,7 +39,9 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 		}
 	}
 	c.index.Put(doubtTable.key(), present)
-	c.noteIncident("", verdict.StaleIndex)
+	if condition != index.Sound {
+		c.noteIncident("", verdict.StaleIndex)
+	}
 	for _, f := range c.all {
 		f.Rebuilding = true
 	}

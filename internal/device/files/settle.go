@@ -264,7 +264,7 @@ func (c *Core) tidy(garbage []uint64) error {
 	})
 	err := errors.Join(c.index.Sync(), c.index.Check())
 	if err == nil && len(c.mirrored) > 0 {
-		err = c.cfg.Disk.SyncAll()
+		err = c.store.SyncAll()
 	}
 	// Deleting files must free a disk that is too full to record it. After a crash
 	// the index might name those bodies again, and they would be fetched.

@@ -123,7 +123,7 @@ func (c *Core) reached(heads map[*folder]uint64) bool {
 		}
 	}
 	for k := range c.damaged {
-		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member {
+		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member && e.Draft.GetHeld() == "" {
 			return false
 		}
 	}

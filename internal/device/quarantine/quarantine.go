@@ -78,7 +78,18 @@ func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item,
 // Move adds the file, link or directory at source, a name in the state
 // directory, by renaming it. It is durable on return.
 func (s *Store) Move(filePath, reason, source string) (Item, error) {
+	s.syncBytes(source)
 	return s.add(filePath, reason, func(kept string) error { return s.disk.Rename(source, kept) })
+}
+
+// syncBytes does what a rename does not. Bytes that the disk refuses are still better moved than left.
+func (s *Store) syncBytes(name string) {
+	if info, err := s.disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return
+	}
+	if file, err := s.disk.OpenFile(name, os.O_RDONLY, 0); err == nil {
+		_, _ = file.Sync(), file.Close()
+	}
 }
 
 // Amend durably writes more bytes to an item.

@@ -54,7 +54,7 @@ type checker struct {
 	// soleCopyHarmed that it may destroy what was, so long as the person is told.
 	fragile, soleCopyHarmed bool
 	// unsealable means that a save may be stuck on bytes that cannot be read yet. It has
-	// no hash to be sent under, so only the last of a round's saves is owed.
+	// no hash to be sent under, so the next save joins it, and only a round's last is owed.
 	unsealable bool
 
 	may        map[string]digests // What each name may hold in the end.
@@ -62,6 +62,7 @@ type checker struct {
 	old        digests            // What was on the servers when the round began.
 	owed       map[digest]string  // The saves that must arrive.
 	unfinished digests            // What applications had written on their way.
+	abandoned  digests            // The stages of saves that did not finish, or need not survive. One may equal another save.
 	pairs      [][2]string        // A file was moved, so one of these names must exist.
 	patterns   int
 	told       bool
@@ -70,7 +71,7 @@ type checker struct {
 func newChecker(files map[string]published, breach func(Breach, string, ...any)) *checker {
 	c := &checker{
 		breach: breach, may: map[string]digests{}, saves: map[digest]int{},
-		old: digests{}, owed: map[digest]string{}, unfinished: digests{},
+		old: digests{}, owed: map[digest]string{}, unfinished: digests{}, abandoned: digests{},
 	}
 	for name, head := range files {
 		c.became(name, head.data, true)
@@ -94,6 +95,13 @@ func (c *checker) became(name string, data []byte, certain bool) {
 	c.mayBe(name)[digestOf(data)] = true
 }
 
+// opening is called just before an application opens a file to change it.
+func (c *checker) opening(name string) {
+	if c.mayBe(name); c.unsealable {
+		clear(c.owed)
+	}
+}
+
 // closing is called just before an application closes a file that it wrote in full.
 func (c *checker) closing(name string, data []byte) {
 	c.saves[digestOf(data)]++
@@ -102,13 +110,10 @@ func (c *checker) closing(name string, data []byte) {
 
 // closed is called once the close has succeeded.
 func (c *checker) closed(name string, data []byte, synced bool) {
-	if c.unsealable {
-		clear(c.owed)
-	}
 	if synced {
 		c.owed[digestOf(data)] = name
 	}
-	c.became(name, data, !c.fragile || synced && !c.soleCopyHarmed)
+	c.became(name, data, !c.unsealable && (!c.fragile || synced && !c.soleCopyHarmed))
 }
 
 // nextPattern starts an application's next piece of work, which may move any name on.
@@ -204,7 +209,8 @@ func (c *checker) repeats(log []published) {
 func (c *checker) setAside(item setAside, justified bool) {
 	c.told = true
 	_, owed := c.owed[digestOf(item.data)]
-	if !justified || !c.soleCopyHarmed && (owed || c.old[digestOf(item.data)] && !c.unfinished[digestOf(item.data)]) {
+	healthy := (owed || c.old[digestOf(item.data)]) && !c.abandoned[digestOf(item.data)]
+	if !justified || healthy && !c.soleCopyHarmed {
 		c.breach(FalseAlarm, "%s, %s: %s", item.path, describe(item.data), item.reason)
 	}
 }

@@ -180,6 +180,12 @@ func (r *round) work(name string, patterns []pattern) error {
 		if r.files[name] == nil || r.random.IntN(3) == 0 {
 			name = r.anyFile()
 		}
+		// If the client has rightly given that save up, an edit made blindly would be of another file.
+		if r.check.soleCopyHarmed && r.faults > 0 {
+			if data, err := r.read(name); err != nil || !bytes.Equal(data, r.files[name]) {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package campaign
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -107,9 +108,10 @@ var allPatterns = slices.Concat(savePatterns, launderings)
 // writer is an application with a file open. After its first error it does nothing more.
 type writer struct {
 	*round
-	file file
-	data []byte
-	err  error
+	file   file
+	data   []byte
+	stages digests
+	err    error
 }
 
 func (w *writer) do(next []byte, call func() error) {
@@ -118,6 +120,7 @@ func (w *writer) do(next []byte, call func() error) {
 	}
 	if w.err == nil {
 		w.data, w.check.unfinished[digestOf(next)] = next, true
+		w.stages[digestOf(next)] = true
 		w.err = call()
 		w.failedWrite = w.failedWrite || w.err != nil
 	}
@@ -139,13 +142,15 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	r.check.unfinished[digestOf(old)] = true
-	r.check.mayBe(name)
+	r.check.opening(name)
+	w := &writer{round: r, data: old, stages: digests{digestOf(old): true}}
+	defer func() { maps.Copy(r.check.abandoned, w.stages) }()
 	f, err := r.client.open(name, flags)
 	if err != nil {
 		return err
 	}
 	defer f.release()
-	w := &writer{round: r, file: f, data: old}
+	w.file = f
 	edit(w)
 	if r.fsync && w.err == nil {
 		w.err = errors.Join(r.step(), f.sync())
@@ -165,7 +170,9 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	r.check.closed(name, w.data, r.fsync)
-	r.files[name] = w.data
+	if r.files[name] = w.data; r.fsync && !r.check.unsealable {
+		clear(w.stages)
+	}
 	_ = r.step() // A fault may come between the close and the release.
 	return nil
 }

@@ -1,0 +1,68 @@
+package content
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+)
+
+// failOnce makes one sync of the whole disk drop every unsynced page.
+func (r *rig) failOnce(sync func() error) {
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Syncs})
+	require.ErrorIs(r.t, sync(), syscall.EIO)
+	r.medium.Heal()
+	r.medium.SetLoss(faultdisk.LoseEverything)
+}
+
+func TestSavesSurviveAFailedSyncThatWasNotTheirOwn(t *testing.T) {
+	for _, count := range []int{1, maxSeparateSyncs + 1} {
+		r := newRig(t, 1)
+		var saves [][]byte
+		var versions []*Version
+		for i := range count {
+			saves = append(saves, r.data(pageSize))
+			versions = append(versions, r.seal(r.create(saves[i])))
+		}
+		r.create(nil).Discard()
+		r.failOnce(r.Tidy)
+		require.NoError(t, r.Sync(versions...))
+		require.NoError(t, r.journal.Rewrite())
+		r.cutPower()
+		for i, want := range saves {
+			r.requireReads(want, r.recovered[i].Version)
+		}
+	}
+}
+
+func TestAnAppliedEditSurvivesAFailedSyncThatWasNotItsOwn(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(smallFile + 1)
+	base := r.stored(old)
+	r.offline = true
+	edited := r.seal(r.edit(base, []byte("real work"), 0))
+	base.Close()
+	r.apply(edited)
+	var burst []*Version
+	for range maxSeparateSyncs + 1 {
+		burst = append(burst, r.seal(r.create(r.data(10))))
+	}
+	r.failOnce(func() error { return r.Sync(burst...) })
+	require.NoError(t, r.Tidy())
+	r.cutPower()
+	r.requireReads(overwritten(old, []byte("real work"), 0), r.recovered[0].Version)
+}
+
+func TestADraftThatWasSetAsideSurvivesAPowerCut(t *testing.T) {
+	r := newRig(t, 1)
+	want := r.data(3 * pageSize)
+	_, err := r.create(want).SetAside("torn")
+	require.NoError(t, err)
+	r.medium.SetLoss(faultdisk.LoseEverything)
+	r.cutPower()
+	kept := r.quarantined()
+	require.Len(t, kept, 1)
+	requireSame(t, want, kept[0])
+}
