@@ -232,6 +232,19 @@ func TestReadersAndRemovedMembers(t *testing.T) {
 	})
 }
 
+func TestASlowLinkSendsEachBlockOnceAndTakesTurns(t *testing.T) {
+	bed, a, b := pair(t)
+	const size = 128 << 20
+	a.Run("limit", "--upload", "4MiB").OK()
+	a.Write("large", random(size))
+	a.Write("medium", random(1100<<10))
+	eventually(t, "the medium file arrives", func() bool { return sizeOf(b.Path("medium")) > 0 })
+	require.NoFileExists(t, b.Path("large"))
+	a.Run("limit", "--upload", "0").OK()
+	requireUntroubled(t, bed)
+	require.Less(t, count(a).Sent, size+8<<20)
+}
+
 func TestALimitedUploadDoesNotHoldUpSmallSaves(t *testing.T) {
 	bed, a, b := pair(t)
 	a.Run("limit", "--upload", "16KiB").OK()

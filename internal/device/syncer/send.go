@@ -3,23 +3,13 @@ package syncer
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/device/files"
 	"vouch/internal/wire"
 )
-
-// parallelPuts bounds the blocks in flight, and so the memory that uploads take.
-const parallelPuts = 8
-
-var errUnreadable = errors.New("the core could not read a block")
 
 // sendCommits sends each commit as soon as the core offers it. The core offers
 // one at a time for each folder, so saves batch up only behind a busy link.
@@ -72,84 +62,6 @@ func compressed(block *wire.Block) *wire.Block {
 	outgoing := blockcodec.Encode(wire.Hash(block.Hash), block.Data)
 	outgoing.Patch = block.Patch
 	return outgoing
-}
-
-func (s *Syncer) sendUploads(run *session) {
-	for run.ctx.Err() == nil {
-		upload, err := s.core.NextUpload(run.ctx)
-		if err != nil {
-			return
-		}
-		run.workers.Go(func() {
-			var err error
-			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
-				if err = s.upload(ctx, upload); errors.Is(err, errUnreadable) {
-					sleep(ctx, retryPause)
-					return nil // The core knows, and reports it if it matters.
-				}
-				return err
-			})
-			s.core.FinishUpload(upload, err)
-		})
-	}
-}
-
-// upload puts the blocks that the servers lack. Uploads queue for a slot one
-// block at a time, so a short one is never stuck behind a long one.
-func (s *Syncer) upload(ctx context.Context, upload *files.Upload) error {
-	request := &wire.MissingRequest{Folder: upload.Folder}
-	for _, block := range upload.Blocks {
-		request.Hashes = append(request.Hashes, block.Hash[:]...)
-	}
-	reply, err := s.link.Missing(ctx, request)
-	if err != nil {
-		return err
-	}
-	missing := map[wire.Hash]bool{}
-	for _, hash := range wire.SplitHashes(reply.Hashes) {
-		missing[hash] = true
-	}
-	var done atomic.Int64
-	countDone := func(block files.UploadBlock) {
-		done.Add(int64(block.Size))
-		s.uploaded.Add(int64(block.Size))
-	}
-	defer func() { s.uploaded.Add(-done.Load()) }()
-	puts, putCtx := errgroup.WithContext(ctx)
-	for _, block := range upload.Blocks {
-		if !missing[block.Hash] {
-			countDone(block)
-			continue
-		}
-		if putCtx.Err() != nil {
-			break
-		}
-		delete(missing, block.Hash)
-		s.putSlots <- struct{}{}
-		puts.Go(func() error {
-			defer func() { <-s.putSlots }()
-			defer countDone(block)
-			return s.put(putCtx, upload, block)
-		})
-	}
-	if err := puts.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-func (s *Syncer) put(ctx context.Context, upload *files.Upload, part files.UploadBlock) error {
-	block, err := upload.Read(ctx, part)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	block = compressed(block)
-	if err := s.up.pass(ctx, blockBytes(block), false); err != nil {
-		return err
-	}
-	return s.link.Put(ctx, &wire.PutBlockRequest{
-		Folder: upload.Folder, Blocks: []*wire.Block{block}, Upload: upload.ID, Index: uint32(part.Index),
-	})
 }
 
 // reportDamage tells the administrators what the device found on itself.

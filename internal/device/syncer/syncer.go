@@ -33,7 +33,8 @@ type Syncer struct {
 	link     *link.Client
 	core     *files.Core
 	up, down meter
-	putSlots chan struct{}
+	slots    *slots
+	sending  claims
 	uploaded atomic.Int64
 	reach    *reach
 	problems problems
@@ -60,7 +61,7 @@ func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	s := &Syncer{
 		cfg: cfg, reach: newReach(),
-		putSlots:  make(chan struct{}, parallelPuts),
+		slots:     newSlots(),
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
 		problems:  problems{log: cfg.Logger, failures: map[task]failure{}},

@@ -1,0 +1,139 @@
+package syncer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+var errUnreadable = errors.New("the core could not read a block")
+
+func (s *Syncer) sendUploads(run *session) {
+	for run.ctx.Err() == nil {
+		upload, err := s.core.NextUpload(run.ctx)
+		if err != nil {
+			return
+		}
+		run.workers.Go(func() {
+			var err error
+			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
+				if err = s.upload(ctx, upload); errors.Is(err, errUnreadable) {
+					sleep(ctx, retryPause)
+					return nil // The core knows, and reports it if it matters.
+				}
+				return err
+			})
+			s.core.FinishUpload(upload, err)
+		})
+	}
+}
+
+// upload returns once the servers have every block. On a slow link most of a
+// sealed file is still queued from when it was being written, so a block that
+// another upload is sending is waited for, and then asked about again.
+func (s *Syncer) upload(ctx context.Context, upload *files.Upload) error {
+	var done atomic.Int64
+	defer func() { s.uploaded.Add(-done.Load()) }()
+	count := func(block files.UploadBlock) {
+		done.Add(int64(block.Size))
+		s.uploaded.Add(int64(block.Size))
+	}
+	for pending := upload.Blocks; len(pending) > 0; count = func(files.UploadBlock) {} {
+		var mine, theirs []files.UploadBlock
+		var busy []<-chan struct{}
+		for _, block := range distinct(pending, count) {
+			if released := s.sending.try(blockKey{upload.Folder, block.Hash}); released == nil {
+				mine = append(mine, block)
+			} else {
+				theirs, busy = append(theirs, block), append(busy, released)
+			}
+		}
+		var round errgroup.Group
+		round.Go(func() error { return s.putMissing(ctx, upload, mine, count) })
+		for i, released := range busy {
+			<-released
+			count(theirs[i])
+		}
+		if err := round.Wait(); err != nil {
+			return err
+		}
+		pending = theirs
+	}
+	return nil
+}
+
+// distinct leaves out blocks that repeat an earlier one, and passes them to repeated.
+func distinct(blocks []files.UploadBlock, repeated func(files.UploadBlock)) (first []files.UploadBlock) {
+	seen := map[wire.Hash]bool{}
+	for _, block := range blocks {
+		if seen[block.Hash] {
+			repeated(block)
+		} else {
+			first, seen[block.Hash] = append(first, block), true
+		}
+	}
+	return first
+}
+
+// putMissing sends those of its claimed blocks that the servers lack, and releases them all.
+func (s *Syncer) putMissing(ctx context.Context, upload *files.Upload, blocks []files.UploadBlock, count func(files.UploadBlock)) error {
+	finish := func(block files.UploadBlock) {
+		count(block)
+		s.sending.release(blockKey{upload.Folder, block.Hash})
+	}
+	missing, err := s.missing(ctx, upload.Folder, blocks)
+	puts, putCtx := errgroup.WithContext(ctx)
+	for _, block := range blocks {
+		if !missing[block.Hash] || putCtx.Err() != nil {
+			finish(block)
+			continue
+		}
+		giveBack := s.slots.take(upload.ID)
+		puts.Go(func() error {
+			defer giveBack()
+			defer finish(block)
+			return s.put(putCtx, upload, block)
+		})
+	}
+	return cmp.Or(puts.Wait(), err, ctx.Err())
+}
+
+func (s *Syncer) missing(ctx context.Context, folder uint64, blocks []files.UploadBlock) (map[wire.Hash]bool, error) {
+	missing := map[wire.Hash]bool{}
+	if len(blocks) == 0 {
+		return missing, nil
+	}
+	request := &wire.MissingRequest{Folder: folder}
+	for _, block := range blocks {
+		request.Hashes = append(request.Hashes, block.Hash[:]...)
+	}
+	reply, err := s.link.Missing(ctx, request)
+	for _, hash := range wire.SplitHashes(reply.GetHashes()) {
+		missing[hash] = true
+	}
+	return missing, err
+}
+
+func (s *Syncer) put(ctx context.Context, upload *files.Upload, part files.UploadBlock) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	block, err := upload.Read(ctx, part)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	block = compressed(block)
+	if err := s.up.pass(ctx, blockBytes(block), false); err != nil {
+		return err
+	}
+	return s.link.Put(ctx, &wire.PutBlockRequest{
+		Folder: upload.Folder, Blocks: []*wire.Block{block}, Upload: upload.ID, Index: uint32(part.Index),
+	})
+}
