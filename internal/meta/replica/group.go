@@ -42,6 +42,7 @@ type group struct {
 // request is a command, or without one a barrier.
 type request struct {
 	ctx     context.Context
+	group   *group
 	command []byte
 	at      consensus.Position
 	result  any
@@ -114,8 +115,7 @@ func (g *group) tick(placement consensus.Placement, slowDisk bool) {
 	g.touch()
 }
 
-// flush leaves the group touched if commands are waiting for the disk.
-func (g *group) flush(diskIdle bool) {
+func (g *group) flush() {
 	g.replica.Flush()
 	status := g.replica.Status()
 	if status.Leader != g.status.Load().Leader {
@@ -133,12 +133,12 @@ func (g *group) flush(diskIdle bool) {
 		b.asking, b.queued, b.round, b.term = b.queued, nil, b.round+1, status.Term
 		g.replica.Confirm(b.round)
 	}
-	if g.queued != nil && diskIdle && g.replica.Accepting() {
+	if g.queued != nil && g.replica.Accepting() {
 		g.propose()
 	}
 	g.replica.Flush()
 	g.startApplying(status.Applied)
-	g.touched = g.queued != nil && !diskIdle
+	g.touched = false
 }
 
 func (g *group) propose() {
@@ -207,6 +207,7 @@ func (g *group) Write(w *consensus.Write) {
 		write.snapshot, g.offered = g.offered, nil
 	}
 	g.run.writes = append(g.run.writes, write)
+	g.run.pacer.logged += len(w.Entries)
 }
 
 // Apply implements consensus.Effects.

@@ -174,8 +174,16 @@ func (h *Host) ask(ctx context.Context, group uint32, command []byte) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	req := &request{ctx: ctx, command: command, done: make(chan struct{})}
-	g.run.post(func() { g.enqueue(req) })
+	req := &request{ctx: ctx, group: g, command: command, done: make(chan struct{})}
+	if command == nil {
+		g.run.post(func() { g.enqueue(req) })
+	} else {
+		select {
+		case g.run.commands <- req:
+		case <-ctx.Done():
+		case <-g.run.stopped:
+		}
+	}
 	select {
 	case <-req.done:
 		return req.result, req.err

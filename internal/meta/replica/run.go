@@ -31,13 +31,14 @@ const (
 // for all groups, and one for each group applies.
 type run struct {
 	*Host
-	store   *store.Store
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	stopped <-chan struct{}
-	events  chan func()
-	batches chan []groupWrite
-	sending chan struct{} // Limits the snapshots being sent.
+	store    *store.Store
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	stopped  <-chan struct{}
+	events   chan func()
+	commands chan *request // Left there between rounds, so that they wake nobody.
+	batches  chan []groupWrite
+	sending  chan struct{} // Limits the snapshots being sent.
 
 	groups   atomic.Pointer[[]*group] // By id.
 	placedBy atomic.Pointer[layout]
@@ -47,6 +48,7 @@ type run struct {
 	tasks   sync.WaitGroup
 
 	// The loop's own.
+	pacer      pacer
 	touched    []*group
 	writes     []groupWrite
 	writing    bool
@@ -65,7 +67,8 @@ type groupWrite struct {
 
 func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 	r := &run{
-		Host: h, store: st, events: make(chan func(), 4096), batches: make(chan []groupWrite, 1),
+		Host: h, store: st, events: make(chan func(), 4096), commands: make(chan *request, 4096),
+		batches: make(chan []groupWrite, 1), pacer: pacer{timer: time.NewTimer(0)},
 		sending: make(chan struct{}, 3), links: map[string]*link{}, inbound: map[string]*rpc.Conn{},
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
@@ -145,17 +148,44 @@ func (r *run) serve(stored map[uint32]consensus.Stored) (err error) {
 	r.run.Store(r)
 	for {
 		r.flush()
+		// Commands wait while the disk is busy, as they would have to anyway, and
+		// so share their messages as well as their fsync. But a hung disk must
+		// not keep them from being sent to another leader.
+		commands := r.commands
+		if r.writing && r.writeTicks == 0 || r.pacer.resume != nil {
+			commands = nil
+		}
 		select {
+		case q := <-commands:
+			q.group.enqueue(q)
+			r.takeCommands(1)
+		case <-r.pacer.resume:
+			r.pacer.resume = nil
 		case do := <-r.events:
 			do()
 			for range len(r.events) {
 				(<-r.events)()
+			}
+			if !r.writing && r.pacer.resume == nil { // They can share the write that the events have caused.
+				r.takeCommands(0)
 			}
 		case <-ticker.C:
 			r.tick()
 		case <-r.stopped:
 			return context.Cause(r.ctx)
 		}
+	}
+}
+
+// takeCommands completes a round of which some have been taken already.
+func (r *run) takeCommands(taken int) {
+	for range len(r.commands) {
+		q := <-r.commands
+		q.group.enqueue(q)
+		taken++
+	}
+	if taken > 0 {
+		r.pacer.proposed(taken)
 	}
 }
 
@@ -185,6 +215,7 @@ func (r *run) need(id uint32) *group {
 }
 
 func (r *run) tick() {
+	r.pacer.tick()
 	if r.shunned--; r.writing {
 		if r.writeTicks++; r.writeTicks >= slowTicks {
 			r.shunned = shunTicks
@@ -247,15 +278,10 @@ func (r *run) receive(conn *rpc.Conn, messages []*wire.RaftMessage) {
 // flush acts on everything that the last events caused: one message to each
 // peer, and one write for all groups.
 func (r *run) flush() {
-	// Proposals wait while the disk is busy, as they would have to anyway, and
-	// so share their messages as well as their fsync.
-	waiting := r.touched[:0]
 	for _, g := range r.touched {
-		if g.flush(!r.writing); g.touched {
-			waiting = append(waiting, g)
-		}
+		g.flush()
 	}
-	r.touched = waiting
+	r.touched = r.touched[:0]
 	for _, link := range r.links {
 		link.flush()
 	}
