@@ -76,7 +76,7 @@ func (v *Version) applyInPlace() (bool, error) {
 // prepare saves from a body what its other versions are about to lose.
 func (v *Version) prepare(b *body) error {
 	s := v.store
-	readers, siblings, lasting := v.othersOn(b)
+	readers, passed, lasting := v.othersOn(b)
 	for _, reader := range readers {
 		for block := range blockCount(reader) {
 			hash, length := reader.BlockHash(block), reader.BlockLength(block)
@@ -96,37 +96,40 @@ func (v *Version) prepare(b *body) error {
 			}
 		}
 	}
-	for _, sibling := range siblings {
-		if err := sibling.log(&record.Entry{Fork: true}); err != nil {
+	for _, other := range passed {
+		if err := other.log(&record.Entry{Fork: true}); err != nil {
 			return err
 		}
 	}
 	return v.log(&record.Entry{Apply: true, Sealed: v.frozenIn(b)})
 }
 
-// othersOn returns what else is read from a body, the other overlays on it, and
-// whether any of that must survive a power cut.
-func (v *Version) othersOn(b *body) (readers []*wire.Content, siblings []*Version, lasting bool) {
+// othersOn returns what else is read from a body, the versions and overlays that
+// it is about to move on from, and whether any of that must survive a power cut.
+func (v *Version) othersOn(b *body) (readers []*wire.Content, passed []*Version, lasting bool) {
 	v.store.mu.Lock()
 	defer v.store.mu.Unlock()
 	for other := range b.versions {
 		if !other.flat {
 			continue
 		}
-		opens, before := other.opens, len(siblings)
+		opens, before := other.opens, len(passed)
 		for child := range other.children {
 			if child == v {
 				opens--
 			} else {
-				siblings = append(siblings, child)
+				passed = append(passed, child)
 			}
 		}
-		journaled := other.queued() || len(siblings) > before
+		journaled := other.queued() || len(passed) > before
+		if other.journaled && !other.state.Forked {
+			passed = append(passed, other)
+		}
 		if journaled || opens > 0 {
 			readers, lasting = append(readers, other.content), lasting || journaled
 		}
 	}
-	return readers, siblings, lasting
+	return readers, passed, lasting
 }
 
 // keep stores a block beside its body. The caller holds the body's lock.

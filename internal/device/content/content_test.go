@@ -1,6 +1,7 @@
 package content
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -327,4 +328,25 @@ func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
 		_, err := d.Seal(r.ctx)
 		require.ErrorIs(t, err, ErrDamaged)
 	}
+}
+
+func TestARestartDoesNotTakeABodyForWhatItHeldEarlier(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(smallFile + 1)
+	r.publish(old)
+	first := r.seal(r.create(old))
+	held, second := r.edit(first, []byte("held"), 0), r.seal(r.edit(first, []byte("second"), 9000))
+	require.NoError(t, held.Sync())
+	want, manifest := overwritten(old, []byte("second"), 9000), r.apply(second)
+	r.publish(want)
+	second.Retire()
+	require.NoError(t, errors.Join(r.Tidy(), r.Rewrite()))
+	first.Retire()
+	r.cutPower()
+
+	r.flip(Path(manifest.Body), 5)
+	v, err := r.Open(someName, manifest)
+	require.NoError(t, err)
+	require.NoError(t, v.Check(r.ctx, nil))
+	requireSame(t, want, r.file(Path(manifest.Body)))
 }

@@ -129,7 +129,14 @@ func (r *recovery) baseOf(state *record.Draft) (base *Version, lost bool) {
 	if !state.Overlay || state.Settled {
 		return nil, false
 	}
+	// Only an overlay that can still be applied in place knows what the body holds.
+	claim := func(base *Version) {
+		if b := base.body; base.flat && b.current == nil && !state.Forked && !state.Retired {
+			b.current = base.content
+		}
+	}
 	if base = r.versions[state.BaseDraft]; base != nil && base.content != nil {
+		claim(base)
 		return base, false
 	} else if base != nil && !base.state.Download && !base.state.Retired {
 		return nil, true
@@ -138,9 +145,7 @@ func (r *recovery) baseOf(state *record.Draft) (base *Version, lost bool) {
 	defer r.mu.Unlock()
 	manifest := manifestOf(state.Base)
 	base = r.flatVersion(nameOf(state.Label), manifest)
-	if b := base.body; b.current == nil && !state.Forked {
-		b.current = manifest.Content
-	}
+	claim(base)
 	if manifest.Partial {
 		base.body.partial.Store(true)
 	}
@@ -207,7 +212,9 @@ func (s *Store) freeze(v *Version) {
 		v.leave()
 		v.join(s.body(v.manifest.Body))
 	}
-	v.flat, v.body.current = true, v.content
+	if v.flat, v.body.current = true, v.content; v.state.Forked || v.state.Retired {
+		v.body.current = nil // The version applied after it may have been forgotten first.
+	}
 	v.body.partial.Store(v.manifest.Partial)
 	s.untidy[v] = struct{}{} // Its sides may be left.
 }

@@ -131,7 +131,7 @@ func (v *Version) alone() bool {
 	v.store.mu.Lock()
 	defer v.store.mu.Unlock()
 	for other := range v.body.versions {
-		if other != v && (other.needed() || !other.flat) {
+		if other != v && (other.opens > 0 || other.queued()) {
 			return false
 		}
 	}

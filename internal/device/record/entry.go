@@ -108,6 +108,9 @@ func (d *Draft) fold(entry *Entry) {
 		d.Synced, d.Clean, d.Marked = d.Current.share(), true, false
 	}
 	raise(&d.Marked, entry.Mark)
+	if entry.Apply && d.Forked {
+		d.Forked = false // It has a body of its own now.
+	}
 	raise(&d.Forked, entry.Fork)
 	raise(&d.Applied, entry.Apply)
 	raise(&d.Settled, entry.Settle)

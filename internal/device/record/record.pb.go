@@ -254,7 +254,7 @@ type Draft struct {
 	Clean         bool                   `protobuf:"varint,11,opt,name=clean,proto3" json:"clean,omitempty"`   // Current is synced.
 	Marked        bool                   `protobuf:"varint,12,opt,name=marked,proto3" json:"marked,omitempty"` // Synced is a finished save.
 	Sealed        *Frozen                `protobuf:"bytes,13,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Forked        bool                   `protobuf:"varint,14,opt,name=forked,proto3" json:"forked,omitempty"`   // The base's body has moved on.
+	Forked        bool                   `protobuf:"varint,14,opt,name=forked,proto3" json:"forked,omitempty"`   // Its body, or until it is applied its base's, has moved on.
 	Applied       bool                   `protobuf:"varint,15,opt,name=applied,proto3" json:"applied,omitempty"` // Copying into the body has begun, and must be finished.
 	Settled       bool                   `protobuf:"varint,16,opt,name=settled,proto3" json:"settled,omitempty"` // The body durably received every page.
 	Retired       bool                   `protobuf:"varint,17,opt,name=retired,proto3" json:"retired,omitempty"`
