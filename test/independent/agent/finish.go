@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,8 +40,8 @@ func (d *device) finish(ctx context.Context) error {
 
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
 	var errs [4]error
-	e.Final.Mount, errs[0] = shapesIn(d.folder())
-	e.Final.Plain, errs[1] = shapesIn(d.plainFolder())
+	e.Final.Mount, e.Final.Paths, errs[0] = shapesIn(d.folder())
+	e.Final.Plain, _, errs[1] = shapesIn(d.plainFolder())
 	e.Final.Status, errs[2] = d.status(ctx)
 	e.Final.Log, errs[3] = d.log(ctx, "")
 	if err := errors.Join(errs[:]...); err != nil {
@@ -57,7 +58,7 @@ func (d *device) finish(ctx context.Context) error {
 		})
 	}
 	for i, revision := range e.Final.Log {
-		if i%len(d.layout.Devices) == d.number() && !revision.Deleted {
+		if i%len(d.layout.Devices) == d.number() && !revision.Deleted && !record.IsDirectory(revision.Path) {
 			share <- revision.Revision
 		}
 	}
@@ -82,12 +83,17 @@ func (d *device) allDone() error {
 	return nil
 }
 
-func shapesIn(dir string) (map[string]content.Shape, error) {
-	entries, err := os.ReadDir(dir)
-	shapes := map[string]content.Shape{}
-	for _, entry := range entries {
-		data, readErr := os.ReadFile(filepath.Join(dir, entry.Name()))
-		shapes[entry.Name()], err = content.Describe(data), errors.Join(err, readErr)
-	}
-	return shapes, err
+// shapesIn reads a tree. Two files with one last name give a shape that no save has.
+func shapesIn(dir string) (shapes map[string]content.Shape, paths []string, err error) {
+	shapes = map[string]content.Shape{}
+	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		paths = append(paths, name)
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		shapes[entry.Name()] += content.Describe(data)
+		return err
+	})
+	return shapes, paths, err
 }

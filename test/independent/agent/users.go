@@ -37,6 +37,7 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 	for range applications {
 		every(d.Pace, func(dice *rand.Rand) { d.save(ctx, dice) })
 	}
+	every(d.Pace, func(dice *rand.Rand) { d.rearrange(ctx, dice) })
 	for range 2 {
 		every(d.Pace/6, func(dice *rand.Rand) {
 			name := d.anyName(dice)
@@ -119,6 +120,9 @@ func (d *device) nextJob(dice *rand.Rand) Job {
 	switch roll := dice.IntN(100); {
 	case roll < 30:
 		job.Path = racedName(dice.IntN(racedFiles))
+		if roll < 2 {
+			job.Pattern, job.Killed = record.Delete, false
+		}
 	case roll < 70:
 		job.Path = ownName(d.node, dice.IntN(ownFiles))
 	case roll < 76:

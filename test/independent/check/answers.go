@@ -48,6 +48,7 @@ func (c *checker) checkEnd() {
 		finished[e.Node] = true
 		status := e.Final.Status
 		c.demand(Converged, slices.Equal(e.Final.Log, c.finals[0].Final.Log), "%s and %s list different histories", e.Node, c.finals[0].Node)
+		c.demand(Converged, slices.Equal(e.Final.Paths, c.finals[0].Final.Paths), "%s and %s have different trees", e.Node, c.finals[0].Node)
 		c.demand(Converged, status.Connected && status.Pending+status.Held+status.Open == 0, "%s ends with status %+v", e.Node, status)
 		for place, files := range map[string]map[string]content.Shape{"mount": e.Final.Mount, "STATE/files": e.Final.Plain} {
 			names := maps.Clone(live)

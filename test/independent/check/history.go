@@ -1,6 +1,7 @@
 package check
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +13,7 @@ import (
 // revision is an entry of the final log, with its bytes.
 type revision struct {
 	record.Revision
-	name    string // within the folder
+	name    string // the last part of its path
 	shape   content.Shape
 	fetched bool
 	parent  *revision
@@ -35,7 +36,7 @@ type history struct {
 func (c *checker) buildHistory() {
 	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}}
 	for _, entry := range c.finals[0].Final.Log {
-		r := &revision{Revision: entry, name: strings.TrimPrefix(entry.Path, record.Folder+"/"), parent: c.byID[entry.Parent]}
+		r := &revision{Revision: entry, name: path.Base(entry.Path), parent: c.byID[entry.Parent]}
 		c.log = append(c.log, r)
 		c.byID[entry.Revision] = r
 	}
@@ -47,6 +48,9 @@ func (c *checker) buildHistory() {
 		}
 	}
 	for _, r := range c.log {
+		if record.IsDirectory(r.name) {
+			continue
+		}
 		if r.parent != nil && (r.Deleted || r.parent.name != r.name) {
 			if states := c.states(r.parent.name); states[len(states)-1].revision == r.parent {
 				c.timeline[r.parent.name] = append(states, state{content.Absent, r})
@@ -97,7 +101,7 @@ func (c *checker) checkHistory() {
 				"%s of %s has parent %s, which is unknown or also has child %s", id, r.name, r.Parent, child[r.Parent])
 			child[r.Parent] = id
 		}
-		if r.Deleted {
+		if r.Deleted || record.IsDirectory(r.name) {
 			continue
 		}
 		c.demand(Retained, r.fetched, "%s of %s could not be fetched at the end", id, r.name)
@@ -136,7 +140,8 @@ func (c *checker) checkHistory() {
 }
 
 // momentary is how long a multi-step save may take and still count as one.
-const momentary = 250 * time.Millisecond
+// docs/syncing.md gives it 400 ms, and the client may start its clock early.
+const momentary = 350 * time.Millisecond
 
 // removed reports whether an application on r's device had taken name away,
 // for good or for more than a moment.

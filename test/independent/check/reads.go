@@ -91,8 +91,8 @@ func (c *checker) checkBytes(e *event) bool {
 	return whole
 }
 
-// checkError allows errors from a crashed client, and EIO from a file that has
-// rotted while it could not be repaired.
+// checkError allows errors from a crashed client, EIO from a file that has
+// rotted while it could not be repaired, and ENOENT from a directory that moved.
 func (c *checker) checkError(e *event, name string) {
 	if c.struck(e.Node, crashes, e.Start, e.End) {
 		return
@@ -101,7 +101,8 @@ func (c *checker) checkError(e *event, name string) {
 		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
 		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
 			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
-	c.demand(Available, e.succeeded() || unrepaired, "%v", e)
+	moved := record.IsLeaf(name) && strings.Contains(e.Err, "no such file")
+	c.demand(Available, e.succeeded() || unrepaired || moved, "%v", e)
 }
 
 // unsent reports whether e's device had a change to name that no wait had vouched for.

@@ -38,12 +38,19 @@ func (c *checker) checkSaves() {
 	}
 }
 
-// replacedUnread reports whether a save was replaced by one of the two changes
-// that name no content: a rename onto its name, or a writer that found no file.
+// replacedUnread reports whether a save was replaced by a change that takes
+// whatever is there: a rename onto its name, a writer that found no file, or a
+// deletion made once it had been committed.
 func (c *checker) replacedUnread(save *event) bool {
 	return slices.ContainsFunc(c.log, func(r *revision) bool {
 		if r.parent == nil || r.parent.shape != save.Save.Result {
 			return false
+		}
+		if r.Deleted {
+			return slices.ContainsFunc(c.family[record.Family(r.name)], func(e *event) bool {
+				return e.Save.Pattern == record.Delete && e.Save.Path == r.name && e.Node == r.Device &&
+					e.overlaps(r.parent.Time.Add(-c.skew), r.Time.Add(c.skew))
+			})
 		}
 		heir := c.author[r.shape]
 		return heir != nil && heir != save && slices.Contains(c.lineage(heir), content.Absent) ||
@@ -100,11 +107,12 @@ func (f *facts) setAside(save *event) bool {
 
 // checkRemoval demands that a name is gone from the history once wait has
 // vouched for its deletion or renaming, unless it was written again first.
+// Another device's edit may undo a deletion.
 func (c *checker) checkRemoval(e *event) {
 	settled := c.settled(e.Node, e.End)
 	if !e.succeeded() || c.struck(e.Node, crashes, e.Start, settled) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), settled) ||
 		slices.ContainsFunc(c.family[record.Family(e.Save.Path)], func(later *event) bool {
-			return later.Start.After(e.Start) && later.Start.Before(settled)
+			return later.Node == e.Node && later.Start.After(e.Start) && later.Start.Before(settled)
 		}) {
 		return
 	}
@@ -114,5 +122,5 @@ func (c *checker) checkRemoval(e *event) {
 			held = s
 		}
 	}
-	c.demand(Acknowledged, held.shape == content.Absent, "%v is not in the history, where the name goes on to hold %v", e, held.revision)
+	c.demand(Acknowledged, held.shape == content.Absent || held.shape != e.Save.Base && held.revision.Device != e.Node, "%v is not in the history, where the name goes on to hold %v", e, held.revision)
 }

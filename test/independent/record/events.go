@@ -129,7 +129,8 @@ type Fsck struct {
 // Final is a device's state once all load and faults have ended.
 type Final struct {
 	Log          []Revision
-	Mount, Plain map[string]content.Shape // through the mount, and under STATE/files
+	Mount, Plain map[string]content.Shape // by last name: through the mount, and under STATE/files
+	Paths        []string                 // everything in the mount
 	Status       Status
 }
 
@@ -142,6 +143,19 @@ const (
 	BackupMark    = ".bak"
 	RenamedMark   = ".moved"
 )
+
+// Names in the tree that devices rearrange start with these. A leaf is known
+// by its last name alone, wherever it has moved.
+const (
+	DirectoryPrefix = "directory"
+	LeafPrefix      = "leaf"
+)
+
+// IsLeaf reports whether name is a file in that tree.
+func IsLeaf(name string) bool { return strings.HasPrefix(path.Base(name), LeafPrefix) }
+
+// IsDirectory reports whether name is a directory.
+func IsDirectory(name string) bool { return strings.HasPrefix(path.Base(name), DirectoryPrefix) }
 
 // Family is the part of a name that a file shares with its temporary files,
 // backups, conflict copies and later names.

@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/test/independent/record"
+)
+
+// rearrange makes one random change to a tree that every device rearranges at
+// once. Its files are written once under names of their own, and never
+// deleted, so each must end up somewhere, once. A change may fail because
+// another device's got there first.
+func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
+	d.using(record.LeafPrefix, func() {
+		dirs, leaves := []string{newDirectory(dice, "")}, []string{}
+		_ = fs.WalkDir(os.DirFS(d.folder()), ".", func(name string, entry fs.DirEntry, err error) error {
+			switch {
+			case err != nil || name == ".":
+			case entry.IsDir():
+				dirs = append(dirs, name)
+			case record.IsLeaf(name):
+				leaves = append(leaves, name)
+			}
+			return nil
+		})
+		at := func(name string) string { return filepath.Join(d.folder(), name) }
+		move := func(from, to string) {
+			_ = unix.Renameat2(unix.AT_FDCWD, at(from), unix.AT_FDCWD, at(to), unix.RENAME_NOREPLACE)
+		}
+		switch roll := dice.IntN(10); {
+		case roll < 2 && len(dirs) < 20:
+			_ = os.Mkdir(at(newDirectory(dice, pick(dice, "", pick(dice, dirs...)))), 0o755)
+		case roll < 3:
+			_ = unix.Rmdir(at(pick(dice, dirs...)))
+		case roll < 6:
+			move(pick(dice, dirs...), newDirectory(dice, pick(dice, "", pick(dice, dirs...))))
+		case roll < 8 && len(leaves) > 0:
+			leaf := pick(dice, leaves...)
+			move(leaf, filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))
+		default:
+			job := d.nextJob(dice)
+			job.Dir, job.Path = at(pick(dice, dirs...)), d.newName(record.LeafPrefix)
+			job.Pattern, job.Killed, job.Cells = record.Overwrite, false, 1+dice.IntN(200)
+			if job.spawn() != nil {
+				_ = d.discardHeld(ctx, record.Family(job.Path))
+			}
+		}
+	})
+}
+
+// newDirectory draws from few names, so that devices collide.
+func newDirectory(dice *rand.Rand, parent string) string {
+	return filepath.Join(parent, fmt.Sprint(record.DirectoryPrefix, "-", dice.IntN(6)))
+}
