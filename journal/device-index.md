@@ -62,6 +62,15 @@ kept on demand, 20-byte names, a tenth of them in one directory. One run each on
 
 The last column also allowed a log of half the table's size before a rewrite, against a quarter now.
 
+At the limit of 2,000,000: 356 MiB, open in 1.5 s, a snapshot in 36 s.
+
+The whole client on a real mount, with 100,000 stored files, killed and started again (six runs, load 30 to 190):
+mounted in 0.07 to 0.40 s, and a new save acknowledged in 0.09 to 0.44 s. Idle, it had 25 MiB of private memory.
+Its resident size was 57 MiB, because this kernel maps all 32 MiB of the program's file, which holds the servers
+too. **By resident size that misses the goal of 40 MiB.** We did not unmap those pages to improve the figure: they are
+shared, and it would free nothing. Each file that the kernel still has cached costs about 280 bytes more, and a
+burst leaves the heap fragmented: after writing 33,000 files, private memory stayed at 72 MiB.
+
 ## Wrong guesses
 
 - We estimated that shifting one flat list of pages at each split would be negligible. At a million files it was

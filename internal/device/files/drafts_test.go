@@ -276,3 +276,29 @@ func TestReadingAFileRestoresItsPlainCopy(t *testing.T) {
 		require.Len(t, s.story(), 2)
 	})
 }
+
+func TestEditBehindTheMountSurvivesARemoteChange(t *testing.T) {
+	for name, change := range map[string]func(m *member){
+		"save":   func(m *member) { m.write("edited", "newer"); m.write("touched", "newer") },
+		"delete": func(m *member) { m.remove("edited"); m.remove("touched") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write("edited", "saved")
+				a.write("touched", "saved too")
+				settle(a, b)
+				time.Sleep(time.Minute)
+				for name, text := range map[string]string{"edited": "S", "touched": "s"} {
+					file, err := a.fs.OpenFile("files/shared/"+name, os.O_WRONLY, 0)
+					require.NoError(t, err)
+					_, err = file.WriteAt([]byte(text), 0)
+					require.NoError(t, errors.Join(err, file.SetModTime(time.Now()), file.Close()))
+				}
+				change(b)
+				requireSame(b, a)
+				require.Equal(t, []string{"Saved"}, a.quarantined())
+			})
+		})
+	}
+}

@@ -205,8 +205,7 @@ func (c *Core) loadRules(f *folder) {
 		}
 		f.rules = rules
 		c.index.Put(rulesTable.in(f), text)
-		c.reviews++
-		c.spawn(func() { c.reviewIgnored(f) })
+		c.review(func() { c.reviewIgnored(f) })
 	})
 }
 
@@ -234,9 +233,17 @@ func (c *Core) reviewIgnored(f *folder) {
 			c.revisit(e)
 		}
 	})
-	c.locked(func() {
-		c.reviews--
-		c.announceChange()
+}
+
+// review runs a long walk in the background, and has Wait wait for it.
+func (c *Core) review(walk func()) {
+	c.reviews++
+	c.spawn(func() {
+		walk()
+		c.locked(func() {
+			c.reviews--
+			c.announceChange()
+		})
 	})
 }
 

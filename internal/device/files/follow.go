@@ -168,6 +168,8 @@ func (c *Core) retireContent(e *file) {
 		c.keepAsDonor(e)
 		if e.OnlyCopy && !e.Saved.Partial {
 			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: "lost: the servers went back to an earlier state that lacks this revision"})
+		} else {
+			c.keepIfTampered(e)
 		}
 	}
 	e.OnlyCopy = false

@@ -4,6 +4,8 @@ import (
 	"path"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
 )
 
 // maxGlances is how many opened files wait to have their links checked. The scrub finds the rest.
@@ -58,5 +60,22 @@ func (c *Core) relink(e *file, body uint64) {
 	if s := spotOf(e.folder, e.Place); c.index.Get(s.key()) == nil && len(c.shownAt) == 0 && c.mirrorError == nil {
 		c.audits[s] = true
 		c.mark(s, false)
+	}
+}
+
+// keepIfTampered runs before sync replaces or removes a file. If someone edited it
+// behind the mount, that is somebody's work, and nothing would read it again. The
+// time on the disk proves nothing: it only says whether the bytes are worth checking.
+func (c *Core) keepIfTampered(e *file) {
+	if e.Saved.Version != 0 || e.Saved.Partial || e.folder.Rebuilding {
+		return
+	}
+	info, err := c.cfg.Disk.Lstat(content.Path(content.ID(e.Saved.Body)))
+	if err != nil || info.ModTime().UnixNano() == e.Saved.Attributes.GetMtimeNs() {
+		return
+	}
+	if version := c.openWhole(e); version != nil {
+		reason := string(verdict.OfFound(verdict.Found{})) + ": it had been changed on the disk behind the mount when a newer revision replaced it"
+		c.addErrand(&errand{Aside: &entry.Aside{Path: c.path(e), Reason: reason}, version: version, ifDamaged: true})
 	}
 }

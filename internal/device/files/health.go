@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -35,7 +36,7 @@ type health struct {
 
 	welcomed  bool // The servers have listed this device's folders since it started.
 	unclaimed []content.Recovered
-	reviews   int // Walks under way that may publish what was ignored.
+	reviews   int // Walks under way that may find more to publish or follow.
 	retryNow  bool
 	attend    signal
 }
@@ -143,9 +144,10 @@ func (c *Core) TakeDamage() (incidents []Damage) {
 // errand is a draft or an open version on its way to quarantine.
 type errand struct {
 	*entry.Aside
-	draft   *content.Draft
-	version *content.Version
-	then    func() // Runs, with the core locked, once it is safely there.
+	draft     *content.Draft
+	version   *content.Version
+	ifDamaged bool   // The version is kept only if it fails a check.
+	then      func() // Runs, with the core locked, once it is safely there.
 }
 
 func (c *Core) addErrand(job *errand) {
@@ -172,6 +174,8 @@ func (c *Core) runErrands() error {
 		case job.draft != nil:
 			_ = job.draft.SetNote(name, nil)
 			_, err = job.draft.SetAside(job.Reason)
+		case job.ifDamaged && job.version.Check(withoutFetch(context.Background()), nil) == nil:
+			job.version.Close()
 		case job.version != nil:
 			if _, err = job.version.SetAside(job.Reason); err == nil {
 				job.version.Close()

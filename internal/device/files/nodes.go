@@ -150,7 +150,7 @@ func (c *Core) endLingering() {
 // rebind gives one entry's inode to another, which has none.
 func (c *Core) rebind(from, to *file) {
 	to.Inode, to.Link, to.Draft, to.Database, to.Journal = from.inode(), from.Link, from.Draft, from.Database, from.Journal
-	from.Inode, from.Link, from.Draft, from.Database = c.newID(), 0, nil, false
+	from.Inode, from.Link, from.Draft, from.Database, from.Journal = c.newID(), 0, nil, false, entry.Journal_NO_JOURNAL
 	if n := c.byEntry[from.key]; n != nil {
 		n.names[slices.Index(n.names, from.id)] = to.id
 		c.byEntry[to.key] = n

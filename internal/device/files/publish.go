@@ -13,6 +13,10 @@ import (
 // publish queues the ops that an entry's local changes call for. Unless forced,
 // it first gives a multi-step save the time to finish.
 func (c *Core) publish(e *file, force bool) {
+	if e.Journal != entry.Journal_NO_JOURNAL && e.Agreed != nil && e.Place != nil {
+		c.detach(e) // A file that syncs has become a journal.
+		return
+	}
 	verbs, settle := plan.Outgoing(e.Entry)
 	if len(verbs) == 0 {
 		delete(c.due, e.key)

@@ -39,10 +39,14 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	}
 	c.recoverAsides(r)
 	c.loadViewers(condition == index.Sound)
-	var unsettled []key
+	var unsettled, coming []key
 	for _, f := range c.all {
 		for _, id := range c.lastParts(unsettledTable.in(f)) {
-			unsettled = append(unsettled, key{f, id})
+			if e := c.peek(key{f, id}); e.Place == nil && e.Agreed == nil {
+				coming = append(coming, key{f, id})
+			} else {
+				unsettled = append(unsettled, key{f, id})
+			}
 		}
 	}
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
@@ -71,6 +75,10 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.recoverDraft(n, found)
 	}
 	inChunks(c, unsettled, func(k key) { c.revisit(c.get(k)) })
+	// Files that have yet to arrive may be a whole folder, and nothing here depends on them.
+	c.locked(func() {
+		c.review(func() { inChunks(c, coming, func(k key) { c.revisit(c.get(k)) }) })
+	})
 	_ = c.clearPath(movingDir, image{})
 	c.unsettled.raise()
 	c.attend.raise()

@@ -327,3 +327,10 @@ func settle(members ...*member) {
 		}
 	}
 }
+
+// TestMain has the compressor make its channels outside any one test's bubble.
+func TestMain(m *testing.M) {
+	data := make([]byte, 1<<16)
+	_, _ = blockcodec.Decode(blockcodec.Encode(wire.Sum(data), data), nil)
+	m.Run()
+}

@@ -180,7 +180,7 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 func (c *Core) withdraw(e *file) {
 	c.invalidate(e.folder, e.Place)
 	c.disown(e)
-	e.Place, e.Agreed, e.Saved, e.Landed = nil, nil, nil, 0
+	e.Place, e.Agreed, e.Saved, e.Landed, e.Journal = nil, nil, nil, 0, entry.Journal_NO_JOURNAL
 	c.save(e)
 }
 

@@ -115,7 +115,7 @@ func (c *Core) settleLoop() {
 	var tidy <-chan time.Time
 	var tidyBy time.Time
 	for delay := settleDelay; ; {
-		tidying := false
+		var tidying bool
 		select {
 		case <-c.unsettled:
 			if !c.pause(delay) {

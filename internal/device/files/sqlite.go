@@ -104,7 +104,7 @@ func (c *Core) inUse(e *file) bool {
 // watchJournal lets a database follow the remote tree again once its journal cools.
 func (c *Core) watchJournal(e *file) {
 	database, wasHot := c.hotJournals[e.key]
-	switch hot := e.Journal == entry.Journal_HOT && e.Place != nil; {
+	switch hot := e.Journal == entry.Journal_HOT && databasePlace(e.Place) != nil; {
 	case hot:
 		c.hotJournals[e.key] = databasePlace(e.Place)
 	case wasHot:
