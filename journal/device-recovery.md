@@ -49,6 +49,11 @@ look at) are updated in one place, by comparing each changed entry with its old 
 first planned explicit reference counts at each call site, and gave that up on paper: a rename over a hard-linked
 file with an unsent save touches five holders.
 
+Entries may share a body: hard links, a queued op whose file was renamed, and a name that keeps its last save while
+the old file has been moved away. We first avoided sharing case by case, which left a name absent, offline, after
+its unfinished replacement was discarded. Now any body may be shared, and one check before an edit is applied in
+place gives it a body of its own if anything else still stands on the old one.
+
 ## What the random test found
 
 - Step 3 at first ran without its sync. A link could then outlive the mark that would have removed it.

@@ -172,10 +172,6 @@ func (c *Core) beginTransfer(k key, inline map[wire.Hash]*wire.Block) *transfer 
 		if e.Saved != nil && !e.Saved.Partial {
 			t.base, _ = c.openSaved(e)
 		}
-		// A download may edit its base's body in place.
-		if t.base != nil && c.isShared(e.Saved.Body) {
-			t.donors, t.base = append(t.donors, t.base), nil
-		}
 		if t.base != nil {
 			t.have = e.Saved.Content
 		}

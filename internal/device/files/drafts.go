@@ -154,7 +154,6 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 	case n.version == nil:
 		err = syscall.EIO
 	default:
-		c.freezeBorrowers(saved.GetBody(), n.version)
 		draft, err = c.store.Edit(name, n.version, nil)
 	}
 	if err != nil {

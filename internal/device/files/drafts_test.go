@@ -302,3 +302,28 @@ func TestEditBehindTheMountSurvivesARemoteChange(t *testing.T) {
 		})
 	}
 }
+
+func TestMovedAwayFileIsStillTheLastSaveOffline(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		good := noise(1, 9<<20)
+		a.write("doc", good)
+		settle(a, b)
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.rename("doc", "backup")
+		a.open("doc", overwrite).write("half").die()
+		time.Sleep(time.Minute)
+		require.Len(t, a.Status().Problems, 1)
+		require.NoError(t, a.Discard("shared/doc"))
+
+		// The two names share their bytes, and an edit of one must not show in the other.
+		a.open("backup", os.O_RDWR).write("edit").close()
+		time.Sleep(time.Minute)
+		want := brief(tree{"doc": good, "backup": "edit" + good[4:]})
+		require.Equal(t, want, brief(a.tree()))
+		a.connect()
+		require.Equal(t, want, brief(requireSame(a, b)))
+		require.Zero(t, a.Status().Repaired)
+	})
+}

@@ -100,11 +100,10 @@ func TestConcurrentCallsKeepTheCoreConsistent(t *testing.T) {
 			m.start()
 			m.connect()
 			require.NoError(t, m.Audit())
-			m.tree()
-			for _, entry := range m.list("") {
-				m.remove(entry.Name)
-			}
 			settle(a, b)
+			synctest.Wait()
+			m.tree()
+			require.Zero(t, m.Status().Repaired, "healthy bytes were taken for damage")
 		}
 		for range 3 { // What one held back comes to the other later.
 			for _, m := range []*member{a, b} {

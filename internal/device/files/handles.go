@@ -44,7 +44,7 @@ func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs
 		if err != nil {
 			return Attr{}, 0, err
 		}
-		return c.lookedUp(e), h, nil
+		return c.countLookup(n), h, nil // Opening may have ended the transaction that e belongs to.
 	}
 	if parent.folder.full() {
 		return Attr{}, 0, syscall.EDQUOT

@@ -258,8 +258,6 @@ func (c *Core) useBodies(before, after []uint64) {
 	}
 }
 
-func (c *Core) isShared(body uint64) bool { return c.index.Get(sharedTable.key(body)) != nil }
-
 func (c *Core) countBodies() {
 	for body, uses := range c.bodies {
 		delete(c.leftovers, body)

@@ -173,7 +173,11 @@ func (c *Core) split(e *file) *file {
 	twin.Place, e.Place = e.Place, nil
 	twin.Keep, twin.TouchedNs = e.Keep, e.TouchedNs
 	c.save(e)
+	// It keeps its last save too, for as long as what takes its name is unfinished.
+	kept := e.CloneVT()
 	c.transfer(e, twin)
+	e.Saved, e.Earlier, e.Unsent, e.AttributesUnsent = kept.Saved, kept.Earlier, kept.Unsent, kept.AttributesUnsent
+	c.save(e)
 	return twin
 }
 
@@ -293,8 +297,6 @@ func (c *Core) Link(number, directory Node, name string) (Attr, error) {
 	if source.Saved != nil {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		c.noteSave(e, source.Saved.CloneVT(), c.newOpID(), nil, nil)
-	} else {
-		e.Saved, e.Unsent = nil, nil
 	}
 	c.save(source)
 	return c.lookedUp(e), nil
@@ -338,11 +340,7 @@ func (c *Core) removable(e *file, isDir bool) error {
 // unlink takes an entry's name. It keeps its last save until the deletion is
 // published, in case this is the first step of saving it anew.
 func (c *Core) unlink(e *file) {
-	linked := e.Link != 0
 	c.disown(e)
-	if linked { // The other names may edit that body in place.
-		e.Saved, e.Unsent = nil, nil
-	}
 	e.Place, e.Journal = nil, entry.Journal_NO_JOURNAL
 	delete(c.due, e.key) // Each step of a save gets the whole time to be followed by the next.
 	c.save(e)

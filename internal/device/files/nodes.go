@@ -220,8 +220,9 @@ func (c *Core) Forget(number Node, lookups uint64) {
 }
 
 // lookedUp counts one lookup of an entry.
-func (c *Core) lookedUp(e *file) Attr {
-	n := c.nodeOf(e)
+func (c *Core) lookedUp(e *file) Attr { return c.countLookup(c.nodeOf(e)) }
+
+func (c *Core) countLookup(n *node) Attr {
 	n.lookups++
 	n.lookedUp = time.Now()
 	return c.attrOf(n)

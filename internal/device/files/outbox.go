@@ -17,10 +17,8 @@ type op struct {
 	folder   *folder
 	position uint64
 
-	// Its bytes are a tracked version, or else a body that it borrows from an
-	// entry. frozen keeps those readable once the entry edits that body.
+	// Its bytes are a tracked version, or else a body that it borrows from an entry.
 	tracked *tracked
-	frozen  *content.Version
 
 	state        opState
 	outcome      *wire.Outcome
@@ -110,22 +108,14 @@ func (c *Core) drop(o *op) {
 		o.tracked.ops--
 		c.reviewVersion(o.tracked)
 	}
-	if o.frozen != nil {
-		o.frozen.Close()
+	if body := o.Bytes.GetBody(); body != 0 {
+		removeFrom(c.borrowers, body, o)
+		c.useBodies([]uint64{body}, nil)
 	}
-	c.returnBody(o)
 	if e := c.get(o.key()); e != nil {
 		c.save(e)
 	}
 	c.sendable.raise()
-}
-
-func (c *Core) returnBody(o *op) {
-	if body := o.Bytes.GetBody(); body != 0 {
-		removeFrom(c.borrowers, body, o)
-		c.useBodies([]uint64{body}, nil)
-		o.Bytes.Body = 0
-	}
 }
 
 // compactQueue forgets the dropped ops among the first ones of a queue.
@@ -146,18 +136,6 @@ func removeFrom[K, V comparable](lists map[K][]V, k K, item V) {
 	}
 }
 
-// freezeBorrowers runs before a body is edited. Reading it later as what it used
-// to be would look like rot, and the repair would undo the edit.
-func (c *Core) freezeBorrowers(body uint64, base *content.Version) {
-	for _, o := range slices.Clone(c.borrowers[body]) {
-		if entry.SameContent(o.Op.Content, base.Manifest().Content) {
-			o.frozen = base.Retain()
-		}
-		c.returnBody(o)
-		c.saveOp(o)
-	}
-}
-
 // bytesOf opens an op's content, or returns nil if this device no longer has it.
 func (c *Core) bytesOf(o *op) *content.Version {
 	switch {
@@ -165,8 +143,6 @@ func (c *Core) bytesOf(o *op) *content.Version {
 		return nil
 	case o.tracked != nil:
 		return o.tracked.version.Retain()
-	case o.frozen != nil:
-		return o.frozen.Retain()
 	case o.Bytes.GetBody() == 0 || o.folder.Rebuilding:
 		return nil
 	}

@@ -29,6 +29,7 @@ type tracked struct {
 	version *content.Version
 	holders []key // The entries that name it.
 	ops     int
+	overlay bool // It came without a body of its own.
 	applied bool
 	retired bool
 }
@@ -56,11 +57,11 @@ func newSettler() settler {
 
 // track takes in a new version, and describes it for an entry.
 func (c *Core) track(version *content.Version) *entry.Stored {
-	t := &tracked{version: version}
+	manifest := version.Manifest()
+	t := &tracked{version: version, overlay: manifest.Body != version.ID()}
 	c.tracked[uint64(version.ID())] = t
 	c.unapplied = append(c.unapplied, t)
 	c.unsettled.raise()
-	manifest := version.Manifest()
 	return &entry.Stored{
 		Content: manifest.Content, Body: uint64(manifest.Body), Record: manifest.Record, Partial: manifest.Partial,
 		Version: uint64(version.ID()), Fresh: true,
@@ -207,10 +208,10 @@ func (c *Core) applyVersions() error {
 	var failed []*tracked
 	var failure error
 	for part := range slices.Chunk(batch, chunk) {
-		named := make([]bool, len(part))
+		named, shares := make([]bool, len(part)), make([]bool, len(part))
 		c.locked(func() {
 			for i, t := range part {
-				named[i] = len(t.holders) > 0
+				named[i], shares[i] = len(t.holders) > 0, c.sharesBody(t)
 			}
 		})
 		var done []*tracked
@@ -218,6 +219,9 @@ func (c *Core) applyVersions() error {
 			var err error
 			if syncErr != nil { // One bad version must not hold up the rest.
 				err = c.store.Sync(t.version)
+			}
+			if err == nil && shares[i] {
+				err = t.version.Fork()
 			}
 			if err == nil && named[i] {
 				_, err = t.version.Apply()
@@ -234,9 +238,20 @@ func (c *Core) applyVersions() error {
 	return failure
 }
 
+// sharesBody reports whether applying a version in place could change bytes that
+// another entry, or a queued op, still stands on.
+func (c *Core) sharesBody(t *tracked) bool {
+	return len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
+		return decodeCount(c.index.Get(sharedTable.key(body))) > uint64(len(t.holders))
+	})
+}
+
 func (c *Core) noteApplied(t *tracked) {
 	t.applied = true
 	manifest := t.version.Manifest()
+	if t.overlay && manifest.Body == t.version.ID() {
+		c.useBodies([]uint64{uint64(manifest.Body)}, nil) // So that its new body is garbage if no entry keeps it.
+	}
 	c.editHolders(t, func(stored *entry.Stored) {
 		stored.Fresh, stored.Body, stored.Record = false, uint64(manifest.Body), manifest.Record
 	})
