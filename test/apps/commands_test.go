@@ -176,6 +176,28 @@ func TestFilesOnDemand(t *testing.T) {
 	require.Zero(t, count(b).Stored)
 }
 
+func TestAReadOnDemandFailsRatherThanHangs(t *testing.T) {
+	bed, a, _ := pair(t)
+	content := random(2 << 20)
+	a.Write("f", content)
+	bed.Sync()
+	a.Run("evict", a.Path("f")).OK()
+	bed.Resume(2) // This empties the gateways' caches.
+	blockServers := []string{"block1", "block2", "block3", "block4"}
+	for _, name := range blockServers {
+		bed.Kill(name)
+	}
+	_, err := open(t, a, "f", os.O_RDONLY|syscall.O_DIRECT).Read(make([]byte, 4096))
+	require.ErrorIs(t, err, syscall.EIO)
+	for _, name := range blockServers {
+		bed.Restart(name)
+	}
+	eventually(t, "it can be read", func() bool {
+		got, err := os.ReadFile(a.Path("f"))
+		return err == nil && string(got) == content
+	})
+}
+
 func TestIgnoredFilesStayLocal(t *testing.T) {
 	bed, a, b := pair(t)
 	a.Write(".vouchignore", "\ufeffbuild/\r\n*.o\r\n")

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
 	"vouch/internal/device/local"
+	"vouch/internal/device/mount"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -79,6 +80,9 @@ func examine(cmd *cobra.Command) []finding {
 		return append(findings, report("identity", failed, "%v: enrol again with a new token", err))
 	}
 	findings = append(findings, checkIdentity(credentials, time.Now()), checkSpace(at.state))
+	if err := mount.Check(); err != nil {
+		findings = append(findings, report("FUSE", failed, "%v", err))
+	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), checkTimeout)
 	defer cancel()
 	status, err := readStatus(ctx, at.state)

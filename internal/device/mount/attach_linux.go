@@ -18,21 +18,38 @@ const (
 	fsType     = "fuse." + fsName
 )
 
+var (
+	commonOptions = fmt.Sprintf("default_permissions,max_read=%d", maxTransfer)
+	errNoHelper   = errors.New(fusermount + " is missing: install the fuse3 package")
+)
+
+// Check reports why this user could not mount on this machine.
+func Check() error {
+	if err := unix.Access(fuseDevice, unix.R_OK|unix.W_OK); errors.Is(err, unix.ENOENT) {
+		return errors.New("FUSE is missing: install the fuse3 package and run `modprobe fuse`; in a container, pass --device /dev/fuse --cap-add SYS_ADMIN")
+	} else if err != nil {
+		return fmt.Errorf("this user may not open %s (%w): the fuse3 package normally gives it mode 0666", fuseDevice, err)
+	}
+	if _, err := exec.LookPath(fusermount); err != nil && os.Geteuid() != 0 {
+		return errNoHelper
+	}
+	return nil
+}
+
 // attach mounts an empty file system on dir and returns the descriptor that
 // the kernel sends its requests to. The mount table shows state as its source.
 func attach(state, dir string) (int, error) {
-	if _, err := os.Stat(fuseDevice); err != nil {
-		return -1, fmt.Errorf("FUSE is missing (%w): install the fuse3 package and run `modprobe fuse`; in a container, pass --device /dev/fuse --cap-add SYS_ADMIN", err)
+	if err := Check(); err != nil {
+		return -1, err
 	}
-	options := fmt.Sprintf("default_permissions,max_read=%d", maxTransfer)
 	if os.Geteuid() != 0 {
-		return attachAsUser(state, dir, options)
+		return attachAsUser(state, dir)
 	}
 	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, fmt.Errorf("open %s: %w", fuseDevice, err)
 	}
-	options += fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
+	options := commonOptions + fmt.Sprintf(",fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
 	if err := unix.Mount(state, dir, fsType, unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
 		return -1, errors.Join(err, unix.Close(fd))
 	}
@@ -40,7 +57,7 @@ func attach(state, dir string) (int, error) {
 }
 
 // attachAsUser has the setuid helper mount, and receives the descriptor from it.
-func attachAsUser(state, dir, options string) (int, error) {
+func attachAsUser(state, dir string) (int, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return -1, err
@@ -49,7 +66,7 @@ func attachAsUser(state, dir, options string) (int, error) {
 	defer ours.Close()
 	defer theirs.Close()
 	source := strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(state)
-	helper := exec.Command(fusermount, "-o", options+",noatime,fsname="+source+",subtype="+fsName, "--", dir)
+	helper := exec.Command(fusermount, "-o", commonOptions+",noatime,fsname="+source+",subtype="+fsName, "--", dir)
 	helper.Env, helper.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := runHelper(helper); err != nil {
 		return -1, err
@@ -79,7 +96,7 @@ func runHelper(helper *exec.Cmd) error {
 	output, err := helper.CombinedOutput()
 	switch {
 	case errors.Is(err, exec.ErrNotFound):
-		return errors.New(fusermount + " is missing: install the fuse3 package")
+		return errNoHelper
 	case err != nil:
 		return fmt.Errorf("%s (%w)", bytes.TrimSpace(output), err)
 	}

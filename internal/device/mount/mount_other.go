@@ -21,6 +21,9 @@ type Mount struct {
 // New returns a Mount whose Serve fails.
 func New(_, _ string) *Mount { return &Mount{} }
 
+// Check fails.
+func Check() error { return errUnsupported }
+
 // Clear has nothing to do.
 func Clear(_, _ string) error { return nil }
 

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"vouch/internal/link"
+	"vouch/internal/rpc"
 )
 
 // outageGrace is long enough to move to another gateway, so that an
 // application's read outlasts the move instead of failing.
 const outageGrace = 3 * time.Second
+
+// longestRefusal outlasts elections and restarts. Past it, an error serves an
+// application better than a read that never returns.
+const longestRefusal = 20 * time.Second
 
 var (
 	errPaused  = errors.New("syncing is paused: run `vouch resume`")
@@ -92,17 +97,23 @@ func (r *reach) doubt() {
 	r.grace = grace
 }
 
-// whileOnline makes a call that gives up once the device is offline or paused.
+// whileOnline makes a call that gives up once the device is offline or paused,
+// or the servers behind its gateway have been failing for long.
 func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
 	r.mu.Lock()
 	online := r.online
 	r.mu.Unlock()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(online, cancel)()
-	reply, err := call(ctx)
-	if err != nil && online.Err() != nil {
-		err = context.Cause(online)
+	start := time.Now()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	defer context.AfterFunc(online, func() { giveUp(context.Cause(online)) })()
+	reply, err := call(link.WatchRefusals(ctx, func(err error) {
+		if rpc.CodeOf(err) != rpc.Overloaded && time.Since(start) > longestRefusal {
+			giveUp(fmt.Errorf("%w: %s", errOffline, err.Error()))
+		}
+	}))
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
 	}
 	return reply, err
 }
