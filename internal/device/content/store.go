@@ -80,6 +80,10 @@ func (s *Store) spawn(v *Version, work func()) bool {
 	return true
 }
 
+// LastOrder is at least the Recovered.Order of every draft so far, and below that of the next.
+// It can go back at a restart.
+func (s *Store) LastOrder() uint64 { return s.journal.LastOrder() }
+
 // NewID draws an unused id.
 func (s *Store) NewID() ID {
 	s.mu.Lock()

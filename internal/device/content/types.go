@@ -81,6 +81,7 @@ type Recovered struct {
 	// Version was sealed or downloaded, and its bytes reached the disk.
 	Version  *Version
 	Download bool
+	Order    uint64
 	// Draft is unfinished: all that was written if the record vouches for it,
 	// or else what it held at its last Sync. Unfinished downloads are dropped.
 	Draft  *Draft

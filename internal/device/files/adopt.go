@@ -144,13 +144,17 @@ func (r *rebuilder) adoptLooseBodies() error {
 		}
 	}
 	var found []*finding
+	names := map[uint64]uint64{} // By inode: a rebuild that was cut short leaves several.
 	for _, body := range loose {
-		found = append(found, &finding{name: content.Path(content.ID(body))})
+		name := content.Path(content.ID(body))
+		if info, err := r.cfg.Disk.Lstat(name); err == nil && sizes[info.Size()] {
+			inode, links := statOf(info)
+			if names[inode]++; names[inode] == links {
+				found = append(found, &finding{name: name})
+			}
+		}
 	}
-	return r.adoptAll(found, func(found *finding) bool {
-		_, links := statOf(found.info)
-		return links > 1 || !sizes[found.info.Size()]
-	})
+	return r.adoptAll(found, func(*finding) bool { return false })
 }
 
 // adoptAll gives each file that skip does not rule out to an entry that lacks its content.

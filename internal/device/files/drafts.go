@@ -213,6 +213,7 @@ func (c *Core) beginWork(n *node, p Process, h *handle, draft *content.Draft, at
 	w := &work{Draft: &entry.Draft{Id: uint64(draft.ID()), Attributes: attributes, Op: c.newOpID()}, draft: draft, ctime: c.now()}
 	n.work, p = w, cmp.Or(p, h.opener)
 	c.working[n] = struct{}{}
+	c.noteOrder()
 	if e := c.entryOf(n); e != nil {
 		// An append builds on what is there, whatever its writer once read.
 		if h.flags&os.O_APPEND != 0 {

@@ -253,7 +253,7 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unsealed()) > 0 || c.inDoubt() || c.youngViewers
+	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unsealed()) > 0 || c.inDoubt() || c.youngViewers
 }
 
 // retry has another go at whatever failed.

@@ -35,6 +35,8 @@ const (
 	viewTable      table = 'x' // process, folder in eight bytes, file → the process's start, then any stale parent
 	countTable     table = 'k' // folder → how many names it has
 	evictedTable   table = 'o' // folder: something in it has been put on demand.
+	orderTable     table = 'O' // → the content store's order as of the last draft that the index heard of
+	unheardTable   table = 'U' // version: a save that the index never heard of, and that is yet to be judged
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt.
 )
 

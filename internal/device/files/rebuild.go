@@ -72,13 +72,19 @@ func (c *Core) awaitRebuild(ctx context.Context, id uint64) (rebuilt bool) {
 
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
 func (c *Core) rebuildWhenReady() {
-	if c.rebuildRunning || !c.welcomed || !c.connected.Load() || !c.inDoubt() && c.nextToRebuild() == nil {
+	if c.rebuildRunning || !c.welcomed || !c.connected.Load() {
+		return
+	}
+	job := c.judgeUnheardOf
+	if c.inDoubt() || c.nextToRebuild() != nil {
+		c.index.Put(doubtTable.key(), present) // A folder may come back long after the others were rebuilt.
+		job = c.rebuildAll
+	} else if len(c.unclaimed) == 0 {
 		return
 	}
 	c.rebuildRunning = true
-	c.index.Put(doubtTable.key(), present) // A folder may come back long after the others were rebuilt.
 	c.spawn(func() {
-		if err := c.rebuildAll(); err != nil && c.ctx.Err() == nil {
+		if err := job(); err != nil && c.ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot rebuild the index yet", "error", err)
 			c.pause(retryDelay)
 		}
@@ -177,10 +183,10 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Co
 		case found.Draft != nil:
 			found.Draft.Discard()
 			kept = false
-		case found.Download || safe(found.Version.Manifest().Content):
+		case found.Download || found.Version.Manifest().Content.Size == 0 || safe(found.Version.Manifest().Content):
 			kept = false
 		default:
-			_, err = found.Version.SetAside(string(lost) + ": the index was lost before this save was sent")
+			_, err = found.Version.SetAside(string(lost) + ": the index lost this save before it was sent")
 		}
 		if err != nil {
 			return err
@@ -191,7 +197,8 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Co
 		}
 		c.locked(func() {
 			c.unclaimed = slices.DeleteFunc(c.unclaimed, func(other content.Recovered) bool { return other.ID == found.ID })
-			if kept {
+			c.index.Delete(unheardTable.key(uint64(found.ID)))
+			if c.announceChange(); kept {
 				c.noteIncident(found.Name.Path, lost)
 			}
 		})

@@ -118,3 +118,30 @@ func TestAScrubOfflineReportsWhatItCannotRepair(t *testing.T) {
 		require.Equal(t, "nobody reads this", a.readPlain("files/"+a.full("cold")))
 	})
 }
+
+func TestASaveCutFromTheEndOfTheIndexIsKeptUnlessItWasSent(t *testing.T) {
+	for sent, quarantined := range map[bool]int{false: 1, true: 0} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("A")
+			a.write("notes", "first")
+			a.wait()
+			time.Sleep(time.Minute)
+			if !sent {
+				a.disconnect()
+			}
+			synced, err := a.fs.Lstat("index/main")
+			require.NoError(t, err)
+			a.write("notes", "second")
+			time.Sleep(time.Millisecond)
+			a.kill()
+			_, err = a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "index/main", Offset: synced.Size() + 20})
+			require.NoError(t, err)
+
+			a.start()
+			a.stop() // A restart before the servers can be asked must not forget it.
+			a.comeBack()
+			require.Equal(t, map[bool]string{false: "first", true: "second"}[sent], a.read("notes"))
+			require.Equal(t, quarantined, a.Status().Quarantined)
+		})
+	}
+}

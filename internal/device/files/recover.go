@@ -69,6 +69,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 				c.disclaim(found)
 			}
 		}
+		c.noteOrder()
 		slices.SortFunc(c.unapplied, func(a, b *tracked) int { return cmp.Compare(order[a.version.ID()], order[b.version.ID()]) })
 	})
 	for n, found := range r.drafts {
@@ -296,11 +297,13 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 }
 
 // disclaim deals with something in flight that the index does not name. With a
-// sound index, it was either finished with or never synced.
+// sound index, it was finished with, unless the index never heard of it.
 func (c *Core) disclaim(found content.Recovered) {
 	switch {
 	case c.inDoubt():
 		c.unclaimed = append(c.unclaimed, found)
+	case c.isUnheardOf(found):
+		c.keepUnheardOf(found)
 	case found.Version != nil:
 		found.Version.Retire()
 		found.Version.Close()

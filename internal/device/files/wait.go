@@ -114,7 +114,7 @@ func (c *Core) heads(ctx context.Context) (map[*folder]uint64, error) {
 // reached reports whether the device shows everything up to the heads.
 func (c *Core) reached(heads map[*folder]uint64) bool {
 	c.hearDamage()
-	if len(c.errands) > 0 || c.inDoubt() {
+	if len(c.errands)+len(c.unclaimed) > 0 || c.inDoubt() {
 		return false
 	}
 	for f, head := range heads {

@@ -82,6 +82,13 @@ func (j *Journal) Begin(draft *Draft) error {
 	return nil
 }
 
+// LastOrder returns the Order of the latest draft.
+func (j *Journal) LastOrder() uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.order
+}
+
 // Append writes an entry, which then survives a crash of the program, and folds
 // it into its draft. After an error the draft is unchanged.
 func (j *Journal) Append(entry *Entry) error {
