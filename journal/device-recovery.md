@@ -39,6 +39,10 @@ An op is written to the index before it is sent, but not synced. If the power fa
 forgotten an op that the servers applied, and hears of it as it would from anyone else. The one way to send it twice
 would be to seal the same marked draft again, so a draft draws its op's id when it begins.
 
+A save that the index never learned of was at first dropped, as any unsynced write might be. Then rot in the index's
+unsynced tail, after a mere kill, silently lost a closed save. Drafts are now numbered, and the index keeps the last
+number that it heard of; a later one goes to quarantine unless the servers turn out to have it.
+
 An op whose bytes did not survive is sent all the same. It may have been committed already; only the servers' answer
 that blocks are missing proves that it was not, and only then is it taken out of its file's chain.
 

@@ -30,6 +30,9 @@ The wait began at 500 ms. In a simulated fleet, where 7% of saves are renames an
 percentile (520 ms), just over the goal. We did not go lower than 400: a shell script on a loaded machine can take
 that long between `mv` and the next command, and a gap that colleagues can see is worse than a slow deletion.
 
+`vouch wait` at first cut that time short. A script waiting beside a move-away save then published the gap and split
+the file's history, so it now sits the time out.
+
 ## Local changes first, then follow
 
 The planner never merges. A file's local changes become ops on the last agreed state; the servers settle any race;

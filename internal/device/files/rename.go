@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
@@ -98,9 +99,15 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.unlink(occupant)
 	}
 	var heir *file
+	var replacesEqual bool
+	born, isSave := c.temporary(p, e)
 	if leaver := c.leaver(e.folder, place); leaver != nil && leaver != e {
-		if e.isDir() {
-			c.publish(leaver, true) // A directory keeps its id, which its children name.
+		// A directory keeps its id, which its children name. So does a file that replaces
+		// its equal: as no change to that one, it would be lost to a deletion of it elsewhere.
+		replacesEqual = !isSave && e.Agreed != nil && e.Saved != nil && leaver.Place == nil && leaver.Saved != nil &&
+			entry.SameContent(e.Saved.Content, leaver.Saved.Content)
+		if e.isDir() || replacesEqual {
+			c.publish(leaver, true)
 		} else {
 			heir = c.reclaim(e.folder, place, e.Kind)
 		}
@@ -113,10 +120,10 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		e.Place, e.Refused = place, ""
 		c.save(e)
 		c.reviewJournal(e)
-		c.publish(e, false)
+		c.publish(e, replacesEqual)
 		return
 	}
-	born, isSave := c.temporary(p, e)
+	c.births.Remove(e.inode())
 	e.Place, heir.Place = nil, place
 	c.save(e)
 	c.transfer(e, heir)
@@ -137,6 +144,5 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 // and e may be the very conflict copy that a stale save would continue.
 func (c *Core) temporary(p Process, e *file) (birth, bool) {
 	born, here := c.births.Peek(e.inode())
-	c.births.Remove(e.inode())
 	return born, here && e.ConflictOf == 0 && (born.author == p || e.Agreed == nil || plan.Temporary(string(e.Place.Name)))
 }

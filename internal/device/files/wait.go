@@ -36,7 +36,19 @@ func (c *Core) Wait(ctx context.Context) error {
 		return err
 	}
 
-	c.publishDue(true)
+	// What is settling takes its time: it may be the first step of somebody's save.
+	var settled time.Time
+	c.locked(func() {
+		for _, deadline := range c.due {
+			if deadline.After(settled) {
+				settled = deadline
+			}
+		}
+	})
+	if err := sleep(ctx, time.Until(settled)); err != nil {
+		return err
+	}
+	c.publishDue(false)
 	var last uint64
 	c.locked(func() { last = c.lastPosition })
 	// Only now can the heads cover what those ops caused, such as conflict copies.
