@@ -2,10 +2,13 @@ package files
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,6 +49,7 @@ type rebuilder struct {
 	recalled   map[contentKey][]*wire.Revision
 	strangers  []*finding
 	needRepair map[uint64]bool
+	inodes     sync.Map // Those that have a body already.
 }
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
@@ -185,15 +189,40 @@ func (r *rebuilder) adoptAll(all []*finding, skip func(*finding) bool) error {
 func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err error) {
 	if found.info, err = r.cfg.Disk.Lstat(found.name); isAbsence(err) {
 		return nil
-	} else if err != nil || skip(found) {
+	} else if err != nil {
 		return err
+	}
+	inode, links := statOf(found.info)
+	if skip(found) {
+		if links > 2 {
+			r.inodes.Store(inode, true)
+		}
+		return nil
 	}
 	if found.Manifest, err = r.store.Identify(found.name); err != nil {
 		// What cannot be read is nobody's content, and goes to quarantine as it is.
 		found.Content = &wire.Content{Size: 1}
 	}
 	found.Body = r.store.NewID()
+	// Two bodies on one inode would be edited as if they were apart.
+	if _, taken := r.inodes.LoadOrStore(inode, true); taken {
+		return r.copyFile(found.name, content.Path(found.Body))
+	}
 	return r.cfg.Disk.Link(found.name, content.Path(found.Body))
+}
+
+func (r *rebuilder) copyFile(from, to string) error {
+	source, err := r.cfg.Disk.OpenFile(from, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := r.cfg.Disk.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, wire.MaxFileSize))
+	return errors.Join(err, target.Sync(), target.Close())
 }
 
 func (r *rebuilder) adopt(found *finding) bool {

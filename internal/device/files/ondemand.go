@@ -146,7 +146,7 @@ func (c *Core) evict(e *file) int64 {
 	if n != nil {
 		c.cfg.Kernel.InvalidateNode(n.id)
 	}
-	if n != nil && n.version != nil && old.Partial {
+	if n != nil && n.version != nil && old.Partial && c.index.Get(sharedTable.key(old.Body)) == nil {
 		// A stream through a file larger than the disk must lose what it has read.
 		version := n.version.Retain()
 		c.afterwards(func() {

@@ -145,3 +145,19 @@ func TestASaveCutFromTheEndOfTheIndexIsKeptUnlessItWasSent(t *testing.T) {
 		})
 	}
 }
+
+func TestARebuildPartsFilesThatSharedTheirBytes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, megabyte)
+		a.write("one", text)
+		require.NoError(t, a.tryLink("one", "two"))
+		a.wait()
+		a.loseIndex()
+		a.comeBack()
+		a.open("one", os.O_WRONLY).write("edit").close()
+		a.wait()
+		require.True(t, text == a.read("two"))
+		require.Zero(t, a.fetched.Load())
+		require.Equal(t, a.tree(), a.plainTree())
+	})
+}

@@ -42,6 +42,7 @@ func (c *Core) conclude(ctx context.Context, n *node, accepted bool) error {
 		w.unsealed = err
 		c.saveWork(n)
 		c.spawn(func() { c.markFinished(n, w) })
+		c.attend.raise()
 	}
 	return err
 }
