@@ -44,7 +44,7 @@ SETATTR, GETXATTR for its chown, FLUSH, and on some kernels GETATTR), which is 3
 The loopback has no extended attributes and no permission checks, and makes two fewer.
 
 **Wrong guess.** The earlier study put the tuned loopback at 100 µs a request, which made three times faster look
-reachable. Measured beside us it takes 45-60 µs, and three times that speed is below the floor.
+reachable. Measured beside us it takes 44-64 µs, and three times that speed is below the floor.
 
 ## What was done
 
@@ -85,11 +85,11 @@ neither came true on this kernel: a notice that races with a lookup waits for it
 inside a notice exits. For kernels where it might not, a starting device aborts the mount of a predecessor that is still
 dying. That path has not been seen to run.
 
-## What real programs taught
+## Real programs
 
 - vim with `backupcopy=yes` and LibreOffice both open the original for reading in the middle of a save, to back it up. That
   looked like a reload, and a stale save overwrote a colleague's. The core now recognises both.
-- GNU tar's `--sparse` takes a file with no blocks for one big hole, so files kept on demand report their full size.
+- Files kept on demand report their full size in blocks. This is a precaution: archivers may take a file with none for one big hole.
 - Signals reach Go programs and shells all the time, so interrupts are declined. Instead, every call that needs the
   servers gives up by itself.
 
