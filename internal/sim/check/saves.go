@@ -95,7 +95,9 @@ func (q *inquiry) matchSaves() {
 			}
 			for _, at := range candidates {
 				e := &q.entries[at]
-				if q.landed[i] == unmatched && e.save == nil && (save.light() || e.committed >= save.Started.Add(-2*q.ClockError)) {
+				// A copy shares its content with the save that wrote the original.
+				sourceOfCopy := pass > 0 && !save.light() && save.Kind == workload.Copy && e.previous != nil
+				if q.landed[i] == unmatched && e.save == nil && !sourceOfCopy && (save.light() || e.committed >= save.Started.Add(-2*q.ClockError)) {
 					q.landed[i], e.save = at, save
 				}
 			}
@@ -116,7 +118,9 @@ func (q *inquiry) account(i int) {
 	}
 	if q.landed[i] != unmatched {
 		e := &q.entries[q.landed[i]]
-		if save.Kind.Writes() && e.Content != save.Content || save.Told != 0 && (!acknowledged || e.Seq > save.Seq) {
+		// Saving the same bytes again is a touch, which may land on newer content.
+		changed := save.Kind.Writes() && (save.Content != save.Base || save.Kind == workload.Copy)
+		if changed && e.Content != save.Content || save.Told != 0 && (!acknowledged || e.Seq > save.Seq) {
 			q.Lost++
 			q.fail(SavedMeansSaved, "device %d was told %s at %d for its %s of %s, but revision %d differs", save.Device, save.Result, save.Seq, save.Kind, save.Name, e.Seq)
 		}
