@@ -21,7 +21,7 @@ const usage = `usage:
   audit local -vouch PROGRAM -dir DIR [run flags]     run and check on this machine
   audit plan -vouch PROGRAM -dir DIR -data DIR HOST...  plan a run on separate machines
   audit node -layout FILE -records DIR -start UNIX [run flags] NAME
-  audit check [-skew 100ms] RECORD...
+  audit check [-skew 250ms] RECORD...
 run flags: -seed N -for DURATION -pace DURATION`
 
 func main() {

@@ -117,7 +117,15 @@ func TestHonestRecordsPass(t *testing.T) {
 		"as it is":                   func(*story) {},
 		"a read nine seconds behind": func(s *story) { s.read("dev2", 14, first) },
 		"a late read while cut off":  func(s *story) { s.fault("dev2", 12, record.CutOff); s.read("dev2", 20, first) },
-		"a power cut before fsync":   crashAfterSave(record.PowerCut, false),
+		"a wait while the file is held": func(s *story) {
+			s.save("dev1", 31, 5, second, later)
+			s.revise("r4", "r2", name, later)
+			s.wait("dev1", 32)
+			s.events = slices.DeleteFunc(s.events, func(e record.Event) bool { return !e.Start.Before(at(40)) })
+			s.wait("dev2", 33)
+			s.read("dev2", 34, second)
+		},
+		"a power cut before fsync": crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
 			crashAfterSave(record.NoIndex, true)(s)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})

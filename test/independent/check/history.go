@@ -29,8 +29,8 @@ type state struct {
 type history struct {
 	log       []*revision
 	byID      map[string]*revision
-	timeline  map[string][]state // by name, each starting with its absence
-	published map[content.Shape]bool
+	timeline  map[string][]state     // by name, each starting with its absence
+	published map[content.Shape]bool // under a name that is not scratch
 }
 
 func (c *checker) buildHistory() {
@@ -44,7 +44,7 @@ func (c *checker) buildHistory() {
 		if r := c.byID[e.Command.Revision]; r != nil && !r.Deleted && e.succeeded() {
 			// Only a fetch after the last collection shows that the blocks were kept.
 			r.shape, r.fetched = e.Command.Shape, e.Start.After(c.finals[0].Start.Add(-c.skew))
-			c.published[r.shape] = true
+			c.published[r.shape] = c.published[r.shape] || !scratch(r.name)
 		}
 	}
 	for _, r := range c.log {
@@ -81,10 +81,7 @@ func (c *checker) lineage(save *event) []content.Shape {
 	seen := []content.Shape{save.Save.Base}
 	for {
 		base := c.author[seen[len(seen)-1]]
-		if base == nil || base.Node != save.Node {
-			return seen
-		}
-		if slices.ContainsFunc(c.log, func(r *revision) bool { return r.shape == base.Save.Result && !scratch(r.name) }) {
+		if base == nil || base.Node != save.Node || c.published[base.Save.Result] {
 			return seen
 		}
 		seen = append(seen, base.Save.Base)

@@ -18,7 +18,7 @@ func (c *checker) checkReads() {
 		position int
 	}
 	acknowledged := c.acknowledgments()
-	last := map[place]sighting{}
+	last, freed := map[place]sighting{}, map[place]time.Time{}
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
@@ -47,6 +47,10 @@ func (c *checker) checkReads() {
 
 		here := place{e.Node, e.Read.Path}
 		before := last[here]
+		var previous time.Time
+		if before.read != nil {
+			previous = before.read.Start
+		}
 		if before.read != nil && c.struck(e.Node, setBack, before.read.Start, e.End) {
 			before = sighting{}
 		}
@@ -54,7 +58,11 @@ func (c *checker) checkReads() {
 		c.demand(InOrder, position >= 0, "%v is not in the name's history at or after %v", e, before.read)
 		last[here] = sighting{e, max(position, 0)}
 
-		if wait := c.lastWait(e.Node, e.Start); !wait.IsZero() && !c.struck(e.Node, setBack, wait, e.End) {
+		// Wait does not fetch the bytes of a file that is held here.
+		if c.abandoned(e.Node, e.Read.Path, previous, e.Start) {
+			freed[here] = e.Start
+		}
+		if wait := c.lastWait(e.Node, e.Start); wait.After(freed[here]) && !c.struck(e.Node, setBack, wait, e.End) {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
@@ -68,6 +76,13 @@ func (c *checker) checkReads() {
 			c.checkError(e, e.Save.Path)
 		}
 	}
+}
+
+// abandoned reports whether a writer on node left a draft of name between from and to.
+func (f *facts) abandoned(node, name string, from, to time.Time) bool {
+	return slices.ContainsFunc(f.family[record.Family(name)], func(e *event) bool {
+		return e.Node == node && !e.succeeded() && e.overlaps(from, to)
+	})
 }
 
 // checkBytes judges a read by itself, and reports whether it shows a version of its file.
@@ -92,7 +107,8 @@ func (c *checker) checkBytes(e *event) bool {
 }
 
 // checkError allows errors from a crashed client, EIO from a file that has
-// rotted while it could not be repaired, and ENOENT from a directory that moved.
+// rotted while it could not be repaired, and ENOENT from a name that another
+// device took away.
 func (c *checker) checkError(e *event, name string) {
 	if c.struck(e.Node, crashes, e.Start, e.End) {
 		return
@@ -101,8 +117,21 @@ func (c *checker) checkError(e *event, name string) {
 		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
 		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
 			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
-	moved := record.IsLeaf(name) && strings.Contains(e.Err, "no such file")
-	c.demand(Available, e.succeeded() || unrepaired || moved, "%v", e)
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
+	c.demand(Available, e.succeeded() || unrepaired || gone, "%v", e)
+}
+
+// deletedUnder reports whether another device had removed the name by the end
+// of save e, at or after the content that e read.
+func (c *checker) deletedUnder(e *event) bool {
+	if e.Save == nil {
+		return false
+	}
+	states := c.states(e.Save.Path)
+	base := slices.IndexFunc(states, func(s state) bool { return s.shape == e.Save.Base })
+	return slices.ContainsFunc(states[max(base, 1):], func(s state) bool {
+		return s.shape == content.Absent && s.revision.Device != e.Node && s.revision.Time.Before(e.End.Add(c.skew))
+	})
 }
 
 // unsent reports whether e's device had a change to name that no wait had vouched for.

@@ -17,7 +17,7 @@ func (c *checker) checkSaves() {
 	// heirs are the changes that took effect, by the content that their writers had seen.
 	heirs := map[content.Shape][]*event{}
 	for _, e := range c.saves {
-		if !e.Save.Killed && (c.published[e.Save.Result] || e.Save.Result == content.Absent) {
+		if !e.Save.Killed && (c.published[e.Save.Result] || visible[e.Save.Result] || e.Save.Result == content.Absent) {
 			for _, shape := range c.lineage(e) {
 				heirs[shape] = append(heirs[shape], e)
 			}
@@ -33,7 +33,7 @@ func (c *checker) checkSaves() {
 			c.demand(Visible, visible[result] || len(heirs[result]) > 0 || c.replacedUnread(e), "%v is gone, and no writer that read it replaced it", e)
 		}
 		if e.succeeded() {
-			c.checkKept(e, heirs[result])
+			c.checkKept(e, c.published[result] || visible[result], heirs[result])
 		}
 	}
 }
@@ -61,11 +61,11 @@ func (c *checker) replacedUnread(save *event) bool {
 func renamed(name string) string { return record.Family(name) + record.RenamedMark }
 
 // checkKept follows the table "What survives" in docs/integrity.md.
-func (c *checker) checkKept(e *event, heirs []*event) {
+func (c *checker) checkKept(e *event, arrived bool, heirs []*event) {
 	settled := c.settled(e.Node, e.End)
 	struck := func(kinds ...record.FaultKind) bool { return c.struck(e.Node, kinds, e.Start, settled) }
 	// Saves may become one revision, but not once wait has vouched for the first.
-	kept := c.published[e.Save.Result] || slices.ContainsFunc(heirs, func(heir *event) bool {
+	kept := arrived || slices.ContainsFunc(heirs, func(heir *event) bool {
 		return heir.Node == e.Node && c.replacedBefore(e, settled)
 	})
 	rotted := c.rotted(e.Node, e.Save.Path, c.lastWait(e.Node, e.Start), settled)
