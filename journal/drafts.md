@@ -70,6 +70,38 @@ After a failed fsync Linux marks the pages clean, and the next fsync succeeds wi
 whose sync failed reads its unsynced pages back, checks them and writes them again before it syncs once more.
 A draft recovered after a crash is treated the same way, because the failure may have died with the process.
 
+We got this wrong for `syncfs`, and a review caught it. The kernel reports a dropped page to whichever caller
+asks first. We had three callers, and only the one that got the error wrote anything again, so a queued save could be
+called durable and be gone after a power cut. The store now counts failures, and every sync compares the count.
+
+## Large writes
+
+Measured on a quiet 32-core virtual machine, three runs each, with `go run ./test/mountbench -paused` and
+`vouch-sim bench large`. Each variant is one line changed.
+
+| | 512 MiB into the mount, offline, ms | 1 GiB: writing / readable on the other device, ms |
+|---|---|---|
+| Native | 179 to 334, once 1,477 | |
+| Each write stored before it is answered | 518, 561, 587 | 2,625 / 2,725; 1,798 / 1,927; 1,908 / 2,012 |
+| Large appends stored behind the writer (kept) | 508, 487, 467 | 3,133 / 3,832; 1,375 / 2,321; 1,280 / 2,539 |
+| The same without starting write-out early | 531, 490, 520 | 1,685 / 2,122; 1,776 / 1,856; 1,647 / 2,111 |
+
+We guessed that the store's own `pwrite` was most of the cost, and that overlapping it would reach 70% of native.
+It gained 13%, to a little over half of native. What remains is the kernel handing each buffer to the client.
+
+A faster writer first made the whole transfer slower. Once it outran the early uploads, the seal's upload sent again
+every block that was still queued. The syncer now sends each block once; the figures above are from before that.
+
+Storing behind the writer reports an error late, so it is used only while 1 GiB is free. A full disk still fails the
+write that meets it.
+
+## A small edit of a large file
+
+One trace of a 4 KiB edit on a busy machine, in ms: sealing 1.5 to 3.5, the gateway reading the base block 12 to 19,
+patching it 1.5 to 3, three block servers storing 4 MiB 16 to 29, Raft 4 to 7, the receiver 4 to 17. The devices read and
+hash one block each. Keeping BLAKE3's inner nodes would cut that to a sixteenth, but they are a fifth of the
+time at most, so we did not build it.
+
 ## Limits
 
 A draft holds five bytes of memory for each page written, 1.25 MiB for each GiB, until its save is acknowledged.

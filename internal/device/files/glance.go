@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"path"
 
 	"vouch/internal/device/content"
@@ -14,7 +15,7 @@ const maxGlances = 256
 // noteOpened has the next round check that files/ still links to what an application
 // is reading. Reads do not go through that link, so they would never notice.
 func (c *Core) noteOpened(e *file) {
-	if saved := e.Saved; len(c.glances) < maxGlances && !saved.GetPartial() && saved.GetVersion() == 0 && !e.folder.Rebuilding {
+	if saved := e.Saved; len(c.glances) < maxGlances && !saved.GetPartial() && !saved.GetFresh() && !e.folder.Rebuilding {
 		c.glances[e.key] = saved.GetBody()
 		c.unsettled.raise()
 	}
@@ -47,9 +48,15 @@ func (c *Core) glance() {
 		if err != nil {
 			continue // Reading it has noticed that.
 		}
-		if _, links := statOf(info); links < 2 {
-			c.locked(func() { c.relink(c.get(k), body) })
-		}
+		c.locked(func() {
+			e := c.get(k)
+			if _, links := statOf(info); links < 2 {
+				c.relink(e, body)
+			}
+			if e.exists() && e.Saved.GetBody() == body && !e.Saved.Fresh && uint64(info.Size()) > e.Saved.Content.GetSize() {
+				c.noteDamaged(e, errors.New("it has grown beneath the mount"))
+			}
+		})
 	}
 }
 
@@ -57,7 +64,8 @@ func (c *Core) relink(e *file, body uint64) {
 	if !e.exists() || e.Saved.GetBody() != body || e.Saved.Partial {
 		return
 	}
-	if s := spotOf(e.folder, e.Place); c.index.Get(s.key()) == nil && len(c.shownAt) == 0 && c.mirrorError == nil {
+	s := spotOf(e.folder, e.Place)
+	if _, changing := c.marked[s]; !changing && len(c.shownAt) == 0 && c.mirrorError == nil {
 		c.audits[s] = true
 		c.mark(s, false)
 	}

@@ -161,3 +161,28 @@ func TestARebuildPartsFilesThatSharedTheirBytes(t *testing.T) {
 		require.Equal(t, a.tree(), a.plainTree())
 	})
 }
+
+func TestOpeningAFileNoticesWhatWasDoneToItsPlainCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, names := s.join("A"), []string{"deleted", "replaced", "extended"}
+		for _, name := range names {
+			a.write(name, "good")
+		}
+		a.wait()
+		for _, name := range names[:2] {
+			require.NoError(t, a.fs.Remove("files/"+a.full(name)))
+		}
+		for _, name := range names[1:] {
+			file, err := a.fs.OpenFile("files/"+a.full(name), os.O_WRONLY|os.O_CREATE, 0o644)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("foreign"), 4)
+			require.NoError(t, err)
+		}
+		for _, name := range names {
+			require.Equal(t, "good", a.read(name))
+		}
+		a.wait()
+		require.Equal(t, a.tree(), a.plainTree())
+		require.Equal(t, 2, a.Status().Quarantined)
+	})
+}
