@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/blocks/pack"
+	"vouch/internal/clock"
 	"vouch/internal/collect"
 	"vouch/internal/wire"
 )
@@ -33,10 +34,7 @@ func (s *Server) every(ctx context.Context, rest time.Duration, what string, wor
 		if err := work(); err != nil && ctx.Err() == nil {
 			s.cfg.Logger.Warn(what+" failed, and will be tried again", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(rest):
-		}
+		clock.Sleep(ctx, rest)
 	}
 }
 

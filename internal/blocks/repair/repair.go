@@ -109,9 +109,9 @@ func (r *Repairer) Run(ctx context.Context) {
 		more, err := r.Work(ctx)
 		if err != nil && ctx.Err() == nil {
 			r.cfg.Logger.Warn("repair failed, and will be tried again", "error", err)
-			sleep(ctx, time.Second)
+			clock.Sleep(ctx, time.Second)
 		} else if !more {
-			sleep(ctx, 100*time.Millisecond)
+			clock.Sleep(ctx, 100*time.Millisecond)
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (r *Repairer) watch(ctx context.Context) {
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	var busy sync.Map
-	for ; ctx.Err() == nil; sleep(ctx, 50*time.Millisecond) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 50*time.Millisecond) {
 		for _, server := range r.cfg.Layout().Servers {
 			if _, taken := busy.LoadOrStore(server.Name, true); taken || server.Name == r.cfg.Name {
 				continue
@@ -130,17 +130,10 @@ func (r *Repairer) watch(ctx context.Context) {
 				defer busy.Delete(server.Name)
 				r.Observe(ctx, server)
 				if r.isUp(server.Name) && r.CaughtUp() == nil {
-					sleep(ctx, 400*time.Millisecond)
+					clock.Sleep(ctx, 400*time.Millisecond)
 				}
 			})
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }
 
