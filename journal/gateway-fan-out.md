@@ -15,8 +15,8 @@ gateway that has just died. No queue may grow without bound, and no device may b
 | **A subscription is live or over** | Chosen. A page marked `more` ends it, and the device subscribes again |
 
 The one rule turned out to cover every case in which the gateway cannot send an update just now: a
-slow device, a lapsed lease, permissions being read again, a rolled-back shard. Each ends the
-subscription, and none needs state to resume. The link asks for the next page before it applies this
+slow device, permissions being read again, a rolled-back shard. Each ends the subscription, and none
+needs state to resume. (A lapsed lease did too, until that proved costly: see network-speed.md.) The link asks for the next page before it applies this
 one, so the round trip is hidden.
 
 Every update names the cursor that it continues. The link skips what it has seen and asks again after
@@ -45,12 +45,12 @@ sent every earlier patch of a large file along with each new edit.
 
 A gateway that hears nothing from a shard cannot tell an election from its own broken cable. Sending
 devices away at once would turn each election into 120,000 handshakes, about 57 core-seconds. So after
-1.2 s it asks the other gateways, and sheds only if one of them hears that shard, or none answers.
+1.2 s it asks the other gateways, and sheds only if one of them hears that shard, or it hears from nobody at all.
 A device leaves only after another gateway has accepted it.
 
 A commit has no short timeout. The first plan had 2 s, to meet the 3 s failover; but then a slow disk
 anywhere makes every commit time out and be sent again for ever. Moving is driven by silence instead,
-and requests for a silent shard are refused at once so that they cannot fill the slots.
+and requests for a shard that stays silent are refused so that they cannot fill the slots.
 
 ## Permissions
 

@@ -43,6 +43,38 @@ busy sinks the next. Moving after any late commit would add handshakes just when
 the trouble. So a device with a late commit times an empty request, and moves only if that is slow too
 and another gateway is quick. The slowest save is now 0.65 s.
 
+## Congestion became a reconnection storm
+
+The fleet's first run at 120,000 devices, on too few machines, never drained. The links were full, not
+the processors. One gateway had accepted 160,000 connections in two minutes for its 8,500 devices. The
+guard above only knew about CPU starvation, and four things fed each other:
+
+- A gateway whose peers did not answer in 250 ms took itself for cut off, and sent every device away.
+  Now it must also have lost every shard, and it sheds in waves that stop when the silence does.
+- The control group's freshness was counted from when a watch was sent, as the lease must be. With a
+  400 ms long poll, 200 ms of delay was enough to look stale.
+- A lapsed lease ended every subscription. Now it holds the feeds, and one read for each folder resumes them.
+- Commits for a shard 1.2 s silent were refused after their content had crossed the link, and sent again.
+
+Devices also count slow greetings, and double their waits for each. A failed gateway leaves the others
+quick; congestion does not.
+
+Reproduced on one machine: the peak workload at a tenth of its size for 12 s, with `tc` holding loopback
+in a private network namespace to 4 Gbit/s, about half of what is offered. One run each.
+
+| | Connections after the first 12,000 | Time to deliver everything | Gateway CPU for each commit |
+|---|---|---|---|
+| Before | 220,000 | 42 s | 34 ms |
+| After | 7,000 | 30 s | 17 ms |
+
+## A large file in a large folder
+
+Hundreds of connections each encrypting 4 MiB filled Go's run queue, and a small save waited behind them
+at every step. Long frames now take turns at a third of the processors. With 128 MiB going to 500 members
+on one machine, small saves went from p50 1.45 s and p99 6.8 s to 0.30 s and 2.5 s, and the large file took
+as long as before (18.5 s). That is one run each, the two builds also differed by the changes above, and
+the process holding the devices was itself near its CPU limit.
+
 ## Exchanges at a 20 ms round trip
 
 A block over 256 KiB took four: ask what is missing, put, commit, fetch.

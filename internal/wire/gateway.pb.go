@@ -272,7 +272,7 @@ func (x *Subscription) GetAfter() *Cursor {
 	return nil
 }
 
-// Update continues a folder's log. It never splits one commit's revisions.
+// Update continues a folder's log. It splits a commit only past 8 MiB of revisions.
 type Update struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Folder    uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
