@@ -31,6 +31,7 @@ The first run broke a promise about once in 100 faults. By then the layers had p
 |---|---|---|
 | A false conflict copy after a power cut in an editor's "move away and create" | Ops were sent once written to the index, not once synced. The cut brought back "moved, not yet published", and that was published too | Sync the index before a commit if such a state has ended since the last sync. Other saves still pay no fsync |
 | The same again, twice | We first counted when the state began, not when it ended. Then we forgot that a killed client leaves it unsynced for the next one | Count the end, and sync once at each start |
+| And a fourth time | That count read a cached outline of the entry, which had no agreed place. It showed once in 31,000 faults, because the simulated applications never paused | Keep the place. Half the devices now have applications that pause between calls |
 | A file renamed back, or a temporary file published, after an index rollback | Changes that no op carried got new op ids | A stale index publishes only its queued ops |
 | The same after rot and a power cut together | The witness of the index's position was not synced, so rot passed for a torn tail | Sync it |
 | An fsynced save gone without a word | One zeroed page in the journal of drafts | Find a whole save by the hash that the index has; quarantine the rest |

@@ -61,6 +61,9 @@ func (e *Entry) Applied() *Stored {
 // compared with the entry after a change.
 func (e *Entry) Outline() *Entry {
 	outline := &Entry{Kind: e.Kind, Place: e.Place, Link: e.Link, ConflictOf: e.ConflictOf, Refused: e.Refused, Draft: e.Draft}
+	if e.Vacated() {
+		outline.Agreed = &Agreed{Place: e.Agreed.Place}
+	}
 	for _, s := range e.Copies() {
 		if outline.Saved != nil {
 			outline.Earlier = append(outline.Earlier, outline.Saved)

@@ -186,3 +186,18 @@ func TestOpeningAFileNoticesWhatWasDoneToItsPlainCopy(t *testing.T) {
 		require.Equal(t, 2, a.Status().Quarantined)
 	})
 }
+
+func TestAPowerCutDoesNotBringBackAMoveThatBecameASave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		a.rename("notes", "notes.old")
+		time.Sleep(200 * time.Millisecond) // The move alone becomes durable.
+		a.write("notes", "second")
+		time.Sleep(time.Millisecond)
+		a.cutPower(faultdisk.LoseEverything)
+		a.comeBack()
+		require.Equal(t, tree{"notes": "second", "notes.old": "first"}, a.tree())
+	})
+}

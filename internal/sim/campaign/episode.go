@@ -22,6 +22,9 @@ import (
 // patience is how long a healthy device gets to catch up. It is no speed test.
 const patience = time.Minute
 
+// dawdle is long enough for a client to sync the state that a save is in halfway.
+const dawdle = 70 * time.Millisecond
+
 // episode is the life of one device: round after round of a fault, some work, and a check.
 type episode struct {
 	seed      uint64
@@ -38,6 +41,7 @@ type episode struct {
 	judged    int // How much of the log has been checked.
 	neverSent digests
 	backups   []*faultdisk.Snapshot
+	dawdles   bool          // Applications sometimes pause between calls.
 	linger    time.Duration // How long a client that has caught up is left to tidy before a power cut.
 
 	storyMu       sync.Mutex
@@ -151,6 +155,9 @@ func (e *episode) newRound() *round {
 }
 
 func (r *round) step() error {
+	if r.dawdles && r.random.IntN(4) == 0 {
+		time.Sleep(dawdle)
+	}
 	if r.stepsToFault--; r.stepsToFault != -1 || r.interrupt == nil {
 		return nil
 	}
