@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -146,7 +147,7 @@ func (s *Server) watchControl() {
 		reply, err := s.meta.Watch(ctx, request)
 		cancel()
 		if err != nil {
-			pause(s.life, retryPause)
+			clock.Sleep(s.life, retryPause)
 			continue
 		}
 		m := s.meta.Map()
@@ -196,7 +197,7 @@ func (s *Server) refresh(d *device) {
 				c.enforce(a)
 			}
 		}
-		if err == nil || !pause(s.life, retryPause) {
+		if err == nil || !clock.Sleep(s.life, retryPause) {
 			return
 		}
 	}

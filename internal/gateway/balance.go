@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 
 // balance fills a new or restarted gateway, which devices would never try by themselves.
 func (s *Server) balance() {
-	for pause(s.life, balanceInterval) {
+	for clock.Sleep(s.life, balanceInterval) {
 		if s.load.devices.Load() <= balanceSlack {
 			continue
 		}

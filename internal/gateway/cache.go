@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/singleflight"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (c *cache) add(key blockKey, block *wire.Block, members int) {
 
 // expire keeps an idle gateway small, until ctx ends. Only a crowd comes back for a block after long.
 func (c *cache) expire(ctx context.Context) {
-	for pause(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		for _, s := range []*shelf{c.small, c.riders, c.passing} {
 			s.expire(unusedTime)
 		}

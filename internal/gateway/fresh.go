@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func (s *Server) failsDevice(a *access) bool {
 func (s *Server) watchFreshness() {
 	var before []uint32
 	var shed time.Time
-	for slept := time.Now(); pause(s.life, freshnessCheck); slept = time.Now() {
+	for slept := time.Now(); clock.Sleep(s.life, freshnessCheck); slept = time.Now() {
 		if time.Since(slept) > freshnessCheck+starvedLag {
 			// The silence may be this process's own. Shedding all its devices would only sink the next gateway.
 			continue
@@ -126,7 +127,7 @@ func (s *Server) shed(stale []uint32) {
 		c.adviseMove("")
 		if told++; told == wave {
 			wave += wave/4 + firstWave
-			pause(s.life, waveInterval)
+			clock.Sleep(s.life, waveInterval)
 		}
 	}
 	if told > 0 {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -70,7 +71,7 @@ func (r *relay) peerClients() map[string]*rpc.Client {
 
 func (r *relay) listenTo(ctx context.Context, p *peer) {
 	defer p.client.Close()
-	for ok := true; ok; ok = pause(ctx, 2*retryPause) {
+	for ok := true; ok; ok = clock.Sleep(ctx, 2*retryPause) {
 		conn, err := p.client.Connect(ctx)
 		if err != nil {
 			continue

@@ -181,13 +181,3 @@ func (s *Server) allShards() []*shard {
 	defer s.mu.RUnlock()
 	return slices.Collect(maps.Values(s.shards))
 }
-
-// pause reports whether ctx outlasted the wait.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (s *Server) followShard(id uint32) *shard {
 	s.workers.Go(func() {
 		for {
 			err := s.meta.Follow(s.life, id, sh.receive)
-			if !pause(s.life, retryPause) {
+			if !clock.Sleep(s.life, retryPause) {
 				return
 			}
 			s.log.Warn("following a shard again", "shard", id, "error", err)
@@ -99,7 +100,7 @@ func (sh *shard) mend() {
 			sh.doubtful = map[*feed]struct{}{}
 			sh.mu.Unlock()
 			for batch := range slices.Chunk(feeds, headsBatch) {
-				for (sh.server.roster.checkLease() != nil || sh.readGaps(batch) != nil) && pause(life, retryPause) {
+				for (sh.server.roster.checkLease() != nil || sh.readGaps(batch) != nil) && clock.Sleep(life, retryPause) {
 				}
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -124,7 +125,7 @@ func (sub *subscription) page() {
 		f.shard.mu.Unlock()
 		reply, err := sub.readLog(after)
 		if err != nil {
-			pause(conn.Context(), max(shortRetry, rpc.AsError(err).RetryAfter))
+			clock.Sleep(conn.Context(), max(shortRetry, rpc.AsError(err).RetryAfter))
 		}
 		f.shard.mu.Lock()
 		if err == nil && sub.wanted == after {

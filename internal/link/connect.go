@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -53,7 +54,7 @@ func (c *Client) Run(ctx context.Context) {
 		}
 		c.disconnected(err)
 		if IsDenied(err) {
-			sleep(ctx, deniedPause)
+			clock.Sleep(ctx, deniedPause)
 		}
 		pause.wait(ctx, err)
 	}
@@ -231,12 +232,5 @@ func (b *backoff) wait(ctx context.Context, after error) {
 		asked := rpc.AsError(after).RetryAfter * time.Duration(b.refusals)
 		pause += asked + rand.N(asked)
 	}
-	sleep(ctx, pause)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	clock.Sleep(ctx, pause)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func (c *Client) move(ctx context.Context, n *connection, address string) *conne
 	if silent {
 		go func() {
 			for n.Silent() && ctx.Err() == nil {
-				sleep(ctx, firstPause)
+				clock.Sleep(ctx, firstPause)
 			}
 			cancel()
 		}()
