@@ -60,6 +60,7 @@ item survives a cut. And it lets a save with no fsync vanish in any crash, as th
 - It called it poison when an application edited blindly after its previous save had been declared lost. The
   result is that application's bytes on the last good revision, and the person has been told.
 - It blamed one round for rot that the round before had left in a superseded save.
+- It took a move and a create for one save however far apart they were, which a loaded machine stretched past the settling time.
 - It owed every fsynced save its own revision. Offline and on top of rot a save has no hash, so a second edit
   joins it. That is a real limit, and the manual states it.
 

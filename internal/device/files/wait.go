@@ -87,6 +87,9 @@ func (c *Core) until(ctx context.Context, ready func() bool) error {
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 { // Also spares the race detector, which crashes on a timer that is due at birth under a fake clock.
+		return nil
+	}
 	select {
 	case <-time.After(d):
 		return nil

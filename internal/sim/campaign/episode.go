@@ -131,6 +131,7 @@ type round struct {
 
 	stepsToFault int          // Applications' calls to let through before interrupt.
 	interrupt    func() error // Its error ends the application.
+	openedAt     time.Time
 	failedWrite  bool
 
 	mayQuarantine bool

@@ -7,11 +7,14 @@ import (
 	"os"
 	"path"
 	"slices"
+	"time"
 )
 
 const (
 	pageSize     = 4096
 	subdirectory = "docs"
+	// multiStepGap is the longest pause within what must still be taken as one save.
+	multiStepGap = 300 * time.Millisecond
 )
 
 var errKilled = errors.New("the application was killed")
@@ -40,11 +43,15 @@ var savePatterns = []pattern{
 	{"move away and create", func(r *round, name string, old []byte) error {
 		backup := r.freshName() + ".old"
 		r.check.moving(name, backup)
+		began := time.Now()
 		if err := r.rename(name, backup); err != nil {
 			return err
 		}
 		if err := r.writeWhole(name, r.bytes(r.near(len(old)))); err != nil {
 			return err
+		}
+		if r.openedAt.Sub(began) > multiStepGap {
+			r.check.pairs = nil // These were two acts, and the application now deletes the old file for real.
 		}
 		return r.unlink(backup)
 	}},
@@ -150,7 +157,7 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	defer f.release()
-	w.file = f
+	w.file, r.openedAt = f, time.Now()
 	edit(w)
 	if r.fsync && w.err == nil {
 		w.err = errors.Join(r.step(), f.sync())
