@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/wire"
 )
@@ -35,8 +36,8 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 			c.index.Flush()
 			if !c.outliveVacancies(vacancies) {
 				c.putBack(f, versions)
-				if err := sleep(ctx, retryDelay); err != nil {
-					return nil, err
+				if !clock.Sleep(ctx, retryDelay) {
+					return nil, ctx.Err()
 				}
 				continue
 			}

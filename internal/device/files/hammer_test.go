@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -63,7 +64,7 @@ func useFile(m *member, random *rand.Rand, name string) {
 		switch random.IntN(5) {
 		case 0:
 			text, _ := f.readAll()
-			if strings.Trim(text, "\x00"+databaseHeader+journalHeader+"textlarge") != "" {
+			if slices.ContainsFunc([]byte(text), func(b byte) bool { return strings.IndexByte(databaseHeader+journalHeader+"textlarge", b) < 0 }) {
 				m.t.Errorf("%s holds bytes that nobody wrote", name)
 			}
 		case 1:

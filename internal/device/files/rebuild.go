@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
@@ -63,7 +64,7 @@ func (c *Core) awaitRebuild(ctx context.Context, id uint64) (rebuilt bool) {
 			return true
 		}
 		// A client that has just started has yet to connect.
-		if !c.connected.Load() && time.Since(start) > retryDelay || sleep(ctx, settleTick) != nil {
+		if !c.connected.Load() && time.Since(start) > retryDelay || !clock.Sleep(ctx, settleTick) {
 			break
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 )
@@ -113,21 +114,9 @@ func (c *Core) openSaved(e *file) (*content.Version, error) {
 }
 
 func (c *Core) settleLoop() {
-	var tidy <-chan time.Time
-	var tidyBy time.Time
-	for delay := settleDelay; ; {
-		var tidying bool
-		select {
-		case <-c.unsettled:
-			if !c.pause(delay) {
-				return
-			}
-			tidying = tidy != nil && time.Now().After(tidyBy)
-		case <-tidy:
-			tidying = true
-		case <-c.ctx.Done():
-			return
-		}
+	var tidyAt, tidyBy time.Time // Zero while there is nothing to tidy.
+	for delay := settleDelay; c.awaitRound(delay, tidyAt); {
+		tidying := !tidyAt.IsZero() && !time.Now().Before(tidyAt)
 		var busy bool
 		c.locked(func() { busy = len(c.unapplied) > 0 })
 		if delay = min(2*delay, maxSettleDelay); !busy {
@@ -139,26 +128,37 @@ func (c *Core) settleLoop() {
 			c.pause(time.Second)
 			c.unsettled.raise()
 		}
-		switch {
+		switch now := time.Now(); {
 		case tidying && err == nil:
-			tidy = nil
-		case tidy == nil || tidying:
-			tidy, tidyBy = time.After(tidyDelay), time.Now().Add(maxTidyDelay)
+			tidyAt = time.Time{}
+		case tidying || tidyAt.IsZero():
+			tidyAt, tidyBy = now.Add(tidyDelay), now.Add(maxTidyDelay)
 		case busy:
-			tidy = time.After(tidyDelay)
+			tidyAt = now.Add(min(tidyDelay, tidyBy.Sub(now)))
 		}
 	}
 }
 
-// pause reports false if the core closes first.
-func (c *Core) pause(d time.Duration) bool {
+// awaitRound waits until delay after a change, or until tidyAt. It reports false if the core closes first.
+func (c *Core) awaitRound(delay time.Duration, tidyAt time.Time) bool {
+	var tidy <-chan time.Time
+	if left := time.Until(tidyAt); left > 0 {
+		tidy = time.After(left)
+	} else if !tidyAt.IsZero() {
+		return c.ctx.Err() == nil
+	}
 	select {
-	case <-time.After(d):
+	case <-c.unsettled:
+		return c.pause(delay)
+	case <-tidy:
 		return true
 	case <-c.ctx.Done():
 		return false
 	}
 }
+
+// pause reports false if the core closes first.
+func (c *Core) pause(d time.Duration) bool { return clock.Sleep(c.ctx, d) }
 
 // settle runs one round. Step 4 syncs the whole disk, so it runs only if tidying.
 func (c *Core) settle(tidying bool) error {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
 
@@ -45,8 +46,8 @@ func (c *Core) Wait(ctx context.Context) error {
 			}
 		}
 	})
-	if err := sleep(ctx, time.Until(settled)); err != nil {
-		return err
+	if left := time.Until(settled); left > 0 && !clock.Sleep(ctx, left) {
+		return ctx.Err()
 	}
 	c.publishDue(false)
 	var last uint64
@@ -72,8 +73,8 @@ func (c *Core) Wait(ctx context.Context) error {
 		if done && err == nil {
 			return nil
 		}
-		if err := sleep(ctx, settleDelay); err != nil {
-			return err
+		if !clock.Sleep(ctx, settleDelay) {
+			return ctx.Err()
 		}
 	}
 }
@@ -84,18 +85,6 @@ func (c *Core) until(ctx context.Context, ready func() bool) error {
 		c.unlock()
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 { // Also spares the race detector, which crashes on a timer that is due at birth under a fake clock.
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // heads asks, until it has an answer, how far each folder's log goes.
@@ -120,8 +109,8 @@ func (c *Core) heads(ctx context.Context) (map[*folder]uint64, error) {
 			}
 			return heads, nil
 		}
-		if err := sleep(ctx, settleDelay); err != nil {
-			return nil, err
+		if !clock.Sleep(ctx, settleDelay) {
+			return nil, ctx.Err()
 		}
 	}
 }
