@@ -195,7 +195,8 @@ func TestAPowerCutDoesNotBringBackAMoveThatBecameASave(t *testing.T) {
 		a.rename("notes", "notes.old")
 		time.Sleep(200 * time.Millisecond) // The move alone becomes durable.
 		a.write("notes", "second")
-		time.Sleep(time.Millisecond)
+		time.Sleep(10 * time.Millisecond) // It is sent, even behind another commit, but not yet synced.
+		require.Contains(t, s.story(), "notes=second")
 		a.cutPower(faultdisk.LoseEverything)
 		a.comeBack()
 		require.Equal(t, tree{"notes": "second", "notes.old": "first"}, a.tree())
