@@ -91,6 +91,9 @@ func (l *load) harm(ctx context.Context, victim int, steps []step) {
 			}
 		}
 		if away == 0 && len(outages) > 0 {
+			for i := range outages { // Events that overlap end together, for the device.
+				outages[i].To = l.start.Add(s.To)
+			}
 			l.awaitRecovery(ctx, device, outages, steps[i+1:])
 			outages = nil
 		}
