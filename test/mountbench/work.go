@@ -23,7 +23,7 @@ type workload struct {
 
 const (
 	manyFiles = `mkdir -p tree; cd tree
-		for d in $(seq 100); do mkdir $d; head -c 400K /dev/urandom | split -b 4K -d - $d/f; done
+		for d in $(seq 100); do mkdir -p $d; head -c 400K /dev/urandom | split -b 4K -d - $d/f; done
 		tar -cf ../tree.tar .`
 	untar      = `tar -xf $IN/tree.tar`
 	sameTree   = `diff -r -x .git $IN/tree .`
