@@ -39,6 +39,7 @@ type roster struct {
 type device struct {
 	peer     identity.Peer
 	requests *rate.Limiter
+	searches *rate.Limiter
 	inFlight atomic.Int64 // Weighed in bytes.
 	access   atomic.Pointer[access]
 	changes  atomic.Uint64 // Counts the times that its access went out of date.
@@ -212,7 +213,7 @@ func (r *roster) enter(c *session, limits Limits) error {
 	if i < 0 {
 		i = len(r.devices[peer.Name])
 		requests := rate.NewLimiter(rate.Limit(limits.DeviceRate), 2*limits.DeviceRate)
-		r.devices[peer.Name] = append(r.devices[peer.Name], &device{peer: peer, requests: requests})
+		r.devices[peer.Name] = append(r.devices[peer.Name], &device{peer: peer, requests: requests, searches: rate.NewLimiter(searchRate, searchBurst)})
 	}
 	d := r.devices[peer.Name][i]
 	if len(d.sessions) >= limits.DeviceConnections {

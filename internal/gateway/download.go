@@ -14,12 +14,15 @@ import (
 )
 
 const (
-	supplyWave     = 8
-	supplyPatience = 5 * time.Second
+	connectionFetches = 8
+	// Asking for a block that no server has makes every member search for it.
+	searchRate, searchBurst = 2, 32
+	supplyWave              = 8
+	supplyPatience          = 5 * time.Second
 )
 
 // get serves a block from the cache, the block servers or, failing both, a member.
-func (s *Server) get(ctx context.Context, _ *session, request *wire.GetBlockRequest) (*wire.Block, error) {
+func (s *Server) get(ctx context.Context, c *session, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if len(request.Hash) != wire.HashSize || len(request.Base) != 0 && len(request.Base) != wire.HashSize {
 		return nil, errHashSize
 	}
@@ -30,6 +33,14 @@ func (s *Server) get(ctx context.Context, _ *session, request *wire.GetBlockRequ
 		s.metrics.served(block, "cache")
 		return block, nil
 	}
+	// A connection that asks faster than it reads must not pile up blocks, or take every fetch slot.
+	if err := c.fetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.fetches.Release(1)
+	if err := c.conn.WaitForBacklog(ctx, rpc.MaxBacklog/2); err != nil {
+		return nil, err
+	}
 	if request.Background {
 		done, err := s.yield(ctx)
 		if err != nil {
@@ -39,6 +50,9 @@ func (s *Server) get(ctx context.Context, _ *session, request *wire.GetBlockRequ
 	}
 	block, err := s.fetch(ctx, key)
 	if rpc.CodeOf(err) == rpc.NotFound {
+		if !c.device.searches.Allow() {
+			return nil, s.refuse("device_searches", "the device is over its limit of %d requests a second for blocks that no server has", searchRate)
+		}
 		block, err = s.askEveryMember(ctx, &wire.GetBlockRequest{Folder: request.Folder, Hash: request.Hash})
 	}
 	if err == nil {

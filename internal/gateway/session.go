@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -17,11 +19,12 @@ const maxBuildBytes = 128
 
 // session is one connection from a device.
 type session struct {
-	server *Server
-	conn   *rpc.Conn
-	device *device
-	since  time.Time
-	hello  atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
+	server  *Server
+	conn    *rpc.Conn
+	device  *device
+	since   time.Time
+	fetches *semaphore.Weighted
+	hello   atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
 
 	mu            sync.Mutex
 	subscriptions map[uint64]*subscription
@@ -32,7 +35,7 @@ func (s *Server) accept(conn *rpc.Conn) error {
 	if role := conn.Peer().Role; role != identity.Device && role != identity.Enrolling {
 		return nil
 	}
-	c := &session{server: s, conn: conn, since: time.Now()}
+	c := &session{server: s, conn: conn, since: time.Now(), fetches: semaphore.NewWeighted(connectionFetches)}
 	if s.load.connections.Load() >= int64(s.cfg.Limits.Connections) {
 		return s.refuse("connections", "the gateway is at its limit of %d connections", s.cfg.Limits.Connections)
 	}

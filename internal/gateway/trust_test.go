@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -282,4 +284,21 @@ func TestCommitsPastCapacityAreRefusedAndThenSaved(t *testing.T) {
 	require.NoError(t, saveMany(3, 10, slices.Repeat([]*device{d}, 20)...).Wait())
 	require.Positive(t, c.gateways[0].count("refusals_total"))
 	d.hears(60)
+}
+
+func TestADeviceCannotKeepTheMembersSearching(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	conn := c.raw(c.join("curious", wire.Permission_READ, 0).dialer)
+	var refusals atomic.Int32
+	var gets sync.WaitGroup
+	for range 300 {
+		gets.Go(func() {
+			err := try(c, conn, wire.GatewayGet, &wire.GetBlockRequest{Folder: c.folder, Hash: random(wire.HashSize)})
+			if rpc.CodeOf(err) == rpc.Overloaded {
+				refusals.Add(1)
+			}
+		})
+	}
+	gets.Wait()
+	require.Greater(t, refusals.Load(), int32(150))
 }
