@@ -13,6 +13,7 @@ All were in code whose own tests passed. None was in Raft or Pebble, where we ha
 |---|---|---|---|
 | On a `FOPEN_DIRECT_IO` handle the kernel sends no FSYNC for `O_SYNC` or `O_DSYNC`. It only sets a flag in the WRITE | A synchronous write, closed, was gone after a power cut, on ext4 and xfs. A speed-up had made write-only handles direct | Sync when the flag is set | `TestAPowerCutKeepsSynchronousWrites` |
 | RELEASE is a background request. Past `max_background` the kernel holds it back, while OPEN goes straight in | After thousands of quick closes, a reopen overtook the close of a finished save. The two merged, and killing the second writer lost the first save, 8 times in 8 | After 256 RELEASEs without an empty queue, calls that must not overtake one wait until it empties | `TestAReopenDoesNotOvertakeACloseAmongThousands` |
+| A rename moves the kernel's cached entry, and a notice to drop that entry waits for the rename's lock | A rename that raced a remote revision left the old size and time under the new name, for up to an hour. A first try to show it failed; keeping the directory's lock busy showed it every time | A notice that is on its way follows the name | `TestARenameThatRacesARevisionLeavesNothingStale` |
 | `syncfs` reports a dropped page once for each descriptor, whoever wrote the page | Three callers shared one descriptor, and each rewrote only its own pages after a failure. Another's save was then called durable | The store counts failures, and every caller heeds the count | `TestSavesSurviveAFailedSyncThatWasNotTheirOwn`, `TestAnAppliedEditSurvivesAFailedSyncThatWasNotItsOwn` |
 | A rename makes no bytes durable | A draft moved to quarantine was empty after a power cut | Sync it first | `TestADraftThatWasSetAsideSurvivesAPowerCut` |
 | On ext4 without a journal, `syncfs` writes an inode block after its last cache flush | A drive with a volatile cache could lose a file's size and extents | An fsync after it | A block trace on a loop image ended in flush, write; it now ends in a flush. No test: a loop device has no cache to lose |
@@ -58,8 +59,10 @@ listing, and a reader's cache after a torn save.
 Two block tests timed out under the race detector on a busy machine, with servers calling each other
 unreachable. We suspected that repair feeds on itself. But the package ran 18 clusters at once on six
 threads. Squeezed onto two cores, all 18 still came to rest in 72 s, using 136 s of processor against 67 s
-for two at a time (one run each, on a busy machine). No connection timed out in that run, so it shows that
-repair does not wedge when starved, not how it behaves while links flap. The tests now run three clusters at most.
+for two at a time (one run each, on a busy machine). Eleven of them on one core came to rest in 152 s.
+No timed-out connection was logged in either run, so they show that repair does not wedge when starved, not
+how it behaves while links flap. The tests now run three clusters at most. One also failed in the squeeze by
+counting copies before a stand-in had handed over, and now waits for rest first.
 
 The reading did find that a server called itself ready if a peer's first answer took over two seconds. Now
 only a peer whose call has failed is left out.
