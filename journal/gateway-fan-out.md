@@ -64,3 +64,11 @@ was first the control group's version, which would have gone wrong after a resto
 it on the critical path. A put leaves a receipt for that device, good for one commit. A receipted block is
 still looked up on two servers and stamped, because a disk may have been wiped in between. Receipts are
 for one device because another's claim to the same hash is exactly the case that must re-read.
+
+## Filling a restarted gateway
+
+Devices stay where they are, so after a rolling restart the last gateway would stay empty. Each gateway
+compares device counts with the others every 2 s and names an emptier one to a few of its devices. Letting
+them pick at random would have taken as many handshakes as there are gateways for each useful move. The same
+evenness is why an office cannot yet have a gateway of its own: that needs a gateway that is not advertised,
+and a device setting that prefers it.
