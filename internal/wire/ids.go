@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/hex"
-	"fmt"
 
 	"lukechampine.com/blake3"
 )
@@ -58,15 +57,6 @@ func JoinHashes(hashes []Hash) []byte {
 type ID [IDSize]byte
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
-
-// ParseID reads what String wrote.
-func ParseID(text string) (ID, error) {
-	raw, err := hex.DecodeString(text)
-	if err != nil || len(raw) != IDSize {
-		return ID{}, fmt.Errorf("%q is not a revision id: want %d hexadecimal digits", text, 2*IDSize)
-	}
-	return ID(raw), nil
-}
 
 // BlockCount returns how many blocks hold size bytes.
 func BlockCount(size uint64) int { return int((size + BlockSize - 1) / BlockSize) }
