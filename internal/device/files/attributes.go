@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/disk"
@@ -39,7 +40,7 @@ func (c *Core) SetAttr(ctx context.Context, p Process, number Node, change Chang
 				attributes.Mode = uint32(change.Mode.Perm())
 			}
 			if change.Mtime != nil {
-				attributes.MtimeNs = change.Mtime.UnixNano()
+				attributes.MtimeNs = int64(change.Mtime.Sub(time.Unix(0, 0))) // Unlike UnixNano, Sub saturates.
 			}
 			return nil
 		})

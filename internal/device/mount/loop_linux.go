@@ -15,6 +15,9 @@ import (
 const (
 	maxTransfer   = 1 << 20
 	maxBackground = 1024
+	// crowdOfReleases, read without the queue emptying, means that the kernel may
+	// be holding more back: past maxBackground, other requests overtake them.
+	crowdOfReleases = maxBackground / 4
 	// pollFor is how long the reader stays awake after a request. Waking it
 	// costs more than most requests do, and they come in runs.
 	pollFor = 200 * time.Microsecond
@@ -59,8 +62,9 @@ type loop struct {
 
 	// These belong to the reader.
 	released chan struct{} // Closed once every RELEASE read so far is done.
-	reads    uint64
-	overdue  int // Barriers that have waited through a whole round of reads.
+	releases int           // Read since the queue was last seen empty.
+	reads    uint64        // Of anything else.
+	overdue  int           // Barriers that have waited through a whole round of reads.
 
 	barriers chan chan (<-chan struct{})
 	stopping atomic.Bool
@@ -111,6 +115,7 @@ func (l *loop) read() {
 func (l *loop) serve(request, reply []byte) bool {
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	var after chan struct{}
+	l.count(header)
 	switch header.Opcode {
 	case opInit:
 		l.adapter.minorVersion.Store((*fuse.InitIn)(unsafe.Pointer(header)).Minor)
@@ -124,7 +129,12 @@ func (l *loop) serve(request, reply []byte) bool {
 		defer close(l.released)
 	case opOpen, opCreate, opRename, opRename2, opUnlink, opLink, opSetattr:
 		// close returns before its RELEASE is served. These must not overtake it.
-		after = l.released
+		if after = l.released; l.releases >= crowdOfReleases {
+			l.workers.Go(l.read)
+			_ = l.awaitReleases(context.Background()) // It fails only once unmounted.
+			l.answer(request, reply)
+			return false
+		}
 	}
 	if isSlow(header) {
 		l.wakeWatcher()
@@ -197,12 +207,6 @@ var errUnmounted = errors.New("unmounted")
 
 // next waits for a request, polling briefly before it sleeps.
 func (l *loop) next(request []byte) (int, error) {
-	// A queue that never empties must not starve a barrier. This many reads
-	// are more than the RELEASEs that it can hold.
-	if l.reads++; l.reads%(4*maxBackground) == 0 {
-		l.passBarriers(l.overdue)
-		l.overdue = len(l.barriers)
-	}
 	for idleSince := time.Now(); !l.stopping.Load(); {
 		waiting := len(l.barriers)
 		n, err := unix.Read(l.device, request)
@@ -218,7 +222,7 @@ func (l *loop) next(request []byte) (int, error) {
 			return 0, err
 		}
 		l.passBarriers(waiting)
-		l.overdue = 0
+		l.overdue, l.releases = 0, 0
 		if time.Since(idleSince) < pollFor {
 			// Yielding lets the application run if it shares this processor.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
@@ -230,6 +234,17 @@ func (l *loop) next(request []byte) (int, error) {
 		}
 	}
 	return 0, errUnmounted
+}
+
+// count keeps a queue that never empties from starving a barrier. The kernel
+// adds a held-back RELEASE for each one answered, so they far outrun the rest.
+func (l *loop) count(header *fuse.InHeader) {
+	if header.Opcode == opRelease {
+		l.releases++
+	} else if l.reads++; l.reads%(4*maxBackground) == 0 {
+		l.passBarriers(l.overdue)
+		l.overdue = len(l.barriers)
+	}
 }
 
 func (l *loop) passBarriers(count int) {
