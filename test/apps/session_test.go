@@ -35,8 +35,10 @@ func startSession(t *testing.T, d testbed.Device, program, echo string) *session
 	require.NoError(t, err)
 	require.NoError(t, cmd.Start())
 	t.Cleanup(func() {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
+		if cmd.ProcessState == nil {
+			_ = cmd.Cancel()
+			_ = cmd.Wait()
+		}
 	})
 	return &session{t, cmd, input, bufio.NewScanner(output), echo, ""}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
+	"vouch/internal/clock"
 	"vouch/internal/device"
 	"vouch/internal/device/files"
 	"vouch/internal/device/local"
@@ -79,14 +80,7 @@ func watchStatus(cmd *cobra.Command, state string, asJSON bool) error {
 				previous = line
 			}
 		}
-		pause(cmd.Context(), watchEvery)
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
+		clock.Sleep(cmd.Context(), watchEvery)
 	}
 }
 
@@ -211,7 +205,7 @@ func awaitSync(ctx context.Context, state string) error {
 		if _, err := device.CallWait.Do(ctx, state, false, local.Watcher{}); !errors.Is(err, local.ErrNotRunning) && ctx.Err() == nil {
 			return err
 		}
-		pause(ctx, 10*time.Millisecond)
+		clock.Sleep(ctx, 10*time.Millisecond)
 	}
 	return ctx.Err()
 }
@@ -222,7 +216,7 @@ func showTraffic(ctx context.Context, cmd *cobra.Command, state string) (stop fu
 	go func() {
 		defer close(done)
 		var traffic traffic
-		for pause(ctx, watchEvery); ctx.Err() == nil; pause(ctx, watchEvery) {
+		for clock.Sleep(ctx, watchEvery); ctx.Err() == nil; clock.Sleep(ctx, watchEvery) {
 			if status, err := readStatus(ctx, state); err == nil {
 				line.show(traffic.describe(status))
 			}

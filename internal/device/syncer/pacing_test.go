@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/clock"
 	"vouch/internal/link"
 )
 
@@ -39,7 +40,7 @@ func TestCallsOutlastAFailoverButNotAnOutage(t *testing.T) {
 		call := func(lasts time.Duration) (time.Duration, error) {
 			start := time.Now()
 			_, err := whileOnline(t.Context(), r, func(ctx context.Context) (bool, error) {
-				slept := sleep(ctx, lasts)
+				slept := clock.Sleep(ctx, lasts)
 				return slept, ctx.Err()
 			})
 			return time.Since(start), err

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/files"
 	"vouch/internal/link"
 )
@@ -56,7 +57,7 @@ func (p *problems) attempt(ctx context.Context, t task, do func(context.Context)
 		p.set(t, failure{})
 	} else {
 		p.set(t, failure{err, time.Now().Add(3 * retryPause)})
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/clock"
 	"vouch/internal/device/files"
 	"vouch/internal/wire"
 )
@@ -26,7 +27,7 @@ func (s *Syncer) sendCommits(run *session) {
 				return err
 			})
 			if pause := linger(request); pause > 0 {
-				sleep(run.ctx, pause)
+				clock.Sleep(run.ctx, pause)
 			}
 			s.core.FinishCommit(request, reply)
 		})
@@ -66,7 +67,7 @@ func compressed(block *wire.Block) *wire.Block {
 
 // reportDamage tells the administrators what the device found on itself.
 func (s *Syncer) reportDamage(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		if !s.link.Status().Connected {
 			continue
 		}

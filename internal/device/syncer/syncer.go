@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/files"
 	"vouch/internal/link"
 	"vouch/internal/rpc"
@@ -145,7 +146,7 @@ func (s *Syncer) Wait(ctx context.Context) error {
 	}
 	for {
 		err := s.core.Wait(ctx)
-		if err == nil || !sleep(ctx, 50*time.Millisecond) {
+		if err == nil || !clock.Sleep(ctx, 50*time.Millisecond) {
 			return err
 		}
 	}
@@ -178,16 +179,6 @@ func (s *Syncer) Status() (Connection, []files.Problem) {
 		status.Offline = connection.Err.Error()
 	}
 	return status, s.problems.list(folders)
-}
-
-// sleep reports whether the whole time passed.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 var errNotHeld = errors.New("this device does not hold the block")

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/files"
 	"vouch/internal/wire"
 )
@@ -25,7 +26,7 @@ func (s *Syncer) sendUploads(run *session) {
 			var err error
 			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
 				if err = s.upload(ctx, upload); errors.Is(err, errUnreadable) {
-					sleep(ctx, retryPause)
+					clock.Sleep(ctx, retryPause)
 					return nil // The core knows, and reports it if it matters.
 				}
 				return err
