@@ -84,7 +84,7 @@ func (dl *download) run(ctx context.Context) (*Version, error) {
 	}
 	dl.v.mu.Lock()
 	defer dl.v.mu.Unlock()
-	return dl.sealAs(dl.want)
+	return dl.sealAs(dl.want), nil
 }
 
 func (dl *download) block(ctx context.Context, block int) error {

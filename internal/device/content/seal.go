@@ -134,7 +134,7 @@ func (d *Draft) Seal(ctx context.Context) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.sealAs(content)
+	return d.sealAs(content), nil
 }
 
 // Prepare does now what Seal would have to fetch or hash, so that a Seal with no
@@ -192,7 +192,7 @@ func eachBlock(ctx context.Context, count, workers int, do func(ctx context.Cont
 	return group.Wait()
 }
 
-func (d *Draft) sealAs(content *wire.Content) (*Version, error) {
+func (d *Draft) sealAs(content *wire.Content) *Version {
 	v, s := d.v, d.v.store
 	manifest := Manifest{Content: content, Body: v.body.id, Partial: v.state.Overlay && v.state.Base.Partial}
 	if carriesSums(int64(content.Size)) {
@@ -201,9 +201,8 @@ func (d *Draft) sealAs(content *wire.Content) (*Version, error) {
 		}
 	}
 	plain := !d.scattered
-	if err := v.log(&record.Entry{Sealed: manifest.frozen(), Apply: plain, Settle: plain}); err != nil {
-		return nil, err
-	}
+	// A finished save must not wait for the disk, or the next one could overtake it.
+	s.journal.Insist(&record.Entry{Id: v.state.Id, Sealed: manifest.frozen(), Apply: plain, Settle: plain})
 	d.ended, d.hashes = true, nil
 	if plain {
 		v.body.mu.Lock()
@@ -214,7 +213,7 @@ func (d *Draft) sealAs(content *wire.Content) (*Version, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v.content, v.sums, v.manifest, v.flat = content, manifest.Record, manifest, plain
-	return v, nil
+	return v
 }
 
 // layeredSums returns a block's page sums from the record alone, or nil if the base's are lost.

@@ -94,7 +94,7 @@ func (st *Stage) Finish(ctx context.Context, name Name, want *wire.Content, inli
 	}
 	dl.v.mu.Lock()
 	defer dl.v.mu.Unlock()
-	return dl.sealAs(want)
+	return dl.sealAs(want), nil
 }
 
 // Discard frees the stage. After a successful Finish it does nothing.

@@ -105,6 +105,16 @@ func (r *rebuilder) adoptPlainFiles() error {
 			return err
 		}
 	}
+	// Only now may a file go to another name: that name's own file had the first claim.
+	unplaced := r.strangers
+	r.strangers = nil
+	inChunks(r.Core, unplaced, func(found *finding) {
+		if r.adopt(found, true) {
+			r.disbelieve(found)
+		} else {
+			r.strangers = append(r.strangers, found)
+		}
+	})
 	return nil
 }
 
@@ -177,7 +187,7 @@ func (r *rebuilder) adoptAll(all []*finding, skip func(*finding) bool) error {
 			return err
 		}
 		inChunks(r.Core, found, func(one *finding) {
-			if one.Content != nil && !r.adopt(one) && one.path != "" {
+			if one.Content != nil && !r.adopt(one, one.path == "") && one.path != "" {
 				r.strangers = append(r.strangers, one)
 			}
 		})
@@ -225,17 +235,28 @@ func (r *rebuilder) copyFile(from, to string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-func (r *rebuilder) adopt(found *finding) bool {
+// disbelieve drops what a stale entry says about its body, if that is a file found to hold something else.
+func (r *rebuilder) disbelieve(found *finding) {
+	e := r.localAt(found.path)
+	if r.needsDownload(e) && e.Saved.GetBody() != 0 && e.Saved.Body != uint64(found.Body) && r.isLinkTo(found, e.Saved.Body) {
+		r.withdraw(e)
+	}
+}
+
+func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	k := keyOf(found.Content)
 	ids := r.lacking[k]
 	if len(ids) == 0 {
 		return false
 	}
-	// Equal files keep their own inodes where they can, which spares relinking them.
-	i := max(0, slices.IndexFunc(ids[:min(len(ids), chunk)], func(id uint64) bool {
+	i := slices.IndexFunc(ids[:min(len(ids), chunk)], func(id uint64) bool {
 		e := r.get(key{r.folder, id})
 		return e != nil && r.pathWithin(r.folder, e.Remote.GetPlace(), whereabouts) == found.path
-	}))
+	})
+	if i < 0 && !anywhere {
+		return false
+	}
+	i = max(0, i)
 	e := r.get(key{r.folder, ids[i]})
 	if ids[i] = ids[0]; len(ids) == 1 {
 		delete(r.lacking, k)
@@ -275,6 +296,9 @@ func (r *rebuilder) settleStrangers() error {
 				e = r.get(key{r.folder, id})
 			}
 			settled = r.adoptAsEarlier(found) || r.adoptInPlace(found, e) || r.adoptAsIgnored(found)
+			if !settled {
+				r.disbelieve(found)
+			}
 		})
 		if settled || r.safe[keyOf(found.Content)] {
 			continue

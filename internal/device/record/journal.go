@@ -30,6 +30,7 @@ type Journal struct {
 	mu        sync.Mutex
 	file      disk.File
 	drafts    map[uint64]*Draft
+	unwritten map[uint64]bool // Drafts that are ahead of the file.
 	order     uint64
 	appended  uint64
 	size      int64
@@ -61,7 +62,7 @@ func Read(fsys disk.FS, name string) ([]*Replayed, error) {
 // Resume replaces the journal called name with one that holds drafts. If the
 // disk refuses, so does each later call until it succeeds: files stay readable.
 func Resume(fsys disk.FS, name string, drafts []*Draft) *Journal {
-	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unsound: true}
+	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unwritten: map[uint64]bool{}, unsound: true}
 	for _, draft := range drafts {
 		j.drafts[draft.Id], j.order = draft, max(j.order, draft.Order)
 	}
@@ -91,7 +92,13 @@ func (j *Journal) LastOrder() uint64 {
 
 // Append writes an entry, which then survives a crash of the program, and folds
 // it into its draft. After an error the draft is unchanged.
-func (j *Journal) Append(entry *Entry) error {
+func (j *Journal) Append(entry *Entry) error { return j.append(entry, false) }
+
+// Insist is Append for an entry that a crash may lose. If it cannot be written, it
+// and its draft's later entries stay in memory, and the next Sync rewrites the file.
+func (j *Journal) Insist(entry *Entry) { _ = j.append(entry, true) }
+
+func (j *Journal) append(entry *Entry, insist bool) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	draft := j.drafts[entry.Id]
@@ -99,8 +106,12 @@ func (j *Journal) Append(entry *Entry) error {
 		return nil // Forgotten: nothing more about it matters.
 	}
 	entry.Seq = draft.Seq + 1
-	if err := j.write(entry); err != nil {
-		return err
+	if !j.unwritten[entry.Id] {
+		if err := j.write(entry); err != nil && !insist {
+			return err
+		} else if err != nil {
+			j.unwritten[entry.Id], j.unsound = true, true
+		}
 	}
 	draft.fold(entry)
 	return nil
@@ -195,6 +206,7 @@ func (j *Journal) rewrite() error {
 		_ = j.file.Close() // Nothing in it is needed.
 	}
 	j.file, j.size, j.rewritten = file, size, size
+	clear(j.unwritten)
 	if err := j.disk.SyncDir(path.Dir(j.name)); err != nil {
 		return err
 	}

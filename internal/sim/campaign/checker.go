@@ -95,11 +95,15 @@ func (c *checker) became(name string, data []byte, certain bool) {
 	c.mayBe(name)[digestOf(data)] = true
 }
 
-// opening is called just before an application opens a file to change it.
+// opening is called just before an application changes, replaces or deletes a file.
 func (c *checker) opening(name string) {
 	if c.mayBe(name); c.unsealable {
-		clear(c.owed)
+		c.excuse(name)
 	}
+}
+
+func (c *checker) excuse(name string) {
+	maps.DeleteFunc(c.owed, func(_ digest, owedAt string) bool { return owedAt == name })
 }
 
 // closing is called just before an application closes a file that it wrote in full.
@@ -131,6 +135,12 @@ func (c *checker) moving(from, to string) {
 
 // renaming is called just before a rename.
 func (c *checker) renaming(from, to string) {
+	c.opening(to)
+	for d, name := range c.owed {
+		if name == from {
+			c.owed[d] = to
+		}
+	}
 	maps.Copy(c.mayBe(to), c.mayBe(from))
 	c.became(from, nil, false)
 }
@@ -209,7 +219,8 @@ func (c *checker) repeats(log []published) {
 func (c *checker) setAside(item setAside, justified bool) {
 	c.told = true
 	_, owed := c.owed[digestOf(item.data)]
-	healthy := (owed || c.old[digestOf(item.data)]) && !c.abandoned[digestOf(item.data)]
+	unfinished := c.abandoned[digestOf(item.data)] && (strings.HasPrefix(item.reason, "torn") || !c.old[digestOf(item.data)])
+	healthy := (owed || c.old[digestOf(item.data)]) && !unfinished
 	if !justified || healthy && !c.soleCopyHarmed {
 		c.breach(FalseAlarm, "%s, %s: %s", item.path, describe(item.data), item.reason)
 	}

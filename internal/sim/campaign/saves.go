@@ -211,6 +211,7 @@ func (r *round) unlink(name string) error {
 	if err := r.step(); err != nil {
 		return err
 	}
+	r.check.opening(name)
 	r.check.became(name, nil, false)
 	if err := r.client.unlink(name); err != nil {
 		return err
