@@ -32,14 +32,15 @@ type adapter struct {
 	ctx       context.Context // Ends at unmount.
 	core      *files.Core
 	processes *processes
+	notices   *invalidator
 	owner     fuse.Owner
 	// minorVersion is the kernel's version of the protocol.
 	minorVersion atomic.Uint32
 }
 
-func newAdapter(ctx context.Context, core *files.Core, processes *processes) *adapter {
+func newAdapter(ctx context.Context, core *files.Core, processes *processes, notices *invalidator) *adapter {
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
-	return &adapter{RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, owner: owner}
+	return &adapter{RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, notices: notices, owner: owner}
 }
 
 func status(err error) fuse.Status {
@@ -184,7 +185,9 @@ func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) 
 	if !known {
 		return fuse.EINVAL
 	}
-	return status(a.core.Rename(a.processes.owner(in.Pid), files.Node(in.NodeId), from, files.Node(in.Newdir), to, mode))
+	err := a.core.Rename(a.processes.owner(in.Pid), files.Node(in.NodeId), from, files.Node(in.Newdir), to, mode)
+	a.notices.renamed(notice{files.Node(in.NodeId), from}, notice{files.Node(in.Newdir), to})
+	return status(err)
 }
 
 // OpenDir declines, so that the kernel lists directories without opening them

@@ -16,6 +16,7 @@ type invalidator struct {
 	mu      sync.Mutex
 	queue   []notice
 	queued  map[notice]struct{}
+	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
 	drained []chan struct{}
 
 	wake     chan struct{}
@@ -56,6 +57,20 @@ func (v *invalidator) add(n notice) {
 	}
 }
 
+// renamed makes notices follow their names. The kernel moves whatever it had
+// cached, which is out of date if a notice is still on its way.
+func (v *invalidator) renamed(a, b notice) {
+	for _, pair := range [][2]notice{{a, b}, {b, a}} {
+		v.mu.Lock()
+		_, queued := v.queued[pair[0]]
+		_, sending := v.sending[pair[0]]
+		v.mu.Unlock()
+		if queued || sending {
+			v.add(pair[1])
+		}
+	}
+}
+
 func (v *invalidator) signal() {
 	select {
 	case v.wake <- struct{}{}:
@@ -73,11 +88,15 @@ func (v *invalidator) sendNotices(l *loop) {
 		}
 		v.mu.Lock()
 		queue, drained := v.queue, v.drained
+		v.sending = v.queued
 		v.queue, v.queued, v.drained = nil, map[notice]struct{}{}, nil
 		v.mu.Unlock()
 		for _, n := range queue {
 			l.send(n.encode())
 		}
+		v.mu.Lock()
+		v.sending = nil
+		v.mu.Unlock()
 		for _, waiter := range drained {
 			close(waiter)
 		}

@@ -51,7 +51,7 @@ func (m *Mount) Serve(core *files.Core) error {
 		return fmt.Errorf("mount %s: %w", m.dir, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.processes)); err != nil {
+	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.processes, m.invalidator)); err != nil {
 		cancel()
 		return errors.Join(err, detach(m.dir), unix.Close(device))
 	}
