@@ -15,7 +15,8 @@ go-fuse's server starts a goroutine whenever none is reading, so requests finish
 (`ProtocolServer`) and run the loop ourselves: one reader answers in place, in the kernel's order. That gives three things.
 
 - Opens, creates, renames, unlinks and attribute changes wait for every earlier RELEASE, so the core has no logic for an
-  overtaken one.
+  overtaken one. The kernel holds RELEASEs back once 1,024 are queued, which merged two saves, so after a crowd of them
+  these requests wait for the queue to empty.
 - `wait` and `status` get a barrier: the reader reports when it has seen the queue empty. The obvious barrier, a system
   call on our own mount, was rejected because a process killed during one can never exit.
 - The reader can poll for 200 µs after each request. It sleeps in `poll` otherwise, and so does its watchdog.
@@ -60,6 +61,29 @@ Skipping the page cache cost a data-loss bug: for such a handle the kernel sends
 flag on the write. A power-cut test on a loop device found it. It also needs a kernel that drops cached pages after such a
 write, so it is used from protocol 7.46.
 
+## Against the goals
+
+`go run ./test/mountbench -runs 1`, three times on a quiet machine that also runs the servers. Milliseconds, range of the three.
+"Paused" is `-paused`, from three runs between those.
+
+| Work | Native | Loopback | Vouch | Paused | Goal | Median reached |
+|---|---|---|---|---|---|---|
+| Untar 10,000 files | 292-391 | 5,052-7,408 | 7,398-8,992 | 5,785-6,544 | 3 times the loopback's speed | 0.68: missed |
+| 64 MiB in 4 KiB writes | 82-104 | 799-841 | 1,074-1,287 | 830-1,083 | The same | 0.66: missed |
+| Write 512 MiB | 174-200 | 557-608 | 786-1,043 | 601-891 | 70% of native | 21%: missed |
+| The same, with fsync | 295-348 | 681-834 | 880-1,312 | 608-782 | The same | 33%: missed |
+| Read 512 MiB, cold | 140-586 | 411-588 | 270-513 | | The same | 53%: missed |
+| Read it 4 times, cached | 166-187 | 229-276 | 256-263 | | Within 1.5 times native's time | 1.50: at the line |
+
+Paused, Vouch is about level with a loopback that records and verifies nothing; syncing on the same machine costs the rest.
+A large write is copied twice, and the loopback, which does only that, reaches 31% of native. Cached data never reaches the
+device, but each open does, so reading many small files costs a round trip each.
+
+Two of the changes above are unproven on a quiet machine. A paused untar took 5.4-7.1 s before bodies were made ahead and the
+collector was relaxed, and 5.8-6.5 s after, in separate runs; on the busy one they took a create from 214-397 µs to about 110. Polling was only
+compared on the busy machine, and against our own loop asleep in `poll`. The loopback's readers sleep in `read` and do as well as
+our polling, so that is the next thing to try.
+
 ## The write-back cache: built, not chosen
 
 [mount-writeback.patch](mount-writeback.patch) lets the kernel gather writes. Busy machine, three runs each:
@@ -84,6 +108,9 @@ only queues notices, and one goroutine that holds nothing sends them. Two fears 
 neither came true on this kernel: a notice that races with a lookup waits for it and then takes effect, and a process killed
 inside a notice exits. For kernels where it might not, a starting device aborts the mount of a predecessor that is still
 dying. That path has not been seen to run.
+
+A third race was real: a rename moves the kernel's cached entry away from the name that a waiting notice is for. Notices now
+follow renames.
 
 ## Real programs
 
