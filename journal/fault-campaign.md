@@ -41,6 +41,8 @@ The first run broke a promise about once in 100 faults. By then the layers had p
 | A scrub that passed a rotten file | After a restart an older version was taken for what the body held, so the repair went beside the file | Record in the journal that the body moved on |
 | Uploaded saves quarantined as lost | A power cut between the last two steps of a rebuild | A rebuild that was cut short starts over |
 | `wait` that never returned, three ways | A lost file stayed marked as damaged; a save on top of a lost one waited for a block that no longer existed; a retry was not scheduled | Each fixed |
+| An fsynced save overtaken on a failing disk | Its seal could not be written to the journal, so it waited | A seal stays in memory until the journal can be rewritten |
+| A copy and its original confused in a rebuild | A file went to the first entry that lacked its content | A name's own file has the first claim |
 | A crash at start | An entry with nothing left in it encoded as an empty value, which the index drops | Forget it |
 
 The crash-point test, about 2,000 points with up to four kinds of loss at each, found the first of these and then
@@ -64,7 +66,11 @@ item survives a cut. And it lets a save with no fsync vanish in any crash, as th
 - It owed every fsynced save its own revision. Offline and on top of rot a save has no hash, so a second edit
   joins it. That is a real limit, and the manual states it.
 
+Another reader checked these corrections and found two wider than their reasons. Both were narrowed.
+
 ## Limits
+
+Each new range of 50,000 faults went on finding one to four rare cases, mostly of three faults in a row. More surely remain.
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
 links, hard links, directory renames or files on demand; the core's own random test does some of those. A seed does not fix

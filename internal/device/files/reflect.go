@@ -227,7 +227,8 @@ func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
 	}
 	if want.id != 0 && uint64(info.Size()) == want.content.GetSize() {
 		if manifest, err := c.store.Identify(name); err == nil && entry.SameContent(manifest.Content, want.content) {
-			return c.cfg.Disk.Remove(name)
+			// If a power cut brought it back after an edit, it would look like a stray.
+			return errors.Join(c.cfg.Disk.Remove(name), c.cfg.Disk.SyncDir(path.Dir(name)))
 		}
 	}
 	shown, judged := strings.TrimPrefix(name, filesDir+"/"), verdict.OfFound(verdict.Found{})
