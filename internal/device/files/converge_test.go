@@ -147,6 +147,10 @@ func (c *crowd) continueWriting(m *member, text string) string {
 	f := c.writers[m][i]
 	attr, err := m.GetAttr(f.node)
 	require.NoError(c.t, err)
+	// Its writer knowingly replaces what the handle shows, even if no name shows that any more.
+	if shown, err := f.readAll(); err == nil {
+		delete(c.owed, shown)
+	}
 	f.seek(attr.Size).write(text)
 	switch c.random.IntN(4) {
 	case 0:

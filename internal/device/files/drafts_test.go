@@ -327,3 +327,26 @@ func TestMovedAwayFileIsStillTheLastSaveOffline(t *testing.T) {
 		require.Zero(t, a.Status().Repaired)
 	})
 }
+
+func TestSaveOnAFallbackDoesNotReplaceTheSaveThatWentMissing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "base")
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.write("doc", "first")
+		a.kill()
+		old, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.start()
+		a.connect()
+		time.Sleep(time.Minute)
+		a.stop()
+
+		require.NoError(t, a.disk.Restore(old))
+		a.start()
+		a.replace("doc", "second")
+		a.connect()
+		require.Equal(t, []string{"first", "second"}, contents(requireSame(a)))
+	})
+}

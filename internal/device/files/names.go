@@ -190,7 +190,11 @@ func (c *Core) transfer(from, to *file) {
 			known = to.Saved.GetContent()
 		}
 		copies := from.Copies()
-		to.Earlier = append(append(to.Earlier, to.keepForFallback()...), copies[:len(copies)-1]...)
+		to.Earlier = append(to.Earlier, to.keepForFallback()...)
+		for _, earlier := range copies[:len(copies)-1] {
+			earlier.Parent = to.Agreed.GetParent() // Its own belongs to another file's chain.
+			to.Earlier = append(to.Earlier, earlier)
+		}
 		c.noteSave(to, from.Saved, c.newOpID(), nil, known)
 	}
 	from.Saved, from.Unsent, from.AttributesUnsent = nil, nil, false

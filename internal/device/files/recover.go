@@ -243,7 +243,8 @@ func (c *Core) fallBack(e *file, kept []*entry.Stored) {
 	if e.Unsent != nil {
 		e.Unsent.Blocks = changedBlocks(nil, e.Saved.Content)
 	}
-	if e.Agreed != nil && len(c.queued[e.key]) == 0 && e.Saved.Parent != nil {
+	// The next save follows what is shown, even if the one that is gone still commits.
+	if e.Agreed != nil && e.Saved.Parent != nil {
 		if e.Draft != nil && e.Draft.Parent == nil {
 			e.Draft.Parent = e.Agreed.Parent // It started from the save that is gone from here, but not from the servers.
 		}
