@@ -119,7 +119,7 @@ func (q *inquiry) account(i int) {
 	if q.landed[i] != unmatched {
 		e := &q.entries[q.landed[i]]
 		// Saving the same bytes again is a touch, which may land on newer content.
-		changed := save.Kind.Writes() && (save.Content != save.Base || save.Kind == workload.Copy)
+		changed := save.Kind.Writes() && (save.light() || save.Content != save.Base || save.Kind == workload.Copy)
 		if changed && e.Content != save.Content || save.Told != 0 && (!acknowledged || e.Seq > save.Seq) {
 			q.Lost++
 			q.fail(SavedMeansSaved, "device %d was told %s at %d for its %s of %s, but revision %d differs", save.Device, save.Result, save.Seq, save.Kind, save.Name, e.Seq)
