@@ -11,9 +11,9 @@ import (
 const (
 	quietRate = 1000 // Entries logged in a second, below which nothing waits.
 	busyRate  = 5000
-	busyPause = 6 * time.Millisecond
+	busyPause = 10 * time.Millisecond
 	// fullRound commands are worth a round at once.
-	fullRound = 64
+	fullRound = 128
 )
 
 // pacer holds proposals back between rounds. Only the loop uses it.
