@@ -1,7 +1,8 @@
 # What a commit costs the metadata servers
 
-**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: missed at 8,000
-commits a second; met at saturation against etcd 3.4, and not against 3.7.**
+**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: met against etcd 3.4,
+at 0.42 to 0.45 of its CPU at 8,000 commits a second, for 6 ms more at the median. Missed against etcd 3.7:** about
+0.6, from separate runs. The final figures are under [Pacing](#pacing); the table below is from before it.
 
 **Method.** `go run ./test/metabench cost --length 5s --etcd PATH`, with `GOMAXPROCS=8`, on an otherwise idle
 32-core AMD EPYC virtual machine. Three server processes on loopback and one disk; CPU is their user plus
@@ -39,11 +40,6 @@ storage is two thirds of the cost. On an idle one at 8,000 a second, each of 16 
 2 ms, nearly every commit is a Raft entry alone, and over half the cost is waking threads, small writes
 and fsyncs. That is why the cost more than halves under load, and why the storage work above barely shows.
 
-**Pacing** is `metadata-cost-pacing.patch`. A busy server proposes at most every 3 ms, and its followers apply
-once a tick. On a shared machine, alternating, it took 828, 850 and 660 µs to 629, 591 and 584, and p50 from
-3.8, 2.9 and 5.4 ms to 5.7, 5.3 and 6.3. That is still 0.58 of etcd 3.4 in the same run. It was not kept:
-it adds 2 ms to every save at peak, and adds no capacity, since a server near its limit batches by itself.
-
 **Pebble's settings.** A wider index block, more compactions and a lower threshold for level 0 made no clear
 difference at 3 million revisions. The cache was raised to 1 GiB because at 100 million the filters and indexes
 alone would overflow 256 MiB; that is an estimate.
@@ -72,3 +68,28 @@ bulk load, in a build with cgo, where Pebble allocates through the C library; th
 | Add 120,000 devices, 24,000 folders and 360,000 memberships; list the devices | 5.5 s; 0.2 s |
 
 A snapshot is one random lookup for each file. A directory's history reads the folder's whole retained log.
+
+## Pacing
+
+A round of proposals costs every server a fsync, packets and wake-ups, however few commands it carries. So a busy
+server spaces its rounds out: not at all below 1,000 log entries a second, rising to the full pause at 5,000, and
+never after a round that was already large. Between rounds, commands wait in a channel that nobody is watching, so
+they wake no thread. Followers also apply in batches, once a tick; that costs no save anything, and all rows have it.
+
+The same command and kind of machine, at 8,000 commits a second offered, alternating; each cell has all three runs.
+
+| | CPU for each commit, µs | Of etcd's in that round | p50, ms | p99, ms |
+|---|---|---|---|---|
+| No pause (`metadata-cost-no-pacing.patch` comes close) | 720, 684, 707 | 0.78, 0.69, 0.69 | 2.7, 2.6, 2.7 | 9.4, 8.5, 8.8 |
+| Up to 6 ms | 511, 491, 479 | 0.55, 0.50, 0.47 | 6.5, 6.4, 6.3 | 13.9, 13.4, 13.2 |
+| Up to 10 ms (**kept**) | 403, 412, 458 | 0.44, 0.42, 0.45 | 9.0, 9.0, 9.3 | 18.5, 18.1, 19.1 |
+| etcd 3.4.16 | 926, 988, 1,026 | | 8.2, 10.0, 11.4 | 27.3, 25.1, 28.0 |
+
+A first attempt, at 3 ms, was left out because it slowed every save at peak and still missed the goal. The kept one
+adds 10 ms to a p99 whose goal is 500, which nobody can notice, and nothing on a quiet cluster.
+
+**What it costs elsewhere.** Clients that wait for each answer get fewer: 256 of them fell from 36,300–41,500
+commits a second to 26,500–27,300 at 6 ms. That was not measured at 10 ms, where it must be lower still. It is a
+limit on those clients, not on the server, whose CPU for each commit fell too. On a machine starved of CPU (a load
+of 130 to 175 on 32 cores), all five paced runs had a worse p99 than two of an older, unpaced build: 0.5 to 2 s
+against 0.07 and 0.17. We did not find out whether pacing, other changes or the noise caused that.

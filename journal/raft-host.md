@@ -5,14 +5,15 @@ and one round trip, and a disk that may fill, hang or rot without anyone restart
 
 **Shape.** One goroutine owns every group's Raft state, and never waits for the disk or the network. One writes
 all groups' logs with one fsync. Each group has one that applies. A turn of the loop sends each peer one frame.
-Proposals wait while a write is in flight, as their fsync would have to, so batching needs no timer. A leader does
+Proposals wait while a write is in flight, as their fsync would have to, and a busy host also
+[spaces its rounds out](metadata-cost.md#pacing). A leader does
 not announce each commit: the next entries do, or the next tick, which saves half the messages.
 
 A group's state is a key range in the same Pebble as the logs. So a snapshot is a streamed copy of the range,
 installed by one atomic ingest, and no state machine has snapshot code. An apply needs no fsync, because the log
 can redo it and is truncated only by a later write. Logs are cut back to what every member has, or to 256 MiB.
 
-`go test ./internal/meta/replica -run - -bench .` on a shared 32-core virtual machine at a load of about 14, one run:
+`go test ./internal/meta/replica -run - -bench .` on a shared 32-core virtual machine at a load of about 14, one run, before pacing:
 three hosts in one process, TLS, one disk, 300-byte commands that each read one key and write two.
 
 | Clients | Commits a second | p50 | p99 | CPU for each commit, all three hosts |
