@@ -17,10 +17,18 @@ import (
 	"vouch/internal/wire"
 )
 
-const adminFile = "admin.toml"
+const (
+	adminFile    = "admin.toml"
+	adminVersion = 1
+)
 
 type adminSettings struct {
-	Meta []string `toml:"meta" comment:"Metadata servers to learn the cluster from. One that answers is enough."`
+	Version int      `toml:"version"`
+	Meta    []string `toml:"meta" comment:"Metadata servers to learn the cluster from. One that answers is enough."`
+}
+
+func saveSeeds(dir string, seeds []string) error {
+	return config.Save(filepath.Join(dir, adminFile), adminSettings{adminVersion, seeds})
 }
 
 // Admin is an administrator's access to a running cluster. Calls retry until
@@ -35,9 +43,12 @@ type Admin struct {
 
 // OpenAdmin reads an administrator's directory. It dials when first needed.
 func OpenAdmin(dir string) (*Admin, error) {
-	var settings adminSettings
+	settings := adminSettings{Version: adminVersion}
 	if err := config.Load(filepath.Join(dir, adminFile), &settings); err != nil {
 		return nil, fmt.Errorf("not an administrator's directory: %w", err)
+	}
+	if settings.Version != adminVersion {
+		return nil, fmt.Errorf("%s: version %d is not one that this build reads", adminFile, settings.Version)
 	}
 	credentials, err := identity.LoadCredentials(dir)
 	if err != nil {

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"time"
 
-	"vouch/internal/config"
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/node"
@@ -141,7 +140,7 @@ func writeAdmin(home, name string, authority *identity.Authority, seeds []string
 	if err := authority.Save(home); err != nil {
 		return err
 	}
-	if err := config.Save(filepath.Join(home, adminFile), adminSettings{Meta: seeds}); err != nil {
+	if err := saveSeeds(home, seeds); err != nil {
 		return err
 	}
 	return issue(home, authority, identity.Admin, name)

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"vouch/internal/config"
 	"vouch/internal/identity"
 	"vouch/internal/wire"
 )
@@ -120,5 +119,5 @@ func (a *Admin) changeServers(ctx context.Context, change *wire.Change) error {
 	if err != nil {
 		return err
 	}
-	return config.Save(filepath.Join(a.Dir, adminFile), adminSettings{Meta: Addresses(m, identity.Meta)})
+	return saveSeeds(a.Dir, Addresses(m, identity.Meta))
 }
