@@ -91,3 +91,13 @@ offline and online, with kills, power cuts and snapshots, against the real folde
 equal trees, in the mount and under `files/`; commits must stop; and every content must be present unless someone
 replaced it while looking at it. A second test adds files that stay open and writers that die. After each step the
 core's derived tables are recomputed and compared. The seed fixes the changes but not how goroutines interleave.
+
+Thousands of seeds found three ways to lose content that hundreds had not, all where two names stood for one file:
+
+- A conflict copy could appear while the same save still showed under the original's name. Removing either then
+  removed both. The copy now waits for the original to switch.
+- One device renames `x` to `y` while another copies `x` to `y`. The servers merge the copy into the moved file, so
+  the second device's deletion of `x` followed it there. A move by another device now beats a deletion.
+- **Still open** (one seed in about 4,000): the same merge, followed by an *edit* of `x` instead. The edit follows the
+  moved file, and the old content is left only in history. Refusing to merge into a moved file would close it, but
+  would make conflicts of identical files that were saved slowly by rename, which is far more common.

@@ -108,7 +108,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 
 // replace brings in remote content: at once if it needs no bytes, otherwise by a download.
 func (c *Core) replace(e *file) bool {
-	if e.Place == nil && !c.makeWay(e, e.Remote.Place) {
+	if e.Place == nil && (c.awaitsOriginal(e) || !c.makeWay(e, e.Remote.Place)) {
 		return false
 	}
 	revision := e.Remote
@@ -122,6 +122,19 @@ func (c *Core) replace(e *file) bool {
 	}
 	c.want(e.key, revision.Content)
 	return false
+}
+
+// awaitsOriginal keeps a conflict copy back while the save that became it is still
+// shown under the original's name. Until then both names would stand for one file,
+// and deleting the apparent duplicate would delete the only copy.
+func (c *Core) awaitsOriginal(e *file) bool {
+	original := c.get(key{e.folder, e.Remote.ConflictOf})
+	if !original.exists() || original.Kind != wire.Kind_FILE || !original.Alive() || original.Saved == nil ||
+		!entry.SameContent(original.Saved.Content, e.Remote.Content) || entry.SameContent(original.Saved.Content, original.Remote.Content) {
+		return false
+	}
+	c.block(e, original.id, false)
+	return true
 }
 
 // absent describes content that reads will fetch.
@@ -161,8 +174,7 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 // retireContent runs before sync replaces or removes what an entry shows.
 func (c *Core) retireContent(e *file) {
 	if e.Kind == wire.Kind_FILE && e.Saved != nil {
-		// A restore made on this device is the same person's doing, like any local save.
-		if e.Remote.GetDevice() != c.cfg.Device || !bytes.Equal(e.Remote.GetParent(), e.Agreed.GetParent()) {
+		if !c.restores.Contains(string(e.Remote.GetId())) || !bytes.Equal(e.Remote.GetParent(), e.Agreed.GetParent()) {
 			c.outdateViews(e.key, e.Agreed.GetParent())
 		}
 		c.keepAsDonor(e)

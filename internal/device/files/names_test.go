@@ -37,3 +37,24 @@ func TestFileRenamedOverItsEqualSurvivesThatOnesDeletion(t *testing.T) {
 		require.Equal(t, tree{"y": "same"}, requireSame(a, b))
 	})
 }
+
+func TestReaderOfARolledBackFileIsStaleOnceItsOwnSaveReturns(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "1")
+		time.Sleep(time.Minute)
+		old, err := a.disk.Snapshot(".")
+		require.NoError(t, err)
+		a.write("doc", "2")
+		a.wait()
+		a.stop()
+		require.NoError(t, a.disk.Restore(old))
+		a.start()
+		editor := a.as(newEditor())
+		require.Equal(t, "1", editor.read("doc"))
+		a.connect()
+		a.wait()
+		editor.replace("doc", "1, edited")
+		require.Equal(t, []string{"1, edited", "2"}, contents(requireSame(a)))
+	})
+}

@@ -529,9 +529,11 @@ func TestOwnRestoreMakesNobodyStale(t *testing.T) {
 		editor.write("doc", "2")
 		a.wait()
 		first, last := s.revisions()[0], s.revisions()[1]
-		s.commit("a", &wire.CommitRequest{Ops: []*wire.Op{{
+		restore := []*wire.Op{{
 			Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: last.File, Parent: last.Id, Place: last.Place, Content: first.Content,
-		}}})
+		}}
+		a.ExpectRestore(restore)
+		s.commit("a", &wire.CommitRequest{Ops: restore})
 		a.wait()
 		editor.write("doc", "3")
 		require.Equal(t, tree{"doc": "3"}, requireSame(a))

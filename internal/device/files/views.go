@@ -27,6 +27,7 @@ type views struct {
 	viewClock    uint64 // Counts remote replacements, from one.
 	switches     []contentSwitch
 	promised     map[key]promisedView
+	restores     *simplelru.LRU[string, struct{}] // By op id.
 	departed     *simplelru.LRU[spot, departure]
 	births       *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
@@ -60,7 +61,18 @@ type contentSwitch struct {
 func newViews() views {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
 	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
-	return views{departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
+	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
+	return views{restores: restores, departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
+}
+
+// ExpectRestore hears of ops that this device is about to commit past the core. They
+// are the same person's doing, like any local save, so they make no program stale.
+func (c *Core) ExpectRestore(ops []*wire.Op) {
+	c.locked(func() {
+		for _, op := range ops {
+			c.restores.Add(string(op.Id), struct{}{})
+		}
+	})
 }
 
 // noteRead records that a process opened a file for reading.
