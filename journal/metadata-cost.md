@@ -91,5 +91,6 @@ adds 10 ms to a p99 whose goal is 500, which nobody can notice, and nothing on a
 **What it costs elsewhere.** Clients that wait for each answer get fewer: 256 of them fell from 36,300–41,500
 commits a second to 26,500–27,300 at 6 ms. That was not measured at 10 ms, where it must be lower still. It is a
 limit on those clients, not on the server, whose CPU for each commit fell too. On a machine starved of CPU (a load
-of 130 to 175 on 32 cores), all five paced runs had a worse p99 than two of an older, unpaced build: 0.5 to 2 s
-against 0.07 and 0.17. We did not find out whether pacing, other changes or the noise caused that.
+of over 100 on 32 cores), both builds fell behind at times. In three alternating runs the p99 was 0.4, 1.3 and 1.9 s
+without the pause and 1.5, 1.2 and 1.0 s with it; but the p50 was 14, 14 and 42 ms against 1,170, 19 and 510, and earlier
+runs leant the same way. We did not find out whether that is pacing or noise.
