@@ -74,6 +74,13 @@ We got this wrong for `syncfs`, and a review caught it. The kernel reports a dro
 asks first. We had three callers, and only the one that got the error wrote anything again, so a queued save could be
 called durable and be gone after a power cut. The store now counts failures, and every sync compares the count.
 
+## A full disk
+
+Space is freed only after the index durably says that nothing needs it, and the index needs space to say so. A test
+on real ext4 and xfs, filled to the last block, stayed full however much was deleted. A reserve file would cost every
+device twice its index. Instead, when the disk is full, what was deleted is freed first: the worst that a power cut
+can then do is bring back a name whose bytes must be fetched.
+
 ## Large writes
 
 Measured on a quiet 32-core virtual machine, three runs each, with `go run ./test/mountbench -paused` and

@@ -6,12 +6,15 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
 )
 
 const (
@@ -208,5 +211,30 @@ func TestAFullDiskPublishesNothingAndRecovers(t *testing.T) {
 		r.sick.Run("quarantine", "drop", items[0].ID).OK()
 		r.sick.Write("report", "there is room again")
 		r.requireEverywhere("report", []byte("there is room again"))
+	})
+}
+
+func TestDeletingFilesFreesADiskThatIsFullToTheLastBlock(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T, r *rig) {
+		r.share("large", 4*largeSize)
+		filler, err := os.Create(filepath.Join(r.mountedAt, "filler"))
+		require.NoError(t, err)
+		defer filler.Close()
+		for _, size := range []int{1 << 20, sectorSize} {
+			for chunk := make([]byte, size); err == nil; {
+				_, err = filler.Write(chunk)
+			}
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			err = nil
+		}
+		// The client's own logs use up what is left of their last blocks.
+		for i := range 200 {
+			_ = os.WriteFile(r.sick.Path(fmt.Sprint("small", i%2)), nil, 0o644)
+			_ = os.Chmod(r.sick.Path("large"), os.FileMode(0o600+i%2*0o40))
+		}
+		require.NoError(t, os.Remove(r.sick.Path("large")))
+		want := randomBytes(largeSize)
+		require.Eventually(t, func() bool { return os.WriteFile(r.sick.Path("new"), want, 0o644) == nil }, testbed.Patience, time.Second)
+		r.requireEverywhere("new", want)
 	})
 }

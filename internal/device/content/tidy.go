@@ -43,6 +43,23 @@ func (s *Store) Tidy() error {
 	return nil
 }
 
+// FreeNow deletes the removed bodies that nothing needs, without first making that
+// durable. It is for a disk too full for Tidy. If a power cut then brings back a
+// version or an index entry for one of them, its bytes have to be fetched again.
+func (s *Store) FreeNow() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for b := range s.swept {
+		needed := !b.doomed.Load()
+		for v := range b.versions {
+			needed = needed || v.needed()
+		}
+		if !needed {
+			_ = s.removeFile(Path(b.id)) // Tidy tries again.
+		}
+	}
+}
+
 // Rewrite writes the journal afresh from memory, which cures any rot in it.
 func (s *Store) Rewrite() error { return s.journal.Rewrite() }
 

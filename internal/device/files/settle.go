@@ -177,7 +177,9 @@ func (c *Core) settle(tidying bool) error {
 		garbage = nil
 	}
 	if tidying {
-		err = errors.Join(err, c.tidy(garbage))
+		if err = errors.Join(err, c.tidy(garbage)); errors.Is(err, syscall.ENOSPC) {
+			c.freeInHaste(garbage)
+		}
 	}
 	c.locked(func() {
 		if err != nil || tidying {
@@ -270,6 +272,21 @@ func (c *Core) editHolders(t *tracked, edit func(*entry.Stored)) {
 	}
 }
 
+// freeInHaste makes room on a disk too full to record that files were deleted,
+// which would otherwise stay full for good.
+func (c *Core) freeInHaste(garbage []uint64) {
+	c.locked(func() {
+		for t := range c.spent {
+			if !t.retired && t.ops == 0 && len(t.holders) == 0 {
+				t.retired = true
+				t.version.Retire()
+			}
+		}
+	})
+	c.removeGarbage(garbage)
+	c.store.FreeNow()
+}
+
 func (c *Core) tidy(garbage []uint64) error {
 	var spent []*tracked
 	c.locked(func() {
@@ -280,12 +297,6 @@ func (c *Core) tidy(garbage []uint64) error {
 	err := errors.Join(c.index.Sync(), c.index.Check())
 	if err == nil && len(c.mirrored) > 0 {
 		err = c.store.SyncAll()
-	}
-	// Deleting files must free a disk that is too full to record it. After a crash
-	// the index might name those bodies again, and they would be fetched.
-	if errors.Is(err, syscall.ENOSPC) {
-		c.removeGarbage(garbage)
-		_ = c.store.Tidy()
 	}
 	if err != nil {
 		return err
