@@ -202,7 +202,8 @@ func (c *Core) makeWay(e *file, place *wire.Place) bool {
 		return false
 	}
 	if leaver := c.leaver(e.folder, place); leaver != nil {
-		c.publish(leaver, true) // The name is not its own to come back to any more.
+		c.block(e, leaver.id, false) // A save may be about to put it back.
+		return false
 	}
 	occupant := c.at(e.folder, place)
 	if occupant == nil {

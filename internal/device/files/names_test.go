@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -56,5 +57,25 @@ func TestReaderOfARolledBackFileIsStaleOnceItsOwnSaveReturns(t *testing.T) {
 		a.wait()
 		editor.replace("doc", "1, edited")
 		require.Equal(t, []string{"1, edited", "2"}, contents(requireSame(a)))
+	})
+}
+
+func TestOpenByANameThatTheFileHasJustLostMakesTheReaderStale(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.write("doc", "mine")
+		b.write("doc", "theirs")
+		b.wait()
+		attr, err := a.Resolve("shared/doc")
+		require.NoError(t, err)
+		a.connect()
+		a.wait()
+		editor := a.as(newEditor())
+		handle, err := a.OpenFile(editor.process, attr.Node, os.O_RDONLY)
+		require.NoError(t, err)
+		a.Release(handle)
+		editor.write("doc", "mine, edited")
+		require.Equal(t, []string{"mine, edited", "theirs"}, contents(requireSame(a, b)))
 	})
 }

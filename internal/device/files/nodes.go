@@ -25,7 +25,8 @@ type node struct {
 
 	version *content.Version // Its saved bytes, open for as long as it has handles.
 	work    *work
-	orphan  *orphan // Set once it has no name.
+	left    *wire.Place // The name that sync moved it from, until the kernel looks up its new one.
+	orphan  *orphan     // Set once it has no name.
 
 	database bool // It was seen to start with SQLite's header.
 
@@ -224,7 +225,7 @@ func (c *Core) lookedUp(e *file) Attr { return c.countLookup(c.nodeOf(e)) }
 
 func (c *Core) countLookup(n *node) Attr {
 	n.lookups++
-	n.lookedUp = time.Now()
+	n.lookedUp, n.left = time.Now(), nil
 	return c.attrOf(n)
 }
 

@@ -118,6 +118,9 @@ func (c *Core) watchJournal(e *file) {
 // setJournalsAside keeps a database's journals with it: on the last save they would do harm.
 func (c *Core) setJournalsAside(database *file, reason string) {
 	for _, journal := range c.journalsOf(database) {
+		if journal.Link != 0 && journal.Link == database.Link {
+			continue // Only another name for the database.
+		}
 		aside := &entry.Aside{Path: c.path(journal), Reason: reason}
 		if n := c.byEntry[journal.key]; n != nil && n.work != nil && !n.work.ending {
 			c.quarantineDraft(c.endWork(n), aside)

@@ -95,6 +95,25 @@ func (c *Core) noteRead(p Process, n *node) {
 		}
 		c.noteView(p, k)
 	}
+	if e := c.entryOf(n); n.left != nil && e != nil && e.Agreed != nil && c.viewers[p] != nil {
+		c.noteLateReader(c.viewers[p], e, n.left)
+	}
+}
+
+// noteLateReader deals with an open that reached a file by the name that it had just left.
+func (c *Core) noteLateReader(v *viewer, e *file, name *wire.Place) {
+	if successor := c.at(e.folder, name); successor != nil {
+		if successor != e && successor.Kind == wire.Kind_FILE {
+			c.setView(v, successor.key, e.Agreed.Parent)
+		}
+		return
+	}
+	gone, ok := c.departed.Peek(spotOf(e.folder, name))
+	if !ok || gone.entry != e.id {
+		gone = departure{e.id, map[*viewer][]byte{}}
+		c.departed.Add(spotOf(e.folder, name), gone)
+	}
+	gone.parents[v] = e.Agreed.Parent
 }
 
 // midSave reports whether a stale process opens a file as part of saving it. An
@@ -146,6 +165,9 @@ func (c *Core) outdateViews(k key, from []byte) {
 // noteDeparture runs before sync takes a file from its name. Those who have it in
 // an editor will still save under that name, which another file may have by then.
 func (c *Core) noteDeparture(e *file) {
+	if n := c.byEntry[e.key]; n != nil && len(n.names) == 1 {
+		n.left = e.Place
+	}
 	parents := map[*viewer][]byte{}
 	for _, v := range c.viewers {
 		if parent, ok := v.files[e.key]; ok && parent != nil {
