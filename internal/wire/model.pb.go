@@ -89,7 +89,7 @@ const (
 	Op_MOVE Op_Verb = 2
 	// New attributes. Never a conflict.
 	Op_SET_ATTRIBUTES Op_Verb = 3
-	// Dropped if content was written since the parent, or children remain.
+	// Dropped if a file was written or moved since the parent, or children remain.
 	Op_DELETE Op_Verb = 4
 )
 

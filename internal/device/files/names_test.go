@@ -79,3 +79,24 @@ func TestOpenByANameThatTheFileHasJustLostMakesTheReaderStale(t *testing.T) {
 		require.Equal(t, []string{"mine, edited", "theirs"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestMoveBeatsDelete(t *testing.T) {
+	for name, change := range map[string]func(m *member){
+		"delete":          func(m *member) { m.remove("x") },
+		"copy and delete": func(m *member) { m.write("y", "work"); m.remove("x") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write("x", "work")
+				settle(a, b)
+				b.disconnect()
+				change(b)
+				a.rename("x", "y")
+				a.wait()
+				b.connect()
+				require.Equal(t, tree{"y": "work"}, requireSame(a, b))
+			})
+		})
+	}
+}

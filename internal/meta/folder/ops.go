@@ -233,6 +233,9 @@ func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
 		return w.unchanged(s, wire.Outcome_DROPPED, "the directory is not empty")
 	case !isDirectory(s.head) && s.stale():
 		return w.unchanged(s, wire.Outcome_DROPPED, "the file was edited")
+	case !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place):
+		// Whoever moved it meant to keep it, and it may now stand for a copy of itself that was merged.
+		return w.unchanged(s, wire.Outcome_DROPPED, "the file was moved")
 	}
 	next := successor(s.head)
 	next.Id, next.Deleted, next.Content = op.Id, true, nil
