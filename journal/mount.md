@@ -77,7 +77,8 @@ write, so it is used from protocol 7.46.
 
 Paused, Vouch is about level with a loopback that records and verifies nothing; syncing on the same machine costs the rest.
 A large write is copied twice, and the loopback, which does only that, reaches 31% of native. Cached data never reaches the
-device, but each open does, so reading many small files costs a round trip each.
+device, but each open does, so reading many small files costs a round trip each. On the busy machine (three runs) reading
+10,000 cached files took 497-961 ms against native's 119-190, a miss, and ten `git status` took 198-231 ms against 194-555.
 
 Two of the changes above are unproven on a quiet machine. A paused untar took 5.4-7.1 s before bodies were made ahead and the
 collector was relaxed, and 5.8-6.5 s after, in separate runs; on the busy one they took a create from 214-397 µs to about 110. Polling was only
