@@ -70,7 +70,9 @@ Another reader checked these corrections and found two wider than their reasons.
 
 ## Limits
 
-Each new range of 50,000 faults went on finding one to four rare cases, mostly of three faults in a row. More surely remain.
+Each new range of 50,000 faults went on finding one to four rare cases, mostly of three faults in a row. The last two ranges, from seeds 300,000 and 400,000, found
+nothing and one needless download: seed 401,967, where a missing disk, a rotten index and a power cut in the rebuild
+follow each other. That one is not fixed, and more surely remain.
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
 links, hard links, directory renames or files on demand; the core's own random test does some of those. A seed does not fix

@@ -239,6 +239,7 @@ func (r *rebuilder) copyFile(from, to string) error {
 func (r *rebuilder) disbelieve(found *finding) {
 	e := r.localAt(found.path)
 	if r.needsDownload(e) && e.Saved.GetBody() != 0 && e.Saved.Body != uint64(found.Body) && r.isLinkTo(found, e.Saved.Body) {
+		r.outdateViews(e.key, e.Agreed.GetParent())
 		r.withdraw(e)
 	}
 }

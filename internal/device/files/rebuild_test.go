@@ -202,3 +202,27 @@ func TestAPowerCutDoesNotBringBackAMoveThatBecameASave(t *testing.T) {
 		require.Equal(t, tree{"notes": "second", "notes.old": "first"}, a.tree())
 	})
 }
+
+func TestAnEditorThatOpenedWhatAStaleIndexShowedOverwritesNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.write("notes", "second")
+		a.wait()
+		a.stop()
+		require.NoError(t, a.disk.Restore(backup))
+
+		a.start()
+		editor := newEditor()
+		a.as(editor).open("notes", os.O_RDONLY).close()
+		a.connect()
+		a.wait()
+		a.as(editor).replace("notes", "from the first")
+		a.wait()
+		require.Equal(t, []string{"from the first", "second"}, contents(a.tree()))
+	})
+}
