@@ -27,12 +27,13 @@ const (
 
 // tracked is a version that the content store's journal still holds.
 type tracked struct {
-	version *content.Version
-	holders []key // The entries that name it.
-	ops     int
-	overlay bool // It came without a body of its own.
-	applied bool
-	retired bool
+	version  *content.Version
+	holders  []key // The entries that name it.
+	ops      int
+	overlay  bool // It came without a body of its own.
+	borrowed bool // Its base is not its entry's to change.
+	applied  bool
+	retired  bool
 }
 
 // settler makes changes durable, in an order that a power cut cannot harm:
@@ -243,7 +244,7 @@ func (c *Core) applyVersions() error {
 // sharesBody reports whether applying a version in place could change bytes that
 // another entry, or a queued op, still stands on.
 func (c *Core) sharesBody(t *tracked) bool {
-	return len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
+	return t.borrowed || len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
 		return decodeCount(c.index.Get(sharedTable.key(body))) > uint64(len(t.holders))
 	})
 }
