@@ -66,7 +66,7 @@ func (c *checker) checkReads() {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
-		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && c.withinAssumptions(from, e.End) {
+		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && !c.rebuilding(e.Node, from) && c.withinAssumptions(from, e.End) {
 			floor := newest(from)
 			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
 		}
@@ -76,6 +76,12 @@ func (c *checker) checkReads() {
 			c.checkError(e, e.Save.Path)
 		}
 	}
+}
+
+// rebuilding reports whether node had lost its index or disk by t, and no wait
+// had returned since. Until it has hashed its files, it fetches nothing.
+func (f *facts) rebuilding(node string, t time.Time) bool {
+	return f.struck(node, slices.Concat(lostIndex, newDisk), f.lastWait(node, t), t)
 }
 
 // abandoned reports whether a writer on node left a draft of name between from and to.
