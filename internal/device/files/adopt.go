@@ -47,6 +47,7 @@ type rebuilder struct {
 	lacking    map[contentKey][]uint64 // The entries that would have to download each content.
 	safe       map[contentKey]bool     // Content that needs no keeping, because it is somewhere else.
 	recalled   map[contentKey][]*wire.Revision
+	standing   map[string]uint64 // The positions of the revisions that entries show, once recalled.
 	strangers  []*finding
 	needRepair map[uint64]bool
 	inodes     sync.Map // Those that have a body already.
@@ -56,6 +57,7 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
 		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey][]*wire.Revision{},
+		standing: map[string]uint64{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
@@ -67,6 +69,7 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 			k := keyOf(e.Remote.Content)
 			if r.safe[k] = true; c.needsDownload(e) {
 				r.lacking[k] = append(r.lacking[k], e.id)
+				r.standing[string(e.Agreed.GetParent())] = 0
 			}
 		}
 	})
@@ -319,6 +322,10 @@ func (r *rebuilder) settleStrangers() error {
 func (r *rebuilder) adoptAsEarlier(found *finding) bool {
 	for _, revision := range slices.Backward(r.recalled[keyOf(found.Content)]) {
 		if e := r.get(key{r.folder, revision.File}); r.needsDownload(e) && e.Kind == wire.Kind_FILE && revision.Seq < e.Remote.Seq {
+			// files/ may lag behind the store, and a file must never go back a revision.
+			if e.Saved != nil && r.standing[string(e.Agreed.GetParent())] > revision.Seq && !r.isLinkTo(found, e.Saved.Body) {
+				return true
+			}
 			return r.show(e, revision, found, storedAs(found.Manifest))
 		}
 	}

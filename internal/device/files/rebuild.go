@@ -264,6 +264,9 @@ func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
 			if _, ok := sought[k]; ok && revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
 				r.safe[k], r.recalled[k] = true, append(r.recalled[k], revision)
 			}
+			if _, shown := r.standing[string(revision.Id)]; shown {
+				r.standing[string(revision.Id)] = revision.Seq
+			}
 			request.AfterSeq = revision.Seq
 		}
 		if !reply.More || len(reply.Revisions) == 0 {
