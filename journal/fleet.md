@@ -33,7 +33,7 @@ The lower priority was a change to the rig, and did not stop the load generator 
 
 ## Open
 
-- **Scale-out.** Offering 2.5 times capacity to gateways confined to one core was a poor way to find capacity. At 1× the gateway committed about 1,400 a second while saves kept coming, and more once they stopped, which suggests that refusals cost it real work. At 2× and 4× nothing finished in time and no profile was kept. Next: raise the rate in steps from below.
+- **Scale-out.** Offering 2.5 times capacity to gateways confined to one core was a poor way to find capacity. At 1× the gateway committed about 1,400 a second while saves kept coming, and more once they stopped, which suggests that refusals cost it real work. At 2× and 4× nothing finished in time and no profile was kept. Six metadata servers are not the cause by themselves: on one machine, with two threads for each process, the 2× layout carried the 1× load and passed. Next: raise the rate in steps from below.
 - **The large file** fills each machine's tunnel, and small saves queue behind it. Whether the queue is in the gateway or the network was not separated.
 - Full peak needs about four times these machines, or a cheaper network.
 
