@@ -114,7 +114,7 @@ func (c *checker) checkBytes(e *event) bool {
 
 // checkError allows errors from a crashed client, EIO from a file that has
 // rotted while it could not be repaired, and ENOENT from a name that another
-// device took away.
+// device took away or that a rebuilt index has not placed yet.
 func (c *checker) checkError(e *event, name string) {
 	if c.struck(e.Node, crashes, e.Start, e.End) {
 		return
@@ -123,7 +123,7 @@ func (c *checker) checkError(e *event, name string) {
 		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
 		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
 			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
-	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || c.rebuilding(e.Node, e.Start))
 	c.demand(Available, e.succeeded() || unrepaired || gone, "%v", e)
 }
 
