@@ -33,6 +33,7 @@ import (
 // Core is the file system.
 type Core struct {
 	cfg        Config
+	opened     time.Time
 	random     io.Reader
 	index      *index.Index
 	store      *content.Store
@@ -84,6 +85,7 @@ func Open(cfg Config) (*Core, error) {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
 	c.recover(condition, recovered)
+	c.opened = time.Now()
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)
 	c.background.Go(c.scrubLoop)

@@ -1,7 +1,9 @@
 package files
 
 import (
+	"errors"
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
@@ -11,6 +13,22 @@ import (
 
 // Lookup finds a name in a directory.
 func (c *Core) Lookup(directory Node, name string) (Attr, error) {
+	attr, err := c.lookup(directory, name)
+	if errors.Is(err, syscall.ENOENT) && c.awaitNames(func() *folder { return c.folderOf(directory) }) {
+		return c.lookup(directory, name)
+	}
+	return attr, err
+}
+
+// folderOf returns nil for the root.
+func (c *Core) folderOf(number Node) *folder {
+	if n := c.byNumber[number]; n != nil {
+		return n.folder
+	}
+	return nil
+}
+
+func (c *Core) lookup(directory Node, name string) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	if directory == Root {
@@ -31,6 +49,15 @@ func (c *Core) Resolve(path string) (Attr, error) {
 	if path == "" {
 		return c.GetAttr(Root)
 	}
+	attr, err := c.resolve(path)
+	top, _, _ := strings.Cut(path, "/")
+	if errors.Is(err, syscall.ENOENT) && c.awaitNames(func() *folder { return c.folderNamed(top) }) {
+		return c.resolve(path)
+	}
+	return attr, err
+}
+
+func (c *Core) resolve(path string) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	e, err := c.find(path)
@@ -54,10 +81,16 @@ func (c *Core) child(directory Node, name string) (*file, error) {
 	return nil, syscall.ENOENT
 }
 
+// firstCookie leaves the lower ones for "." and "..".
+const firstCookie = 3
+
 // ReadDir offers the names after a cookie (zero at first) until add returns
 // false. With lookup set, each accepted entry counts one lookup; without, its
 // Attr.Node is zero. add runs with the core locked. There is no "." or "..".
 func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error {
+	if after < firstCookie {
+		c.awaitNames(func() *folder { return c.folderOf(directory) })
+	}
 	c.mu.Lock()
 	defer c.unlock()
 	offer := func(e *file, name string, cookie uint64) bool {
@@ -79,7 +112,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	}
 	if directory == Root {
 		for i, f := range c.all {
-			if cookie := uint64(i + 3); cookie > after && !offer(c.get(f.root()), f.Name, cookie) {
+			if cookie := uint64(i + firstCookie); cookie > after && !offer(c.get(f.root()), f.Name, cookie) {
 				break
 			}
 		}

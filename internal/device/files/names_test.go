@@ -100,3 +100,25 @@ func TestMoveBeatsDelete(t *testing.T) {
 		})
 	}
 }
+
+func TestNamesDoNotGoMissingDuringARebuild(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.mkdir("d")
+		a.write("d/doc", "1")
+		a.wait()
+		for _, look := range []func(){
+			func() { require.Equal(t, "1", a.read("d/doc")) },
+			func() { require.Len(t, a.list("d"), 1) },
+		} {
+			a.stop()
+			require.NoError(t, a.disk.Destroy("index"))
+			a.start()
+			connected := make(chan struct{})
+			time.AfterFunc(100*time.Millisecond, func() { a.connect(); close(connected) })
+			look()
+			<-connected
+			a.wait()
+		}
+	})
+}

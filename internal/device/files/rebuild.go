@@ -54,6 +54,22 @@ func (c *Core) nextToRebuild() *folder {
 	return c.findFolder(func(f *folder) bool { return f.Rebuilding && f.Member })
 }
 
+// awaitNames waits for a while if a lost index may be hiding names that exist, and
+// reports whether it did. which runs locked, and returns nil for the list of folders.
+func (c *Core) awaitNames(which func() *folder) (waited bool) {
+	for start := time.Now(); time.Since(start) < rebuildPatience; waited = true {
+		c.mu.Lock()
+		f := which()
+		hidden := f != nil && f.Rebuilding && (f.Member || !c.welcomed) || f == nil && !c.welcomed && c.inDoubt()
+		c.mu.Unlock()
+		// Offline there is nothing to wait for, but a client that has just started has yet to connect.
+		if !hidden || !c.connected.Load() && time.Since(c.opened) > retryDelay || !c.pause(settleTick) {
+			break
+		}
+	}
+	return waited
+}
+
 // awaitRebuild keeps an application's read waiting for a while, rather than failing it.
 func (c *Core) awaitRebuild(ctx context.Context, id uint64) (rebuilt bool) {
 	if ctx.Value(noFetchKey{}) != nil {
