@@ -76,12 +76,12 @@ func (a *agent) log(ctx context.Context, name string) ([]record.Revision, error)
 	return c.Log, err
 }
 
-func (a *agent) cat(ctx context.Context, revision string) error {
+func (a *agent) cat(ctx context.Context, where, revision string) error {
 	c := &record.Command{Name: "cat", Revision: revision}
 	return a.command(ctx, c, func(out []byte) error {
 		c.Shape = content.Describe(out)
 		return nil
-	}, "cat", record.Folder, "--revision", revision)
+	}, "cat", where, "--revision", revision)
 }
 
 func (a *agent) discard(ctx context.Context, name string) error {

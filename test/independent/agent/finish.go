@@ -48,18 +48,21 @@ func (d *device) finish(ctx context.Context) error {
 		return err
 	}
 	var fetchers sync.WaitGroup
-	share := make(chan string)
-	for range 4 {
+	share := make(chan record.Revision)
+	for range 8 {
 		fetchers.Go(func() {
 			for revision := range share {
-				// The checker reports a revision that could not be fetched.
-				_ = d.cat(ctx, revision)
+				// Its name may have passed to another file, and searching the whole
+				// folder is slow. The checker reports one that cannot be fetched.
+				if d.cat(ctx, revision.Path, revision.Revision) != nil {
+					_ = d.cat(ctx, record.Folder, revision.Revision)
+				}
 			}
 		})
 	}
 	for i, revision := range e.Final.Log {
 		if i%len(d.layout.Devices) == d.number() && !revision.Deleted && !record.IsDirectory(revision.Path) {
-			share <- revision.Revision
+			share <- revision
 		}
 	}
 	close(share)

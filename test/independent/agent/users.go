@@ -48,7 +48,7 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 	every(3*time.Second, func(*rand.Rand) { _, _ = d.status(ctx) })
 	every(time.Second, func(dice *rand.Rand) {
 		if log, err := d.log(ctx, d.anyName(dice)); err == nil && len(log) > 0 {
-			_ = d.cat(ctx, pick(dice, log[len(log)-1], pick(dice, log...)).Revision)
+			_ = d.cat(ctx, record.Folder, pick(dice, log[len(log)-1], pick(dice, log...)).Revision)
 		}
 	})
 	if d.number() == 0 {

@@ -66,9 +66,16 @@ func (c *checker) checkReads() {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
-		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && !c.rebuilding(e.Node, from) && c.withinAssumptions(from, e.End) {
+		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && c.withinAssumptions(from, e.End) {
 			floor := newest(from)
-			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
+			if c.rebuilding(e.Node, from) {
+				c.count(SlowRebuild, found(floor) >= 0, e)
+			} else {
+				c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
+			}
+		}
+		if c.rebuilding(e.Node, e.Start) && !c.struck(e.Node, newDisk, c.lastWait(e.Node, e.Start), e.End) {
+			c.count(Unplaced, e.Read.Shape != content.Absent || found(newest(e.Start.Add(-promised))) >= 0, e)
 		}
 	}
 	for _, e := range c.saves {
@@ -114,7 +121,7 @@ func (c *checker) checkBytes(e *event) bool {
 
 // checkError allows errors from a crashed client, EIO from a file that has
 // rotted while it could not be repaired, and ENOENT from a name that another
-// device took away or that a rebuilt index has not placed yet.
+// device took away.
 func (c *checker) checkError(e *event, name string) {
 	if c.struck(e.Node, crashes, e.Start, e.End) {
 		return
@@ -123,7 +130,12 @@ func (c *checker) checkError(e *event, name string) {
 		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
 		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
 			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
-	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || c.rebuilding(e.Node, e.Start))
+	missing := strings.Contains(e.Err, "no such file")
+	gone := missing && (record.IsLeaf(name) || c.deletedUnder(e))
+	if e.Save != nil && c.rebuilding(e.Node, e.Start) {
+		c.count(RebuildError, !missing || gone, e)
+		gone = missing
+	}
 	c.demand(Available, e.succeeded() || unrepaired || gone, "%v", e)
 }
 
