@@ -68,6 +68,10 @@ Each of these was found by a test with real programs, a fleet or random changes,
 Reasoning about the last of these turned up one more: if a colleague deletes or renames a file and a new one takes
 the name, the editor had no view of the new one. Views now pass to whatever takes the name.
 
+LibreOffice opens the name again within 20 ms of saving, to reload its storage. If the colleague's revision had come
+back by then, it took that for its own document and the next save failed (5 runs of 31). A stale save now keeps the
+name for two seconds (0 of 32). A save that loses an ordinary race gets no such time, so the same can still happen there.
+
 Answering every open of a replaced node with ESTALE, so that the kernel looks the name up again, was also wrong.
 The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
 now stays openable for a second.

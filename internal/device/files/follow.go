@@ -115,7 +115,7 @@ func (c *Core) replace(e *file) bool {
 	switch {
 	case e.Kind != wire.Kind_FILE:
 		return c.install(e, revision, &entry.Stored{Content: revision.Content})
-	case e.folder.Rebuilding:
+	case e.folder.Rebuilding, c.finishing[e.key] > 0:
 		return false
 	case c.onDemand(e):
 		return c.install(e, revision, c.absent(nil, revision.Content))

@@ -122,3 +122,18 @@ func TestNamesDoNotGoMissingDuringARebuild(t *testing.T) {
 		}
 	})
 }
+
+func TestStaleSaveKeepsTheNameWhileItsProgramReopensIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		settle(a, b)
+		b.write("doc", "6")
+		settle(b, a)
+		editor.replace("doc", "mine")
+		time.Sleep(time.Second)
+		require.Equal(t, tree{"doc": "mine"}, editor.tree())
+		require.Equal(t, "6", requireSame(a, b)["doc"])
+	})
+}

@@ -124,6 +124,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		request.Id, request.Attributes, request.Content = e.Unsent.Op, e.Saved.Attributes, e.Saved.Content
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
+			c.letSaveFinish(e.key)
 		}
 		if e.Kind == wire.Kind_FILE {
 			queued.Blocks = e.Unsent.Blocks

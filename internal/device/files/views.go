@@ -27,6 +27,7 @@ type views struct {
 	viewClock    uint64 // Counts remote replacements, from one.
 	switches     []contentSwitch
 	promised     map[key]promisedView
+	finishing    map[key]int                      // Stale saves whose programs may still be at work on the name.
 	restores     *simplelru.LRU[string, struct{}] // By op id.
 	departed     *simplelru.LRU[spot, departure]
 	births       *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
@@ -62,7 +63,7 @@ func newViews() views {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
 	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
 	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
-	return views{restores: restores, departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
+	return views{finishing: map[key]int{}, restores: restores, departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
 }
 
 // ExpectRestore hears of ops that this device is about to commit past the core. They
@@ -72,6 +73,24 @@ func (c *Core) ExpectRestore(ops []*wire.Op) {
 		for _, op := range ops {
 			c.restores.Add(string(op.Id), struct{}{})
 		}
+	})
+}
+
+// finishTime is how long a stale save keeps the name before the revision that it lost to comes back.
+const finishTime = 2 * time.Second
+
+// letSaveFinish keeps a name as it is for a moment. An office program opens what it
+// has just saved again, and cannot save any more if it finds another document there.
+func (c *Core) letSaveFinish(k key) {
+	c.finishing[k]++
+	c.spawn(func() {
+		c.pause(finishTime)
+		c.locked(func() {
+			if c.finishing[k]--; c.finishing[k] == 0 {
+				delete(c.finishing, k)
+			}
+			c.revisit(c.get(k))
+		})
 	})
 }
 
