@@ -102,6 +102,8 @@ Thousands of seeds found three ways to lose content that hundreds had not, all w
   removed both. The copy now waits for the original to switch.
 - One device renames `x` to `y` while another copies `x` to `y`. The servers merge the copy into the moved file, so
   the second device's deletion of `x` followed it there. A move by another device now beats a deletion.
-- **Still open** (one seed in about 4,000): the same merge, followed by an *edit* of `x` instead. The edit follows the
-  moved file, and the old content is left only in history. Refusing to merge into a moved file would close it, but
-  would make conflicts of identical files that were saved slowly by rename, which is far more common.
+- One seed in about 4,000: the same merge, followed by an *edit* of `x` instead. The edit followed the moved file, and
+  the old content was left only in history. Refusing to merge into a moved file would have made conflicts of identical
+  files that were saved slowly by rename, which is far more common. Instead the shard remembers who last merged a copy
+  into the file, and that device's edit from before the move becomes a conflict copy. A first attempt went by the place
+  that the op named, and missed a draft that had already followed the move. Only the last such device is remembered.

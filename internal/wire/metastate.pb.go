@@ -431,8 +431,9 @@ type TreeNode struct {
 	Directory     uint64                 `protobuf:"fixed64,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	IsDirectory   bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Height        uint32                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`                   // No descendant is further down than this. It never shrinks.
-	AliasOf       uint64                 `protobuf:"fixed64,6,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"` // If set, nothing else is.
+	Height        uint32                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`                    // No descendant is further down than this. It never shrinks.
+	AliasOf       uint64                 `protobuf:"fixed64,6,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`  // If set, nothing else is.
+	MergedBy      string                 `protobuf:"bytes,7,opt,name=merged_by,json=mergedBy,proto3" json:"merged_by,omitempty"` // The last device whose equal file was merged into this one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +508,13 @@ func (x *TreeNode) GetAliasOf() uint64 {
 		return x.AliasOf
 	}
 	return 0
+}
+
+func (x *TreeNode) GetMergedBy() string {
+	if x != nil {
+		return x.MergedBy
+	}
+	return ""
 }
 
 // Memo remembers an op or a revision by its id.
@@ -797,14 +805,15 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x1c\n" +
-	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xaa\x01\n" +
+	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xc7\x01\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\x12!\n" +
 	"\fis_directory\x18\x03 \x01(\bR\visDirectory\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\rR\x06height\x12\x19\n" +
-	"\balias_of\x18\x06 \x01(\x06R\aaliasOf\"\xa5\x01\n" +
+	"\balias_of\x18\x06 \x01(\x06R\aaliasOf\x12\x1b\n" +
+	"\tmerged_by\x18\a \x01(\tR\bmergedBy\"\xa5\x01\n" +
 	"\x04Memo\x12-\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x15.vouch.Outcome.ResultR\x06result\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x10\n" +

@@ -153,6 +153,7 @@ func (m *TreeNode) CloneVT() *TreeNode {
 	r.Deleted = m.Deleted
 	r.Height = m.Height
 	r.AliasOf = m.AliasOf
+	r.MergedBy = m.MergedBy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -434,6 +435,9 @@ func (this *TreeNode) EqualVT(that *TreeNode) bool {
 		return false
 	}
 	if this.AliasOf != that.AliasOf {
+		return false
+	}
+	if this.MergedBy != that.MergedBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -926,6 +930,13 @@ func (m *TreeNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MergedBy) > 0 {
+		i -= len(m.MergedBy)
+		copy(dAtA[i:], m.MergedBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MergedBy)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.AliasOf != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AliasOf))
@@ -1357,6 +1368,10 @@ func (m *TreeNode) SizeVT() (n int) {
 	}
 	if m.AliasOf != 0 {
 		n += 9
+	}
+	l = len(m.MergedBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2465,6 +2480,38 @@ func (m *TreeNode) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AliasOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MergedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4118,6 +4165,42 @@ func (m *TreeNode) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AliasOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MergedBy = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,3 +137,18 @@ func TestStaleSaveKeepsTheNameWhileItsProgramReopensIt(t *testing.T) {
 		require.Equal(t, "6", requireSame(a, b)["doc"])
 	})
 }
+
+func TestEditDoesNotEraseACopyThatMergedIntoTheMovedFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("x", "work")
+		settle(a, b)
+		b.disconnect()
+		b.write("y", "work")
+		b.write("x", "edited")
+		a.rename("x", "y")
+		a.wait()
+		b.connect()
+		require.Equal(t, []string{"edited", "work"}, contents(requireSame(a, b)))
+	})
+}

@@ -151,10 +151,8 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	node := &wire.TreeNode{Seq: next.Seq, Directory: next.Place.Directory, IsDirectory: isDirectory(next), Deleted: next.Deleted}
 	if previous != nil {
 		w.tx.Set(w.chainKey(next.File).Number(previous.Seq), present)
-		if node.IsDirectory {
-			_, old := w.node(next.File)
-			node.Height = old.Height
-		}
+		_, old := w.node(next.File)
+		node.Height, node.MergedBy = old.Height, old.MergedBy
 	}
 	kv.Save(w.tx, w.nodeKey(next.File), node)
 

@@ -111,7 +111,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		return w.create(op, s)
 	case s.stale() && holds(s.head, op):
 		return w.merged(s.head), nil
-	case s.stale():
+	case s.stale(), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
 	}
 	next := written(op, s.file)
@@ -121,6 +121,17 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
 	return w.add(s.head, next), nil
+}
+
+// standsForCopy reports whether the author's own copy was merged into this file
+// after a move that the op's parent does not show. To the author they were
+// still two files, so an edit that followed the move would erase the copy.
+func (w *writer) standsForCopy(s subject) bool {
+	if s.seq == 0 || s.seq == s.head.Seq {
+		return false
+	}
+	_, node := w.node(s.file)
+	return node.MergedBy == w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place)
 }
 
 // create gives content a place, for a file that is new or was deleted.
@@ -147,6 +158,11 @@ func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
 	case holds(rival, op):
 		if s.head == nil {
 			kv.Save(w.tx, w.nodeKey(s.file), &wire.TreeNode{AliasOf: rival.File})
+		}
+		if !isDirectory(rival) && !bytes.Equal(rival.Id, rival.ContentId) { // It may have been moved here.
+			_, node := w.node(rival.File)
+			node.MergedBy = w.device
+			kv.Save(w.tx, w.nodeKey(rival.File), node)
 		}
 		return w.merged(rival), nil
 	case s.head == nil:
