@@ -21,14 +21,12 @@ const (
 // collect it dozens of times a second under load. This gives it room for as long
 // as that lasts, then returns the memory. It costs nothing while idle.
 func RelaxWhenBusy(ctx context.Context) {
-	collected := make(chan struct{}, 1)
 	var last time.Time
 	for {
-		runtime.AddCleanup(new([64]byte), func(c chan struct{}) { c <- struct{}{} }, collected)
 		select {
 		case <-ctx.Done():
 			return
-		case <-collected:
+		case <-nextCollection():
 		}
 		if time.Since(last) < busyGap {
 			relax(ctx)
@@ -37,20 +35,33 @@ func RelaxWhenBusy(ctx context.Context) {
 	}
 }
 
+func nextCollection() <-chan struct{} {
+	collected := make(chan struct{})
+	runtime.AddCleanup(new([64]byte), func(c chan struct{}) { close(c) }, collected)
+	return collected
+}
+
+// relax looks again after every collection: a percentage chosen for a small heap
+// would multiply a large one.
 func relax(ctx context.Context) {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(usualPercent)
-	for before := measure(); ctx.Err() == nil; {
-		debug.SetGCPercent(percentFor(before.live))
+	checks := time.NewTicker(calm)
+	defer checks.Stop()
+	for before := measure(); ; {
+		collected := nextCollection()
+		debug.SetGCPercent(percentFor(measure().live))
 		select {
 		case <-ctx.Done():
-		case <-time.After(calm):
-		}
-		now := measure()
-		if now.allocated-before.allocated < leastWaste/4 {
 			return
+		case <-collected:
+		case <-checks.C:
+			now := measure()
+			if now.allocated-before.allocated < leastWaste/4 {
+				return
+			}
+			before = now
 		}
-		before = now
 	}
 }
 

@@ -115,6 +115,7 @@ func TestATreeAndAGibibyteFileArriveWhole(t *testing.T) {
 	require.Equal(t, testbed.Tree(t, source), bed.RequireSame())
 	if os.Getenv("VOUCH_TEST_RACE") == "" { // The race detector multiplies memory.
 		for _, device := range bed.Devices {
+			t.Logf("%s peaked at %d MiB", device.Name, peakMemory(t, device.PID)>>20)
 			require.Less(t, peakMemory(t, device.PID), size/2, "%s holds too much of the file in memory", device.Name)
 		}
 	}
