@@ -132,6 +132,7 @@ func TestAnyServerOutlastsASlowOrFullDisk(t *testing.T) {
 			return regexp.MustCompile(name + `: .*(space|full)`).MatchString(l.RunAdmin("cluster", "status").Stderr)
 		})
 		l.survives("%s full", name)
+		l.RunAdmin("cluster", "status").Fails(1, name)
 		disk.full.Store(false)
 		l.AwaitReady(name)
 		l.survives("%s has room again", name)

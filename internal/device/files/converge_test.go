@@ -24,7 +24,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
 	trace     = flag.Bool("steps", false, "log every step of the random tests")
-	seeds     = flag.Uint64("seeds", 40, "how many seeds each random test tries")
+	seeds     = flag.Uint64("seeds", 150, "how many seeds each random test tries")
 )
 
 func eachSeed(t *testing.T, scenario func(t *testing.T, s *servers, random *rand.Rand)) {
