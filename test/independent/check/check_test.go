@@ -172,6 +172,13 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a killed writer's draft is published", WholeHistory, func(s *story) { s.revise("r4", "r2", name, killed) }},
 		{"absence becomes deletion", NoAbsence, func(s *story) { s.revise("r4", "r2", name, content.Absent) }},
 		{"a read goes back", InOrder, func(s *story) { s.read("dev2", 6, second); s.read("dev2", 7, first) }},
+		{"the loser keeps the name after wait", InOrder, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, loser) }},
+		{"a discarded draft takes the name with it", InOrder, func(s *story) {
+			e := s.save("dev2", 50, 6, second, "0000000000000006*4")
+			e.Save.Pattern, e.Save.Killed, e.Err = record.MoveAway, true, "killed"
+			s.wait("dev2", 51)
+			s.read("dev2", 52, content.Absent)
+		}},
 		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},
 		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.read("dev2", 16, first) }},
 		{"wait returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, first) }},

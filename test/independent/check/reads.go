@@ -18,7 +18,8 @@ func (c *checker) checkReads() {
 		position int
 	}
 	acknowledged := c.acknowledgments()
-	last, freed := map[place]sighting{}, map[place]time.Time{}
+	type span struct{ from, to time.Time }
+	last, previous, held := map[place]sighting{}, map[place]time.Time{}, map[place]span{}
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
@@ -41,16 +42,23 @@ func (c *checker) checkReads() {
 			}
 			return position
 		}
-		if c.ownUnsettled(e) {
+		// Wait does not vouch for a file that is held here, so the one before the draft
+		// counts. A draft never excuses an absence.
+		here := place{e.Node, e.Read.Path}
+		if c.abandoned(e.Node, e.Read.Path, previous[here], e.Start) {
+			held[here] = span{previous[here], e.Start}
+		}
+		previous[here] = e.Start
+		wait := c.lastWait(e.Node, e.Start)
+		waitedOnDraft := !wait.After(held[here].to)
+		if waitedOnDraft && e.Read.Shape != content.Absent {
+			wait = c.lastWait(e.Node, held[here].from)
+		}
+		if c.ownUnsettled(e, wait) {
 			continue
 		}
 
-		here := place{e.Node, e.Read.Path}
 		before := last[here]
-		var previous time.Time
-		if before.read != nil {
-			previous = before.read.Start
-		}
 		if before.read != nil && c.struck(e.Node, setBack, before.read.Start, e.End) {
 			before = sighting{}
 		}
@@ -58,11 +66,7 @@ func (c *checker) checkReads() {
 		c.demand(InOrder, position >= 0, "%v is not in the name's history at or after %v", e, before.read)
 		last[here] = sighting{e, max(position, 0)}
 
-		// Wait does not fetch the bytes of a file that is held here.
-		if c.abandoned(e.Node, e.Read.Path, previous, e.Start) {
-			freed[here] = e.Start
-		}
-		if wait := c.lastWait(e.Node, e.Start); wait.After(freed[here]) && !c.struck(e.Node, setBack, wait, e.End) {
+		if !waitedOnDraft && !c.struck(e.Node, setBack, wait, e.End) {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
@@ -160,10 +164,9 @@ func (c *checker) unsent(e *event, name string) bool {
 	})
 }
 
-// ownUnsettled reports whether a read shows its own device's change, which may
+// ownUnsettled reports whether a read shows its own device's change since wait, which may
 // yet be merged, lost to a fault or turned into a conflict copy.
-func (c *checker) ownUnsettled(e *event) bool {
-	wait := c.lastWait(e.Node, e.Start)
+func (c *checker) ownUnsettled(e *event, wait time.Time) bool {
 	// A disk from the past brings back what was unsettled then.
 	if c.struck(e.Node, setBack, wait, e.End) {
 		wait = time.Time{}
