@@ -39,7 +39,7 @@ const (
 	Recovers     Rule = "- nodes recover, and never exit unasked"
 )
 
-// Gaps are misses that the manual admits. They are counted, and fail no run.
+// Gaps are known failures, listed in docs/independent-check.md. They are counted, and fail no run.
 const (
 	SlowRebuild  Rule = "gap: reads over 10 s behind during a rebuild"
 	Unplaced     Rule = "gap: files absent during a rebuild"
