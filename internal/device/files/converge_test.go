@@ -74,7 +74,7 @@ func (c *crowd) text(m *member) string {
 // act makes one change. No time passes meanwhile, so sync changes nothing under it.
 func (c *crowd) act(m *member) {
 	synctest.Wait()
-	before := m.tree()
+	before := m.steadyTree()
 	name, other, text := c.name(before), c.name(before), c.text(m)
 	var what string
 	var err error
