@@ -68,3 +68,6 @@ servers were stopped before the last revisions had been fetched.
 - After a device gets an old or empty disk, nothing is demanded of the saves that it had not sent.
 - A writer that found no file may replace one that arrives before it starts to write.
 - Rot in an unsent save demands only some quarantined item of that file, since its bytes may be beyond recognition.
+
+A second reading found the last change to the checker weaker than it need be: it discards waits since the previous
+*read*, not since the draft began. It should start from the failed save, with a doctored record to prove it.

@@ -109,6 +109,7 @@ Thousands of seeds found three ways to lose content that hundreds had not, all w
   that the op named, and missed a draft that had already followed the move. Only the last such device is remembered.
 
 With 150 seeds and the race detector, seed 88 failed one run in seven: a file was listed, and had gone when it was
-read. The first guess, that the test's own change had released a waiting move, was wrong: it happened in the walk
+read. The first guess, that the test's own change had released a waiting move, was wrong: it mostly happened in the walk
 *before* the change, with the device at rest and no time passing. The name really is gone afterwards and nothing is
-lost, so the test now walks again and requires that. What makes sync take that step only then was not found.
+lost, so the test now walks again and requires that. What makes sync take that step only then was not found, so this
+may hide a missed wake-up: the test no longer notices a step that waits until something is read.

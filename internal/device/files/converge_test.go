@@ -125,7 +125,7 @@ func (c *crowd) act(m *member) {
 		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
 	}
 	require.NoError(c.t, m.Audit())
-	after := m.tree()
+	after := m.steadyTree()
 	for path, content := range before {
 		if after[path] != content && content != "/" && !slices.Contains(contents(after), content) || what == "remove" && after[path] == "" ||
 			after[path] != content && (what != "rename" && what != "exchange" || path == other && what == "rename") {
