@@ -123,3 +123,16 @@ layer of our own would go further, and were not worth owning cryptographic plumb
 Quiet, p50 5.4 ms from close to readable. The gateway sees 3.5 ms of it: 1.0 in a block server, 1.3 in
 the shard (0.5 of that an fsync), and the rest waking processes. The two fsyncs are in series because a
 commit may not be proposed before its blocks are safe.
+
+## Where it ended
+
+The final runs are in docs/performance.md. They were on another virtual machine, where the baseline and the last
+build both took about 7 ms for a lone save, so the 5.4 ms above is no gain that can be claimed.
+
+**1 GiB takes 2.0 s against a goal of about 1.35.** The write now takes 1.3 s and has outrun the pipeline, which needs
+another 0.65 s. The file is written five times to the one disk, and three copies alone take about a second there.
+Twenty puts in flight instead of eight made no difference that a busy machine could show, and was not tried on a quiet one.
+
+**An edit in 1 GiB takes 154 ms against a goal of about 120.** In 300 MB it takes 68 ms, so about 120 ms follows the
+file's size although only 33 KiB crosses the link. That part was not traced. The suspects are the receiving kernel
+dropping the old revision's cached pages, and the work done for each of the 256 hashes.
