@@ -43,7 +43,10 @@ type GroupHealth struct {
 }
 
 // Health asks every server, and returns within a few seconds whatever is down.
-func (a *Admin) Health(ctx context.Context) Health {
+func (a *Admin) Health(ctx context.Context) Health { return a.Watch(ctx, 0) }
+
+// Watch is Health that also has the gateways time one save in so many, until the next call.
+func (a *Admin) Watch(ctx context.Context, timeOneIn uint32) Health {
 	health := Health{Problems: []string{}}
 	if _, err := briefly(ctx, a.Meta.FetchMap); err != nil {
 		health.Problems = append(health.Problems, "the control group does not answer: "+err.Error())
@@ -53,7 +56,7 @@ func (a *Admin) Health(ctx context.Context) Health {
 	health.Servers = make([]ServerHealth, len(m.GetServers()))
 	var asking sync.WaitGroup
 	for i, server := range m.GetServers() {
-		asking.Go(func() { health.Servers[i] = a.ask(ctx, server, metas) })
+		asking.Go(func() { health.Servers[i] = a.ask(ctx, server, metas, timeOneIn) })
 	}
 	asking.Wait()
 	for _, server := range health.Servers {
@@ -78,7 +81,7 @@ func briefly[T any](ctx context.Context, call func(context.Context) (T, error)) 
 
 const failing = "failing"
 
-func (a *Admin) ask(ctx context.Context, server *wire.Server, metas func() ([]*wire.MetaStatus, error)) ServerHealth {
+func (a *Admin) ask(ctx context.Context, server *wire.Server, metas func() ([]*wire.MetaStatus, error), timeOneIn uint32) ServerHealth {
 	health := ServerHealth{Name: server.Name, Role: server.Role, Zone: server.Zone, Address: server.Address, State: "ok"}
 	var err error
 	switch identity.Role(server.Role) {
@@ -98,7 +101,7 @@ func (a *Admin) ask(ctx context.Context, server *wire.Server, metas func() ([]*w
 		client := a.Dialer.Client(server.Address, identity.Gateway, nil)
 		defer client.Close()
 		health.Gateway, err = briefly(ctx, func(ctx context.Context) (*wire.GatewayStats, error) {
-			return wire.GatewayObserve.Do(ctx, client, &wire.GatewayStatsRequest{Limit: 20})
+			return wire.GatewayObserve.Do(ctx, client, &wire.GatewayStatsRequest{Limit: 20, TimeOneIn: timeOneIn})
 		})
 	}
 	detail, ok := health.describe()

@@ -61,7 +61,7 @@ func summarize(now *sample) summary {
 	s.Plots = []plot{
 		newPlot("Commits", "a second", "Across all gateways.", now.Points, func(p point) float64 { return p.CommitsPerSecond }),
 		newPlot("Save to acknowledgment", "ms, p99", "From a commit's arrival at a gateway.", now.Points, func(p point) float64 { return p.AcknowledgeMS }),
-		newPlot("Save to last member", "ms, p99", "The servers' part: from the shard to the last push.", now.Points, func(p point) float64 { return p.PushMS }),
+		newPlot("Save to last member", "ms, p99", "Until it is readable on every connected member.", now.Points, func(p point) float64 { return p.ToLastMS }),
 	}
 	return s
 }

@@ -12,7 +12,7 @@ import (
 type point struct {
 	CommitsPerSecond float64
 	AcknowledgeMS    float64 // 99th percentiles.
-	PushMS           float64
+	ToLastMS         float64
 }
 
 // between skips a gateway that was down at either moment, or restarted.
@@ -22,16 +22,15 @@ func between(before, now *sample) point {
 		earlier[server.Name] = server.Gateway
 	}
 	var commits uint64
-	var acknowledge, push wire.Histogram
+	var acknowledge wire.Histogram
 	for _, server := range now.Health.Servers {
 		was, is := earlier[server.Name], server.Gateway
 		if was != nil && is != nil && is.Commits >= was.Commits && is.Deliveries >= was.Deliveries {
 			commits += is.Commits - was.Commits
 			addGrowth(&acknowledge, was.CommitLatency, is.CommitLatency)
-			addGrowth(&push, was.CommitToPush, is.CommitToPush)
 		}
 	}
-	return point{float64(commits) / now.At.Sub(before.At).Seconds(), p99(&acknowledge), p99(&push)}
+	return point{CommitsPerSecond: float64(commits) / now.At.Sub(before.At).Seconds(), AcknowledgeMS: p99(&acknowledge)}
 }
 
 func addGrowth(total, was, is *wire.Histogram) {

@@ -37,22 +37,27 @@ func newWatcher(admin *cluster.Admin) *watcher {
 }
 
 func (w *watcher) run(ctx context.Context) {
-	w.latest.Store(w.take(ctx))
+	w.latest.Store(w.take(ctx, 1))
 	close(w.first)
+	timed := timedSaves{}
 	for ticks := time.Tick(sampleEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		before, now := w.latest.Load(), w.take(ctx)
+		before := w.latest.Load()
+		now := w.take(ctx, timeOneIn(before.Points))
+		timed.add(now)
+		latest := between(before, now)
+		latest.ToLastMS = timed.p99(now.At)
 		kept := before.Points[max(0, len(before.Points)-keptPoints+1):]
-		now.Points = append(append(now.Points, kept...), between(before, now))
+		now.Points = append(append(now.Points, kept...), latest)
 		w.latest.Store(now)
 	}
 }
 
-func (w *watcher) take(ctx context.Context) *sample {
+func (w *watcher) take(ctx context.Context, timeOneIn uint32) *sample {
 	s := &sample{At: time.Now()}
 	brief, cancel := context.WithTimeout(ctx, sampleEvery)
 	defer cancel()
@@ -60,7 +65,7 @@ func (w *watcher) take(ctx context.Context) *sample {
 	// Health explains any failure of the other two.
 	asking.Go(func() { s.Fleet, _ = w.admin.Meta.Overview(brief) })
 	asking.Go(func() { s.Activity, _ = w.admin.Meta.Activity(brief, &wire.ActivityRequest{Limit: listed}) })
-	s.Health = w.admin.Health(ctx)
+	s.Health = w.admin.Watch(ctx, timeOneIn)
 	asking.Wait()
 	return s
 }

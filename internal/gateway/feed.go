@@ -86,6 +86,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 			sub.fallBack()
 		}
 	}
+	s.stopwatch.consider(f, revisions)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true
 }

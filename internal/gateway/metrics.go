@@ -130,7 +130,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 	}
 	_, stats.StaleShards = s.freshness()
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)
-	stats.CommitToPush, _ = histogramOf(s.metrics.commitToPush)
+	stats.Timed = s.stopwatch.order(request.TimeOneIn)
 	for c := range behind {
 		stats.Behind = append(stats.Behind, describe(c))
 	}

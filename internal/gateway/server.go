@@ -48,15 +48,16 @@ type Config struct {
 
 // Server is one gateway.
 type Server struct {
-	cfg     Config
-	log     *slog.Logger
-	meta    *metaclient.Client
-	blocks  *blockclient.Client
-	metrics *metrics
-	cache   *cache
-	load    *load
-	roster  roster
-	relay   relay
+	cfg       Config
+	log       *slog.Logger
+	meta      *metaclient.Client
+	blocks    *blockclient.Client
+	metrics   *metrics
+	cache     *cache
+	load      *load
+	roster    roster
+	relay     relay
+	stopwatch stopwatch
 
 	life    context.Context
 	stop    context.CancelFunc

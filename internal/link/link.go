@@ -7,6 +7,7 @@ package link
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -41,6 +42,8 @@ type Config struct {
 	OnIncoming func(*wire.Incoming)
 	// Supply, if set, reads a block that the servers have lost. It may run at any time.
 	Supply func(folder uint64, hash wire.Hash) ([]byte, error)
+	// Await, if set, answers a gateway that is timing a save. It may run at any time.
+	Await func(context.Context, *wire.AwaitRequest) (*wire.AwaitReply, error)
 }
 
 // Client is safe for concurrent use.
@@ -114,7 +117,15 @@ func newMux() *rpc.Mux {
 	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
 	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(advice.Address) }))
 	wire.DeviceSupply.Handle(m, supply)
+	wire.DeviceAwait.Handle(m, await)
 	return m
+}
+
+func await(ctx context.Context, conn *rpc.Conn, request *wire.AwaitRequest) (*wire.AwaitReply, error) {
+	if n, ok := conn.Session.Load().(*connection); ok && n.client.cfg.Await != nil {
+		return n.client.cfg.Await(ctx, request)
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "this device shows no files")
 }
 
 func routed[M any](receive func(*connection, *M)) func(*rpc.Conn, *M) {

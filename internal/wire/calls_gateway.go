@@ -35,6 +35,8 @@ var (
 	DeviceMove     = rpc.NewPush[MoveAdvice](134, "move", identity.Gateway)
 	// DeviceSupply asks a member for a block that has no good copy on a server.
 	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
+	// DeviceAwait times a save's arrival, for the console.
+	DeviceAwait = rpc.NewCall[AwaitRequest, AwaitReply](135, "await", identity.Gateway)
 )
 
 // What gateways say to each other, to block servers and to the console.

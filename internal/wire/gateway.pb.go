@@ -1042,9 +1042,12 @@ func (x *Standing) GetWelcoming() bool {
 }
 
 type GatewayStatsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`    // Of devices that are behind.
-	Devices       []string               `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"` // Report these too, if connected.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Limit   uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`    // Of devices that are behind.
+	Devices []string               `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"` // Report these too, if connected.
+	// Time one save in this many, for the next few seconds. Saves are picked by
+	// their ids, so gateways that are told the same pick the same.
+	TimeOneIn     uint32 `protobuf:"varint,3,opt,name=time_one_in,json=timeOneIn,proto3" json:"time_one_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1096,13 @@ func (x *GatewayStatsRequest) GetDevices() []string {
 	return nil
 }
 
+func (x *GatewayStatsRequest) GetTimeOneIn() uint32 {
+	if x != nil {
+		return x.TimeOneIn
+	}
+	return 0
+}
+
 // GatewayStats is one gateway's view. Counters run from its start.
 type GatewayStats struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,13 +1113,10 @@ type GatewayStats struct {
 	Commits          uint64                 `protobuf:"varint,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	Deliveries       uint64                 `protobuf:"varint,7,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
 	Refusals         uint64                 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
-	// From the shard's time on a revision until it was queued for this gateway's
-	// last subscriber. It includes the error between two servers' clocks, and
-	// leaves out the upload, the last network hop and both devices' own work.
-	CommitToPush *Histogram `protobuf:"bytes,9,opt,name=commit_to_push,json=commitToPush,proto3" json:"commit_to_push,omitempty"`
 	// From a commit's arrival here until its acknowledgment.
-	CommitLatency *Histogram `protobuf:"bytes,10,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
-	StaleShards   []uint32   `protobuf:"varint,11,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	CommitLatency *Histogram   `protobuf:"bytes,10,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	StaleShards   []uint32     `protobuf:"varint,11,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
+	Timed         []*TimedSave `protobuf:"bytes,12,rep,name=timed,proto3" json:"timed,omitempty"` // Those that ended in the last few seconds.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,13 +1200,6 @@ func (x *GatewayStats) GetRefusals() uint64 {
 	return 0
 }
 
-func (x *GatewayStats) GetCommitToPush() *Histogram {
-	if x != nil {
-		return x.CommitToPush
-	}
-	return nil
-}
-
 func (x *GatewayStats) GetCommitLatency() *Histogram {
 	if x != nil {
 		return x.CommitLatency
@@ -1214,6 +1214,179 @@ func (x *GatewayStats) GetStaleShards() []uint32 {
 	return nil
 }
 
+func (x *GatewayStats) GetTimed() []*TimedSave {
+	if x != nil {
+		return x.Timed
+	}
+	return nil
+}
+
+// TimedSave is what the members on one gateway said of a save, by that gateway's clock.
+type TimedSave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Save          uint64                 `protobuf:"fixed64,1,opt,name=save,proto3" json:"save,omitempty"`                     // The start of its revision's id.
+	SavedNs       int64                  `protobuf:"varint,2,opt,name=saved_ns,json=savedNs,proto3" json:"saved_ns,omitempty"` // Zero unless its author is here.
+	LastNs        int64                  `protobuf:"varint,3,opt,name=last_ns,json=lastNs,proto3" json:"last_ns,omitempty"`    // When the last other member could read it. Zero if there is none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimedSave) Reset() {
+	*x = TimedSave{}
+	mi := &file_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimedSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimedSave) ProtoMessage() {}
+
+func (x *TimedSave) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimedSave.ProtoReflect.Descriptor instead.
+func (*TimedSave) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TimedSave) GetSave() uint64 {
+	if x != nil {
+		return x.Save
+	}
+	return 0
+}
+
+func (x *TimedSave) GetSavedNs() int64 {
+	if x != nil {
+		return x.SavedNs
+	}
+	return 0
+}
+
+func (x *TimedSave) GetLastNs() int64 {
+	if x != nil {
+		return x.LastNs
+	}
+	return 0
+}
+
+// AwaitRequest is answered once applications on the device see this revision, or a later one.
+type AwaitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitRequest) Reset() {
+	*x = AwaitRequest{}
+	mi := &file_gateway_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitRequest) ProtoMessage() {}
+
+func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
+func (*AwaitRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AwaitRequest) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *AwaitRequest) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *AwaitRequest) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+type AwaitReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SavedAgoNs    int64                  `protobuf:"varint,1,opt,name=saved_ago_ns,json=savedAgoNs,proto3" json:"saved_ago_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitReply) Reset() {
+	*x = AwaitReply{}
+	mi := &file_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitReply) ProtoMessage() {}
+
+func (x *AwaitReply) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitReply.ProtoReflect.Descriptor instead.
+func (*AwaitReply) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AwaitReply) GetSavedAgoNs() int64 {
+	if x != nil {
+		return x.SavedAgoNs
+	}
+	return 0
+}
+
 type ConnectedDevice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
@@ -1226,7 +1399,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1411,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1424,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -1292,7 +1465,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1477,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1490,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1406,10 +1579,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
-	"\twelcoming\x18\x03 \x01(\bR\twelcoming\"E\n" +
+	"\twelcoming\x18\x03 \x01(\bR\twelcoming\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
-	"\adevices\x18\x02 \x03(\tR\adevices\"\xaa\x03\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
+	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xa0\x03\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
 	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
@@ -1419,11 +1593,24 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"deliveries\x18\a \x01(\x04R\n" +
 	"deliveries\x12\x1a\n" +
-	"\brefusals\x18\b \x01(\x04R\brefusals\x126\n" +
-	"\x0ecommit_to_push\x18\t \x01(\v2\x10.vouch.HistogramR\fcommitToPush\x127\n" +
+	"\brefusals\x18\b \x01(\x04R\brefusals\x127\n" +
 	"\x0ecommit_latency\x18\n" +
 	" \x01(\v2\x10.vouch.HistogramR\rcommitLatency\x12!\n" +
-	"\fstale_shards\x18\v \x03(\rR\vstaleShards\"\x7f\n" +
+	"\fstale_shards\x18\v \x03(\rR\vstaleShards\x12&\n" +
+	"\x05timed\x18\f \x03(\v2\x10.vouch.TimedSaveR\x05timedJ\x04\b\t\x10\n" +
+	"\"S\n" +
+	"\tTimedSave\x12\x12\n" +
+	"\x04save\x18\x01 \x01(\x06R\x04save\x12\x19\n" +
+	"\bsaved_ns\x18\x02 \x01(\x03R\asavedNs\x12\x17\n" +
+	"\alast_ns\x18\x03 \x01(\x03R\x06lastNs\"L\n" +
+	"\fAwaitRequest\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\".\n" +
+	"\n" +
+	"AwaitReply\x12 \n" +
+	"\fsaved_ago_ns\x18\x01 \x01(\x03R\n" +
+	"savedAgoNs\"\x7f\n" +
 	"\x0fConnectedDevice\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12!\n" +
@@ -1445,7 +1632,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -1466,32 +1653,35 @@ var file_gateway_proto_goTypes = []any{
 	(*Standing)(nil),            // 16: vouch.Standing
 	(*GatewayStatsRequest)(nil), // 17: vouch.GatewayStatsRequest
 	(*GatewayStats)(nil),        // 18: vouch.GatewayStats
-	(*ConnectedDevice)(nil),     // 19: vouch.ConnectedDevice
-	(*Histogram)(nil),           // 20: vouch.Histogram
-	(*Grant)(nil),               // 21: vouch.Grant
-	(*Cursor)(nil),              // 22: vouch.Cursor
-	(*Revision)(nil),            // 23: vouch.Revision
-	(*Block)(nil),               // 24: vouch.Block
-	(*Op)(nil),                  // 25: vouch.Op
-	(*Outcome)(nil),             // 26: vouch.Outcome
+	(*TimedSave)(nil),           // 19: vouch.TimedSave
+	(*AwaitRequest)(nil),        // 20: vouch.AwaitRequest
+	(*AwaitReply)(nil),          // 21: vouch.AwaitReply
+	(*ConnectedDevice)(nil),     // 22: vouch.ConnectedDevice
+	(*Histogram)(nil),           // 23: vouch.Histogram
+	(*Grant)(nil),               // 24: vouch.Grant
+	(*Cursor)(nil),              // 25: vouch.Cursor
+	(*Revision)(nil),            // 26: vouch.Revision
+	(*Block)(nil),               // 27: vouch.Block
+	(*Op)(nil),                  // 28: vouch.Op
+	(*Outcome)(nil),             // 29: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	21, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	24, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
 	4,  // 1: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	22, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
-	23, // 3: vouch.Update.revisions:type_name -> vouch.Revision
-	24, // 4: vouch.Update.blocks:type_name -> vouch.Block
-	22, // 5: vouch.Update.after:type_name -> vouch.Cursor
-	25, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
-	24, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	26, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	24, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	24, // 10: vouch.Relay.blocks:type_name -> vouch.Block
+	25, // 2: vouch.Subscription.after:type_name -> vouch.Cursor
+	26, // 3: vouch.Update.revisions:type_name -> vouch.Revision
+	27, // 4: vouch.Update.blocks:type_name -> vouch.Block
+	25, // 5: vouch.Update.after:type_name -> vouch.Cursor
+	28, // 6: vouch.CommitRequest.ops:type_name -> vouch.Op
+	27, // 7: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	29, // 8: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	27, // 9: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	27, // 10: vouch.Relay.blocks:type_name -> vouch.Block
 	11, // 11: vouch.Relay.incoming:type_name -> vouch.Incoming
-	19, // 12: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	19, // 13: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	20, // 14: vouch.GatewayStats.commit_to_push:type_name -> vouch.Histogram
-	20, // 15: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	22, // 12: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	22, // 13: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	23, // 14: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	19, // 15: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1512,7 +1702,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

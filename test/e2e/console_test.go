@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -178,4 +180,30 @@ func TestTheConsoleActsOnlyForItsOwnLoggedInPages(t *testing.T) {
 	post("/logout", "same-origin", nil)
 	require.Equal(t, http.StatusUnauthorized, post("/revoke", "same-origin", revoke))
 	require.NotContains(t, bed.RunAdmin("device", "list").OK(), "revoked")
+}
+
+func TestTheSaveToLastPlotWaitsForTheSlowestMember(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 3)
+	address, password := startConsole(t, bed)
+	b := startBrowser(t)
+	b.visit(chromedp.Navigate(address))
+	b.visit(fill("password", password), click("button"))
+	shown := regexp.MustCompile(`Save to last member\s+(\d+)`)
+	plotted := func() time.Duration {
+		took, err := time.ParseDuration(shown.FindStringSubmatch(b.text())[1] + "ms")
+		require.NoError(t, err)
+		return took
+	}
+	require.Zero(t, plotted())
+
+	// The content is pushed at once, but this member can take only 64 KiB a second.
+	bed.Device(3).Run("limit", "--download", "64KiB").OK()
+	content := make([]byte, 3*64<<10)
+	rand.Read(content)
+	start := time.Now()
+	bed.Device(1).Write("slow", string(content))
+	require.Eventually(t, func() bool { return plotted() >= time.Second }, testbed.Patience, 100*time.Millisecond)
+	require.Less(t, plotted(), time.Since(start))
+	require.Equal(t, string(content), bed.Device(3).Read("slow"))
 }

@@ -72,8 +72,9 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 	if revision.ConflictOf != 0 {
 		e.ConflictOf = revision.ConflictOf
 	}
-	own := slices.ContainsFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) })
-	if _, behind := c.incoming[k]; !behind && !own {
+	if own := slices.IndexFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }); own >= 0 {
+		c.ownSaves.note(f, revision.Seq, c.queued[k][own].saved)
+	} else if _, behind := c.incoming[k]; !behind {
 		c.incoming[k] = arrival{seq: revision.Seq}
 	}
 	c.save(e)

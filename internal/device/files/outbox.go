@@ -16,6 +16,7 @@ type op struct {
 	*entry.Queued
 	folder   *folder
 	position uint64
+	saved    time.Time // Zero after a restart.
 
 	// Its bytes are a tracked version, or else a body that it borrows from an entry.
 	tracked *tracked
@@ -55,6 +56,7 @@ type outbox struct {
 	syncedVacancies atomic.Uint64
 	sendable        signal
 	uploadable      signal
+	ownSaves        ownSaves
 }
 
 func newOutbox() outbox {
@@ -67,7 +69,7 @@ func newOutbox() outbox {
 
 func (c *Core) push(f *folder, queued *entry.Queued) {
 	c.lastPosition++
-	o := &op{Queued: queued, folder: f, position: c.lastPosition}
+	o := &op{Queued: queued, folder: f, position: c.lastPosition, saved: time.Now()}
 	if t := c.tracked[queued.Bytes.GetVersion()]; t != nil && !t.retired {
 		queued.Bytes.Body = 0
 	} else if queued.Bytes != nil {

@@ -72,6 +72,9 @@ func New(cfg Config) *Syncer {
 		OnStatus: s.onStatus, OnWelcome: s.onWelcome, OnUpdate: s.onUpdate,
 		OnIncoming: func(incoming *wire.Incoming) { s.core.Prefetch(incoming) },
 		Supply:     s.supply,
+		Await: func(ctx context.Context, request *wire.AwaitRequest) (*wire.AwaitReply, error) {
+			return s.core.AwaitShown(ctx, request)
+		},
 	})
 	return s
 }

@@ -1,0 +1,57 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+// ownSaves remembers when this device's latest revisions were saved. A gateway
+// asks straight after it sends one, so two commits' worth is enough.
+type ownSaves struct {
+	ring [2 * wire.MaxCommitOps]ownSave
+	next int
+}
+
+type ownSave struct {
+	folder, seq uint64
+	saved       time.Time
+}
+
+func (s *ownSaves) note(f *folder, seq uint64, saved time.Time) {
+	s.ring[s.next] = ownSave{f.Id, seq, saved}
+	s.next = (s.next + 1) % len(s.ring)
+}
+
+func (s *ownSaves) age(folder, seq uint64) time.Duration {
+	for _, save := range &s.ring {
+		if save.folder == folder && save.seq == seq && !save.saved.IsZero() {
+			return time.Since(save.saved)
+		}
+	}
+	return 0
+}
+
+// AwaitShown returns once applications see a revision or a later one, or only
+// a person keeps it from them. It tells the age of this device's own saves.
+func (c *Core) AwaitShown(ctx context.Context, request *wire.AwaitRequest) (*wire.AwaitReply, error) {
+	reply := &wire.AwaitReply{}
+	var refusal error
+	err := c.until(ctx, func() bool {
+		f := c.folderWithID(request.Folder)
+		if f == nil || !f.Member {
+			refusal = errUnknownFolder
+			return true
+		}
+		k := key{f, request.File}
+		behind, isBehind := c.incoming[k]
+		if f.Cursor.GetSeq() < request.Seq || isBehind && behind.seq <= request.Seq && !c.excused(k) {
+			return false
+		}
+		reply.SavedAgoNs = int64(c.ownSaves.age(f.Id, request.Seq))
+		return true
+	})
+	return reply, cmp.Or(err, refusal)
+}
