@@ -46,6 +46,26 @@ may send an old id with a newer parent, and that has to be answered as a replay.
 - **A commit's revisions are cut at 8 MiB.** 1,024 small moves of very large files yield gigabytes of
   revisions, which no frame could carry. Every prefix of a log is a valid tree, so the cut is safe.
 
+## Merging into a moved file
+
+One device renames `x` to `y` while another copies `x` to `y`. The equal files merge, and the second device now has two
+names for one file. Whatever it queues for one destroys the other. Format 1 guarded one case: the last device to merge,
+editing `x` directly. Trying every short sequence of ops showed the rest: an earlier device, a `chmod` or an edit before the
+edit, a deletion after a `chmod`, and worst, `cp -r a b; rm -r a` against `mv a b`, which deleted every file.
+
+| Option | Verdict |
+|---|---|
+| Remember every device that merged | Mends only the reported case |
+| Never merge into a file that has moved | Simple and safe, but copying a known tree into a once-renamed directory makes a conflict copy of every file |
+| The op says how much of the log its device had seen | Exact, but needs every device upgraded, and its own queued ops are not in that position |
+| The merge adds a revision with a new content id, which not even its author has seen | Chosen. The rules for unseen content already cover every chain of ops |
+
+Files that never moved, nor their directories, merge as before. The price is a conflict copy for an edit that races such a
+merge, even where its author had only one of the names. An empty directory can still go with the `rm -r`.
+
+A rule is part of the format, since replicas must agree. So commands carry format 2, and format 1 keeps its rules. A flag that
+an old replica ignores would have let it diverge silently; an unknown format stops it.
+
 ## Counting blocks by runs
 
 Counting a reference for every revision would make a one-block edit of a 1 TiB file update 262,144

@@ -104,9 +104,9 @@ Thousands of seeds found three ways to lose content that hundreds had not, all w
   the second device's deletion of `x` followed it there. A move by another device now beats a deletion.
 - One seed in about 4,000: the same merge, followed by an *edit* of `x` instead. The edit followed the moved file, and
   the old content was left only in history. Refusing to merge into a moved file would have made conflicts of identical
-  files that were saved slowly by rename, which is far more common. Instead the shard remembers who last merged a copy
-  into the file, and that device's edit from before the move becomes a conflict copy. A first attempt went by the place
-  that the op named, and missed a draft that had already followed the move. Only the last such device is remembered.
+  files that were saved slowly by rename, which is far more common. The first fix remembered the last device to merge a copy,
+  and made its edit from before the move a conflict copy. That was one case of many: see "Merging into a moved file" in
+  [metadata](metadata.md).
 
 With 150 seeds and the race detector, seed 88 failed one run in seven: a file was listed, and had gone when it was
 read. The first guess, that the test's own change had released a waiting move, was wrong: it mostly happened in the walk

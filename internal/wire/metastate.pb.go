@@ -433,7 +433,7 @@ type TreeNode struct {
 	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Height        uint32                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`                    // No descendant is further down than this. It never shrinks.
 	AliasOf       uint64                 `protobuf:"fixed64,6,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`  // If set, nothing else is.
-	MergedBy      string                 `protobuf:"bytes,7,opt,name=merged_by,json=mergedBy,proto3" json:"merged_by,omitempty"` // The last device whose equal file was merged into this one.
+	MergedBy      string                 `protobuf:"bytes,7,opt,name=merged_by,json=mergedBy,proto3" json:"merged_by,omitempty"` // Set if this file may stand for a copy too: the last device that merged one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -79,6 +79,7 @@ const (
 	// A new file, directory or link under an id that the device drew. A taken
 	// name merges two directories, or two equal contents, and `file` becomes
 	// an alias of the survivor. Otherwise the newcomer is a conflict copy.
+	// A survivor that may have been moved there gets a new content id.
 	Op_CREATE Op_Verb = 0
 	// New content and attributes. Moves and attribute changes since the parent
 	// are no conflict, and a deletion is undone. If other content was written
@@ -143,7 +144,7 @@ type Outcome_Result int32
 const (
 	Outcome_APPLIED       Outcome_Result = 0
 	Outcome_CONFLICT_COPY Outcome_Result = 1 // Saved whole, as `file`, under a conflict name.
-	Outcome_MERGED        Outcome_Result = 2 // The folder already held this; no revision was added.
+	Outcome_MERGED        Outcome_Result = 2 // The folder already held this.
 	Outcome_DROPPED       Outcome_Result = 3 // A move, delete or attribute change that lost a race.
 	Outcome_REFUSED       Outcome_Result = 4 // Invalid or past a limit. Nothing changed.
 )

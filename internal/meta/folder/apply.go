@@ -24,10 +24,10 @@ type Result struct {
 // Apply runs one command. It fails only if the state cannot be read.
 func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	defer kv.Catch(&err)
-	if command.Format != Format {
-		return nil, fmt.Errorf("a shard command has format %d, and this build reads format %d", command.Format, Format)
+	if !readable(command.Format) {
+		return nil, fmt.Errorf("a shard command has format %d, and this build reads formats 1 to %d", command.Format, Format)
 	}
-	s := shard{tx: tx, Result: &Result{State: shardState(tx)}}
+	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}
@@ -42,17 +42,18 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.expire(command.TimeNs)
 	case command.ForgetReleased != 0:
 		s.forgetReleased(command.ForgetReleased)
-	case s.State.Format == Format: // Commits leave it as it is.
+	case s.State.Format >= command.Format: // Commits leave it as it is.
 		return s.Result, nil
 	}
-	s.State.Format = Format
+	s.State.Format = max(s.State.Format, command.Format)
 	kv.Save(tx, kv.Table(shardTag), s.State)
 	return s.Result, nil
 }
 
 type shard struct {
 	*Result
-	tx kv.Tx
+	tx     kv.Tx
+	format uint32
 }
 
 func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitReply {
@@ -62,7 +63,7 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		reply.Reconfirm = true
 		return reply
 	}
-	w := &writer{view: v, tx: s.tx, folder: v.state(), period: s.State.Period, device: commit.Device, timeNs: timeNs}
+	w := &writer{view: v, tx: s.tx, format: s.format, folder: v.state(), period: s.State.Period, device: commit.Device, timeNs: timeNs}
 	for i, op := range commit.Ops {
 		w.opsLeft = len(commit.Ops) - 1 - i
 		reply.Outcomes = append(reply.Outcomes, w.run(op))
@@ -99,6 +100,7 @@ func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
 type writer struct {
 	view
 	tx     kv.Tx
+	format uint32 // The command's, whose rules apply.
 	folder *wire.FolderState
 	period uint64
 	device string
@@ -181,7 +183,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 
 // addDerived is add for a revision that no op's id names.
 func (w *writer) addDerived(op *wire.Op, previous, next *wire.Revision) *wire.Memo {
-	next.Id = derive(op.Id, next.File)[:wire.IDSize]
+	next.Id = derivedID(op, next.File)
 	memo := w.add(previous, next)
 	w.remember(next.Id, memo)
 	return memo
@@ -234,5 +236,7 @@ func derive(op []byte, salt uint64) []byte {
 	sum := wire.Sum(kv.Key(bytes.Clone(op)).Number(salt))
 	return sum[:]
 }
+
+func derivedID(op *wire.Op, file uint64) []byte { return derive(op.Id, file)[:wire.IDSize] }
 
 func isDirectory(r *wire.Revision) bool { return r.Kind == wire.Kind_DIRECTORY }

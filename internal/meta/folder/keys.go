@@ -24,8 +24,12 @@ import (
 	"vouch/internal/wire"
 )
 
-// Format is the version of the commands and of the keys.
-const Format = 1
+// Format is the version of the commands and of the keys. A command is applied
+// by the rules of its own format, so that an old log replays to the same state.
+// Format 2 changed only how equal files merge.
+const Format = 2
+
+func readable(format uint32) bool { return format >= 1 && format <= Format }
 
 const (
 	shardTag    = 'S'
@@ -158,8 +162,8 @@ func shardState(r kv.Reader) *wire.ShardState {
 	if state == nil {
 		return &wire.ShardState{Epoch: 1, Period: 1, DatedPeriod: 1}
 	}
-	if state.Format != Format {
-		kv.Fail("the shard is stored in format %d, and this build reads format %d", state.Format, Format)
+	if !readable(state.Format) {
+		kv.Fail("the shard is stored in format %d, and this build reads formats 1 to %d", state.Format, Format)
 	}
 	return state
 }

@@ -15,19 +15,21 @@ import (
 type Memory struct {
 	// Clock dates revisions and drives expiry. Set it before use, or never.
 	Clock clock.Clock
+	// Format is given to each command.
+	Format uint32
 
 	mu   sync.Mutex
 	keys *kv.Memory
 }
 
 // NewMemory returns an empty shard on the real clock.
-func NewMemory() *Memory { return &Memory{Clock: time.Now, keys: kv.NewMemory()} }
+func NewMemory() *Memory { return &Memory{Clock: time.Now, Format: Format, keys: kv.NewMemory()} }
 
 // Clone returns an independent copy, which can stand for a rolled-back shard.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{Clock: m.Clock, keys: m.keys.Clone()}
+	return &Memory{Clock: m.Clock, Format: m.Format, keys: m.keys.Clone()}
 }
 
 // View returns the state as it is now, for Log, Snapshot and the other reads.
@@ -36,7 +38,7 @@ func (m *Memory) View() kv.Reader { return m.Clone().keys }
 // Apply runs a command, filling in its format and its time if that is zero.
 func (m *Memory) Apply(command *wire.ShardCommand) *Result {
 	command = command.CloneVT()
-	command.Format = Format
+	command.Format = m.Format
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if command.TimeNs == 0 {

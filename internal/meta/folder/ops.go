@@ -86,11 +86,6 @@ func (w *writer) unchanged(s subject, result wire.Outcome_Result, reason string)
 	return memo
 }
 
-// merged answers an op whose content the survivor already holds.
-func (w *writer) merged(survivor *wire.Revision) *wire.Memo {
-	return w.unchanged(subject{file: survivor.File, head: survivor, basis: survivor.ContentId}, wire.Outcome_MERGED, "")
-}
-
 func holds(r *wire.Revision, op *wire.Op) bool {
 	return r.Kind == op.Kind && r.Content.GetSize() == op.Content.GetSize() &&
 		bytes.Equal(r.Content.GetHashes(), op.Content.GetHashes()) &&
@@ -110,7 +105,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	case !s.alive():
 		return w.create(op, s)
 	case s.stale() && holds(s.head, op):
-		return w.merged(s.head), nil
+		return w.mergeEdit(s), nil
 	case s.stale(), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
 	}
@@ -121,17 +116,6 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
 	return w.add(s.head, next), nil
-}
-
-// standsForCopy reports whether the author's own copy was merged into this file
-// after a move that the op's parent does not show. To the author they were
-// still two files, so an edit that followed the move would erase the copy.
-func (w *writer) standsForCopy(s subject) bool {
-	if s.seq == 0 || s.seq == s.head.Seq {
-		return false
-	}
-	_, node := w.node(s.file)
-	return node.MergedBy == w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place)
 }
 
 // create gives content a place, for a file that is new or was deleted.
@@ -159,12 +143,7 @@ func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
 		if s.head == nil {
 			kv.Save(w.tx, w.nodeKey(s.file), &wire.TreeNode{AliasOf: rival.File})
 		}
-		if !isDirectory(rival) && !bytes.Equal(rival.Id, rival.ContentId) { // It may have been moved here.
-			_, node := w.node(rival.File)
-			node.MergedBy = w.device
-			kv.Save(w.tx, w.nodeKey(rival.File), node)
-		}
-		return w.merged(rival), nil
+		return w.mergeCopy(op, rival, way), nil
 	case s.head == nil:
 		return w.conflictCopy(op, s.file, rival), nil
 	case isDirectory(s.head): // It keeps its id, which its children name.

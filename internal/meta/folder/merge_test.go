@@ -1,0 +1,148 @@
+package folder
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// held is a file as dev2 believes it to be. Its text is empty once it is deleted.
+type held struct {
+	*wire.Revision
+	text string
+}
+
+func (w *world) queue(op *wire.Op, text string) held {
+	w.commit("dev2", op)
+	return held{queued(op), text}
+}
+
+func (w *world) copyTo(place *wire.Place) held { return w.queue(w.create(place, "work"), "work") }
+
+// twoNames are the ways in which dev2 comes to have two files that the shard has as one.
+var twoNames = map[string]func(w *world) [2]held{
+	"a copy meets a move": func(w *world) [2]held {
+		x := w.put("x", "work")
+		w.apply(w.move(x, w.place("y")))
+		return [2]held{{x, "work"}, w.copyTo(w.place("y"))}
+	},
+	"another device merges later": func(w *world) [2]held {
+		x := w.put("x", "work")
+		w.apply(w.move(x, w.place("y")))
+		y := w.copyTo(w.place("y"))
+		w.do("dev3", w.create(w.place("y"), "work"), wire.Outcome_MERGED)
+		return [2]held{{x, "work"}, y}
+	},
+	"edited before the copy": func(w *world) [2]held {
+		x := w.put("x", "old")
+		w.apply(w.move(x, w.place("y")))
+		return [2]held{w.queue(w.write(x, "work"), "work"), w.copyTo(w.place("y"))}
+	},
+	"both names merged": func(w *world) [2]held {
+		theirs := w.put("x", "work")
+		x := w.copyTo(w.place("x"))
+		w.apply(w.move(theirs, w.place("y")))
+		return [2]held{x, w.copyTo(w.place("y"))}
+	},
+	"the move has expired": func(w *world) [2]held {
+		x := w.put("x", "work")
+		w.apply(w.on(w.apply(w.move(x, w.place("y"))), wire.Op_SET_ATTRIBUTES))
+		w.wait(100 * day)
+		return [2]held{{x, "work"}, w.copyTo(w.place("y"))}
+	},
+	"a copied directory meets a move": func(w *world) [2]held {
+		a := w.put("a")
+		w.put("a/sub")
+		x := w.put("a/sub/x", "work")
+		w.apply(w.move(a, w.place("b")))
+		b := w.queue(w.create(w.place("b")), "")
+		sub := w.queue(w.create(in(b.File, "sub")), "")
+		return [2]held{{x, "work"}, w.copyTo(in(sub.File, "x"))}
+	},
+}
+
+var changes = []func(w *world, h held) held{
+	func(w *world, h held) held { return w.queue(w.write(h.Revision, "work"), "work") },
+	func(w *world, h held) held { return w.queue(w.write(h.Revision, "edit"), "edit") },
+	func(w *world, h held) held { return w.queue(w.on(h.Revision, wire.Op_SET_ATTRIBUTES), h.text) },
+	func(w *world, h held) held {
+		return w.queue(w.move(h.Revision, w.place(fmt.Sprint("moved", w.ids))), h.text)
+	},
+	func(w *world, h held) held { return w.queue(w.on(h.Revision, wire.Op_DELETE), "") },
+}
+
+func TestNoChangeUnderOneNameErasesTheOther(t *testing.T) {
+	choices := 2 * len(changes)
+	for name, start := range twoNames {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for sequence := range choices * choices * choices {
+				w := newWorld(t)
+				files := start(w)
+				for _, choice := range []int{sequence % choices, sequence / choices % choices, sequence / choices / choices} {
+					if h := &files[choice%2]; h.text != "" {
+						*h = changes[choice/2](w, *h)
+					}
+					for _, h := range files {
+						if h.text != "" {
+							require.Contains(t, slices.Collect(maps.Values(w.tree())), h.text, "sequence %d", sequence)
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAMergedCopyIsAnOrdinaryFileOnceSeen(t *testing.T) {
+	for name, start := range twoNames {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			start(w)
+			edited := w.do("dev2", w.write(w.log[len(w.log)-1], "edit"), wire.Outcome_APPLIED)
+			w.do("dev2", w.on(w.heads[edited.File], wire.Op_DELETE), wire.Outcome_APPLIED)
+			require.Subset(t, []string{"/"}, slices.Collect(maps.Values(w.tree())))
+		})
+	}
+}
+
+func TestAFileThatNeverMovedMergesWithoutARevision(t *testing.T) {
+	w := newWorld(t)
+	w.apply(w.on(w.put("d"), wire.Op_SET_ATTRIBUTES))
+	theirs := w.apply(w.write(w.put("d/x", "old"), "work"))
+	w.copyTo(w.place("d/x"))
+	require.Same(t, theirs, w.at("d/x"))
+}
+
+// The digest was taken with the release that wrote format 1.
+func TestFormatOneReplaysToTheSameState(t *testing.T) {
+	var state []byte
+	for _, name := range slices.Sorted(maps.Keys(twoNames)) {
+		for _, change := range changes {
+			w := newWorld(t)
+			w.Format = 1
+			files := twoNames[name](w)
+			changes[1](w, change(w, files[0]))
+			changes[1](w, change(w, files[1]))
+			kv.Scan(w.View(), kv.Table(0), kv.Table(0xff), func(key, value []byte) bool {
+				state = append(append(state, key...), value...)
+				return true
+			})
+		}
+	}
+	require.Equal(t, "9a84c76e6bd101e479b3034efaee4cdf4d82a5cb4c521bd49eb5250d9dd0cda5", wire.Sum(state).String())
+}
+
+func TestCopiesMergedInFormatOneAreGuarded(t *testing.T) {
+	w := newWorld(t)
+	w.Format = 1
+	files := twoNames["another device merges later"](w)
+	w.Format = Format
+	w.do("dev2", w.write(files[0].Revision, "edit"), wire.Outcome_CONFLICT_COPY)
+}
