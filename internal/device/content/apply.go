@@ -20,6 +20,9 @@ func (v *Version) Apply() (Manifest, error) {
 	if v.isFlat() {
 		return v.Manifest(), nil
 	}
+	if v.Unhashed() {
+		return Manifest{}, ErrUnhashed
+	}
 	defer v.Retain().Close()
 	v.applyMu.Lock()
 	defer v.applyMu.Unlock()

@@ -29,7 +29,7 @@ func writeFile(b *testing.B, s *Store, size int, chunk []byte) *Version {
 		err = d.WriteAt(b.Context(), chunk, int64(at))
 	}
 	require.NoError(b, err)
-	v, err := d.Seal(b.Context())
+	v, err := d.Seal()
 	require.NoError(b, err)
 	return v
 }
@@ -76,7 +76,7 @@ func BenchmarkEdit(b *testing.B) {
 		d, err := s.Edit(someName, base, nil)
 		require.NoError(b, err)
 		require.NoError(b, d.WriteAt(b.Context(), chunk[:pageSize], blockStart(block)+100))
-		v, err := d.Seal(b.Context())
+		v, err := d.Seal()
 		require.NoError(b, err)
 		patch, err := v.Patch(b.Context(), block)
 		require.NoError(b, err)

@@ -51,10 +51,14 @@ func TestOfflineOnlyTheRottenPageFails(t *testing.T) {
 
 		d := r.edit(v, []byte("edit"), 3*pageSize+1)
 		require.ErrorIs(t, d.WriteAt(r.ctx, []byte("x"), pageSize+9), ErrUnavailable, "a partial write must not bless the rest of its page")
-		_, err = d.Seal(r.ctx)
-		require.ErrorIs(t, err, ErrUnavailable)
+		sealed, never := r.seal(d), func(error) bool { return false }
+		require.True(t, sealed.Unhashed())
+		require.ErrorIs(t, sealed.Hash(r.ctx, never), ErrUnavailable)
+		_, err = sealed.Apply()
+		require.ErrorIs(t, err, ErrUnhashed)
 		r.offline = false
-		require.True(t, contentOf(overwritten(want, []byte("edit"), 3*pageSize+1)).EqualVT(r.seal(d).Manifest().Content))
+		require.NoError(t, sealed.Hash(r.ctx, never))
+		require.True(t, contentOf(overwritten(want, []byte("edit"), 3*pageSize+1)).EqualVT(sealed.Manifest().Content))
 	}
 }
 
@@ -74,7 +78,7 @@ func TestRotInADraftIsNeverSealed(t *testing.T) {
 	r := newRig(t, 1)
 	d := r.create(r.data(3 * pageSize))
 	r.flip(Path(d.ID()), pageSize)
-	_, err := d.Seal(r.ctx)
+	_, err := d.Seal()
 	require.ErrorIs(t, err, ErrDamaged)
 	_, err = d.SetAside("rot")
 	require.NoError(t, err)
@@ -155,7 +159,7 @@ func TestAnEditIsWholeOrAbsentAtEveryCrashPoint(t *testing.T) {
 				base.Close()
 				r.medium.CutPowerAfter(point)
 				marked := d.Mark() == nil
-				if v, err := d.Seal(r.ctx); err == nil {
+				if v, err := d.Seal(); err == nil {
 					_, _ = v.Apply()
 					finished = r.Tidy() == nil
 				}
@@ -325,7 +329,7 @@ func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
 			continue
 		}
 		require.ErrorIs(t, d.Sync(), syscall.EIO)
-		_, err := d.Seal(r.ctx)
+		_, err := d.Seal()
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 }

@@ -32,6 +32,9 @@ func (s *Store) Download(ctx context.Context, name Name, want *wire.Content, bas
 	if want == nil {
 		want = &wire.Content{}
 	}
+	if base != nil && base.Unhashed() {
+		base = nil
+	}
 	dl := &download{name: name, want: want, inline: inline, base: base}
 	state := &record.Draft{Label: name.label(note), Download: true}
 	var err error

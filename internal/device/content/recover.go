@@ -202,8 +202,7 @@ func (v *Version) leftAnything() bool {
 func (s *Store) freeze(v *Version) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v.manifest = manifestOf(v.state.Sealed)
-	v.content, v.sums = v.manifest.Content, v.manifest.Record
+	v.setManifest(manifestOf(v.state.Sealed))
 	v.durable.Store(v.state.Clean)
 	if !v.state.Settled {
 		return

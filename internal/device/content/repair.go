@@ -2,7 +2,9 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -68,7 +70,9 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	name := v.currentName()
 	good, err := v.store.fetch(ctx, name, v.content, block)
 	if err != nil {
-		good = v.rebuildEdit(ctx, name, block)
+		var baseErr error
+		good, baseErr = v.rebuildEdit(ctx, name, block)
+		err = cmp.Or(baseErr, err) // The servers lack the block, but that is not the last word.
 	}
 	if good == nil {
 		if failure := v.readFailure(block); failure != nil {
@@ -121,18 +125,15 @@ func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, blo
 
 // rebuildEdit saves an edit that the servers have not seen from rot in pages
 // that it did not change, which the block it started from still has.
-func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) []byte {
-	sums, hash := v.blockSums(block), v.content.BlockHash(block)
-	if v.state.GetBase() == nil || sums == nil && !v.state.Overlay {
-		return nil
-	}
-	base := manifestOf(v.state.Base).Content
-	if block >= blockCount(base) || base.BlockHash(block) == hash {
-		return nil
+// It returns nil if that does not help, with an error if the old block was not to be had.
+func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) ([]byte, error) {
+	sums, hash, base := v.blockSums(block), v.content.BlockHash(block), v.edited()
+	if block >= blockCount(base) || base.BlockHash(block) == hash || sums == nil && !v.state.Overlay {
+		return nil, nil
 	}
 	old, err := v.store.fetch(ctx, name, base, block)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	data := make([]byte, v.content.BlockLength(block))
 	v.readRaw(block, data, 0)
@@ -143,9 +144,9 @@ func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) []byte 
 		}
 	}
 	if wire.Sum(data) != hash {
-		return nil
+		return nil, nil
 	}
-	return data
+	return data, nil
 }
 
 // mend puts a good block in place, once whatever it replaces is in quarantine.
@@ -244,17 +245,15 @@ func copyRange(to disk.File, from *lazyFile, offset, end int64) error {
 	return nil
 }
 
-// Check reads an applied version past the page cache, and repairs it in place or
+// Check reads a version past the page cache, and repairs it in place or
 // fetches what is absent. pace, if not nil, is called before each block is read.
 func (v *Version) Check(ctx context.Context, pace func(ctx context.Context, bytes int) error) error {
 	defer v.Retain().Close()
-	if !v.isFlat() {
-		return nil
+	if err := v.dropCaches(); err != nil {
+		return err
 	}
-	if file, err := v.body.file.open(0); err == nil {
-		if err := file.DropCache(); err != nil {
-			return err
-		}
+	if !v.isFlat() {
+		return v.checkLayered(ctx, pace)
 	}
 	err := eachBlock(ctx, blockCount(v.content), parallelism, func(ctx context.Context, block int) error {
 		if pace != nil {
@@ -271,6 +270,43 @@ func (v *Version) Check(ctx context.Context, pace func(ctx context.Context, byte
 	item, err := v.finishCheck(name)
 	if item != "" {
 		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+	}
+	return err
+}
+
+// checkLayered reads a version that is not applied yet, as an application would.
+func (v *Version) checkLayered(ctx context.Context, pace func(ctx context.Context, bytes int) error) error {
+	size := int64(v.content.Size)
+	return eachBlock(ctx, blockCount(v.content), parallelism, func(ctx context.Context, block int) error {
+		data, giveBack := borrow(int(min(blockSize, size-blockStart(block))))
+		defer giveBack()
+		if pace != nil {
+			if err := pace(ctx, len(data)); err != nil {
+				return err
+			}
+		}
+		return v.readPages(ctx, data, blockStart(block))
+	})
+}
+
+// dropCaches has the next reads of v, and of what it reads through, come from the disk.
+func (v *Version) dropCaches() (err error) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	files := []*lazyFile{v.body.file}
+	if !v.flat {
+		files = v.sides[:]
+	}
+	if !v.durable.Load() {
+		files = nil // After a failed sync the cache may hold the only copy.
+	}
+	for _, lazy := range files {
+		if file, absent := lazy.open(0); absent == nil {
+			err = errors.Join(err, file.DropCache())
+		}
+	}
+	if v.base != nil {
+		err = errors.Join(err, v.base.dropCaches())
 	}
 	return err
 }

@@ -132,7 +132,7 @@ func (r *rig) edit(base *Version, data []byte, offset int64) *Draft {
 }
 
 func (r *rig) seal(d *Draft) *Version {
-	v, err := d.Seal(r.ctx)
+	v, err := d.Seal()
 	require.NoError(r.t, err)
 	return v
 }

@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -66,8 +67,10 @@ func (v *Version) hashBlock(ctx context.Context, layout *record.Layout, block in
 	for run := range layout.Runs(start, end) {
 		switch {
 		case run.End < end:
-		case run.Source == record.Base && v.base != nil && end-start == int64(v.base.content.BlockLength(block)):
-			return v.base.content.BlockHash(block), nil
+		case run.Source == record.Base && v.base != nil:
+			if base := v.base.Manifest().Content; end-start == int64(base.BlockLength(block)) && !awaited(base.BlockHash(block)) {
+				return base.BlockHash(block), nil
+			}
 		case run.Source == record.Zero && end-start == blockSize:
 			return zeroBlock(), nil
 		}
@@ -117,10 +120,10 @@ func (v *Version) retainIfNeeded() bool {
 	return true
 }
 
-// Seal ends the draft and returns it as an open version, without any fsync. On
-// failure the draft is unchanged. ErrUnavailable means that a block it edited
-// needs repair first: Mark it, and try again when connected.
-func (d *Draft) Seal(ctx context.Context) (*Version, error) {
+// Seal ends the draft and returns it as an open version, without any fsync or the
+// network: if a block that it edited cannot be read now, the version is Unhashed.
+// It fails only with ErrDamaged or ErrEnded, and the draft is then unchanged.
+func (d *Draft) Seal() (*Version, error) {
 	if err := d.catchUp(); err != nil {
 		return nil, err
 	}
@@ -130,40 +133,23 @@ func (d *Draft) Seal(ctx context.Context) (*Version, error) {
 		return nil, ErrEnded
 	}
 	d.hashing.Wait()
-	content, err := d.hashAll(ctx)
+	content, err := d.hashAll()
 	if err != nil {
 		return nil, err
 	}
 	return d.sealAs(content), nil
 }
 
-// Prepare does now what Seal would have to fetch or hash, so that a Seal with no
-// change between needs neither. It cannot make a Seal fail.
-func (d *Draft) Prepare(ctx context.Context) {
-	d.v.mu.Lock()
-	defer d.v.mu.Unlock()
-	if d.ended {
-		return
-	}
-	d.hashing.Wait()
-	if content, err := d.hashAll(ctx); err == nil {
-		d.hashes = make(map[int]*earlyHash, blockCount(content))
-		for block := range blockCount(content) {
-			d.hashes[block] = &earlyHash{hash: content.BlockHash(block), ok: true}
-		}
-	}
-}
-
-func (d *Draft) hashAll(ctx context.Context) (*wire.Content, error) {
+func (d *Draft) hashAll() (*wire.Content, error) {
 	layout := d.v.state.Current
 	content := &wire.Content{Size: uint64(layout.Size)}
 	content.Hashes = make([]byte, blockCount(content)*wire.HashSize)
-	err := eachBlock(ctx, blockCount(content), parallelism, func(ctx context.Context, block int) (err error) {
+	err := eachBlock(offline, blockCount(content), parallelism, func(ctx context.Context, block int) (err error) {
 		var hash wire.Hash
 		if early := d.hashes[block]; early != nil && early.ok {
 			hash = early.hash
-		} else {
-			hash, err = d.v.hashBlock(ctx, layout, block)
+		} else if hash, err = d.v.hashBlock(ctx, layout, block); err != nil && !errors.Is(err, ErrDamaged) {
+			hash, err = standIn(d.ID(), block, notYetMark), nil
 		}
 		copy(content.Hashes[block*wire.HashSize:], hash[:])
 		return err
@@ -192,15 +178,20 @@ func eachBlock(ctx context.Context, count, workers int, do func(ctx context.Cont
 	return group.Wait()
 }
 
-func (d *Draft) sealAs(content *wire.Content) *Version {
-	v, s := d.v, d.v.store
+// describe returns the manifest of a layered version that has the given content.
+func (v *Version) describe(content *wire.Content) Manifest {
 	manifest := Manifest{Content: content, Body: v.body.id, Partial: v.state.Overlay && v.state.Base.Partial}
 	if carriesSums(int64(content.Size)) {
 		if sums := v.layeredSums(0); sums != nil {
 			manifest.Record = sums.Encode(content.BlockHash(0))
 		}
 	}
-	plain := !d.scattered
+	return manifest
+}
+
+func (d *Draft) sealAs(content *wire.Content) *Version {
+	v, s := d.v, d.v.store
+	manifest, plain := v.describe(content), !d.scattered && !Unhashed(content)
 	// A finished save must not wait for the disk, or the next one could overtake it.
 	s.journal.Insist(&record.Entry{Id: v.state.Id, Sealed: manifest.frozen(), Apply: plain, Settle: plain})
 	d.ended, d.hashes = true, nil
@@ -212,7 +203,8 @@ func (d *Draft) sealAs(content *wire.Content) *Version {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v.content, v.sums, v.manifest, v.flat = content, manifest.Record, manifest, plain
+	v.setManifest(manifest)
+	v.flat = plain
 	return v
 }
 

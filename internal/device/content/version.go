@@ -303,14 +303,24 @@ func (v *Version) Block(ctx context.Context, block int) ([]byte, error) {
 	return data, nil
 }
 
+// edited returns the content that the version started from, or nil.
+func (v *Version) edited() *wire.Content {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if v.state.GetBase() == nil {
+		return nil
+	}
+	return manifestOf(v.state.Base).Content
+}
+
 // Patch returns a block as a patch to the same block of the version that was
 // edited, or nil if the whole block is as cheap. It reads only the edited pages.
 func (v *Version) Patch(ctx context.Context, block int) (*wire.Block, error) {
 	if !v.state.GetOverlay() {
 		return nil, nil
 	}
-	base, start, length := manifestOf(v.state.Base).Content, blockStart(block), v.content.BlockLength(block)
-	if block >= blockCount(base) || isHole(base, block) {
+	base, start, length := v.edited(), blockStart(block), v.content.BlockLength(block)
+	if block >= blockCount(base) || isHole(base, block) || awaited(base.BlockHash(block)) {
 		return nil, nil
 	}
 	var ranges []*wire.Range

@@ -566,7 +566,6 @@ type Draft struct {
 	Parent        []byte `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`                   // As in Unsent.
 	Truncated     bool   `protobuf:"varint,5,opt,name=truncated,proto3" json:"truncated,omitempty"`            // It cut saved content to nothing.
 	InPlace       bool   `protobuf:"varint,6,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // It changed saved bytes.
-	Finished      bool   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`              // Its writers closed cleanly, but it could not be sealed yet.
 	Held          string `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`                       // Why, once it is held.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -640,13 +639,6 @@ func (x *Draft) GetTruncated() bool {
 func (x *Draft) GetInPlace() bool {
 	if x != nil {
 		return x.InPlace
-	}
-	return false
-}
-
-func (x *Draft) GetFinished() bool {
-	if x != nil {
-		return x.Finished
 	}
 	return false
 }
@@ -928,7 +920,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Unsent\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\xdb\x01\n" +
+	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\xc5\x01\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -937,9 +929,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x02op\x18\x03 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x04 \x01(\fR\x06parent\x12\x1c\n" +
 	"\ttruncated\x18\x05 \x01(\bR\ttruncated\x12\x19\n" +
-	"\bin_place\x18\x06 \x01(\bR\ainPlace\x12\x1a\n" +
-	"\bfinished\x18\a \x01(\bR\bfinished\x12\x12\n" +
-	"\x04held\x18\b \x01(\tR\x04held\"\x9e\x01\n" +
+	"\bin_place\x18\x06 \x01(\bR\ainPlace\x12\x12\n" +
+	"\x04held\x18\b \x01(\tR\x04heldJ\x04\b\a\x10\b\"\x9e\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +

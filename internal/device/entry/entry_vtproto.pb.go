@@ -192,7 +192,6 @@ func (m *Draft) CloneVT() *Draft {
 	r.Id = m.Id
 	r.Truncated = m.Truncated
 	r.InPlace = m.InPlace
-	r.Finished = m.Finished
 	r.Held = m.Held
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
@@ -541,9 +540,6 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.InPlace != that.InPlace {
-		return false
-	}
-	if this.Finished != that.Finished {
 		return false
 	}
 	if this.Held != that.Held {
@@ -1202,16 +1198,6 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Finished {
-		i--
-		if m.Finished {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.InPlace {
 		i--
 		if m.InPlace {
@@ -1773,9 +1759,6 @@ func (m *Draft) SizeVT() (n int) {
 		n += 2
 	}
 	if m.InPlace {
-		n += 2
-	}
-	if m.Finished {
 		n += 2
 	}
 	l = len(m.Held)
@@ -3249,26 +3232,6 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InPlace = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Finished", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Finished = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)

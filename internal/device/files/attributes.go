@@ -72,7 +72,7 @@ func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.At
 	switch {
 	case n.work != nil:
 		n.work.Attributes, n.work.ctime = attributes, c.now()
-		if n.work.Held != "" || n.work.Finished || n.work.synced {
+		if n.work.Held != "" || n.work.synced {
 			c.saveWork(n)
 		}
 	case n.orphan != nil:

@@ -57,6 +57,7 @@ type Core struct {
 	settler
 	mirror
 	health
+	hasher
 	space
 	auditor
 }
@@ -229,6 +230,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
+	}
+	if cfg.Stopwatch == nil {
+		cfg.Stopwatch = time.Now
 	}
 	if cfg.Random == nil {
 		cfg.Random = rand.Reader

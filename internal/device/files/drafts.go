@@ -30,9 +30,6 @@ type work struct {
 
 	resumed bool // Held, and since then only appended to, or recovered by SQLite.
 	ending  bool // conclude is at work on it, with the core unlocked.
-
-	unsealed error // Why a Finished draft could not be sealed.
-	marked   bool
 }
 
 // edit is one change to a file's bytes.
@@ -55,13 +52,6 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	n.writing.RLock()
 	defer n.writing.RUnlock()
 	c.mu.Lock()
-	if n.work != nil && n.work.Finished { // A save that could not be sealed gets one more chance to stay its own.
-		c.mu.Unlock()
-		n.writing.RUnlock()
-		_ = c.conclude(ctx, n, false)
-		n.writing.RLock()
-		c.mu.Lock()
-	}
 	w, err := c.workFor(n, p, h, change)
 	c.unlock()
 	if err != nil {
@@ -80,8 +70,8 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 
 // workFor returns the draft that an edit goes to, with the edit already noted.
 func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error) {
-	// A whole new save supersedes one that is held, or finished but not sealed.
-	supersedes := change.empties && n.work != nil && (n.work.Held != "" || n.work.Finished) && !n.beingWritten()
+	// A whole new save supersedes one that is held.
+	supersedes := change.empties && n.work != nil && n.work.Held != "" && !n.beingWritten()
 	record := n.work == nil || supersedes
 	if record {
 		if err := c.startDraft(n, p, h, change.empties); err != nil {
@@ -101,7 +91,6 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	case change.offset < w.baseSize:
 		note(&w.InPlace, true)
 	}
-	note(&w.Finished, false)
 	if w.Held != "" {
 		appends := change.data != nil && change.offset >= w.draft.Size() && !w.InPlace
 		w.resumed = appends && (w.resumed || !n.beingWritten())
@@ -159,9 +148,7 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 	if err != nil {
 		return err
 	}
-	if n.work != nil && n.work.Finished {
-		c.quarantineDraft(c.endWork(n), &entry.Aside{Path: name.Path, Reason: "lost: a later save replaced it before it could be sent"})
-	} else if n.work != nil {
+	if n.work != nil {
 		c.endWork(n).Discard()
 	}
 	var parent []byte

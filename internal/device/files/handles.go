@@ -313,10 +313,7 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	// Attributes and the name may have changed since the Sync.
-	err := together(w.draft.Mark, c.index.Sync)
-	// Release may not fetch. If the save sits on rot, it would wait unsealed and could be overtaken by the next.
-	w.draft.Prepare(c.ctx)
-	return asErrno(err)
+	return asErrno(together(w.draft.Mark, c.index.Sync))
 }
 
 // Release is the end of a handle, and seals the save that it finishes. It waits
@@ -339,6 +336,6 @@ func (c *Core) Release(number Handle) {
 	}
 	c.unlock()
 	if ends {
-		_ = c.conclude(withoutFetch(c.ctx), n, false)
+		_ = c.conclude(n, false)
 	}
 }

@@ -253,7 +253,7 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unsealed()) > 0 || c.inDoubt() || c.youngViewers
+	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unhashed) > 0 || c.inDoubt() || c.youngViewers
 }
 
 // retry has another go at whatever failed.
@@ -271,17 +271,5 @@ func (c *Core) retry() {
 		c.mark(s, true)
 	}
 	clear(c.failedMarks)
-	for _, n := range c.unsealed() {
-		c.spawn(func() { _ = c.conclude(c.ctx, n, false) })
-	}
-}
-
-// unsealed lists the finished saves that wait for a repair or for room.
-func (c *Core) unsealed() (nodes []*node) {
-	for n := range c.working {
-		if n.work.Finished && !n.work.ending {
-			nodes = append(nodes, n)
-		}
-	}
-	return nodes
+	c.retryHashing()
 }

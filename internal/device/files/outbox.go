@@ -32,7 +32,8 @@ type op struct {
 type opState int
 
 const (
-	opReady opState = iota
+	opReady    opState = iota
+	opUnhashed         // Its content has stand-ins for hashes.
 	opNeedsUpload
 	opUploading
 	opUploaded
@@ -89,7 +90,18 @@ func (c *Core) admit(o *op) {
 	}
 	o.folder.queue = append(o.folder.queue, o)
 	c.queued[o.key()] = append(c.queued[o.key()], o)
-	if len(o.Blocks) > maxInlineBlocks {
+	// After a crash either the index or the store's journal may be the one that knows the hashes.
+	if t := o.tracked; t != nil && (t.unhashed != nil || content.Unhashed(o.Op.Content)) {
+		o.state = opUnhashed
+		c.awaitHashes(t)
+		return
+	}
+	c.offer(o)
+}
+
+// offer has an op sent.
+func (c *Core) offer(o *op) {
+	if o.state = opReady; len(o.Blocks) > maxInlineBlocks {
 		c.needUpload(o)
 	} else if !o.folder.committing { // Waking a thread costs the writer more than queuing the op does.
 		c.sendable.raise()

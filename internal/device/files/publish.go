@@ -77,19 +77,19 @@ func (c *Core) detach(e *file) {
 func (c *Core) hasSettled(k key, settle time.Duration) bool {
 	deadline, waiting := c.due[k]
 	if !waiting {
-		if c.due[k] = time.Now().Add(settle); len(c.due) == 1 {
+		if c.due[k] = c.cfg.Stopwatch().Add(settle); len(c.due) == 1 {
 			c.attend.raise()
 		}
 		return false
 	}
-	return !time.Now().Before(deadline)
+	return !c.cfg.Stopwatch().Before(deadline)
 }
 
 // publishDue publishes what has settled, or everything that is waiting to.
 func (c *Core) publishDue(all bool) {
 	var ready []key
 	c.locked(func() {
-		now := time.Now()
+		now := c.cfg.Stopwatch()
 		for k, deadline := range c.due {
 			if all || !now.Before(deadline) {
 				ready = append(ready, k)

@@ -103,7 +103,7 @@ func (c *Core) claimVersion(r *recovery, id uint64) bool {
 		if !found.Marked || found.Broken {
 			return false
 		}
-		version, err := found.Draft.Seal(withoutFetch(c.ctx))
+		version, err := found.Draft.Seal()
 		if err != nil {
 			return false
 		}
@@ -284,16 +284,16 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 			c.finishSave(n, found.Version)
 			c.letGo(n)
 		case found.Broken:
-			c.setAside(n, verdict.OfWrite(verdict.Write{Finished: found.Marked || w.Finished}), "the device stopped before all of it was on the disk")
+			c.setAside(n, verdict.OfWrite(verdict.Write{Finished: found.Marked}), "the device stopped before all of it was on the disk")
 			c.letGo(n)
 		case found.Marked:
 			w.Held, finished = "", true
 		default:
-			w.failure, w.Finished, finished = cmp.Or(w.Held, "the device stopped while it was being written"), false, true
+			w.failure, finished = cmp.Or(w.Held, "the device stopped while it was being written"), true
 		}
 	})
 	if finished {
-		_ = c.conclude(withoutFetch(c.ctx), n, false)
+		_ = c.conclude(n, false)
 	}
 }
 

@@ -10,13 +10,12 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/verdict"
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
 // conclude judges a draft whose writers are gone, and acts on the verdict. With
 // accepted set, a person vouches for it as it stands.
-func (c *Core) conclude(ctx context.Context, n *node, accepted bool) error {
+func (c *Core) conclude(n *node, accepted bool) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
 	c.mu.Lock()
@@ -28,36 +27,14 @@ func (c *Core) conclude(ctx context.Context, n *node, accepted bool) error {
 	}
 	w.ending = true
 	c.unlock()
-	version, err := w.draft.Seal(ctx)
+	version, err := w.draft.Seal()
 	c.mu.Lock()
-	w.ending = false
-	switch {
-	case err == nil:
+	if w.ending = false; err == nil {
 		c.finishSave(n, version)
-	case errors.Is(err, content.ErrDamaged), rpc.CodeOf(err) == rpc.NotFound:
+	} else {
 		c.setAside(n, verdict.Lost, "it was damaged on this disk before it could be sent")
-	default:
-		// The save is whole, but a block of it needs repair or the disk is full.
-		w.Finished, w.Held, w.failure = true, "", ""
-		w.unsealed = err
-		c.saveWork(n)
-		c.spawn(func() { c.markFinished(n, w) })
-		c.attend.raise()
 	}
 	return err
-}
-
-func (c *Core) markFinished(n *node, w *work) {
-	n.writing.Lock()
-	defer n.writing.Unlock()
-	c.mu.Lock()
-	finished := n.work == w && w.Finished && !w.marked
-	w.marked = true
-	c.mu.Unlock()
-	if finished {
-		_ = w.draft.Mark() // If that fails too, a crash leaves it held.
-		c.attend.raise()
-	}
 }
 
 // judge reports whether a draft is a finished save, and deals with it if not.
@@ -204,7 +181,7 @@ func (c *Core) quarantineDraft(draft *content.Draft, aside *entry.Aside) {
 }
 
 // Accept publishes a held or still-open file as it stands.
-func (c *Core) Accept(ctx context.Context, path string) error {
+func (c *Core) Accept(_ context.Context, path string) error {
 	var n *node
 	var err error
 	c.locked(func() {
@@ -225,7 +202,7 @@ func (c *Core) Accept(ctx context.Context, path string) error {
 		}
 	})
 	if n != nil {
-		err = c.conclude(ctx, n, true)
+		err = c.conclude(n, true)
 	}
 	if err != nil {
 		return fmt.Errorf("accept %s: %w", path, err)

@@ -34,6 +34,7 @@ type tracked struct {
 	borrowed bool // Its base is not its entry's to change.
 	applied  bool
 	retired  bool
+	unhashed error // Why it still has stand-ins for hashes.
 }
 
 // settler makes changes durable, in an order that a power cut cannot harm:
@@ -64,6 +65,9 @@ func (c *Core) track(version *content.Version) *entry.Stored {
 	c.tracked[uint64(version.ID())] = t
 	c.unapplied = append(c.unapplied, t)
 	c.unsettled.raise()
+	if content.Unhashed(manifest.Content) {
+		c.awaitHashes(t)
+	}
 	return &entry.Stored{
 		Content: manifest.Content, Body: uint64(manifest.Body), Record: manifest.Record, Partial: manifest.Partial,
 		Version: uint64(version.ID()), Fresh: true,
@@ -229,9 +233,12 @@ func (c *Core) applyVersions() error {
 			if err == nil && named[i] {
 				_, err = t.version.Apply()
 			}
-			if err != nil {
+			switch {
+			case errors.Is(err, content.ErrUnhashed):
+				failed = append(failed, t)
+			case err != nil:
 				failed, failure = append(failed, t), err
-			} else {
+			default:
 				done = append(done, t)
 			}
 		}
@@ -256,7 +263,7 @@ func (c *Core) noteApplied(t *tracked) {
 		c.useBodies([]uint64{uint64(manifest.Body)}, nil) // So that its new body is garbage if no entry keeps it.
 	}
 	c.editHolders(t, func(stored *entry.Stored) {
-		stored.Fresh, stored.Body, stored.Record = false, uint64(manifest.Body), manifest.Record
+		stored.Fresh, stored.Content, stored.Body, stored.Record = false, manifest.Content, uint64(manifest.Body), manifest.Record
 	})
 	c.reviewVersion(t)
 }

@@ -43,6 +43,7 @@ func (c *Core) Status() Status {
 		c.reportFolder(s, f)
 	}
 	c.reportDrafts(s)
+	c.reportUnhashed(s)
 	c.reportDownloads(s)
 	for k := range c.refusals {
 		e := c.get(k)
@@ -108,9 +109,6 @@ func (c *Core) reportDrafts(s *Status) {
 		w, e := n.work, c.entryOf(n)
 		switch {
 		case e == nil || e.Agreed == nil && c.ignores(e):
-		case w.Finished:
-			s.Pending++
-			s.report(c.path(e), "the save is finished, but cannot be sent yet: %v", w.unsealed)
 		case w.Held == "" || n.beingWritten():
 			s.Open++
 		default:

@@ -21,6 +21,7 @@ type Config struct {
 	Kernel    Kernel
 	Observer  Observer
 	Clock     clock.Clock
+	Stopwatch clock.Clock // Times the pauses between the steps of a save. Unlike Clock, it never jumps.
 	Random    io.Reader
 	Logger    *slog.Logger
 	// Budget is the most bytes of content to keep. Zero means as many as fit.

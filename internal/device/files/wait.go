@@ -15,22 +15,19 @@ import (
 // and repairs are done. It asks the servers for their heads itself.
 func (c *Core) Wait(ctx context.Context) error {
 	c.refill()
-	var unsealed []*work
-	if err := c.until(ctx, func() bool {
-		if unsealed == nil {
-			unsealed = []*work{}
-			for n := range c.working {
-				if n.work.Finished || n.work.ending {
-					unsealed = append(unsealed, n.work)
-				}
-			}
-			c.retryNow = true
-			c.attend.raise()
-		}
+	var sealing []*work
+	c.locked(func() {
 		for n := range c.working {
-			if (n.work.Finished || n.work.ending) && slices.Contains(unsealed, n.work) {
-				return false
+			if n.work.ending {
+				sealing = append(sealing, n.work)
 			}
+		}
+		c.retryNow = true
+		c.attend.raise()
+	})
+	if err := c.until(ctx, func() bool {
+		if slices.ContainsFunc(sealing, func(w *work) bool { return w.ending }) {
+			return false
 		}
 		return c.reviews == 0 && c.welcomed
 	}); err != nil {
@@ -46,7 +43,7 @@ func (c *Core) Wait(ctx context.Context) error {
 			}
 		}
 	})
-	if left := time.Until(settled); left > 0 && !clock.Sleep(ctx, left) {
+	if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
 		return ctx.Err()
 	}
 	c.publishDue(false)

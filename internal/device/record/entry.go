@@ -104,6 +104,9 @@ func (d *Draft) fold(entry *Entry) {
 	if entry.Sealed != nil {
 		d.Sealed = entry.Sealed
 	}
+	if entry.Base != nil {
+		d.Base = entry.Base
+	}
 	if entry.Sync && !d.Clean {
 		d.Synced, d.Clean, d.Marked = d.Current.share(), true, false
 	}
@@ -135,7 +138,7 @@ func (d *Draft) Unseal() { d.Sealed, d.Applied, d.Settled = nil, false, false }
 
 func (e *Entry) valid() bool {
 	whole := e.Whole
-	return e.Change.valid() && e.Sealed.valid() && (whole == nil ||
+	return e.Change.valid() && e.Sealed.valid() && e.Base.valid() && (whole == nil ||
 		whole.Id == e.Id && whole.Current != nil && whole.Current.valid() && whole.Synced.valid() &&
 			whole.Base.valid() && whole.Sealed.valid() && (whole.Base != nil || !whole.Overlay))
 }

@@ -495,6 +495,7 @@ type Entry struct {
 	Apply         bool                   `protobuf:"varint,10,opt,name=apply,proto3" json:"apply,omitempty"`
 	Settle        bool                   `protobuf:"varint,11,opt,name=settle,proto3" json:"settle,omitempty"`
 	Retire        bool                   `protobuf:"varint,12,opt,name=retire,proto3" json:"retire,omitempty"`
+	Base          *Frozen                `protobuf:"bytes,13,opt,name=base,proto3" json:"base,omitempty"` // The same base, once all its hashes are known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +614,13 @@ func (x *Entry) GetRetire() bool {
 	return false
 }
 
+func (x *Entry) GetBase() *Frozen {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -661,7 +669,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05holes\x18\x03 \x01(\x03R\x05holes\x12\x14\n" +
-	"\x05pages\x18\x04 \x01(\fR\x05pages\"\xdd\x02\n" +
+	"\x05pages\x18\x04 \x01(\fR\x05pages\"\x87\x03\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12)\n" +
@@ -675,7 +683,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05apply\x18\n" +
 	" \x01(\bR\x05apply\x12\x16\n" +
 	"\x06settle\x18\v \x01(\bR\x06settle\x12\x16\n" +
-	"\x06retire\x18\f \x01(\bR\x06retireB\x1eZ\x1cvouch/internal/device/recordb\x06proto3"
+	"\x06retire\x18\f \x01(\bR\x06retire\x12(\n" +
+	"\x04base\x18\r \x01(\v2\x14.vouch.record.FrozenR\x04baseB\x1eZ\x1cvouch/internal/device/recordb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -710,11 +719,12 @@ var file_record_proto_depIdxs = []int32{
 	4,  // 7: vouch.record.Entry.change:type_name -> vouch.record.Change
 	1,  // 8: vouch.record.Entry.label:type_name -> vouch.record.Label
 	2,  // 9: vouch.record.Entry.sealed:type_name -> vouch.record.Frozen
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 10: vouch.record.Entry.base:type_name -> vouch.record.Frozen
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

@@ -53,9 +53,6 @@ type checker struct {
 	// fragile means that the round's fault may undo whatever was not fsynced, and
 	// soleCopyHarmed that it may destroy what was, so long as the person is told.
 	fragile, soleCopyHarmed bool
-	// unsealable means that a save may be stuck on bytes that cannot be read yet. It has
-	// no hash to be sent under, so the next save joins it, and only a round's last is owed.
-	unsealable bool
 
 	may        map[string]digests // What each name may hold in the end.
 	saves      map[digest]int     // How often applications finished saving each content.
@@ -95,17 +92,6 @@ func (c *checker) became(name string, data []byte, certain bool) {
 	c.mayBe(name)[digestOf(data)] = true
 }
 
-// opening is called just before an application changes, replaces or deletes a file.
-func (c *checker) opening(name string) {
-	if c.mayBe(name); c.unsealable {
-		c.excuse(name)
-	}
-}
-
-func (c *checker) excuse(name string) {
-	maps.DeleteFunc(c.owed, func(_ digest, owedAt string) bool { return owedAt == name })
-}
-
 // closing is called just before an application closes a file that it wrote in full.
 func (c *checker) closing(name string, data []byte) {
 	c.saves[digestOf(data)]++
@@ -117,7 +103,7 @@ func (c *checker) closed(name string, data []byte, synced bool) {
 	if synced {
 		c.owed[digestOf(data)] = name
 	}
-	c.became(name, data, !c.unsealable && (!c.fragile || synced && !c.soleCopyHarmed))
+	c.became(name, data, !c.fragile || synced && !c.soleCopyHarmed)
 }
 
 // nextPattern starts an application's next piece of work, which may move any name on.
@@ -135,7 +121,6 @@ func (c *checker) moving(from, to string) {
 
 // renaming is called just before a rename.
 func (c *checker) renaming(from, to string) {
-	c.opening(to)
 	for d, name := range c.owed {
 		if name == from {
 			c.owed[d] = to

@@ -53,12 +53,13 @@ type setAside struct {
 
 // machine is what a client runs on.
 type machine struct {
-	disk    disk.FS
-	servers *servers
-	clock   clock.Clock
-	random  io.Reader
-	logger  *slog.Logger
-	powered func() bool // A client that has lost its disk must not reach the network either.
+	disk      disk.FS
+	servers   *servers
+	clock     clock.Clock
+	stopwatch clock.Clock
+	random    io.Reader
+	logger    *slog.Logger
+	powered   func() bool // A client that has lost its disk must not reach the network either.
 }
 
 type starter func(machine) (client, error)

@@ -36,6 +36,7 @@ type episode struct {
 	servers   *servers
 	client    client
 	skew      atomic.Int64 // How wrong the device's clock is.
+	stopwatch stopwatch
 	names     int
 	rounds    int
 	judged    int // How much of the log has been checked.
@@ -73,7 +74,7 @@ func (e *episode) boot() error {
 		disk: fsys, servers: e.servers, random: rand.NewChaCha8([32]byte(e.bytes(32))),
 		clock:   func() time.Time { return time.Now().Add(time.Duration(e.skew.Load())) },
 		logger:  slog.New(slog.NewTextHandler(e, nil)),
-		powered: e.medium.Running,
+		powered: e.medium.Running, stopwatch: e.stopwatch.now,
 	})
 	if err == nil {
 		e.client = started
@@ -131,7 +132,6 @@ type round struct {
 
 	stepsToFault int          // Applications' calls to let through before interrupt.
 	interrupt    func() error // Its error ends the application.
-	openedAt     time.Time
 	failedWrite  bool
 
 	mayQuarantine bool
@@ -157,7 +157,7 @@ func (e *episode) newRound() *round {
 
 func (r *round) step() error {
 	if r.dawdles && r.random.IntN(4) == 0 {
-		time.Sleep(dawdle)
+		r.stopwatch.sleep(dawdle)
 	}
 	if r.stepsToFault--; r.stepsToFault != -1 || r.interrupt == nil {
 		return nil

@@ -24,6 +24,7 @@ var faults = []fault{
 	{"client killed", (*round).clientKilled},
 	{"writer killed", (*round).writerKilled},
 	{"rot", (*round).rot},
+	{"rot under offline edits", (*round).rotUnderOfflineEdits},
 	{"rot in unsaved work", (*round).rotInUnsaved},
 	{"file changed beneath", (*round).tamper},
 	{"index fault", (*round).indexFault},
@@ -203,7 +204,6 @@ func (r *round) rot() error {
 		// The damaged block may be fetched as it was, and again as each save left it.
 		r.evidence, r.maxFetches = nil, 3
 		if !stopped && r.maybeOffline() {
-			r.check.unsealable = true
 			_ = r.work(name, allPatterns) // Without the servers, a read of the damage must fail.
 		} else {
 			r.mustWork(name, allPatterns)
@@ -212,9 +212,44 @@ func (r *round) rot() error {
 	return nil
 }
 
+// rotUnderOfflineEdits piles saves on a block that cannot be repaired yet, and crashes as they wait or leave.
+func (r *round) rotUnderOfflineEdits() error {
+	name := r.anyFile()
+	if err := r.boot(); err != nil { // Offline, and with no recent edit to apply again.
+		return err
+	}
+	if err := r.rotStored(name, false); err != nil {
+		return err
+	}
+	r.evidence, r.check.fragile = nil, r.sometimes()
+	for range 1 + r.random.IntN(3) {
+		if r.files[name] != nil {
+			_ = r.work(name, editPatterns) // A write beside the damage fails.
+		}
+		if r.failedWrite {
+			return nil
+		}
+	}
+	if r.files[name] != nil && r.sometimes() {
+		_ = r.work(name, allPatterns)
+	}
+	if !r.check.fragile {
+		return nil
+	}
+	if r.sometimes() {
+		r.tell("kill")
+		r.medium.Kill()
+		_, err := r.cutDuringRecovery(1 + r.random.IntN(80))
+		return err
+	}
+	return r.randomCut(func() {
+		r.client.connect(true)
+		r.settleDown()
+	})
+}
+
 func (r *round) rotInUnsaved() error {
 	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
-	r.check.unsealable = true
 	r.client.connect(false)
 	harm := func() {
 		where := []string{"drafts", "store", mirror}[r.random.IntN(3)]
@@ -402,7 +437,6 @@ func (r *round) failingDisk() error {
 	} else {
 		r.tell("calls fail: %+v", failure)
 		r.medium.Fail(failure)
-		r.check.unsealable = failure.Calls&faultdisk.Reads != 0 && failure.Count != 1
 	}
 	if r.random.IntN(4) == 0 {
 		r.peerSaves(r.anyFile(), r.sometimes())

@@ -7,14 +7,11 @@ import (
 	"os"
 	"path"
 	"slices"
-	"time"
 )
 
 const (
 	pageSize     = 4096
 	subdirectory = "docs"
-	// multiStepGap is the longest pause within what must still be taken as one save.
-	multiStepGap = 300 * time.Millisecond
 )
 
 var errKilled = errors.New("the application was killed")
@@ -43,15 +40,13 @@ var savePatterns = []pattern{
 	{"move away and create", func(r *round, name string, old []byte) error {
 		backup := r.freshName() + ".old"
 		r.check.moving(name, backup)
-		began := time.Now()
+		r.stopwatch.stop() // Until the new file is open.
+		defer r.stopwatch.resume()
 		if err := r.rename(name, backup); err != nil {
 			return err
 		}
 		if err := r.writeWhole(name, r.bytes(r.near(len(old)))); err != nil {
 			return err
-		}
-		if r.openedAt.Sub(began) > multiStepGap {
-			r.check.pairs = nil // These were two acts, and the application now deletes the old file for real.
 		}
 		return r.unlink(backup)
 	}},
@@ -110,7 +105,17 @@ var launderings = []pattern{
 	}},
 }
 
-var allPatterns = slices.Concat(savePatterns, launderings)
+var deletion = pattern{"delete", func(r *round, name string, _ []byte) error {
+	if len(r.files) == 1 {
+		return nil
+	}
+	return r.unlink(name)
+}}
+
+var (
+	allPatterns  = slices.Concat(savePatterns, launderings, []pattern{deletion})
+	editPatterns = savePatterns[4:] // They keep most of the old bytes.
+)
 
 // writer is an application with a file open. After its first error it does nothing more.
 type writer struct {
@@ -149,7 +154,7 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	r.check.unfinished[digestOf(old)] = true
-	r.check.opening(name)
+	r.check.mayBe(name)
 	w := &writer{round: r, data: old, stages: digests{digestOf(old): true}}
 	defer func() { maps.Copy(r.check.abandoned, w.stages) }()
 	f, err := r.client.open(name, flags)
@@ -157,7 +162,8 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	defer f.release()
-	w.file, r.openedAt = f, time.Now()
+	r.stopwatch.resume()
+	w.file = f
 	edit(w)
 	if r.fsync && w.err == nil {
 		w.err = errors.Join(r.step(), f.sync())
@@ -177,7 +183,7 @@ func (r *round) save(name string, flags int, old []byte, edit func(*writer)) err
 		return err
 	}
 	r.check.closed(name, w.data, r.fsync)
-	if r.files[name] = w.data; r.fsync && !r.check.unsealable {
+	if r.files[name] = w.data; r.fsync {
 		clear(w.stages)
 	}
 	_ = r.step() // A fault may come between the close and the release.
@@ -211,7 +217,6 @@ func (r *round) unlink(name string) error {
 	if err := r.step(); err != nil {
 		return err
 	}
-	r.check.opening(name)
 	r.check.became(name, nil, false)
 	if err := r.client.unlink(name); err != nil {
 		return err

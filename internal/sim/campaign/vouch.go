@@ -35,7 +35,7 @@ func startVouch(m machine) (client, error) {
 	var err error
 	c.core, err = files.Open(files.Config{
 		Disk: m.disk, Remote: c, Device: deviceName, Processes: c, Clock: m.clock, Random: m.random,
-		Logger: m.logger,
+		Stopwatch: m.stopwatch, Logger: m.logger,
 	})
 	return c, err
 }

@@ -1,0 +1,111 @@
+package files
+
+import (
+	"errors"
+	"slices"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/rpc"
+)
+
+// A save that shares a block with bytes which cannot be read for now is sealed
+// with stand-ins for hashes (content.Unhashed). Here it is a save like any other:
+// it has its own op, and can be edited, renamed and deleted. Only sending and
+// applying it wait, until the block has been repaired.
+
+// hasher is the versions whose stand-ins may still be in an entry or an op.
+type hasher struct {
+	unhashed []*tracked // Oldest first.
+	hashing  bool
+}
+
+// awaitHashes has a version hashed as soon as it can be.
+func (c *Core) awaitHashes(t *tracked) {
+	if t.unhashed == nil {
+		t.unhashed, c.unhashed, c.retryNow = content.ErrUnhashed, append(c.unhashed, t), true
+		c.attend.raise()
+	}
+}
+
+func (c *Core) retryHashing() {
+	if c.hashing || len(c.unhashed) == 0 {
+		return
+	}
+	c.hashing = true
+	waiting := slices.Clone(c.unhashed)
+	c.spawn(func() {
+		for _, t := range waiting {
+			c.hash(t)
+		}
+		c.locked(func() { c.hashing = false })
+	})
+}
+
+func (c *Core) hash(t *tracked) {
+	var version *content.Version
+	var absenceIsFinal bool
+	c.locked(func() {
+		if t.retired {
+			c.forgetUnhashed(t)
+		} else if c.connected.Load() || errors.Is(t.unhashed, content.ErrUnhashed) { // Offline, one try reports the damage.
+			version, absenceIsFinal = t.version.Retain(), !c.savesAhead(t)
+		}
+	})
+	if version == nil {
+		return
+	}
+	defer version.Close()
+	err := version.Hash(c.ctx, func(err error) bool {
+		return errors.Is(err, content.ErrDamaged) || absenceIsFinal && rpc.CodeOf(err) == rpc.NotFound
+	})
+	c.locked(func() {
+		if t.unhashed = err; err == nil {
+			c.noteHashes(t)
+		}
+	})
+}
+
+// savesAhead reports whether an earlier save may yet give the servers the block that a version stands on.
+func (c *Core) savesAhead(t *tracked) bool {
+	return slices.ContainsFunc(c.all, func(f *folder) bool {
+		own := slices.IndexFunc(f.queue, func(o *op) bool { return o.tracked == t })
+		return slices.ContainsFunc(f.queue[:max(0, own)], func(o *op) bool { return o.Bytes != nil && o.state != opAnswered })
+	})
+}
+
+// noteHashes replaces the stand-ins. A save that turned out to be lost then fails its upload, like any other.
+func (c *Core) noteHashes(t *tracked) {
+	manifest := t.version.Manifest()
+	c.forgetUnhashed(t)
+	c.editHolders(t, func(stored *entry.Stored) { stored.Content, stored.Record = manifest.Content, manifest.Record })
+	for _, f := range c.all {
+		for _, o := range f.queue {
+			if o.tracked != t || o.state != opUnhashed {
+				continue
+			}
+			if content.Unhashed(o.Op.Content) {
+				o.Op.Content = manifest.Content
+				c.saveOp(o)
+			}
+			c.offer(o)
+		}
+	}
+	c.unsettled.raise()
+}
+
+func (c *Core) forgetUnhashed(t *tracked) {
+	t.unhashed, c.unhashed = nil, slices.DeleteFunc(c.unhashed, func(other *tracked) bool { return other == t })
+	c.announceChange()
+}
+
+func (c *Core) reportUnhashed(s *Status) {
+	if len(c.unhashed) == 0 {
+		return
+	}
+	for k, ops := range c.queued {
+		if i := slices.IndexFunc(ops, func(o *op) bool { return o.state == opUnhashed }); i >= 0 {
+			s.report(c.pathAt(k.folder, ops[i].Op.Place), "the save is finished, but cannot be sent yet: %v", ops[i].tracked.unhashed)
+		}
+	}
+}
