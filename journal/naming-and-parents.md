@@ -109,7 +109,34 @@ Thousands of seeds found three ways to lose content that hundreds had not, all w
   [metadata](metadata.md).
 
 With 150 seeds and the race detector, seed 88 failed one run in seven: a file was listed, and had gone when it was
-read. The first guess, that the test's own change had released a waiting move, was wrong: it mostly happened in the walk
-*before* the change, with the device at rest and no time passing. The name really is gone afterwards and nothing is
-lost, so the test now walks again and requires that. What makes sync take that step only then was not found, so this
-may hide a missed wake-up: the test no longer notices a step that waits until something is read.
+read, with the device at rest and no time passing. For a while the test walked again, which hid the cause. A stack trace
+at the step showed it: settled deletions were looked for every 20 ms, and a new process's first read also woke that loop.
+So a deletion whose time had come left with the next read, and released a waiting move under the walk. The loop now
+sleeps until its earliest deadline. Deadlines are rounded up to 5 ms, so that a burst shares its wake-ups.
+
+An append through a handle whose name has gone once released the old content from the test's accounts outright. Now it
+does so only if the longer content shows under a name, and that is then owed in its place.
+
+## A name that changes hands
+
+The loser of a race to create a name moved to its conflict name at once, and the winner then began to download. So
+the name was absent for one download. The same held for a move or a directory that lost, for an ignored file in the
+way, and for a device catching up on a deletion followed by a new file, or on a log rotation.
+
+| Option | Verdict |
+|---|---|
+| Show the winner at once, on demand | Going offline then turns a readable name into EIO |
+| Show the loser's bytes under both names | Two names for one file, which has lost content before |
+| Mark each file that is ready to leave, and have the successor push it out | Stale marks can form a circle |
+| **The leaver looks along the files that each take the next one's name, and waits if the last needs bytes** | No state but a map of wanted names. Chosen |
+
+When the download ends, the whole chain moves and the new file is installed in one transaction. The search gives up
+after 256 names, since renumbering a large sequence would otherwise be quadratic. A gap that the history really has,
+and that a device learns in two updates, is shown as it happened.
+
+## A body that an edit borrows
+
+An edit through an inode that sync has replaced is an overlay on the body of another entry. The first fix had such an
+edit take a body of its own, and had no test. Writing the test showed that the borrowed body was then deleted as
+garbage: a body with one user has no row in the table of shared ones, so the borrower was counted as its only user.
+Any overlay now counts its body's existing user, and the ordinary rule for shared bodies does the rest, also after a crash.

@@ -2,14 +2,11 @@ package files_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path"
-	"syscall"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -238,34 +235,6 @@ type tree = map[string]string
 // tree maps each path to its content: "/" for a directory, "->target" for a link.
 func (m *member) tree() tree {
 	m.t.Helper()
-	return m.treeBy(m.read)
-}
-
-// steadyTree walks again if sync moves or deletes a file between its listing and
-// its read. A name that fails to open must really have gone.
-func (m *member) steadyTree() tree {
-	m.t.Helper()
-	var gone []string
-	found := m.treeBy(func(name string) string {
-		text, err := m.tryRead(name)
-		if errors.Is(err, syscall.ENOENT) {
-			gone, err = append(gone, name), nil
-		}
-		require.NoError(m.t, err, "%s: read %s", m.name, name)
-		return text
-	})
-	if gone != nil {
-		synctest.Wait()
-		found = m.tree()
-	}
-	for _, name := range gone {
-		require.NotContains(m.t, found, name, "%s: it is listed, and was missing", m.name)
-	}
-	return found
-}
-
-func (m *member) treeBy(read func(name string) string) tree {
-	m.t.Helper()
 	found := tree{}
 	var walk func(directory string)
 	walk = func(directory string) {
@@ -281,7 +250,7 @@ func (m *member) treeBy(read func(name string) string) tree {
 				require.NoError(m.t, m.forgetting(attr, err))
 				found[name] = "->" + target
 			default:
-				found[name] = read(name)
+				found[name] = m.read(name)
 			}
 		}
 	}

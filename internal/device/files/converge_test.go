@@ -71,10 +71,14 @@ func (c *crowd) text(m *member) string {
 	return fmt.Sprintf("<%s %d>", m.name, c.written)
 }
 
-// act makes one change. No time passes meanwhile, so sync changes nothing under it.
+// act makes one change. No time passes and nothing is downloaded meanwhile, so sync changes nothing under it.
 func (c *crowd) act(m *member) {
 	synctest.Wait()
-	before := m.steadyTree()
+	m.WithoutDownloads(func() { c.change(m) })
+}
+
+func (c *crowd) change(m *member) {
+	before := m.tree()
 	name, other, text := c.name(before), c.name(before), c.text(m)
 	var what string
 	var err error
@@ -125,7 +129,7 @@ func (c *crowd) act(m *member) {
 		c.t.Logf("%s %s %q %q %s", m.name, what, name, other, text)
 	}
 	require.NoError(c.t, m.Audit())
-	after := m.steadyTree()
+	after := m.tree()
 	for path, content := range before {
 		if after[path] != content && content != "/" && !slices.Contains(contents(after), content) || what == "remove" && after[path] == "" ||
 			after[path] != content && (what != "rename" && what != "exchange" || path == other && what == "rename") {
@@ -135,6 +139,10 @@ func (c *crowd) act(m *member) {
 	for _, content := range after {
 		if strings.HasSuffix(content, text) {
 			c.owed[content] = true
+			// An append through a handle that had lost its name: the longer content is owed instead.
+			if what == "write and end" || what == "write and sync" {
+				delete(c.owed, strings.TrimSuffix(content, text))
+			}
 		}
 	}
 }
@@ -147,10 +155,6 @@ func (c *crowd) continueWriting(m *member, text string) string {
 	f := c.writers[m][i]
 	attr, err := m.GetAttr(f.node)
 	require.NoError(c.t, err)
-	// Its writer knowingly replaces what the handle shows, even if no name shows that any more.
-	if shown, err := f.readAll(); err == nil {
-		delete(c.owed, shown)
-	}
 	f.seek(attr.Size).write(text)
 	switch c.random.IntN(4) {
 	case 0:

@@ -166,6 +166,7 @@ func (c *Core) freeMaps() {
 	renew(&c.spent)
 	renew(&c.incoming)
 	renew(&c.blocked)
+	renew(&c.claims)
 	renew(&c.wanted)
 	renew(&c.shownAt)
 	renew(&c.byNumber)

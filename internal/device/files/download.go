@@ -19,6 +19,7 @@ import (
 type inbox struct {
 	incoming map[key]arrival
 	blocked  map[key]map[uint64]struct{} // Who waits for each entry.
+	claims   map[spot]uint64             // Who is to get each name.
 	learning *[]key                      // Collects the downloads that an update calls for.
 
 	wanted  map[key]*transfer // Nil while it is queued.
@@ -36,7 +37,7 @@ type lane struct {
 
 func newInbox() inbox {
 	return inbox{
-		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{},
+		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{}, claims: map[spot]uint64{},
 		wanted: map[key]*transfer{}, stalled: map[key]error{}, small: lane{limit: 32}, large: lane{limit: 3},
 	}
 }
@@ -155,7 +156,7 @@ func (c *Core) download(ctx context.Context, k key, inline map[wire.Hash]*wire.B
 }
 
 func (c *Core) needsDownload(e *file) bool {
-	return e != nil && !e.isRoot() && plan.Incoming(e.Entry, plan.Facts{Queued: len(c.queued[e.key]) > 0, InUse: c.inUse(e)}) == plan.Replace
+	return e != nil && !e.isRoot() && c.nextStep(e) == plan.Replace
 }
 
 func (c *Core) beginTransfer(k key, inline map[wire.Hash]*wire.Block) *transfer {
@@ -227,6 +228,9 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	delete(c.wanted, k)
 	delete(c.stalled, k)
 	current := t.revision != nil && c.needsDownload(e) && bytes.Equal(e.Agreed.GetParent(), t.parent)
+	if current && (err == nil || errors.Is(err, syscall.ENOSPC)) {
+		c.admitSuccessor(e)
+	}
 	switch {
 	case errors.Is(err, syscall.ENOSPC) && current && e.Place == nil:
 		// A new file that does not fit is kept on demand until it does.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"vouch/internal/device/entry"
@@ -16,6 +17,24 @@ func (c *Core) PretendNames(count uint64) {
 			f.names = count
 		}
 	})
+}
+
+// WithoutDownloads holds back new downloads, which take no time in a test, while do runs.
+func (c *Core) WithoutDownloads(do func()) {
+	connected := c.connected.Swap(false)
+	do()
+	c.connected.Store(connected)
+	c.locked(func() {
+		c.staff(&c.small)
+		c.staff(&c.large)
+	})
+}
+
+// Unsettled counts the changes that wait for the rest of a save.
+func (c *Core) Unsettled() int {
+	c.mu.Lock()
+	defer c.unlock()
+	return len(c.due)
 }
 
 // Behind describes the entries that have not caught up, for a failure's message.
@@ -52,12 +71,16 @@ func (c *Core) Audit() (err error) {
 		}
 	}
 	uses, stored := map[uint64]uint64{}, int64(0)
+	claims := map[spot]uint64{}
 	for _, f := range c.all {
 		named, inodes := 0, map[uint64]uint64{}
 		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.get(key{f, id})
 			check(bytes.Equal(e.Encode(), c.index.Get(entryTable.in(f, id))), "%x was changed and not saved", id)
 			stored += storedBytes(e.Entry)
+			if place := claimOf(e.Entry); place != nil {
+				claims[spotOf(f, place)] = id
+			}
 			for _, body := range bodiesOf(e.Entry) {
 				uses[body]++
 			}
@@ -84,6 +107,7 @@ func (c *Core) Audit() (err error) {
 			}
 		}
 	}
+	check(maps.Equal(claims, c.claims), "the claims are %v, not %v", c.claims, claims)
 	check(stored == c.storedBytes, "%d bytes are stored, not %d", stored, c.storedBytes)
 	for body, count := range uses {
 		check(max(1, decodeCount(c.index.Get(sharedTable.key(body)))) == count, "body %x has %d users", body, count)

@@ -23,7 +23,7 @@ func (c *Core) follow(e *file) {
 		return
 	}
 	for {
-		step := plan.Incoming(e.Entry, plan.Facts{Queued: len(c.queued[e.key]) > 0, InUse: e.Kind == wire.Kind_FILE && c.inUse(e)})
+		step := c.nextStep(e)
 		behind, isBehind := c.incoming[e.key]
 		if step == plan.Done {
 			c.caughtUp(e)
@@ -40,6 +40,10 @@ func (c *Core) follow(e *file) {
 		}
 		c.save(e)
 	}
+}
+
+func (c *Core) nextStep(e *file) plan.Step {
+	return plan.Incoming(e.Entry, plan.Facts{Queued: len(c.queued[e.key]) > 0, InUse: e.Kind == wire.Kind_FILE && c.inUse(e)})
 }
 
 func (c *Core) caughtUp(e *file) {
@@ -65,13 +69,17 @@ func (c *Core) take(e *file, step plan.Step) bool {
 			c.block(e, child.id, false)
 			return false
 		}
+		if c.awaitsSuccessor(e) {
+			return false
+		}
 		c.noteDeparture(e)
 		c.retireContent(e)
 		c.withdraw(e)
 	case plan.Move:
-		if !c.makeWay(e, e.Remote.Place) {
+		if !c.hasWay(e, e.Remote.Place) || c.awaitsSuccessor(e) {
 			return false
 		}
+		c.clearWay(e, e.Remote.Place)
 		c.noteDeparture(e)
 		c.relocate(e, e.Remote.Place)
 		c.noteArrival(e)
@@ -108,7 +116,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 
 // replace brings in remote content: at once if it needs no bytes, otherwise by a download.
 func (c *Core) replace(e *file) bool {
-	if e.Place == nil && (c.awaitsOriginal(e) || !c.makeWay(e, e.Remote.Place)) {
+	if e.Place == nil && !c.isAwaited(e) && (c.awaitsOriginal(e) || !c.hasWay(e, e.Remote.Place)) {
 		return false
 	}
 	revision := e.Remote
@@ -146,9 +154,10 @@ func (c *Core) absent(attributes *wire.Attributes, content *wire.Content) *entry
 // entry has no name yet and cannot get its own.
 func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) bool {
 	if e.Place == nil {
-		if !c.makeWay(e, e.Remote.Place) {
+		if !c.hasWay(e, e.Remote.Place) {
 			return false
 		}
+		c.clearWay(e, e.Remote.Place)
 		if e.Place = e.Remote.Place; e.Remote.Parent != nil || e.Remote.Device == c.cfg.Device {
 			e.Inode = c.newID() // Its first inode may live on here under another name.
 		}
@@ -188,8 +197,8 @@ func (c *Core) retireContent(e *file) {
 	c.retireNode(e)
 }
 
-// makeWay reports whether an entry can take a place. If not, it is tried again when that may have changed.
-func (c *Core) makeWay(e *file, place *wire.Place) bool {
+// hasWay reports whether an entry can take a place. If not, it is tried again when that may have changed.
+func (c *Core) hasWay(e *file, place *wire.Place) bool {
 	parent := c.get(key{e.folder, place.Directory})
 	if !parent.exists() || !parent.isDir() {
 		c.block(e, place.Directory, false)
@@ -212,16 +221,22 @@ func (c *Core) makeWay(e *file, place *wire.Place) bool {
 	_, settling := c.due[occupant.key]
 	busy := settling || len(c.queued[occupant.key]) > 0 || occupant.Draft != nil || occupant.Landed != 0 || c.inUse(occupant)
 	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
-	switch {
-	case busy || !onlyHere:
+	if busy || !onlyHere {
 		c.block(e, occupant.id, true)
 		return false
+	}
+	return true
+}
+
+// clearWay empties a place that an entry can take, and is about to.
+func (c *Core) clearWay(e *file, place *wire.Place) {
+	switch occupant := c.at(e.folder, place); {
+	case occupant == nil:
 	case occupant.isDir() && e.isDir() && !c.within(e, occupant):
 		c.absorb(e, occupant)
 	default:
 		c.displace(occupant)
 	}
-	return true
 }
 
 // displace moves an entry aside, here only.

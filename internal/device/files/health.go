@@ -39,6 +39,7 @@ type health struct {
 	reviews   int // Walks under way that may find more to publish or follow.
 	retryNow  bool
 	attend    signal
+	wakeAt    time.Time // When upkeep runs next if nothing attends to it. Zero for never.
 }
 
 func newHealth() health {
@@ -204,7 +205,8 @@ func (c *Core) runErrands() error {
 func (c *Core) upkeepLoop() {
 	var retryAt time.Time
 	for {
-		var settling, troubled, retry bool
+		var retry bool
+		var timer <-chan time.Time
 		c.publishDue(false)
 		c.locked(func() {
 			c.hearDamage()
@@ -227,14 +229,10 @@ func (c *Core) upkeepLoop() {
 				c.spawn(c.errandsInBackground)
 			}
 			c.rebuildWhenReady()
-			settling, troubled = len(c.due) > 0, c.troubled()
+			if c.wakeAt = c.nextDeadline(retryAt); !c.wakeAt.IsZero() {
+				timer = time.After(c.wakeAt.Sub(c.cfg.Stopwatch()))
+			}
 		})
-		var timer <-chan time.Time
-		if settling {
-			timer = time.After(settleTick)
-		} else if troubled {
-			timer = time.After(retryDelay)
-		}
 		select {
 		case <-timer:
 		case <-c.attend:
@@ -242,6 +240,27 @@ func (c *Core) upkeepLoop() {
 			return
 		}
 	}
+}
+
+// nextDeadline returns when, by the stopwatch, upkeep next has work, or zero. Waking
+// any later would leave that work to whatever else happens to wake it, such as a read.
+func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
+	consider := func(deadline time.Time) {
+		if first.IsZero() || deadline.Before(first) {
+			first = deadline
+		}
+	}
+	for _, deadline := range c.due {
+		consider(deadline)
+	}
+	now := c.cfg.Stopwatch()
+	if len(c.lingering) > 0 {
+		consider(now.Add(time.Until(c.lingering[0].lingerUntil)))
+	}
+	if c.troubled() {
+		consider(now.Add(time.Until(retryAt)))
+	}
+	return first
 }
 
 func (c *Core) errandsInBackground() {
@@ -253,7 +272,7 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.lingering)+len(c.unhashed) > 0 || c.inDoubt() || c.youngViewers
+	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt() || c.youngViewers
 }
 
 // retry has another go at whatever failed.

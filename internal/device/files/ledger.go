@@ -22,6 +22,7 @@ type file struct {
 	key
 	listed    *wire.Place  // Its place in the name table.
 	vacated   *wire.Place  // Its place in the folder's vacated map.
+	claimed   *wire.Place  // Its place in the claims map.
 	recorded  *entry.Entry // Its outline as of the last transaction, if known.
 	unsettled bool         // Its flag in the unsettled table, if recorded is set.
 	dirty     bool
@@ -57,7 +58,10 @@ type ledger struct {
 const maxLoaded = 2 * wire.MaxCommitOps
 
 // bodyUses counts the users of a body that this transaction touched.
-type bodyUses struct{ before, after uint64 }
+type bodyUses struct {
+	before, after uint64
+	known         uint64 // It had at least this many, touched or not.
+}
 
 func newLedger() ledger { return ledger{loaded: map[key]*file{}, bodies: map[uint64]bodyUses{}} }
 
@@ -83,7 +87,7 @@ func (c *Core) get(k key) *file {
 	if stored == nil {
 		return nil
 	}
-	e := &file{Entry: stored, key: k, listed: stored.Place}
+	e := &file{Entry: stored, key: k, listed: stored.Place, claimed: claimOf(stored)}
 	if e.Vacated() {
 		e.vacated = e.Agreed.Place
 	}
@@ -110,6 +114,10 @@ func (c *Core) save(e *file) {
 	if !e.vacated.EqualVT(vacated) {
 		e.folder.noteVacated(e.id, e.vacated, vacated)
 		e.vacated = vacated
+	}
+	if claimed := claimOf(e.Entry); !e.claimed.EqualVT(claimed) {
+		c.noteClaim(e.key, e.claimed, claimed)
+		e.claimed = claimed
 	}
 	if applied := e.Applied(); e.Saved == nil || applied == e.Saved {
 		e.Earlier = nil
@@ -244,7 +252,7 @@ func bodiesOf(e *entry.Entry) []uint64 {
 }
 
 // useBodies notes that one user went from some bodies to others. Whoever shares
-// a body that has a single user must save that user in the same transaction.
+// a body that has a single user must save that user in the same transaction, or call joinBody.
 func (c *Core) useBodies(before, after []uint64) {
 	for _, body := range before {
 		uses := c.bodies[body]
@@ -258,13 +266,23 @@ func (c *Core) useBodies(before, after []uint64) {
 	}
 }
 
+// joinBody precedes the use of a body that may be somebody else's. The shared
+// table does not tell a single user from none, but the garbage table does.
+func (c *Core) joinBody(body uint64) {
+	if c.index.Get(garbageTable.key(body)) == nil {
+		uses := c.bodies[body]
+		uses.known = 1
+		c.bodies[body] = uses
+	}
+}
+
 func (c *Core) countBodies() {
 	for body, uses := range c.bodies {
 		delete(c.leftovers, body)
 		if uses.before == uses.after {
 			continue
 		}
-		count := max(decodeCount(c.index.Get(sharedTable.key(body))), uses.before) + uses.after - uses.before
+		count := max(decodeCount(c.index.Get(sharedTable.key(body))), uses.before, uses.known) + uses.after - uses.before
 		if count > 1 {
 			c.index.Put(sharedTable.key(body), encodeCount(count))
 		} else {

@@ -74,10 +74,16 @@ func (c *Core) detach(e *file) {
 	c.publish(e, true)
 }
 
+// dueGrain has the changes of a burst share their deadlines.
+const dueGrain = 5 * time.Millisecond
+
 func (c *Core) hasSettled(k key, settle time.Duration) bool {
 	deadline, waiting := c.due[k]
 	if !waiting {
-		if c.due[k] = c.cfg.Stopwatch().Add(settle); len(c.due) == 1 {
+		now := c.cfg.Stopwatch()
+		deadline = now.Add(settle + dueGrain - time.Duration(now.UnixNano())%dueGrain)
+		if c.due[k] = deadline; c.wakeAt.IsZero() || deadline.Before(c.wakeAt) {
+			c.wakeAt = deadline
 			c.attend.raise()
 		}
 		return false

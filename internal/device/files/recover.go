@@ -42,7 +42,8 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	var unsettled, coming []key
 	for _, f := range c.all {
 		for _, id := range c.lastParts(unsettledTable.in(f)) {
-			if e := c.peek(key{f, id}); e.Place == nil && e.Agreed == nil {
+			e := c.peek(key{f, id})
+			if c.noteClaim(key{f, id}, nil, claimOf(e)); e.Place == nil && e.Agreed == nil {
 				coming = append(coming, key{f, id})
 			} else {
 				unsettled = append(unsettled, key{f, id})

@@ -84,8 +84,6 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 	}
 	n.version = version
 	stored := c.track(version)
-	// A draft of a node that sync had replaced stands on some other entry's bytes.
-	c.tracked[stored.Version].borrowed = c.savedOf(n) == nil
 	c.noteCopy(n, w.writers, stored.Content)
 	stored.Attributes, stored.CtimeNs = w.Attributes, w.ctime
 	if n.orphan != nil {

@@ -31,7 +31,6 @@ type tracked struct {
 	holders  []key // The entries that name it.
 	ops      int
 	overlay  bool // It came without a body of its own.
-	borrowed bool // Its base is not its entry's to change.
 	applied  bool
 	retired  bool
 	unhashed error // Why it still has stand-ins for hashes.
@@ -64,6 +63,9 @@ func (c *Core) track(version *content.Version) *entry.Stored {
 	t := &tracked{version: version, overlay: manifest.Body != version.ID()}
 	c.tracked[uint64(version.ID())] = t
 	c.unapplied = append(c.unapplied, t)
+	if t.overlay && !version.OnRemovedBody() {
+		c.joinBody(uint64(manifest.Body))
+	}
 	c.unsettled.raise()
 	if content.Unhashed(manifest.Content) {
 		c.awaitHashes(t)
@@ -251,7 +253,7 @@ func (c *Core) applyVersions() error {
 // sharesBody reports whether applying a version in place could change bytes that
 // another entry, or a queued op, still stands on.
 func (c *Core) sharesBody(t *tracked) bool {
-	return t.borrowed || len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
+	return len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
 		return decodeCount(c.index.Get(sharedTable.key(body))) > uint64(len(t.holders))
 	})
 }

@@ -1,0 +1,113 @@
+package files_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestAnEditThroughAReplacedInodeLeavesTheFilesOwnBytesAlone(t *testing.T) {
+	for name, finish := range map[string]func(a *member, edit *openFile){
+		"closed": func(_ *member, edit *openFile) { edit.close() },
+		"closed just before a crash": func(a *member, edit *openFile) {
+			edit.close()
+			a.kill()
+			a.start()
+		},
+		"renamed over another file": func(a *member, edit *openFile) {
+			for name := range a.tree() {
+				if strings.Contains(name, "conflict") {
+					a.rename(name, "other")
+				}
+			}
+			edit.close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, text := s.join("a"), noise(1, 1<<20)
+				a.write("doc", text)
+				a.write("other", "small")
+				a.wait()
+				time.Sleep(time.Minute)
+				a.disconnect() // So that nothing can be repaired.
+				survivor := a.open("doc", os.O_RDWR)
+				a.open("doc", os.O_RDWR).write("torn").die() // The last save comes back under a new inode.
+				finish(a, survivor.write("edit"))
+				require.NoError(t, a.Audit())
+				time.Sleep(time.Minute)
+				require.NoError(t, a.Audit())
+				require.True(t, a.readPlain("files/shared/doc") == text)
+				require.True(t, a.read("doc") == text)
+				require.True(t, slices.Contains(contents(a.tree()), "edit"+text[4:]))
+			})
+		})
+	}
+}
+
+func TestASecondEditOfACopyThatSharedItsBodyLeavesTheOriginalAlone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("a"), noise(1, 1<<20)
+		a.write("doc", text)
+		a.wait()
+		time.Sleep(time.Minute)
+		a.disconnect()
+		survivor := a.open("doc", os.O_RDWR)
+		a.open("doc", os.O_RDWR).write("torn").die()
+		survivor.write("one").close()
+		var second *openFile
+		for name := range a.tree() {
+			if name != "doc" {
+				second = a.open(name, os.O_RDWR).write("two")
+			}
+		}
+		time.Sleep(time.Minute) // The first edit gets a body of its own, beneath the second.
+		second.close()
+		require.NoError(t, a.Audit())
+		time.Sleep(time.Minute)
+		require.True(t, a.read("doc") == text)
+		require.True(t, slices.Contains(contents(a.tree()), "two"+text[3:]))
+	})
+}
+
+func TestARebuildDoesNotTakeAFileBackToWhatItsPlainCopyHolds(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "1")
+		a.write("doc", "2")
+		a.wait()
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.write("other", "makes the backup stale")
+		settle(a, b)
+
+		// The plain copy lags behind the store, as after a crash.
+		a.stop()
+		require.NoError(t, a.fs.Remove("files/shared/doc"))
+		lagging, err := a.fs.OpenFile("files/shared/doc", os.O_WRONLY|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		_, err = lagging.WriteAt([]byte("1"), 0)
+		require.NoError(t, err)
+		require.NoError(t, lagging.Close())
+		require.NoError(t, a.disk.Restore(backup))
+		third := noise(3, wire.MaxInlineBytes+1)
+		b.write("doc", third)
+		b.wait()
+		release := s.withhold(third)
+
+		a.start()
+		require.Equal(t, "2", a.read("doc"))
+		a.connect()
+		time.Sleep(time.Minute)
+		require.Equal(t, "2", a.read("doc"))
+		release()
+		require.True(t, requireSame(a, b)["doc"] == third)
+	})
+}

@@ -1,0 +1,78 @@
+package files
+
+import (
+	"vouch/internal/device/entry"
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// A name that the remote tree gives to another file must not be empty in
+// between. So the file that has it stays until its successor is ready, and the
+// name then changes hands within one transaction.
+
+// maxSuccession bounds the search along files that each take the next one's name.
+const maxSuccession = 256
+
+// claimOf returns the place that an entry has in the remote tree and lacks here, or nil.
+func claimOf(e *entry.Entry) *wire.Place {
+	if !e.Alive() || e.Remote.Place.EqualVT(e.Place) {
+		return nil
+	}
+	return e.Remote.Place
+}
+
+func (c *Core) noteClaim(k key, before, after *wire.Place) {
+	if before != nil && c.claims[spotOf(k.folder, before)] == k.id {
+		delete(c.claims, spotOf(k.folder, before))
+	}
+	if after != nil {
+		c.claims[spotOf(k.folder, after)] = k.id
+	}
+}
+
+// awaitsSuccessor keeps an entry at its name while leaving would empty that
+// name, or the name of a file that follows it there.
+func (c *Core) awaitsSuccessor(e *file) bool {
+	if e.folder.Rebuilding { // It adopts only files that are in their places, and lookups wait for it.
+		return false
+	}
+	next := e
+	for range maxSuccession {
+		id, claimed := c.claims[spotOf(e.folder, next.Place)]
+		if !claimed || id == e.id {
+			return false
+		}
+		next = c.get(key{e.folder, id})
+		switch step := c.nextStep(next); {
+		case step == plan.Move:
+			continue
+		case step == plan.Replace && next.Kind == wire.Kind_FILE && !c.onDemand(next):
+			// It may be waiting for the name, but now it is the other way round.
+			if behind, ok := c.incoming[next.key]; ok {
+				c.incoming[next.key] = arrival{seq: behind.seq}
+			}
+			c.again = append(c.again, next)
+		case step != plan.AwaitServers && step != plan.AwaitWriter:
+			return false
+		}
+		c.block(e, id, false)
+		return true
+	}
+	return false
+}
+
+// isAwaited reports whether others keep their names until a new file's bytes are here.
+func (c *Core) isAwaited(e *file) bool {
+	return e.Kind == wire.Kind_FILE && e.Place == nil && len(c.blocked[e.key]) > 0
+}
+
+// admitSuccessor lets them go. The caller installs the file in the same transaction.
+func (c *Core) admitSuccessor(e *file) {
+	if !c.isAwaited(e) {
+		return
+	}
+	c.noteClaim(e.key, e.claimed, nil)
+	c.wakeBlocked(e.key)
+	c.drain()
+	c.noteClaim(e.key, nil, e.claimed)
+}

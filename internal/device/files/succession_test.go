@@ -1,0 +1,138 @@
+package files_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// withhold makes the download of some content fail until the result is called.
+func (s *servers) withhold(text string) (release func()) {
+	hash := wire.Sum([]byte(text))
+	set := func(data []byte) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.blocks[hash] = data
+	}
+	set(nil)
+	return func() { set([]byte(text)) }
+}
+
+func TestANameStaysWhileItsNextFileDownloads(t *testing.T) {
+	theirs := noise(1, wire.MaxInlineBytes+1)
+	for name, change := range map[string]func(a, b *member){
+		"both create it": func(a, b *member) {
+			a.write("new", "mine")
+			b.write("new", theirs)
+		},
+		"both create it in a new directory": func(a, b *member) {
+			for m, text := range map[*member]string{a: "mine", b: theirs} {
+				m.mkdir("d")
+				m.write("d/new", text)
+			}
+		},
+		"a move loses it": func(a, b *member) {
+			a.rename("log", "new")
+			b.write("new", theirs)
+		},
+		"a directory loses it": func(a, b *member) {
+			a.mkdir("new")
+			b.write("new", theirs)
+		},
+		"an ignored file has it": func(a, b *member) {
+			a.write(".vouchignore", "new\n")
+			a.write("new", "mine")
+			b.write("new", theirs)
+		},
+		"it is deleted and made anew": func(_, b *member) {
+			b.remove("log")
+			b.wait()
+			b.write("log", theirs)
+		},
+		"files rotate": func(_, b *member) {
+			b.rename("log.1", "log.2")
+			b.wait()
+			b.rename("log", "log.1")
+			b.wait()
+			b.write("log", theirs)
+		},
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restart ", restart), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					b.write("log", "newer")
+					b.write("log.1", "older")
+					settle(b, a)
+					a.disconnect()
+					change(a, b)
+					b.wait()
+					s.squash()
+					before, release := a.tree(), s.withhold(theirs)
+					a.connect()
+					time.Sleep(5 * time.Second)
+					if restart {
+						a.kill()
+						a.start()
+						a.connect()
+						time.Sleep(5 * time.Second)
+					}
+					synctest.Wait()
+					require.Equal(t, before, a.tree())
+					require.NoError(t, a.Audit())
+
+					release()
+					settle(a, b)
+					after := a.tree()
+					require.Subset(t, slices.Collect(maps.Keys(after)), slices.Collect(maps.Keys(b.tree())))
+					require.Contains(t, contents(after), theirs)
+					require.Zero(t, a.Status().Incoming)
+				})
+			})
+		}
+	}
+}
+
+// squash has a device that is behind learn all that it missed in one update.
+func (s *servers) squash() {
+	all := s.revisions()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.log {
+		s.log[i] = &wire.Update{Folder: folderID}
+	}
+	s.log[0].Revisions = all
+}
+
+func TestASettledDeletionLeavesOnTimeAndNotWhenSomethingIsRead(t *testing.T) {
+	for offset := range 20 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.write("first", "1")
+			a.write("second", "2")
+			a.write("other", "3")
+			a.wait()
+			time.Sleep(time.Minute)
+			a.remove("first")
+			time.Sleep(time.Duration(offset) * time.Millisecond)
+			a.remove("second")
+			time.Sleep(plan.SettleAbsence)
+			synctest.Wait()
+			unread := a.Unsettled()
+			a.read("other")
+			synctest.Wait()
+			require.Equal(t, unread, a.Unsettled())
+			time.Sleep(5 * time.Millisecond)
+			synctest.Wait()
+			require.Zero(t, a.Unsettled())
+		})
+	}
+}
