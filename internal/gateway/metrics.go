@@ -49,7 +49,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
-	return &metrics{
+	m := &metrics{
 		ops:             counter("ops_total", "Ops in acknowledged commits."),
 		deliveries:      counter("deliveries_total", "Revisions queued for devices, once for each device."),
 		fallbacks:       counter("fallbacks_total", "Times that a subscriber was sent back to its cursor."),
@@ -62,6 +62,8 @@ func newMetrics(s *Server) *metrics {
 		commitLatency:   histogram("commit_seconds", "From a commit's arrival to its acknowledgment."),
 		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
 	}
+	m.refusals.WithLabelValues("commits") // Otherwise a gateway that has refused nothing reports no figure at all.
+	return m
 }
 
 func (m *metrics) refused(reason string) {
