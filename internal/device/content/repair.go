@@ -54,6 +54,9 @@ func (v *Version) fetchOnce(ctx context.Context, block int) ([]byte, error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(v.store.ctx, cancel)()
+	if ctx.Value(NoFetchKey{}) != nil { // The fetch under way may be what is asking this device for the block.
+		return v.fetchAndMend(ctx, block)
+	}
 	own := false
 	key := fmt.Sprint(v.body.id, block, v.content.BlockHash(block))
 	good, err, _ := v.store.repairs.Do(key, func() (any, error) {

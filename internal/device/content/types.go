@@ -25,6 +25,10 @@ var (
 	ErrEnded = errors.New("the draft has ended")
 )
 
+// NoFetchKey is set in a context for which Config.Fetch will not use the network.
+// Its caller never waits for another's fetch either.
+type NoFetchKey struct{}
+
 // Config connects a store to the rest of the device. The callbacks may be
 // called from any goroutine; only Fetch may block.
 type Config struct {

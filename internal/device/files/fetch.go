@@ -13,7 +13,7 @@ import (
 const maxDonors = 64
 
 type (
-	noFetchKey struct{}
+	noFetchKey = content.NoFetchKey
 	sourcesKey struct{}
 )
 

@@ -132,6 +132,8 @@ type member struct {
 	hangUp  func()
 	fetched atomic.Int64
 	sent    atomic.Int64
+
+	beforeFetch func(wire.Hash)
 }
 
 var lastProcess atomic.Uint32
@@ -284,6 +286,9 @@ var errOffline = rpc.Errorf(rpc.Unavailable, "offline")
 func (m *member) Block(_ context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if !m.online.Load() {
 		return nil, errOffline
+	}
+	if m.beforeFetch != nil {
+		m.beforeFetch(wire.Hash(request.Hash))
 	}
 	m.servers.mu.Lock()
 	defer m.servers.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
@@ -119,5 +120,20 @@ func TestASaveOnRotThatNobodyCanRepairIsKept(t *testing.T) {
 		a.connect()
 		require.Equal(t, tree{"doc": "sent"}, requireSame(a, s.join("b")))
 		require.Contains(t, strings.Join(a.quarantined(), ""), "an edit")
+	})
+}
+
+// A gateway that lacks a block asks every member for it, the one that wants it too.
+func TestADeviceDoesNotWaitForItselfToSupplyABlock(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("a"), noise(1, 400_000)
+		a.write("doc", text)
+		a.wait()
+		a.flipBit("doc", rottenAt)
+		a.beforeFetch = func(hash wire.Hash) {
+			_, has := a.LocalBlock(folderID, hash)
+			assert.False(t, has)
+		}
+		require.Equal(t, briefly(text), briefly(a.read("doc")))
 	})
 }
