@@ -3,25 +3,16 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	"vouch/internal/config"
-	"vouch/internal/disk"
-	"vouch/internal/wire"
 )
 
 // SettingsFile is a server's one settings file. Its identity lies beside it.
 const SettingsFile = "server.toml"
 
-const (
-	settingsVersion = 1
-	foundingFile    = "founding.json"
-)
+const settingsVersion = 1
 
 // Settings is what a server's operator decides. Its name and role come from
 // its certificate. A zero limit means the role's default.
@@ -103,29 +94,4 @@ func CheckAddress(key, address string) error {
 func (s Settings) Save(dir string) error {
 	s.Version = settingsVersion
 	return config.Save(filepath.Join(dir, SettingsFile), s)
-}
-
-// SaveFounding gives a founding metadata server the map that its cluster starts with.
-func SaveFounding(dir string, founding *wire.ClusterMap) error {
-	text, err := protojson.Marshal(founding)
-	if err != nil {
-		return err
-	}
-	return disk.WritePrivateFile(filepath.Join(dir, foundingFile), text)
-}
-
-// loadFounding returns nil on a server that joined later.
-func loadFounding(dir string) (*wire.ClusterMap, error) {
-	path := filepath.Join(dir, foundingFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	founding := &wire.ClusterMap{}
-	if err := protojson.Unmarshal(text, founding); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return founding, nil
 }
