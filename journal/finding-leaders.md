@@ -20,11 +20,32 @@ With three servers under the race detector on a busy machine, the first commit a
 for a stopped leader and 1.06 s for one whose outgoing bytes were all dropped: one run each of
 `TestCommitsAndEventsSurviveTheLeader`, which logs the time.
 
-**Not covered.** If only the link between one gateway and a leader is cut, the leader stays, and that
-gateway's commits to the shard wait. Followers do not forward.
-
 **Batching.** Up to four calls to a shard are in flight from one client, and commits that arrive meanwhile
 share the next call and its Raft entry. A lone commit never waits for company.
 
 **Bulk changes.** The control group also renews gateways' leases, so a change is limited to 20,000 items,
 and the client sends a larger one in parts. Each part is whole or nothing; the whole is not.
+
+## A leader that only its peers can reach
+
+**Problem.** Raft is content while a leader reaches its followers. On separate machines we cut one off from the gateways
+alone, and its shards' saves waited out the whole partition: 12.5 s for 10 s.
+
+| Option | Flaw |
+|---|---|
+| Clients complain to a follower, and the leader hands over | One sick gateway drives all leadership onto the one server that it reaches. Two gateways with different cuts leave no leader that suits both. And the leader must guess when it is safe to return |
+| Followers forward calls | Each of thirty calls, and the event stream, needs a forwarding twin, and the leader must take a peer's word for who is calling |
+| Send the devices to another gateway | Already done when one gateway is at fault, but no use when all are, and it costs 10,000 handshakes for one bad link |
+| **Tunnel the connection through a peer** | Chosen. TLS runs end to end inside, so no call knows of it, and Raft is not involved. It costs the peer a copy of that traffic |
+
+A call that is slow or fails starts a race. The current path gets 250 ms to answer an empty question, on a connection
+kept for that, and then every other path is tried too. A detour needs two handshakes, so it cannot beat a path that is
+merely busy; that matters, because changing path retries every call in flight. Going back takes three good answers in a row.
+
+Listing every partial cut of one server found a second hole. A gateway that reached the metadata servers and its
+devices, but at most one block server, kept those devices: its calls hung in dials, and only silence from a shard made it
+send them away. A block server that is slow or fails is now asked an empty question until it answers. One that does not
+is stepped around at once, and a gateway that has lost two, enough to hide a saved block, sends its devices to one that
+has not. Tunnelling was rejected here, because it would put all of a gateway's content through some other server.
+
+`go test ./test/network -run PartialCut -v` makes 18 such cuts, each both ways and each way alone.

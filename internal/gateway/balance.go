@@ -56,5 +56,9 @@ func planMoves(own int, others map[string]int) (moves []string) {
 
 func (s *Server) standing() *wire.Standing {
 	fresh, stale := s.freshness()
-	return &wire.Standing{FreshGroups: fresh, Devices: uint32(s.load.devices.Load()), Welcoming: len(stale) == 0 && !s.draining.Load()}
+	doubted, _ := s.blocks.Unreached()
+	return &wire.Standing{
+		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()),
+		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load(),
+	}
 }

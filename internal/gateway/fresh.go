@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/clock"
 	"vouch/internal/wire"
 )
@@ -14,7 +15,7 @@ const (
 	// staleAfter is several missed heartbeats. The control group's silence
 	// matters only when the lease is near its end.
 	staleAfter        = 1200 * time.Millisecond
-	controlStaleAfter = 2 * staleAfter
+	controlStaleAfter = staleAfter + 2*wire.WatchWait
 	// downAfter is when a shard's commits are refused. Any sooner, and a gateway
 	// that merely lags would have their content sent to it again and again.
 	downAfter = 5 * time.Second
@@ -65,7 +66,7 @@ func (s *Server) freshness() (fresh, stale []uint32) {
 // failsDevice reports whether the device should look for another gateway.
 func (s *Server) failsDevice(a *access) bool {
 	controlStale := s.roster.heard.age() > controlStaleAfter
-	return s.draining.Load() || a != nil && slices.ContainsFunc(a.grants, func(grant *wire.Grant) bool {
+	return s.draining.Load() || s.blockless.Load() || a != nil && slices.ContainsFunc(a.grants, func(grant *wire.Grant) bool {
 		sh := s.shardOf(grant.Folder.Id)
 		return sh != nil && sh.failed.Load() && (controlStale || sh.heard.age() > staleAfter)
 	})
@@ -76,6 +77,7 @@ func (s *Server) failsDevice(a *access) bool {
 // add its handshakes to the trouble, so the other gateways are asked first.
 func (s *Server) watchFreshness() {
 	var before []uint32
+	var wasBlockless bool
 	var shed time.Time
 	for slept := time.Now(); clock.Sleep(s.life, freshnessCheck); slept = time.Now() {
 		if time.Since(slept) > freshnessCheck+starvedLag {
@@ -83,12 +85,17 @@ func (s *Server) watchFreshness() {
 			continue
 		}
 		var now []uint32
-		if fresh, stale := s.freshness(); len(stale) > 0 && len(s.relay.peerClients()) > 0 {
-			now = ownFault(fresh, stale, s.askPeers())
+		var blockless bool
+		fresh, stale := s.freshness()
+		if _, lost := s.blocks.Unreached(); (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.relay.peerClients()) > 0 {
+			peers := s.askPeers()
+			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, len(s.blocks.Layout().Servers), peers)
 		}
 		// Twice in a row, because a peer may hear of a new leader a moment sooner.
 		failed := func(group uint32) bool { return slices.Contains(now, group) && slices.Contains(before, group) }
-		mustShed := s.draining.Load()
+		s.blockless.Store(blockless && wasBlockless)
+		wasBlockless = blockless
+		mustShed := s.draining.Load() || s.blockless.Load()
 		for _, sh := range s.allShards() {
 			sh.failed.Store(failed(sh.id) || failed(wire.ControlGroup))
 			mustShed = mustShed || sh.failed.Load()
@@ -117,6 +124,18 @@ func ownFault(fresh, stale []uint32, peers map[string]*wire.Standing) []uint32 {
 	})
 }
 
+// cutOffFromBlocks reports whether this gateway has lost enough block servers to
+// hide a saved block, and another has not. If none answers, only being unable to
+// store anything counts.
+func cutOffFromBlocks(lost []string, servers int, peers map[string]*wire.Standing) bool {
+	for _, peer := range peers {
+		if len(lost) >= placement.Quorum && len(peer.DoubtedBlockServers) < placement.Quorum {
+			return true
+		}
+	}
+	return len(peers) == 0 && len(lost) > 0 && servers-len(lost) < placement.Quorum
+}
+
 // shed sends larger waves the longer the trouble lasts, and none once it is over.
 func (s *Server) shed(stale []uint32) {
 	told, wave := 0, firstWave
@@ -131,7 +150,7 @@ func (s *Server) shed(stale []uint32) {
 		}
 	}
 	if told > 0 {
-		s.log.Warn("sent devices to other gateways", "devices", told, "silent_groups", stale, "draining", s.draining.Load())
+		s.log.Warn("sent devices to other gateways", "devices", told, "silent_groups", stale, "cut_off_from_blocks", s.blockless.Load(), "draining", s.draining.Load())
 	}
 }
 

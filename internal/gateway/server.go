@@ -67,6 +67,8 @@ type Server struct {
 	shards   map[uint32]*shard
 	gateways []string // The addresses that devices are told of.
 	draining atomic.Bool
+	// blockless says that it is cut off from block servers that another gateway reaches.
+	blockless atomic.Bool
 }
 
 // Open returns a gateway, which serves once Run has reached the cluster.

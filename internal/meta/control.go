@@ -28,13 +28,13 @@ type controlGroup struct {
 	changed chan struct{}
 }
 
-func (s *Server) openControl(r replica.Reader) (replica.Machine, error) {
+func (s *Server) openControl(r kv.Reader) (replica.Machine, error) {
 	m, err := control.Map(r)
 	s.learn(m)
 	return &s.control, err
 }
 
-func (g *controlGroup) Apply(tx replica.Tx, _ uint64, encoded []byte) (any, error) {
+func (g *controlGroup) Apply(tx kv.Tx, _ uint64, encoded []byte) (any, error) {
 	var command wire.ControlCommand
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/meta/replica"
+	"vouch/internal/meta/tunnel"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -69,6 +70,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.MetaClock.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.ClockReply, error) {
 		return &wire.ClockReply{TimeNs: s.cfg.Clock().UnixNano()}, nil
 	})
+	tunnel.Offer(mux, s.cfg.Dialer, s.peers.Map)
 	s.registerShardCalls(mux)
 	s.registerControlCalls(mux)
 }
@@ -119,7 +121,7 @@ func (s *Server) learn(m *wire.ClusterMap) {
 	}
 }
 
-func (s *Server) openMachine(group uint32, state replica.Reader) (replica.Machine, error) {
+func (s *Server) openMachine(group uint32, state kv.Reader) (replica.Machine, error) {
 	if group == wire.ControlGroup {
 		return s.openControl(state)
 	}
@@ -186,7 +188,7 @@ func propose[Result any](ctx context.Context, s *Server, group uint32, command i
 
 // view reads this replica's state, which may be behind.
 func view[Reply any](s *Server, group uint32, read func(kv.Reader) (Reply, error)) (reply Reply, err error) {
-	err = s.host.View(group, func(r replica.Reader) error {
+	err = s.host.View(group, func(r kv.Reader) error {
 		reply, err = read(r)
 		return err
 	})

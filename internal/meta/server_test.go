@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/tunnel"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
@@ -115,6 +117,17 @@ func TestCommitsAndEventsSurviveTheLeader(t *testing.T) {
 			require.Len(t, log.Revisions, 40)
 		})
 	}
+}
+
+func TestAnElectionLeavesTheOthersReady(t *testing.T) {
+	c := newCluster(t, 8)
+	for _, n := range c.nodes {
+		c.eventually(func() bool { return n.server.Ready() == nil }, "ready")
+	}
+	c.nodes["meta1"].stop()
+	require.Never(t, func() bool {
+		return c.nodes["meta2"].server.Ready() != nil || c.nodes["meta3"].server.Ready() != nil
+	}, time.Second, time.Millisecond)
 }
 
 func TestWithoutAMajorityTheErrorSaysWhy(t *testing.T) {
@@ -245,6 +258,14 @@ func TestRolesAndBadRequestsAreRefused(t *testing.T) {
 	require.Equal(t, rpc.Denied, code(wire.MetaLog.Do(c.ctx, device, &wire.LogRequest{Folder: folder})))
 	require.Equal(t, rpc.Denied, code(wire.MetaCommit.Do(c.ctx, device, &wire.CommitBatch{Shard: 1})))
 	require.Equal(t, rpc.Denied, code(wire.MetaLocate.Do(c.ctx, device, &wire.LocateRequest{})))
+	require.Equal(t, rpc.Denied, code(wire.MetaTunnel.Do(c.ctx, device, &wire.TunnelRequest{Address: c.seeds[1]})))
+	detour := tunnel.Through(c.trust.Dialer(identity.Block, "block1"), c.seeds[0])
+	_, err := detour.DialRaw(c.ctx, rpctest.Listen(t).Addr().String())
+	require.Equal(t, rpc.NotFound, rpc.CodeOf(err), "a tunnel to anything but a metadata server")
+	tunnelled := detour.Client(c.seeds[1], identity.Meta, nil)
+	defer tunnelled.Close()
+	require.Equal(t, rpc.OK, code(wire.MetaLocate.Do(c.ctx, tunnelled, &wire.LocateRequest{})))
+	require.Equal(t, rpc.Denied, code(wire.MetaClock.Do(c.ctx, tunnelled, &wire.Empty{})), "a tunnel does not lend its server's role")
 
 	require.Equal(t, rpc.Invalid, code(c.gateway.Commit(c.ctx, &wire.ShardCommit{Folder: 7})), "the control group")
 	require.Equal(t, rpc.NotFound, code(c.gateway.Log(c.ctx, &wire.LogRequest{Folder: wire.FolderID(9, 1)})))

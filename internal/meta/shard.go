@@ -33,7 +33,7 @@ type shardMachine struct {
 	recent    recentActivity
 }
 
-func (s *Server) openShard(id uint32, r replica.Reader) (replica.Machine, error) {
+func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	state, err := folder.State(r)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (m *shardMachine) Close() {
 	}
 }
 
-func (m *shardMachine) Apply(tx replica.Tx, index uint64, encoded []byte) (any, error) {
+func (m *shardMachine) Apply(tx kv.Tx, index uint64, encoded []byte) (any, error) {
 	var command wire.ShardCommand
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err

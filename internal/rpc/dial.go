@@ -33,11 +33,7 @@ type Dialer struct {
 // Dial connects to a server of the given role. mux receives what the server
 // pushes or calls, and may be nil. ctx bounds the dial, not the connection.
 func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mux *Mux) (*Conn, error) {
-	network := d.Network
-	if network == nil {
-		network = DialTCP
-	}
-	raw, err := network(ctx, address)
+	raw, err := d.DialRaw(ctx, address)
 	if err != nil {
 		return nil, Errorf(Unavailable, "reach the %s server at %s: %v", role, address, err)
 	}
@@ -48,6 +44,14 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence)
 	go conn.read()
 	return conn, nil
+}
+
+// DialRaw connects without TLS.
+func (d Dialer) DialRaw(ctx context.Context, address string) (net.Conn, error) {
+	if d.Network == nil {
+		return DialTCP(ctx, address)
+	}
+	return d.Network(ctx, address)
 }
 
 // DialTCP is the real network.

@@ -23,6 +23,11 @@ var (
 	MetaClock    = rpc.NewCall[Empty, ClockReply](201, "meta.clock", identity.Meta)
 	MetaReport   = rpc.NewCall[Empty, MetaStatus](202, "meta.status", identity.Admin, identity.Meta)
 	MetaActivity = rpc.NewCall[ActivityRequest, ActivityReply](203, "meta.activity", identity.Admin)
+
+	// MetaTunnel gives its connection over to carrying bytes, as MetaTunnelBytes,
+	// to and from another metadata server.
+	MetaTunnel      = rpc.NewCall[TunnelRequest, Empty](204, "meta.tunnel", metaAnyNode...)
+	MetaTunnelBytes = rpc.NewPush[TunnelBytes](205, "meta.tunnel-bytes", metaAnyNode...).Bulk()
 )
 
 // Calls to a shard's leader, and the events that it pushes to followers.

@@ -982,12 +982,13 @@ func (x *Relay) GetIncoming() *Incoming {
 
 // Standing is how a gateway is doing, for the others to compare themselves with.
 type Standing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FreshGroups   []uint32               `protobuf:"varint,1,rep,packed,name=fresh_groups,json=freshGroups,proto3" json:"fresh_groups,omitempty"` // The metadata groups that it is hearing from.
-	Devices       uint32                 `protobuf:"varint,2,opt,name=devices,proto3" json:"devices,omitempty"`
-	Welcoming     bool                   `protobuf:"varint,3,opt,name=welcoming,proto3" json:"welcoming,omitempty"` // Fit to take more.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	FreshGroups         []uint32               `protobuf:"varint,1,rep,packed,name=fresh_groups,json=freshGroups,proto3" json:"fresh_groups,omitempty"` // The metadata groups that it is hearing from.
+	Devices             uint32                 `protobuf:"varint,2,opt,name=devices,proto3" json:"devices,omitempty"`
+	Welcoming           bool                   `protobuf:"varint,3,opt,name=welcoming,proto3" json:"welcoming,omitempty"`                                                 // Fit to take more.
+	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1039,6 +1040,13 @@ func (x *Standing) GetWelcoming() bool {
 		return x.Welcoming
 	}
 	return false
+}
+
+func (x *Standing) GetDoubtedBlockServers() []string {
+	if x != nil {
+		return x.DoubtedBlockServers
+	}
+	return nil
 }
 
 type GatewayStatsRequest struct {
@@ -1575,11 +1583,12 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"e\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\x99\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
-	"\twelcoming\x18\x03 \x01(\bR\twelcoming\"e\n" +
+	"\twelcoming\x18\x03 \x01(\bR\twelcoming\x122\n" +
+	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +

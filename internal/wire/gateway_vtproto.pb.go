@@ -437,6 +437,11 @@ func (m *Standing) CloneVT() *Standing {
 		copy(tmpContainer, rhs)
 		r.FreshGroups = tmpContainer
 	}
+	if rhs := m.DoubtedBlockServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DoubtedBlockServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1181,6 +1186,15 @@ func (this *Standing) EqualVT(that *Standing) bool {
 	}
 	if this.Welcoming != that.Welcoming {
 		return false
+	}
+	if len(this.DoubtedBlockServers) != len(that.DoubtedBlockServers) {
+		return false
+	}
+	for i, vx := range this.DoubtedBlockServers {
+		vy := that.DoubtedBlockServers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2397,6 +2411,15 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DoubtedBlockServers) > 0 {
+		for iNdEx := len(m.DoubtedBlockServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DoubtedBlockServers[iNdEx])
+			copy(dAtA[i:], m.DoubtedBlockServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoubtedBlockServers[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.Welcoming {
 		i--
 		if m.Welcoming {
@@ -3236,6 +3259,12 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.Welcoming {
 		n += 2
+	}
+	if len(m.DoubtedBlockServers) > 0 {
+		for _, s := range m.DoubtedBlockServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5741,6 +5770,38 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Welcoming = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedBlockServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DoubtedBlockServers = append(m.DoubtedBlockServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9167,6 +9228,42 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Welcoming = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedBlockServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DoubtedBlockServers = append(m.DoubtedBlockServers, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

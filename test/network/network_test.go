@@ -1,5 +1,5 @@
-// Package network times the servers and the protocol client alone: real server
-// processes, and devices that have no mount and no disk. It has only benchmarks.
+// Package network tests and times the servers and the protocol client alone,
+// with devices that have no mount and no disk.
 package network
 
 import (

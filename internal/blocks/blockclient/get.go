@@ -40,7 +40,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
-			go peers[asked].read(ctx, key, news)
+			go c.read(ctx, peers[asked], key, news)
 			asked++
 			hedge.Reset(smallReadPatience)
 		}
@@ -63,6 +63,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 		case <-hedge.C:
 			c.hedges.Inc()
 			peers[asked-1].slow.start(slowFor)
+			c.doubt(peers[asked-1])
 			askNext()
 		case <-ctx.Done():
 			return nil, unavailable(ctx.Err())
@@ -76,7 +77,7 @@ func hasNoGoodCopy(err error) bool {
 	return code == rpc.NotFound || code == rpc.Corrupt
 }
 
-func (p *peer) read(ctx context.Context, key wire.BlockKey, news chan<- reading) {
+func (c *Client) read(ctx context.Context, p *peer, key wire.BlockKey, news chan<- reading) {
 	raw := key.Append(nil)
 	reply, err := wire.ReadBlock.Do(ctx, p.small, &wire.ReadBlockRequest{Key: raw, SmallOnly: true})
 	if reply.GetLarge() {
@@ -88,6 +89,7 @@ func (p *peer) read(ctx context.Context, key wire.BlockKey, news chan<- reading)
 	}
 	if err != nil && ctx.Err() == nil && !hasNoGoodCopy(err) {
 		p.failed.start(failedFor)
+		c.doubt(p)
 	}
 	news <- reading{data: reply.GetData(), err: err}
 }

@@ -28,12 +28,14 @@ const (
 // peer is one block server, as this client sees it.
 type peer struct {
 	life      context.Context
+	address   string
 	small     *rpc.Client
 	large     [largeLinks]*rpc.Client
 	turn      atomic.Uint32
 	straggles atomic.Int64
 	failed    mood
 	slow      mood
+	reach     reach
 
 	mu      sync.Mutex
 	queue   []*smallPut
@@ -56,7 +58,7 @@ func newPeer(life context.Context, dialer rpc.Dialer, address string) *peer {
 		context.AfterFunc(life, client.Close)
 		return client
 	}
-	p := &peer{life: life, small: link()}
+	p := &peer{life: life, address: address, small: link(), reach: reach{link: link()}}
 	for i := range p.large {
 		p.large[i] = link()
 	}
@@ -65,7 +67,9 @@ func newPeer(life context.Context, dialer rpc.Dialer, address string) *peer {
 
 func (p *peer) largeLink() *rpc.Client { return p.large[p.turn.Add(1)%largeLinks] }
 
-func (p *peer) down() bool { return p.failed.holds() || p.straggles.Load() > stragglerBytes/2 }
+func (p *peer) down() bool {
+	return p.failed.holds() || p.reach.lost() || p.straggles.Load() > stragglerBytes/2
+}
 
 func (p *peer) downOrSlow() bool { return p.down() || p.slow.holds() }
 

@@ -73,9 +73,17 @@ func (c *Client) run(ctx context.Context, p *poll) error {
 		asked = append(asked, questions...)
 		select {
 		case q := <-answers:
+			if q.err != nil {
+				c.doubt(q.to)
+			}
 			p.count(q)
 		case <-hedge.C:
 			c.hedges.Inc()
+			for _, q := range asked {
+				if !q.claimed.Load() {
+					c.doubt(q.to)
+				}
+			}
 			width = placement.Copies + 1 // No more: when all are slow, asking more makes it worse.
 		case <-ctx.Done():
 			return ctx.Err()

@@ -32,43 +32,23 @@ type Client struct {
 	life       context.Context
 	end        context.CancelFunc
 
-	mu     sync.Mutex
-	links  map[linkKey]*rpc.Client
-	groups map[uint32]*group
-}
-
-// A lane is a connection of its own, so that listings never delay commits.
-type lane bool
-
-const (
-	quick lane = false
-	bulk  lane = true
-)
-
-type linkKey struct {
-	address string
-	lane    lane
+	mu      sync.Mutex
+	remotes map[string]*remote // By address.
+	groups  map[uint32]*group
 }
 
 var errClosed = errors.New("the metadata client is closed")
 
 // New returns a client that is usable at once. It dials when first needed.
 func New(cfg Config) *Client {
-	c := &Client{cfg: cfg, links: map[linkKey]*rpc.Client{}, groups: map[uint32]*group{}}
+	c := &Client{cfg: cfg, remotes: map[string]*remote{}, groups: map[uint32]*group{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	wire.MetaEvent.Handle(&c.mux, c.receiveEvent)
 	return c
 }
 
 // Close ends the connections and fails every call.
-func (c *Client) Close() {
-	c.end()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, link := range c.links {
-		link.Close()
-	}
-}
+func (c *Client) Close() { c.end() }
 
 // Run keeps Map fresh until ctx ends, then closes the client. A short command
 // needs no Run, nor does a caller that loops on Watch itself.
@@ -119,28 +99,30 @@ func Shards(m *wire.ClusterMap) []uint32 {
 }
 
 // Server returns a connection to one named metadata server, leader or not.
-func (c *Client) Server(name string) (rpc.Caller, error) { return c.linkTo(name, quick) }
+func (c *Client) Server(name string) (rpc.Caller, error) {
+	server, err := c.remoteNamed(name)
+	if err != nil {
+		return nil, err
+	}
+	return server.link(quick), nil
+}
 
-func (c *Client) linkTo(name string, lane lane) (*rpc.Client, error) {
-	for _, server := range c.metaServers() {
-		if server.Name == name {
-			return c.link(server.Address, lane), nil
+func (c *Client) remoteNamed(name string) (*remote, error) {
+	for _, server := range c.Map().GetServers() {
+		if server.Name == name && server.Role == string(identity.Meta) {
+			return c.remoteAt(server.Address), nil
 		}
 	}
 	return nil, rpc.Errorf(rpc.Unavailable, "metadata server %q is not in the cluster map", name)
 }
 
-func (c *Client) link(address string, lane lane) *rpc.Client {
+func (c *Client) remoteAt(address string) *remote {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := linkKey{address, lane}
-	if c.links[key] == nil {
-		c.links[key] = c.cfg.Dialer.Client(address, identity.Meta, &c.mux)
-		if c.life.Err() != nil {
-			c.links[key].Close()
-		}
+	if c.remotes[address] == nil {
+		c.remotes[address] = newRemote(c, address)
 	}
-	return c.links[key]
+	return c.remotes[address]
 }
 
 func (c *Client) metaServers() []*wire.Server {

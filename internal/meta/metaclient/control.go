@@ -151,7 +151,7 @@ func survey[Request, Reply any](ctx context.Context, c *Client, method rpc.Call[
 	replies, failures := make([]*Reply, len(servers)), make([]error, len(servers))
 	var calls sync.WaitGroup
 	for i, server := range servers {
-		calls.Go(func() { replies[i], failures[i] = method.Do(ctx, c.link(server.Address, bulk), request) })
+		calls.Go(func() { replies[i], failures[i] = method.Do(ctx, c.remoteAt(server.Address).link(bulk), request) })
 	}
 	calls.Wait()
 	return servers, replies, failures, nil

@@ -123,7 +123,7 @@ func (c *Client) locate(g *group) {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.life, locateTimeout)
 			defer cancel()
-			reply, err := wire.MetaLocate.Do(ctx, c.link(address, quick), request)
+			reply, err := wire.MetaLocate.Do(ctx, c.remoteAt(address).link(quick), request)
 			if err != nil {
 				g.explain(err, false)
 				return
@@ -177,7 +177,7 @@ func (c *Client) onLeader(ctx context.Context, id uint32, lane lane, try attempt
 }
 
 func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, try attempt) error {
-	leader, err := c.linkTo(r.server, lane)
+	leader, err := c.remoteNamed(r.server)
 	if err != nil {
 		return err
 	}
@@ -187,13 +187,18 @@ func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, tr
 	slow = time.AfterFunc(time.Hour, func() {
 		if ctx.Err() == nil {
 			c.locate(g)
+			leader.doubt()
 			slow.Reset(2 * locateInterval)
 		}
 	})
 	defer slow.Stop()
 	defer cancel()
 	slow.Reset(patience)
-	return try(ctx, leader, slow)
+	err = try(ctx, leader.link(lane), slow)
+	if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
+		leader.doubt()
+	}
+	return err
 }
 
 func call[Request, Reply any](ctx context.Context, c *Client, group uint32, lane lane, method rpc.Call[Request, Reply], request *Request) (reply *Reply, err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -33,7 +34,7 @@ type Config struct {
 	// OpenMachine is called for each hosted group at start, and again whenever
 	// its state is replaced by a snapshot or after damage. The state is valid
 	// only during the call, and is empty in a new group.
-	OpenMachine func(group uint32, state Reader) (Machine, error)
+	OpenMachine func(group uint32, state kv.Reader) (Machine, error)
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }
@@ -45,7 +46,7 @@ type Machine interface {
 	// proposer and to Applied. A refusal is a result: an error means that the
 	// state is unreadable, and the host reopens it, or rebuilds it if damaged.
 	// The command is never modified, so the result may alias it.
-	Apply(tx Tx, index uint64, command []byte) (result any, err error)
+	Apply(tx kv.Tx, index uint64, command []byte) (result any, err error)
 	// Applied gets a run of results, in log order, once View shows their
 	// writes and before Propose or Barrier returns for them.
 	Applied(results []any)
@@ -54,26 +55,6 @@ type Machine interface {
 	Leading(leading bool)
 	// Close ends the machine, after Leading(false) if it led.
 	Close()
-}
-
-// Reader reads one group's keys.
-type Reader interface {
-	// Get returns a copy of the key's value, or nil if the key is absent.
-	Get(key []byte) ([]byte, error)
-	// Scan visits keys in [lower, upper), ascending, until visit returns false.
-	// A nil bound is open. The slices are valid only during the visit.
-	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
-	// ScanBack is Scan, descending.
-	ScanBack(lower, upper []byte, visit func(key, value []byte) bool) error
-}
-
-// Tx is a group's state during Apply. It reads its own writes, and copies the
-// slices that it is given.
-type Tx interface {
-	Reader
-	Set(key, value []byte)
-	Delete(key []byte)
-	DeleteRange(lower, upper []byte)
 }
 
 // UnavailableError says that this server cannot answer for a group just now.

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
 )
@@ -146,7 +147,7 @@ func (g *group) install(snapshot *store.Import) error {
 	return g.openMachine()
 }
 
-func (g *group) view(read func(Reader) error) error {
+func (g *group) view(read func(kv.Reader) error) error {
 	g.replacing.RLock()
 	defer g.replacing.RUnlock()
 	if !g.readable.Load() || g.run.store.Err() != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
 	"vouch/internal/rpc/rpctest"
@@ -34,12 +35,12 @@ type ledger struct{ count uint64 }
 
 var countKey = []byte("count")
 
-func openLedger(_ uint32, state replica.Reader) (replica.Machine, error) {
+func openLedger(_ uint32, state kv.Reader) (replica.Machine, error) {
 	count, err := readNumber(state, countKey)
 	return &ledger{count}, err
 }
 
-func readNumber(state replica.Reader, key []byte) (uint64, error) {
+func readNumber(state kv.Reader, key []byte) (uint64, error) {
 	value, err := state.Get(key)
 	if value == nil {
 		return 0, err
@@ -47,7 +48,7 @@ func readNumber(state replica.Reader, key []byte) (uint64, error) {
 	return binary.BigEndian.Uint64(value), err
 }
 
-func (l *ledger) Apply(tx replica.Tx, _ uint64, command []byte) (any, error) {
+func (l *ledger) Apply(tx kv.Tx, _ uint64, command []byte) (any, error) {
 	if number, err := readNumber(tx, command[:16]); number != 0 || err != nil {
 		return number, err
 	}
@@ -258,7 +259,7 @@ func (c *cluster) verify(indexes ...int) {
 	for _, i := range indexes {
 		c.eventually(func() error {
 			for key, want := range c.acked {
-				err := c.host(i).View(want.group, func(state replica.Reader) error {
+				err := c.host(i).View(want.group, func(state kv.Reader) error {
 					got, err := readNumber(state, []byte(key))
 					if err == nil && got != want.number {
 						require.Zero(c.t, got, "server %d holds a different answer", i)

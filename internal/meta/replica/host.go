@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
 	"vouch/internal/rpc"
@@ -197,7 +198,7 @@ func (h *Host) ask(ctx context.Context, group uint32, command []byte) (any, erro
 // View calls read with a consistent view of the group's applied state. It works
 // on followers too, where it may be behind, but never before the replica has
 // caught up after a start. Keep it short; it may not call the Host.
-func (h *Host) View(group uint32, read func(Reader) error) error {
+func (h *Host) View(group uint32, read func(kv.Reader) error) error {
 	g, err := h.group(group)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 )
 
@@ -56,7 +57,7 @@ func TestABarrierSeesEveryEarlierCommit(t *testing.T) {
 			if err := host.Barrier(t.Context(), 0); err != nil {
 				return err
 			}
-			return host.View(0, func(state replica.Reader) error {
+			return host.View(0, func(state kv.Reader) error {
 				count, err := readNumber(state, countKey)
 				require.Equal(t, want+1, count)
 				return err
@@ -131,7 +132,7 @@ func TestAWipedServerWaitsForTheOneThatHasItsCommits(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.servers[1].cfg.Dir))
 	c.start(1, 2)
 	c.awaitProblem(1, "until it hears from m0;")
-	require.Error(t, c.host(1).View(0, func(replica.Reader) error { return nil }))
+	require.Error(t, c.host(1).View(0, func(kv.Reader) error { return nil }))
 	c.start(0)
 	c.verify(0, 1, 2)
 }
@@ -213,7 +214,7 @@ func TestAServerLeftOutOfAnOverrideForgetsWhatOnlyItHad(t *testing.T) {
 			c.commitMany(afterwards, 64)
 			c.start(0)
 			c.verify(0, 1, 2)
-			require.NoError(t, c.host(0).View(0, func(state replica.Reader) error {
+			require.NoError(t, c.host(0).View(0, func(state kv.Reader) error {
 				count, err := readNumber(state, countKey)
 				require.EqualValues(t, afterwards, count)
 				return err

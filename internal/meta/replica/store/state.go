@@ -26,13 +26,6 @@ func (s *State) Close() { _ = s.from.Close() } // Cannot fail.
 
 func (s *State) key(key []byte) []byte { return slices.Concat(userStart(s.group), key) }
 
-func (s *State) bounds(lower, upper []byte) (_, _ []byte, empty bool) {
-	if upper == nil {
-		return s.key(lower), stateEnd(s.group), false
-	}
-	return s.key(lower), s.key(upper), bytes.Compare(lower, upper) >= 0
-}
-
 // Get returns a copy of the key's value, or nil if the key is absent.
 func (s *State) Get(key []byte) ([]byte, error) {
 	value, err := get(s.from, s.key(key))
@@ -50,11 +43,13 @@ func (s *State) ScanBack(lower, upper []byte, visit func(key, value []byte) bool
 }
 
 func (s *State) scan(lower, upper []byte, backward bool, visit func(key, value []byte) bool) error {
-	lower, upper, empty := s.bounds(lower, upper)
-	if empty {
-		return nil
+	end := stateEnd(s.group)
+	if upper != nil {
+		if end = s.key(upper); bytes.Compare(lower, upper) >= 0 {
+			return nil
+		}
 	}
-	return s.store.check(scan(s.from, lower, upper, backward, func(key, value []byte) bool {
+	return s.store.check(scan(s.from, s.key(lower), end, backward, func(key, value []byte) bool {
 		return visit(key[userKeyOffset:], value)
 	}))
 }
@@ -81,13 +76,6 @@ func (t *Tx) Set(key, value []byte) {
 
 // Delete removes a key.
 func (t *Tx) Delete(key []byte) { _ = t.batch.Delete(t.key(key), nil) }
-
-// DeleteRange removes the keys in [lower, upper).
-func (t *Tx) DeleteRange(lower, upper []byte) {
-	if lower, upper, empty := t.bounds(lower, upper); !empty {
-		_ = t.batch.DeleteRange(lower, upper, nil)
-	}
-}
 
 // SetMembers records an applied change of membership.
 func (t *Tx) SetMembers(members *wire.RaftMembers) { put(t.batch, membersKey(t.group), members) }

@@ -1,0 +1,67 @@
+package blockclient
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// lostAfter is how long a doubted server has to answer an empty question.
+	lostAfter    = 500 * time.Millisecond
+	reachTimeout = 5 * time.Second
+	reachPause   = 200 * time.Millisecond
+)
+
+// reach tells a server that is out of reach from one that is only busy.
+type reach struct {
+	link    *rpc.Client // Its own, so that the question waits behind no blocks.
+	asking  atomic.Bool
+	doubted atomic.Pointer[time.Time] // Nil once it has answered.
+}
+
+func (r *reach) lost() bool {
+	since := r.doubted.Load()
+	return since != nil && time.Since(*since) > lostAfter
+}
+
+// doubt asks after a server until it answers, or leaves the cluster.
+func (c *Client) doubt(p *peer) {
+	r := &p.reach
+	if r.asking.Swap(true) {
+		return
+	}
+	r.doubted.Store(new(time.Now()))
+	go func() {
+		defer r.asking.Store(false)
+		for r.doubted.Load() != nil && c.life.Err() == nil {
+			ctx, cancel := context.WithTimeout(c.life, reachTimeout)
+			_, err := wire.ProbeBlocks.Do(ctx, r.link, &wire.ProbeRequest{})
+			cancel()
+			if err == nil || !slices.ContainsFunc(c.Layout().Servers, func(s *wire.Server) bool { return s.Address == p.address }) {
+				r.doubted.Store(nil)
+			}
+			clock.Sleep(c.life, reachPause)
+		}
+	}()
+}
+
+// Unreached names the servers that have not answered since they were last slow
+// or failed, and those of them that have had ample time to.
+func (c *Client) Unreached() (doubted, lost []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, server := range c.Layout().Servers {
+		if p := c.peers[server.Address]; p != nil && p.reach.doubted.Load() != nil {
+			if doubted = append(doubted, server.Name); p.reach.lost() {
+				lost = append(lost, server.Name)
+			}
+		}
+	}
+	return doubted, lost
+}
