@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 	"vouch/internal/wire"
 )
 
-const healthTimeout = 3 * time.Second
+const (
+	healthTimeout    = 3 * time.Second
+	electionPatience = 1500 * time.Millisecond
+)
 
 // Health is what every server says about itself. It needs no majority.
 type Health struct {
@@ -52,7 +56,7 @@ func (a *Admin) Watch(ctx context.Context, timeOneIn uint32) Health {
 		health.Problems = append(health.Problems, "the control group does not answer: "+err.Error())
 	}
 	m := a.Meta.Map()
-	metas := sync.OnceValues(func() ([]*wire.MetaStatus, error) { return briefly(ctx, a.Meta.Status) })
+	metas := sync.OnceValues(func() ([]*wire.MetaStatus, error) { return a.metaStatuses(ctx, m) })
 	health.Servers = make([]ServerHealth, len(m.GetServers()))
 	var asking sync.WaitGroup
 	for i, server := range m.GetServers() {
@@ -64,13 +68,25 @@ func (a *Admin) Watch(ctx context.Context, timeOneIn uint32) Health {
 			health.Problems = append(health.Problems, server.Name+": "+server.Detail)
 		}
 	}
+	statuses, _ := metas() // Each server's entry has the error.
 	for _, group := range m.GetGroups() {
-		state := leaderView(group.Id, health.Servers)
+		state := leaderView(group.Id, statuses)
 		if health.Groups = append(health.Groups, state); state.Leader == "" {
 			health.Problems = append(health.Problems, fmt.Sprintf("group %d has no leader, so its commits are refused", group.Id))
 		}
 	}
 	return health
+}
+
+// metaStatuses waits out a change of leader, which is no problem.
+func (a *Admin) metaStatuses(ctx context.Context, m *wire.ClusterMap) ([]*wire.MetaStatus, error) {
+	for began := time.Now(); ; time.Sleep(electionPatience / 20) {
+		statuses, err := briefly(ctx, a.Meta.Status)
+		leaderless := slices.ContainsFunc(m.GetGroups(), func(g *wire.Group) bool { return leaderView(g.Id, statuses).Leader == "" })
+		if err != nil || !leaderless || time.Since(began) > electionPatience {
+			return statuses, err
+		}
+	}
 }
 
 func briefly[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
@@ -145,12 +161,12 @@ func (s ServerHealth) describe() (detail string, ok bool) {
 }
 
 // leaderView believes the leader with the highest term, since a deposed one may not know yet.
-func leaderView(group uint32, servers []ServerHealth) GroupHealth {
+func leaderView(group uint32, servers []*wire.MetaStatus) GroupHealth {
 	view, term := GroupHealth{Group: group}, uint64(0)
 	for _, server := range servers {
-		for _, status := range server.Meta.GetGroups() {
-			if status.Group == group && status.Leader == server.Name && status.Term >= term {
-				view.Leader, view.Voters, term = server.Name, status.Voters, status.Term
+		for _, status := range server.Groups {
+			if status.Group == group && status.Leader == server.Server && status.Term >= term {
+				view.Leader, view.Voters, term = server.Server, status.Voters, status.Term
 			}
 		}
 	}

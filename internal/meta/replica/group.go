@@ -16,6 +16,9 @@ import (
 // followerBatch entries are applied without waiting for the next tick.
 const followerBatch = 64
 
+// electionTicks is how long a replica that was serving may lack a leader before that is a problem.
+const electionTicks = 15
+
 // group ties one consensus.Replica to the disk, the network and its callers.
 type group struct {
 	id     uint32
@@ -37,6 +40,7 @@ type group struct {
 	applying bool
 	applyDue bool // Without waiting for more.
 	offered  *store.Import
+	excused  int // Ticks left in which having no leader is an ordinary election.
 }
 
 // request is a command, or without one a barrier.
@@ -105,7 +109,7 @@ func (g *group) tick(placement consensus.Placement, slowDisk bool) {
 	// Requests outlast the moment between two terms, which is all that a
 	// peer's restart costs, but not a second tick without leadership.
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
-	g.applyDue = true
+	g.applyDue, g.excused = true, max(0, g.excused-1)
 	g.replica.Tick(placement, slowDisk)
 	g.replica.Flush()
 	if g.publish(); deposed {
@@ -179,6 +183,9 @@ func (g *group) unavailable() error {
 	if status.Problem != "" && status.Leader == "" {
 		return g.run.unavailable(g.id, "", status.Problem)
 	}
+	if status.Leader == "" {
+		return g.run.unavailable(g.id, "", "is electing a leader")
+	}
 	return g.run.unavailable(g.id, status.Leader, "is not serving here; its leader is "+status.Leader)
 }
 
@@ -186,7 +193,12 @@ func (g *group) publish() {
 	s := g.replica.Status()
 	status := &GroupStatus{g.id, s.Leader, s.Members.GetVoters(), s.Members.GetLearners(), s.Term, s.Commit, s.Applied, notHosted}
 	if s.Hosted {
-		status.Problem = g.replica.Problem()
+		switch status.Problem = g.replica.Problem(); {
+		case status.Problem == "":
+			g.excused = electionTicks
+		case g.excused > 0 && s.CaughtUp && s.Leader == "":
+			status.Problem = ""
+		}
 	}
 	if s.CaughtUp {
 		g.readable.Store(true)
