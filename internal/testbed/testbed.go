@@ -62,6 +62,7 @@ type Bed struct {
 	Dir string
 
 	t        testing.TB
+	program  string
 	demo     *demo.Demo
 	children map[string]*demo.Child
 }
@@ -70,9 +71,11 @@ type Bed struct {
 func Start(t testing.TB, devices int) *Bed { return StartIn(t, t.TempDir(), devices) }
 
 // StartIn is Start in a directory that the test has prepared.
-func StartIn(t testing.TB, dir string, devices int) *Bed {
+func StartIn(t testing.TB, dir string, devices int) *Bed { return start(t, Program, dir, devices) }
+
+func start(t testing.TB, program, dir string, devices int) *Bed {
 	slots <- struct{}{}
-	b := &Bed{Dir: dir, t: t}
+	b := &Bed{Dir: dir, t: t, program: program}
 	t.Cleanup(func() {
 		b.Stop()
 		<-slots
@@ -101,7 +104,7 @@ func (b *Bed) Stop() {
 func (b *Bed) Resume(devices int) {
 	b.t.Helper()
 	b.Stop()
-	running, err := demo.Launch(context.Background(), demo.Config{Program: Program, Dir: b.Dir, Devices: devices})
+	running, err := demo.Launch(context.Background(), demo.Config{Program: b.program, Dir: b.Dir, Devices: devices})
 	require.NoError(b.t, err)
 	b.demo, b.Layout, b.children = running, running.Layout, map[string]*demo.Child{}
 	for _, child := range running.Children {

@@ -120,7 +120,11 @@ type load struct {
 
 func startLoad(t *testing.T) *load {
 	t.Parallel()
-	l := &load{Bed: testbed.Start(t, 2), t: t}
+	return loadOn(t, testbed.Start(t, 2))
+}
+
+func loadOn(t *testing.T, bed *testbed.Bed) *load {
+	l := &load{Bed: bed, t: t}
 	for i := range streams {
 		s := &stream{number: i, writer: l.Device(1 + i%2), reader: l.Device(2 - i%2)}
 		l.streams = append(l.streams, s)

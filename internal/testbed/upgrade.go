@@ -1,0 +1,31 @@
+package testbed
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/demo"
+)
+
+// StartFrom is Start with an older program, which also creates the cluster. After
+// upgrade is called, whatever is restarted runs this version, as after installing a package.
+func StartFrom(t testing.TB, older string, devices int) (b *Bed, upgrade func()) {
+	dir, installed := t.TempDir(), filepath.Join(t.TempDir(), "vouch")
+	require.NoError(t, os.Symlink(older, installed))
+	founder, err := demo.Start(demo.Process{Argv: []string{installed, "demo", "--dir", dir}, Log: installed + ".log"})
+	require.NoError(t, err)
+	t.Cleanup(founder.Stop)
+	require.Eventually(t, func() bool {
+		_, err := demo.ReadLayout(dir)
+		return err == nil
+	}, Patience, 20*time.Millisecond)
+	founder.Stop()
+	return start(t, installed, dir, devices), func() {
+		require.NoError(t, os.Remove(installed))
+		require.NoError(t, os.Symlink(Program, installed))
+	}
+}
