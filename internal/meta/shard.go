@@ -27,6 +27,7 @@ type shardMachine struct {
 
 	mu        sync.Mutex
 	epoch     uint64
+	format    uint32             // The newest that has been applied.
 	applied   uint64             // A position in the log that every view shows.
 	resign    context.CancelFunc // Set while this server leads.
 	followers map[*rpc.Conn]chan error
@@ -38,7 +39,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, followers: map[*rpc.Conn]chan error{}}
+	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]chan error{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m
@@ -84,7 +85,7 @@ func (m *shardMachine) Applied(results []any) {
 	size := 0
 	for _, applied := range results {
 		result := applied.(*folder.Result)
-		m.epoch, m.applied = result.State.Epoch, result.Index
+		m.epoch, m.format, m.applied = result.State.Epoch, result.State.Format, result.Index
 		for _, commit := range result.Commits {
 			m.recent.count(commit)
 			if len(m.followers) == 0 {
@@ -100,6 +101,20 @@ func (m *shardMachine) Applied(results []any) {
 	if len(commits) != 0 {
 		m.push(commits)
 	}
+}
+
+// commandFormat lets servers be upgraded one at a time. A shard takes up a format
+// once every replica can apply it, and then keeps it, whoever is down.
+func (s *Server) commandFormat(shard uint32) (format uint32) {
+	if m := s.shard(shard); m != nil {
+		m.mu.Lock()
+		format = m.format
+		m.mu.Unlock()
+	}
+	if format < folder.Format {
+		format = max(format, s.host.CommonFormat(shard))
+	}
+	return format
 }
 
 // scout makes a command's costliest lookups ahead of time. It returns nil if it

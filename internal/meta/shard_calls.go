@@ -72,7 +72,7 @@ func (s *Server) command(ctx context.Context, shard uint32, command *wire.ShardC
 	if shard == wire.ControlGroup {
 		return nil, errNotAShard
 	}
-	command.Format = folder.Format
+	command.Format = s.commandFormat(shard)
 	return propose[folder.Result](ctx, s, shard, command)
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,6 +36,7 @@ type Host struct {
 	layout  atomic.Pointer[layout]
 	run     atomic.Pointer[run]
 	outage  atomic.Pointer[string] // Why there is no run.
+	formats sync.Map               // The Format that each peer last spoke with.
 	started bool                   // It has had a store.
 }
 
@@ -57,6 +60,9 @@ func Open(cfg Config) (*Host, error) {
 // Register serves the calls that hosts make to each other.
 func (h *Host) Register(mux *rpc.Mux) {
 	wire.RaftMessages.Handle(mux, func(conn *rpc.Conn, batch *wire.RaftBatch) {
+		if said, _ := h.formats.Load(conn.Peer().Name); said != batch.Format {
+			h.formats.Store(conn.Peer().Name, batch.Format)
+		}
 		h.SetMap(batch.Map)
 		if r := h.run.Load(); r != nil {
 			r.post(func() { r.receive(conn, batch.Messages) })
@@ -213,6 +219,24 @@ func (h *Host) Leader(group uint32) string {
 		return ""
 	}
 	return g.status.Load().Leader
+}
+
+// CommonFormat returns the newest format that every member of a group is known
+// to apply. It is at least 1.
+func (h *Host) CommonFormat(group uint32) uint32 {
+	g, err := h.group(group)
+	if err != nil {
+		return 1
+	}
+	common, status := h.cfg.Format, g.status.Load()
+	for _, name := range slices.Concat(status.Voters, status.Learners) {
+		if name != h.cfg.Name {
+			said, _ := h.formats.Load(name)
+			format, _ := said.(uint32)
+			common = min(common, format)
+		}
+	}
+	return max(common, 1)
 }
 
 // Status describes the hosted groups, by id.

@@ -251,3 +251,21 @@ func TestADeadServerIsReplaced(t *testing.T) {
 	stop()
 	c.verify(1, 2, 3)
 }
+
+func TestAFormatIsCommonOnlyOnceEveryMemberHasIt(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.start(0, 1, 2)
+	for upgraded := range 3 {
+		c.awaitReady(0, 1, 2)
+		for i := range 3 {
+			require.EqualValues(t, 1, c.host(i).CommonFormat(0))
+		}
+		c.servers[upgraded].stop()
+		c.servers[upgraded].cfg.Format = 2
+		c.start(upgraded)
+	}
+	c.awaitReady(0, 1, 2)
+	for i := range 3 {
+		require.EqualValues(t, 2, c.host(i).CommonFormat(0))
+	}
+}
