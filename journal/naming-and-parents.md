@@ -70,17 +70,38 @@ the name, the editor had no view of the new one. Views now pass to whatever take
 
 LibreOffice opens the name again within 20 ms of saving, to reload its storage. If the colleague's revision had come
 back by then, it took that for its own document and the next save failed (5 runs of 31). A stale save now keeps the
-name for two seconds (0 of 32). A save that loses an ordinary race gets no such time, so the same can still happen there.
+name for two seconds (0 of 32). A save that lost an ordinary race failed in the same way. Holding the name after every
+save would add two seconds to each race in a fleet, so only a file with LibreOffice's lock beside it gets that time.
+`strace` showed a worse gap: it closes the document during a save and opens it again to lock it, so a revision that
+arrived in between counted as read. Its backup, which comes first, now starts the 10 s in which opens refresh nothing.
 
 Answering every open of a replaced node with ESTALE, so that the kernel looks the name up again, was also wrong.
 The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
 now stays openable for a second.
 
-Views began in memory only, so an editor that stayed open across a restart of the client could overwrite a revision.
-Those of a process that has lived for a second now go in the index, with its start time, and a view turns stale in
-the same transaction as the revision that outdates it. Short-lived processes, which are nearly all of them, still
-cost no write. Two gaps remain: a crash within about two seconds of a program's first open, and a lost or
-rolled-back index, whose views are dropped because they would turn the device's own later saves into conflicts.
+### Views that outlive the client
+
+Views began in memory only, so an editor that stayed open across a restart could overwrite a revision. Next, those of
+a process that had lived for a second went in the index. That left silent overwrites after a crash within two seconds of
+an open, and after a lost or rolled-back index, whose views were dropped. The options:
+
+| Option | Why not |
+|---|---|
+| After a restart, treat every older process as stale on others' files | A shell's `echo > file` becomes a conflict after every crash, though it read nothing |
+| Write each view to the index at once | It closes the crash only, and makes every `cat` cost an fsync |
+| An append-only file beside the index | It needs compaction, and a torn tail looks like rot |
+| **Fixed 64-byte slots in a file beside the index** | Chosen: one unsynced write for each first open, and a dead process's slots are reused |
+
+No fsync is needed, because whatever loses the page cache also ends the programs. A slot names the file as the servers
+do, with the last acknowledged revision under it and a hash of its name. After a loss, another device's revision makes the view stale
+from that revision, and the servers, which compare contents, decide whether that is a conflict. The device's own
+revisions never do, since it showed everything before them. We record the acknowledged revision and not the queued save,
+which may be lost with the index and would then be a parent that nobody knows: a conflict for a person working alone.
+
+The first option remains as the fallback, for when the file itself is missing, rotten or was refused a write. It needs
+one bit in each entry, for whether another device wrote the content. Looking for the same kind of gap found three more:
+views past the 16,384th were dropped at random, a new process could inherit a dead namesake's views and lose its own
+with them, and a file that the servers merged with its equal left its views behind.
 
 ## Hard links
 

@@ -48,9 +48,7 @@ func versions(d testbed.Device, name string) []string {
 func TestLibreOfficeSavesADocumentThatStaysOpen(t *testing.T) {
 	need(t, "soffice")
 	bed, a, b := pair(t)
-	driver, err := filepath.Abs("testdata/office.py")
-	require.NoError(t, err)
-	office := startSession(t, a, "/usr/bin/python3 -u "+driver+" report.odt", "echo")
+	office := office(t, a, "report.odt")
 	for _, word := range []string{"first", "second", "third"} {
 		office.do("type " + word + "\nsave")
 		bed.Sync()

@@ -344,7 +344,8 @@ type Stored struct {
 	Version       uint64                 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"` // While the content store's journal may still report it.
 	Fresh         bool                   `protobuf:"varint,7,opt,name=fresh,proto3" json:"fresh,omitempty"`      // Not yet synced and applied.
 	CtimeNs       int64                  `protobuf:"fixed64,8,opt,name=ctime_ns,json=ctimeNs,proto3" json:"ctime_ns,omitempty"`
-	Parent        []byte                 `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"` // On earlier ones: Agreed.parent in their time.
+	Parent        []byte                 `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`     // On earlier ones: Agreed.parent in their time.
+	Foreign       bool                   `protobuf:"varint,20,opt,name=foreign,proto3" json:"foreign,omitempty"` // It came with another device's revision.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +441,13 @@ func (x *Stored) GetParent() []byte {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *Stored) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 // Agreed is the entry as the servers will see it after the queued ops.
@@ -901,7 +909,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x04keep\x18\x12 \x01(\x0e2\x11.vouch.entry.KeepR\x04keep\x12.\n" +
 	"\ajournal\x18\x13 \x01(\x0e2\x14.vouch.entry.JournalR\ajournal\x12\x1a\n" +
 	"\bdatabase\x18\x14 \x01(\bR\bdatabase\x12\x1b\n" +
-	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\"\x8e\x02\n" +
+	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\"\xa8\x02\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -913,7 +921,8 @@ const file_entry_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05fresh\x18\a \x01(\bR\x05fresh\x12\x19\n" +
 	"\bctime_ns\x18\b \x01(\x10R\actimeNs\x12\x16\n" +
-	"\x06parent\x18\t \x01(\fR\x06parent\"D\n" +
+	"\x06parent\x18\t \x01(\fR\x06parent\x12\x18\n" +
+	"\aforeign\x18\x14 \x01(\bR\aforeign\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"H\n" +

@@ -90,6 +90,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.Version = m.Version
 	r.Fresh = m.Fresh
 	r.CtimeNs = m.CtimeNs
+	r.Foreign = m.Foreign
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -445,6 +446,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 		return false
 	}
 	if string(this.Parent) != string(that.Parent) {
+		return false
+	}
+	if this.Foreign != that.Foreign {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -932,6 +936,18 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Foreign {
+		i--
+		if m.Foreign {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Parent) > 0 {
 		i -= len(m.Parent)
@@ -1674,6 +1690,9 @@ func (m *Stored) SizeVT() (n int) {
 	l = len(m.Parent)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Foreign {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2695,6 +2714,26 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				m.Parent = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Foreign", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Foreign = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -105,9 +105,8 @@ func (c *Core) Close() error {
 	}
 	c.stop()
 	c.background.Wait()
-	c.locked(c.reviewViewers)
 	c.publishDue(true) // So that each has its id, and no copy of this index can send it twice.
-	return errors.Join(c.settle(true), c.index.Close(), c.store.Close())
+	return errors.Join(c.settle(true), c.index.Close(), c.store.Close(), c.viewFile.Close())
 }
 
 // Quarantine returns what the device has set aside.
@@ -248,6 +247,7 @@ func (cfg Config) withDefaults() Config {
 type nobody struct{}
 
 func (nobody) Started(Process) (uint64, bool)   { return 0, true }
+func (nobody) Running() []Process               { return nil }
 func (nobody) Killed(Process) bool              { return false }
 func (nobody) InvalidateName(Node, string)      {}
 func (nobody) InvalidateNode(Node)              {}

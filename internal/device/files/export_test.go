@@ -10,6 +10,15 @@ import (
 	"vouch/internal/device/entry"
 )
 
+// PretendViews has a process read as many files as it is remembered for.
+func (c *Core) PretendViews(p Process) {
+	c.locked(func() {
+		for id := range uint64(maxViews) {
+			c.noteView(p, key{c.all[0], 2 + id})
+		}
+	})
+}
+
 // PretendNames has every folder count this many names.
 func (c *Core) PretendNames(count uint64) {
 	c.locked(func() {

@@ -170,6 +170,7 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 	c.invalidate(e.folder, e.Place)
 	stored.Attributes = revision.Attributes
 	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
+	c.noteShown(e, revision)
 	if behind, ok := c.incoming[e.key]; ok && revision != e.Remote && revision.Seq >= behind.seq {
 		c.incoming[e.key] = arrival{seq: revision.Seq + 1}
 		if revision.Seq != e.Remote.Seq {
@@ -299,6 +300,7 @@ func (c *Core) merge(e *file) {
 		c.inherit(survivor, e)
 		survivor.Place, survivor.Agreed = place, agreed
 		c.save(survivor)
+		c.passViews(e, survivor)
 	case e.isDir() && !c.within(survivor, e):
 		c.absorb(survivor, e)
 	}

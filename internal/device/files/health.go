@@ -220,9 +220,6 @@ func (c *Core) upkeepLoop() {
 			if retry = c.retryNow || !time.Now().Before(retryAt); retry {
 				c.retryNow, retryAt = false, time.Now().Add(retryDelay)
 				c.retry()
-				if c.youngViewers {
-					c.reviewViewers()
-				}
 			}
 			if len(c.errands) > 0 && (retry || c.errandError == nil) && !c.runningErrands {
 				c.runningErrands = true
@@ -272,7 +269,7 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt() || c.youngViewers
+	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt()
 }
 
 // retry has another go at whatever failed.

@@ -130,6 +130,8 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		request.Id, request.Attributes, request.Content = e.Unsent.Op, e.Saved.Attributes, e.Saved.Content
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
+		}
+		if e.Unsent.Parent != nil || c.openInOffice(e) {
 			c.letSaveFinish(e.key)
 		}
 		if e.Kind == wire.Kind_FILE {

@@ -38,7 +38,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.recoverQueue(r, f)
 	}
 	c.recoverAsides(r)
-	c.loadViewers(condition == index.Sound)
+	c.loadViewers()
 	var unsettled, coming []key
 	for _, f := range c.all {
 		for _, id := range c.lastParts(unsettledTable.in(f)) {

@@ -123,7 +123,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.publish(e, replacesEqual)
 		return
 	}
-	c.births.Remove(e.inode())
+	if c.births.Remove(e.inode()); isSave {
+		c.suspect(p, heir)
+	}
 	e.Place, heir.Place = nil, place
 	c.save(e)
 	c.transfer(e, heir)

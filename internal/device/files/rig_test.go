@@ -145,7 +145,20 @@ type editors struct{}
 
 const firstEditor = 1 << 30
 
-func newEditor() files.Process { return firstEditor + newProcess() }
+var allEditors sync.Map
+
+func newEditor() files.Process {
+	p := firstEditor + newProcess()
+	allEditors.Store(p, true)
+	return p
+}
+
+func (editors) Running() (running []files.Process) {
+	for p := range allEditors.Range {
+		running = append(running, p.(files.Process))
+	}
+	return running
+}
 
 func (editors) Started(p files.Process) (uint64, bool) { return uint64(p), p >= firstEditor }
 func (editors) Killed(files.Process) bool              { return false }

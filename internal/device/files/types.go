@@ -46,6 +46,8 @@ type Processes interface {
 	// Started tells apart processes that had the same id. It reports false
 	// for one that is gone.
 	Started(p Process) (stamp uint64, alive bool)
+	// Running lists every process that may have used the mount.
+	Running() []Process
 	// Killed reports whether p is dying by a signal right now. It is asked at
 	// the release of a mapped file, which no flush precedes.
 	Killed(p Process) bool

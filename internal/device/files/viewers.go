@@ -1,89 +1,174 @@
 package files
 
 import (
-	"bytes"
-	"encoding/binary"
 	"time"
+
+	"vouch/internal/device/viewfile"
+	"vouch/internal/wire"
 )
 
 const (
-	// maxViews is how many files one process is remembered to have read. An
-	// editor has far fewer open; a search through a whole folder saves none.
+	// maxViews is how many files one process is remembered to have read. An editor
+	// has far fewer open. One that reads more is taken to have read them all.
 	maxViews = 16384
-	// A process that lives for lastingAge may outlive this client, so its views go in the index.
-	lastingAge = time.Second
+	// reuseTime is less than the system takes to give a process's id to another.
+	reuseTime = time.Second
 )
 
 // viewer is a process, and what it has seen.
 type viewer struct {
 	process Process
-	since   time.Time
-	started uint64 // Tells it from a later process with its id, once stamped.
-	stamped bool
-	lasting bool
+	started uint64 // Tells it from a later process with its id.
+	alive   bool
+	checked time.Time
+	flags   viewfile.Flags
+	slot    viewfile.Slot // Of its flags.
 
-	// files holds nil while the process has seen what the name shows, and
-	// otherwise the parent for its next save.
-	files       map[key][]byte
+	files       map[viewKey]*view
+	lostNames   map[uint64]bool // Hashes of the names that its files no longer had when the client started.
 	reread      *reread
 	saving      key
 	savingUntil time.Time
 }
 
-func (v *viewer) keyOf(k key) []byte { return viewTable.key(uint64(v.process), k.folder.slot, k.id) }
+// viewKey names a file as the servers do, so it holds without the index.
+type viewKey struct{ folder, file uint64 }
+
+func (k key) viewed() viewKey { return viewKey{k.folder.Id, k.id} }
+
+// view is what one process has seen of one file.
+type view struct {
+	// revision is the parent for its next save if it is stale. Otherwise the process has seen
+	// what the name shows, and this is what the servers had then.
+	revision wire.ID
+	stale    bool
+	doubted  bool // The index that kept it up to date was lost: see doubts.go.
+	name     uint64
+	slot     viewfile.Slot
+}
+
+// parent returns nil unless there is a view, and it is stale.
+func (w *view) parent() []byte {
+	if w == nil || !w.stale {
+		return nil
+	}
+	revision := w.revision
+	return revision[:]
+}
+
+// of returns nil unless there is a viewer, and it has a view of the file.
+func (v *viewer) of(k key) *view {
+	if v == nil {
+		return nil
+	}
+	return v.files[k.viewed()]
+}
+
+// hasSeen reports whether the process may have read what a file shows now.
+func (v *viewer) hasSeen(k key) bool {
+	w := v.of(k)
+	return w == nil && v.flags&viewfile.ReadAll != 0 || w != nil && !w.stale && !w.doubted
+}
 
 // noteView records that a process has read or saved what an entry shows.
 func (c *Core) noteView(p Process, k key) {
 	if p == 0 {
 		return
 	}
-	v := c.viewers[p]
-	if v == nil {
-		if len(c.viewers) >= c.pruneAt {
-			c.reviewViewers()
-		}
-		v = &viewer{process: p, since: time.Now(), files: map[key][]byte{}}
-		if c.viewers[p] = v; !c.youngViewers {
-			c.youngViewers = true
-			c.attend.raise()
-		}
-	}
-	if _, known := v.files[k]; !known && len(v.files) >= maxViews {
-		for other, parent := range v.files {
-			if parent == nil {
-				delete(v.files, other)
-				c.index.Delete(v.keyOf(other))
-				v.files[k] = nil // Not in the index, or a search would write to it for every file.
-				return
-			}
-		}
+	v := c.viewerOf(p)
+	if v.of(k) == nil && len(v.files) >= maxViews && v.flags&viewfile.Unsure == 0 {
+		c.setFlags(v, viewfile.ReadAll)
 		return
 	}
 	c.setView(v, k, nil)
 }
 
+func (c *Core) viewerOf(p Process) *viewer {
+	v := c.viewers[p]
+	if v != nil && time.Since(v.checked) > reuseTime {
+		v = c.liveViewer(p)
+	}
+	if v == nil {
+		if len(c.viewers) >= c.pruneAt {
+			c.reviewViewers()
+		}
+		v = &viewer{process: p, checked: time.Now(), files: map[viewKey]*view{}}
+		v.started, v.alive = c.cfg.Processes.Started(p)
+		c.viewers[p] = v
+	}
+	return v
+}
+
+// setView makes a view stale, with a parent for its next save, or with none, fresh.
 func (c *Core) setView(v *viewer, k key, parent []byte) {
-	if v.files[k] = parent; v.lasting && c.viewers[v.process] == v {
-		c.index.Put(v.keyOf(k), append(encodeCount(v.started), parent...))
+	w := v.of(k)
+	if w == nil {
+		w = new(view)
+		v.files[k.viewed()] = w
+	}
+	next := view{stale: parent != nil, name: w.name, slot: w.slot}
+	if e := c.get(k); e.exists() {
+		next.name = nameHash(e.folder, e.Place)
+		if parent == nil {
+			parent = c.acknowledged(e)
+		}
+	}
+	if copy(next.revision[:], parent); next != *w {
+		*w = next
+		c.storeView(v, k.viewed(), w)
 	}
 }
 
-// reviewViewers forgets the processes that have ended, and stores the views of those that last.
+// acknowledged returns what an entry stands on, leaving out the ops that could still be lost with the index.
+func (c *Core) acknowledged(e *file) []byte {
+	if queued := c.queued[e.key]; len(queued) > 0 {
+		return queued[0].Op.Parent
+	}
+	return e.Agreed.GetParent()
+}
+
+func nameHash(f *folder, place *wire.Place) uint64 {
+	return cookieOf(string(place.GetName())) ^ place.GetDirectory() ^ f.Id<<32
+}
+
+func (c *Core) storeView(v *viewer, k viewKey, w *view) {
+	record := viewfile.Record{Folder: k.folder, File: k.file, Name: w.name, Revision: w.revision}
+	if w.stale {
+		record.Flags = viewfile.Stale
+	}
+	c.storeRecord(v, &w.slot, record)
+}
+
+func (c *Core) setFlags(v *viewer, flags viewfile.Flags) {
+	if v.flags&flags != flags {
+		v.flags |= flags
+		c.storeRecord(v, &v.slot, viewfile.Record{Flags: v.flags})
+	}
+}
+
+func (c *Core) storeRecord(v *viewer, slot *viewfile.Slot, record viewfile.Record) {
+	if record.Process, record.Started = uint32(v.process), v.started; v.alive {
+		c.viewFile.Put(slot, record)
+	}
+}
+
+// reviewViewers forgets the processes that have ended, and stores whatever the disk had refused.
 func (c *Core) reviewViewers() {
-	c.youngViewers = false
 	for p := range c.viewers {
-		switch v := c.liveViewer(p); {
-		case v == nil || v.lasting:
-		case time.Since(v.since) >= lastingAge || c.closed:
-			v.lasting = true
-			for k, parent := range v.files {
-				c.setView(v, k, parent)
-			}
-		default:
-			c.youngViewers = true
-		}
+		c.liveViewer(p)
 	}
 	c.pruneAt = 256 + 2*len(c.viewers)
+	if c.viewFile.Whole() {
+		return
+	}
+	c.viewFile.Mend(func() {
+		for _, v := range c.viewers {
+			c.storeRecord(v, &v.slot, viewfile.Record{Flags: v.flags})
+			for k, w := range v.files {
+				c.storeView(v, k, w)
+			}
+		}
+	})
 }
 
 // liveViewer returns a process's views, unless they were those of a dead namesake.
@@ -92,41 +177,16 @@ func (c *Core) liveViewer(p Process) *viewer {
 	if v == nil {
 		return nil
 	}
-	started, alive := c.cfg.Processes.Started(p)
-	if !alive || v.stamped && v.started != started {
-		c.forgetViewer(v)
-		return nil
+	if started, alive := c.cfg.Processes.Started(p); alive && v.alive && v.started == started {
+		v.checked = time.Now()
+		return v
 	}
-	v.started, v.stamped = started, true
-	return v
-}
-
-func (c *Core) forgetViewer(v *viewer) {
-	if delete(c.viewers, v.process); v.lasting {
-		for k := range v.files {
-			c.index.Delete(v.keyOf(k))
-		}
+	delete(c.viewers, p)
+	delete(c.survivors, v)
+	v.alive = false
+	c.viewFile.Free(v.slot)
+	for _, w := range v.files {
+		c.viewFile.Free(w.slot)
 	}
-}
-
-// loadViewers brings back the views of the processes that are still running.
-// An index that lost changes would make them all look stale, so it keeps none.
-func (c *Core) loadViewers(trusted bool) {
-	for k, value := range c.index.From(viewTable.key(), viewTable.key()) {
-		p := Process(binary.BigEndian.Uint64(k[1:]))
-		if c.viewers[p] == nil {
-			c.viewers[p] = &viewer{process: p, started: decodeCount(value[:8]), stamped: true, lasting: true, files: map[key][]byte{}}
-		}
-		var parent []byte
-		if len(value) > 8 {
-			parent = bytes.Clone(value[8:])
-		}
-		c.viewers[p].files[key{c.folderInSlot(binary.BigEndian.Uint64(k[9:])), lastPart(k)}] = parent
-	}
-	for _, v := range c.viewers {
-		if !trusted {
-			c.forgetViewer(v)
-		}
-	}
-	c.reviewViewers()
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/viewfile"
 	"vouch/internal/wire"
 )
 
@@ -21,16 +22,17 @@ const (
 // which saves over a revision it never saw makes a conflict copy. Only remote
 // revisions make a view stale: one person working alone gets no conflict.
 type views struct {
-	viewers      map[Process]*viewer
-	pruneAt      int
-	youngViewers bool   // Some may yet turn out to be lasting.
-	viewClock    uint64 // Counts remote replacements, from one.
-	switches     []contentSwitch
-	promised     map[key]promisedView
-	finishing    map[key]int                      // Stale saves whose programs may still be at work on the name.
-	restores     *simplelru.LRU[string, struct{}] // By op id.
-	departed     *simplelru.LRU[spot, departure]
-	births       *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
+	viewers   map[Process]*viewer
+	survivors map[*viewer]struct{} // Those that a restart left with doubted views or lost names.
+	viewFile  *viewfile.File
+	pruneAt   int
+	viewClock uint64 // Counts remote replacements, from one.
+	switches  []contentSwitch
+	promised  map[key]promisedView
+	finishing map[key]int                      // Saves whose programs may still be at work on the name.
+	restores  *simplelru.LRU[string, struct{}] // By op id.
+	departed  *simplelru.LRU[spot, departure]
+	births    *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
 
 // reread is a stale view that an open has just refreshed.
@@ -63,7 +65,10 @@ func newViews() views {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
 	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
 	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
-	return views{finishing: map[key]int{}, restores: restores, departed: departed, viewers: map[Process]*viewer{}, promised: map[key]promisedView{}, births: births, pruneAt: 256, viewClock: 1}
+	return views{
+		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, pruneAt: 256, viewClock: 1,
+		promised: map[key]promisedView{}, finishing: map[key]int{}, restores: restores, departed: departed, births: births,
+	}
 }
 
 // ExpectRestore hears of ops that this device is about to commit past the core. They
@@ -76,7 +81,7 @@ func (c *Core) ExpectRestore(ops []*wire.Op) {
 	})
 }
 
-// finishTime is how long a stale save keeps the name before the revision that it lost to comes back.
+// finishTime is how long a save keeps the name before a revision that it lost to comes in.
 const finishTime = 2 * time.Second
 
 // letSaveFinish keeps a name as it is for a moment. An office program opens what it
@@ -94,11 +99,17 @@ func (c *Core) letSaveFinish(k key) {
 	})
 }
 
+// openInOffice reports whether LibreOffice's lock lies beside a file. Any save of
+// it may lose a race, so each gets the time to finish.
+func (c *Core) openInOffice(e *file) bool {
+	return c.at(e.folder, placeIn(e.Place.Directory, ".~lock."+string(e.Place.Name)+"#")) != nil
+}
+
 // noteRead records that a process opened a file for reading.
 func (c *Core) noteRead(p Process, n *node) {
 	if n.orphan.where() != nil { // The open lost a race with a remote revision.
 		k := key{n.folder, n.orphan.entry}
-		if c.noteView(p, k); p != 0 && c.viewers[p].files[k] == nil {
+		if c.noteView(p, k); p != 0 && c.viewers[p].of(k).parent() == nil {
 			c.setView(c.viewers[p], k, n.orphan.parent)
 		}
 	}
@@ -107,8 +118,8 @@ func (c *Core) noteRead(p Process, n *node) {
 		if c.midSave(p, k) {
 			continue
 		}
-		if v := c.viewers[p]; v != nil && v.files[k] != nil {
-			v.reread = &reread{k, v.files[k], c.savedOf(n).GetContent()}
+		if v := c.viewers[p]; v.of(k).parent() != nil {
+			v.reread = &reread{k, v.of(k).parent(), c.savedOf(n).GetContent()}
 		} else if v != nil && v.reread != nil && v.reread.key == k {
 			v.reread = nil
 		}
@@ -139,12 +150,17 @@ func (c *Core) noteLateReader(v *viewer, e *file, name *wire.Place) {
 // office program that reloads a document first closes the old one; one that
 // opens the name while it still has the old one is taking a backup or a lock.
 func (c *Core) midSave(p Process, k key) bool {
-	v := c.viewers[p]
-	if v == nil || v.files[k] == nil {
+	v, current := c.viewers[p], c.byEntry[k]
+	holds := func(h *handle) bool { return h.opener == p && h.writable() }
+	if v.of(k).parent() == nil {
+		// It will let go of the document and open it again, and a revision may arrive in between.
+		if v != nil && slices.ContainsFunc(current.handles[:len(current.handles)-1], holds) && c.openInOffice(c.get(k)) {
+			v.saving, v.savingUntil = k, time.Now().Add(saveTime)
+		}
 		return false
 	}
 	for _, h := range c.handles {
-		if n := h.node; h.opener == p && h.writable() && n.orphan.where() != nil && (key{n.folder, n.orphan.entry}) == k {
+		if n := h.node; holds(h) && n.orphan.where() != nil && (key{n.folder, n.orphan.entry}) == k {
 			v.saving, v.savingUntil = k, time.Now().Add(saveTime)
 		}
 	}
@@ -170,7 +186,7 @@ func (c *Core) noteCopy(copied *node, writers []Process, content *wire.Content) 
 // outdateViews says that an entry, which stood on the revision from, now shows somebody else's content.
 func (c *Core) outdateViews(k key, from []byte) {
 	for p, v := range c.viewers {
-		if parent, ok := v.files[k]; ok && parent == nil && c.liveViewer(p) != nil {
+		if v.hasSeen(k) && c.liveViewer(p) != nil {
 			c.setView(v, k, from)
 		}
 	}
@@ -189,9 +205,9 @@ func (c *Core) noteDeparture(e *file) {
 	}
 	parents := map[*viewer][]byte{}
 	for _, v := range c.viewers {
-		if parent, ok := v.files[e.key]; ok && parent != nil {
+		if parent := v.of(e.key).parent(); parent != nil {
 			parents[v] = parent
-		} else if ok {
+		} else if v.hasSeen(e.key) {
 			parents[v] = e.Agreed.GetParent()
 		}
 	}
@@ -211,18 +227,28 @@ func (c *Core) noteArrival(e *file) {
 	c.departed.Remove(s)
 }
 
+// passViews runs when the servers have taken one file for another.
+func (c *Core) passViews(from, to *file) {
+	for _, v := range c.viewers {
+		if w := v.of(from.key); w != nil && v.of(to.key) == nil {
+			c.setView(v, to.key, w.parent())
+		}
+	}
+}
+
 // parentFor returns the parent of a save by op, or nil if its writer started from
 // what e shows. The first of the writers that has a view decides; failing that, what e
 // showed when the temporary file was born. A stale writer's next save follows this one.
 func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []byte {
 	for _, p := range writers {
-		if v := c.viewers[p]; v != nil {
-			if parent, ok := v.files[e.key]; ok && (parent == nil || c.liveViewer(p) != nil) {
-				if parent != nil {
-					c.promise(v, e.key, op)
-				}
-				return parent
-			}
+		switch w := c.viewers[p].of(e.key); {
+		case w == nil:
+		case !w.stale:
+			c.noteView(p, e.key)
+			return nil
+		case c.liveViewer(p) != nil:
+			c.promise(c.viewers[p], e.key, op)
+			return w.parent()
 		}
 	}
 	c.noteView(writers[0], e.key)
@@ -255,7 +281,7 @@ type promisedView struct {
 // keepPromise is called as each content op is queued.
 func (c *Core) keepPromise(k key, op []byte) {
 	if promised, ok := c.promised[k]; ok && bytes.Equal(promised.op, op) {
-		if promised.viewer.files[k] != nil {
+		if promised.viewer.of(k).parent() != nil {
 			c.setView(promised.viewer, k, op)
 		}
 		delete(c.promised, k)

@@ -75,6 +75,19 @@ func (p *processes) Started(process files.Process) (stamp uint64, alive bool) {
 	return stat.started, ok
 }
 
+// Running implements files.Processes. Only this user can enter the mount.
+func (*processes) Running() (running []files.Process) {
+	items, _ := os.ReadDir("/proc")
+	for _, item := range items {
+		var info unix.Stat_t
+		id, err := strconv.ParseUint(item.Name(), 10, 32)
+		if err == nil && unix.Stat("/proc/"+item.Name(), &info) == nil && int(info.Uid) == os.Geteuid() {
+			running = append(running, files.Process(id))
+		}
+	}
+	return running
+}
+
 // Killed implements files.Processes.
 func (p *processes) Killed(process files.Process) bool {
 	stat, _ := p.stat(uint32(process))

@@ -50,6 +50,8 @@ func (c *vouchClient) Started(p files.Process) (uint64, bool) {
 	return uint64(p), uint32(p) <= c.processes.Load()
 }
 
+func (*vouchClient) Running() []files.Process { return nil }
+
 func (c *vouchClient) Killed(p files.Process) bool { return c.dying.Load() == uint32(p) }
 
 func (c *vouchClient) newProcess() files.Process { return files.Process(c.processes.Add(1)) }

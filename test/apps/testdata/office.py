@@ -33,6 +33,9 @@ def obey(desktop: Any, url: str) -> None:
             document.store()
         elif command == "save":
             document.storeAsURL(url, ())
+        elif command == "open":
+            document.close(True)
+            document = desktop.loadComponentFromURL(Path(text).absolute().as_uri(), "_blank", 0, ())
         elif command == "echo":
             print("answered")
     document.close(True)

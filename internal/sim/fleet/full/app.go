@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -39,6 +41,12 @@ func (ps *processes) Started(p files.Process) (uint64, bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return uint64(p), ps.alive[p]
+}
+
+func (ps *processes) Running() []files.Process {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Keys(ps.alive))
 }
 
 func (*processes) Killed(files.Process) bool { return false }

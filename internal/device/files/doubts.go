@@ -1,0 +1,120 @@
+package files
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"vouch/internal/device/viewfile"
+	"vouch/internal/wire"
+)
+
+// Programs outlive the client, so their views are kept in a file of their own. Where
+// a restart still leaves a doubt, one rule settles it: a save may replace what this
+// device wrote, but not another's revision that its program is not known to have seen.
+//
+//   - A doubted view knows what was read, but not what the name showed afterwards.
+//   - An unsure process may have read anything, because the file of views was lost.
+
+// noRevision is a parent that the servers never had, so a save that follows it is a conflict copy.
+var noRevision = make([]byte, wire.IDSize)
+
+// loadViewers brings back the views of the processes that are still running.
+func (c *Core) loadViewers() {
+	var broad []*viewer
+	c.viewFile = viewfile.Open(c.cfg.Disk, func(slot viewfile.Slot, record viewfile.Record) bool {
+		v := c.survivor(Process(record.Process), record.Started)
+		switch {
+		case v == nil:
+			return false
+		case record.File == 0:
+			v.slot, v.flags = slot, record.Flags
+			broad = append(broad, v)
+		default:
+			w := &view{revision: record.Revision, stale: record.Flags&viewfile.Stale != 0, name: record.Name, slot: slot}
+			c.recallView(v, viewKey{record.Folder, record.File}, w)
+		}
+		return true
+	})
+	for _, v := range broad {
+		if v.flags&viewfile.ReadAll != 0 && c.inDoubt() {
+			c.setFlags(v, viewfile.Unsure)
+		}
+	}
+	whole := c.viewFile.Whole()
+	if !whole && (c.inDoubt() || c.index.Get(viewFileTable.key()) != nil) {
+		for _, p := range c.cfg.Processes.Running() {
+			c.setFlags(c.viewerOf(p), viewfile.Unsure)
+		}
+	}
+	c.moveViewsFromIndex()
+	if c.reviewViewers(); !whole {
+		c.viewFile.Sync()
+	}
+	c.index.Put(viewFileTable.key(), present)
+}
+
+// survivor returns nil unless the process that started then is still running.
+func (c *Core) survivor(p Process, started uint64) *viewer {
+	v := c.viewers[p]
+	if v == nil {
+		v = &viewer{process: p, files: map[viewKey]*view{}, lostNames: map[uint64]bool{}}
+		v.started, v.alive = c.cfg.Processes.Started(p)
+		c.viewers[p] = v
+	}
+	if !v.alive || v.started != started {
+		return nil
+	}
+	return v
+}
+
+func (c *Core) recallView(v *viewer, k viewKey, w *view) {
+	var e *file
+	if f := c.folderWithID(k.folder); f != nil {
+		e = c.get(key{f, k.file})
+	}
+	if v.files[k], w.doubted = w, c.inDoubt() || !e.exists(); w.doubted || nameHash(e.folder, e.Place) != w.name {
+		v.lostNames[w.name], c.survivors[v] = true, struct{}{}
+	}
+}
+
+// moveViewsFromIndex takes over the views that the first release kept there.
+func (c *Core) moveViewsFromIndex() {
+	var rows [][]byte
+	for row := range c.index.From(viewTable.key(), viewTable.key()) {
+		rows = append(rows, bytes.Clone(row))
+	}
+	for _, row := range rows {
+		value := c.index.Get(row)
+		p, f := Process(binary.BigEndian.Uint64(row[1:])), c.folderInSlot(binary.BigEndian.Uint64(row[9:]))
+		if v := c.viewerOf(p); v.started == decodeCount(value[:8]) && !c.inDoubt() {
+			c.setView(v, key{f, lastPart(row)}, append([]byte(nil), value[8:]...))
+		}
+		c.index.Delete(row)
+	}
+}
+
+// noteShown runs as sync gives an entry a revision's content.
+func (c *Core) noteShown(e *file, revision *wire.Revision) {
+	e.Saved.Foreign = e.Kind == wire.Kind_FILE && revision.Device != c.cfg.Device
+	if !e.Saved.Foreign || revision.Device == "" { // The index drops the author of a revision that it has shown before.
+		return
+	}
+	for v := range c.survivors {
+		w := v.of(e.key)
+		if w == nil {
+			if v.lostNames[nameHash(e.folder, e.Place)] { // It read another file of this name.
+				c.setView(v, e.key, noRevision)
+			}
+		} else if seen := w.revision[:]; w.doubted && !bytes.Equal(seen, revision.Id) && !bytes.Equal(seen, revision.ContentId) {
+			c.setView(v, e.key, seen)
+		}
+	}
+}
+
+// suspect makes an unsure process stale before it saves over a revision from elsewhere.
+func (c *Core) suspect(p Process, e *file) {
+	v := c.viewers[p]
+	if v != nil && v.flags&viewfile.Unsure != 0 && v.of(e.key) == nil && e.Saved.GetForeign() && c.liveViewer(p) != nil {
+		c.setView(v, e.key, noRevision)
+	}
+}

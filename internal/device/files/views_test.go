@@ -1,0 +1,242 @@
+package files_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+)
+
+// mishaps are what can befall a stopped client, given a copy of its index from long before.
+var mishaps = map[string]func(m *member, oldIndex *faultdisk.Snapshot) error{
+	"only a crash":      func(*member, *faultdisk.Snapshot) error { return nil },
+	"index lost":        func(m *member, _ *faultdisk.Snapshot) error { return m.disk.Destroy("index") },
+	"index rolled back": func(m *member, old *faultdisk.Snapshot) error { return m.disk.Restore(old) },
+	"index and files lost": func(m *member, _ *faultdisk.Snapshot) error {
+		return errors.Join(m.disk.Destroy("index"), m.disk.Destroy("files"))
+	},
+	"views lost": func(m *member, _ *faultdisk.Snapshot) error { return m.disk.Destroy("views") },
+	"views rotten": func(m *member, _ *faultdisk.Snapshot) error {
+		_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "views", Offset: 100})
+		return err
+	},
+	"index and views lost": func(m *member, _ *faultdisk.Snapshot) error {
+		return errors.Join(m.disk.Destroy("index"), m.disk.Destroy("views"))
+	},
+}
+
+// afterEachMishap runs a scenario for each mishap and way to save. Its crash kills a at
+// once, does what happens meanwhile, and restarts a twice, since a doubt must last.
+func afterEachMishap(t *testing.T, scenario func(t *testing.T, a, b *member, crash func(meanwhile func()), save func(*member, string, string))) {
+	t.Helper()
+	for name, mishap := range mishaps {
+		for way, save := range map[string]func(*member, string, string){"in place": (*member).write, "by rename": (*member).replace} {
+			t.Run(name+", "+way, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					a.write("doc", "4")
+					settle(a, b)
+					time.Sleep(time.Minute)
+					oldIndex, err := a.disk.Snapshot("index")
+					require.NoError(t, err)
+					scenario(t, a, b, func(meanwhile func()) {
+						a.kill()
+						require.NoError(t, a.disk.Settle())
+						require.NoError(t, mishap(a, oldIndex))
+						meanwhile()
+						b.wait()
+						a.comeBack()
+						a.kill()
+						a.comeBack()
+					}, save)
+				})
+			})
+		}
+	}
+}
+
+func TestNoMishapLetsAnEditorOverwriteWhatItNeverSaw(t *testing.T) {
+	changes := map[string]func(b *member){
+		"edited": func(b *member) { b.write("doc", "6") },
+		"made anew": func(b *member) {
+			b.remove("doc")
+			b.wait()
+			b.write("doc", "6")
+		},
+	}
+	for name, change := range changes {
+		for _, when := range []string{"before", "during", "after"} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				afterEachMishap(t, func(t *testing.T, a, b *member, crash func(func()), save func(*member, string, string)) {
+					at := func(now string) {
+						if now == when {
+							change(b)
+						}
+					}
+					b.write("doc", "5")
+					settle(b, a)
+					editor := newEditor()
+					a.as(editor).read("doc")
+					if at("before"); when == "before" {
+						settle(b, a)
+					}
+					crash(func() { at("during") })
+					at("after")
+					settle(b, a)
+					for _, text := range []string{"mine", "mine again"} {
+						save(a.as(editor), "doc", text)
+						shown := requireSame(a, b)
+						require.Equal(t, []string{"6", text}, contents(shown))
+						require.Equal(t, "6", shown["doc"])
+					}
+					a.as(editor).read("doc")
+					save(a.as(editor), "doc", "7")
+					require.Equal(t, []string{"7", "mine again"}, contents(requireSame(a, b)))
+				})
+			})
+		}
+	}
+}
+
+func TestNoMishapGivesOnePersonAConflict(t *testing.T) {
+	afterEachMishap(t, func(t *testing.T, a, _ *member, crash func(func()), save func(*member, string, string)) {
+		editor := newEditor()
+		a.as(editor).read("doc")
+		save(a.as(editor), "doc", "5")
+		save(a.as(editor), "remade", "1")
+		a.wait()
+		a.remove("remade")
+		a.wait()
+		save(a, "remade", "2")
+		save(a, "doc", "by another program")
+		a.wait()
+		crash(func() {})
+		save(a.as(editor), "doc", "6")
+		save(a.as(editor), "remade", "3")
+		require.Equal(t, tree{"doc": "6", "remade": "3"}, requireSame(a))
+	})
+}
+
+func TestALostIndexMakesNoFalseConflict(t *testing.T) {
+	afterEachMishap(t, func(t *testing.T, a, b *member, crash func(func()), save func(*member, string, string)) {
+		if strings.Contains(t.Name(), "views") {
+			return // Then nothing says what was read.
+		}
+		for _, name := range []string{"doc", "never read", "touched"} {
+			b.write(name, "5")
+		}
+		settle(b, a)
+		editor := newEditor()
+		a.as(editor).read("doc")
+		a.as(editor).read("touched")
+		a.disconnect()
+		save(a.as(editor), "doc", "never sent")
+		crash(func() {
+			mode := fs.FileMode(0o600)
+			require.NoError(t, b.setAttr("touched", files.Change{Mode: &mode}))
+			b.write("never read", "6")
+		})
+		for _, name := range []string{"doc", "never read", "touched"} {
+			save(a.as(editor), name, "mine")
+		}
+		require.Equal(t, tree{"doc": "mine", "never read": "mine", "touched": "mine"}, requireSame(a, b))
+	})
+}
+
+func TestAViewThatTheDiskRefusedIsNotTakenForNone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "5")
+		settle(a, b)
+		a.disk.Fill(0)
+		editor := newEditor()
+		a.as(editor).read("doc")
+		a.kill()
+		a.disk.Heal()
+		b.write("doc", "6")
+		b.wait()
+		a.comeBack()
+		a.as(editor).write("doc", "mine")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAProgramThatReadTooManyFilesToListOverwritesNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "5")
+		a.write("own", "1")
+		settle(a, b)
+		editor := a.as(newEditor())
+		a.PretendViews(editor.process)
+		editor.read("doc")
+		editor.write("own", "2")
+		b.write("doc", "6")
+		settle(b, a)
+		editor.write("doc", "mine")
+		editor.write("own", "3")
+		require.Equal(t, []string{"3", "6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAViewFollowsAFileThatMergedWithItsEqual(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		b.write("doc", "5")
+		b.wait()
+		a.connect()
+		settle(a, b)
+		b.write("doc", "6")
+		settle(b, a)
+		editor.write("doc", "mine")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAnOfficeSaveThatLosesARaceKeepsTheNameWhileItIsReopened(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		office := a.as(newEditor())
+		office.write(".~lock.doc#", "")
+		office.write("doc", "5")
+		settle(a, b)
+		a.disconnect()
+		b.write("doc", "6")
+		b.wait()
+		office.replace("doc", "mine")
+		a.connect()
+		time.Sleep(time.Second)
+		require.Equal(t, "mine", office.read("doc"))
+		office.remove(".~lock.doc#")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestARevisionThatArrivesInTheMiddleOfAnOfficeSaveIsNotOverwritten(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		office := a.as(newEditor())
+		office.write("doc", "5")
+		office.write(".~lock.doc#", "")
+		document := office.open("doc", os.O_RDWR)
+		settle(a, b)
+		office.read("doc") // For a backup.
+		document.close()
+		office.remove(".~lock.doc#")
+		b.write("doc", "6")
+		settle(b, a)
+		office.open("doc", os.O_RDWR).close() // For a lock.
+		office.replace("doc", "mine")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
