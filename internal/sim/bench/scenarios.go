@@ -34,8 +34,8 @@ type Scenario struct {
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{"mixed", "2,000 saves at 100 a second, then 4,000 flat out; skewed files, sizes around a median", 4, 8 << 10, mixed},
-	{"pair", "200 lone saves", 2, 16 << 10, loneSaves},
-	{"team", "200 lone saves", 20, 16 << 10, loneSaves},
+	{"pair", "100 lone saves", 2, 16 << 10, loneSaves},
+	{"team", "100 lone saves", 20, 16 << 10, loneSaves},
 	{"large", "one new file, from its first write", 2, 1 << 30, largeFile},
 	{"edit", "five 4 KiB edits in place", 2, 1 << 30, smallEdits},
 	{"many", "10,000 files in 100 directories, from the first write", 2, 4 << 10, manyFiles},
@@ -47,30 +47,34 @@ func fresh(size int) []byte {
 	return content
 }
 
-// write saves as an application does, in calls of at most 1 MiB.
-func (s save) write(folder string) error {
+// write saves as an application does, in calls of at most 1 MiB. It returns when
+// the close began, so that work done there counts.
+func (s save) write(folder string) (closing time.Time, err error) {
 	file, err := os.Create(filepath.Join(folder, s.name))
 	for rest := s.content; err == nil && len(rest) > 0; rest = rest[min(len(rest), 1<<20):] {
 		_, err = file.Write(rest[:min(len(rest), 1<<20)])
 	}
-	return errors.Join(err, file.Close())
+	closing = time.Now()
+	return closing, errors.Join(err, file.Close())
 }
 
 // deliver saves on one device, and returns the time from its close to the last arrival.
 func (s *system) deliver(ctx context.Context, saved save, writer int) (time.Duration, error) {
-	if err := saved.write(s.folders[writer]); err != nil {
+	closing, err := saved.write(s.folders[writer])
+	if err != nil {
 		return 0, err
 	}
-	closed := time.Now()
 	arrived, err := s.lastArrival(ctx, saved, writer)
-	return arrived.Sub(closed), err
+	return arrived.Sub(closing), err
 }
 
+// loneSaves leaves each save an idle product. Syncthing rests for 250 ms after
+// telling its peers of a change, even one that it only received.
 func loneSaves(ctx context.Context, s *system, size int) ([]Figure, error) {
 	var took latencies
-	for i := range 200 {
-		time.Sleep(50*time.Millisecond + rand.N(100*time.Millisecond))
-		d, err := s.deliver(ctx, save{name: fmt.Sprint("save", i), content: fresh(size)}, rand.N(len(s.folders)))
+	for i := range 100 {
+		time.Sleep(300*time.Millisecond + rand.N(400*time.Millisecond))
+		d, err := s.deliver(ctx, save{name: fmt.Sprint("save", i), content: fresh(size)}, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +86,7 @@ func loneSaves(ctx context.Context, s *system, size int) ([]Figure, error) {
 func largeFile(ctx context.Context, s *system, size int) ([]Figure, error) {
 	saved := save{name: "large", content: fresh(size)}
 	began := time.Now()
-	if err := saved.write(s.folders[0]); err != nil {
+	if _, err := saved.write(s.folders[0]); err != nil {
 		return nil, err
 	}
 	written := time.Since(began)
@@ -107,7 +111,6 @@ func smallEdits(ctx context.Context, s *system, size int) ([]Figure, error) {
 			if err == nil {
 				_, err = file.WriteAt(edit, int64(saved.changed))
 			}
-			// The clock starts before the close, so that work done there counts.
 			closing := time.Now()
 			if err := errors.Join(err, file.Close()); err != nil {
 				return err
@@ -136,7 +139,7 @@ func manyFiles(ctx context.Context, s *system, size int) ([]Figure, error) {
 				return nil, err
 			}
 		}
-		if err := saved.write(s.folders[0]); err != nil {
+		if _, err := saved.write(s.folders[0]); err != nil {
 			return nil, err
 		}
 	}
@@ -217,7 +220,7 @@ func (s *system) flatOut(ctx context.Context, count, median int) (float64, error
 	for device, folder := range s.folders {
 		writers.Go(func() (err error) {
 			for i := device; i < count && err == nil; i += len(s.folders) {
-				err = saves[i].write(folder)
+				_, err = saves[i].write(folder)
 			}
 			return err
 		})
