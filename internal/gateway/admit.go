@@ -31,7 +31,7 @@ func (l Limits) withDefaults() Limits {
 		DeviceConnections: cmp.Or(l.DeviceConnections, 16),
 		DeviceBytes:       cmp.Or(l.DeviceBytes, 128<<20),
 		Connections:       cmp.Or(l.Connections, spareDescriptors()),
-		Commits:           cmp.Or(l.Commits, 2048),
+		Commits:           cmp.Or(l.Commits, 4096),
 		Bytes:             cmp.Or(l.Bytes, 1<<30),
 	}
 }
@@ -61,12 +61,13 @@ type load struct {
 	devices     atomic.Int64 // Main connections.
 	commits     atomic.Int64
 	bytes       atomic.Int64
+	line        *line
 	background  *semaphore.Weighted
 	fetches     *semaphore.Weighted
 }
 
 func newLoad() *load {
-	return &load{background: semaphore.NewWeighted(backgroundSlots), fetches: semaphore.NewWeighted(fetchSlots)}
+	return &load{line: newLine(), background: semaphore.NewWeighted(backgroundSlots), fetches: semaphore.NewWeighted(fetchSlots)}
 }
 
 func overloaded(retryAfter time.Duration, format string, args ...any) error {
@@ -125,16 +126,15 @@ func sizeLimit(method rpc.Method) int {
 	return smallRequest
 }
 
+// refuse sends a request away until the line is about to need it.
 func (s *Server) refuse(reason, format string, args ...any) error {
 	s.metrics.refused(reason)
-	return overloaded(busyRetry, format, args...)
+	return overloaded(max(busyRetry, s.load.line.delay()/2), format, args...)
 }
 
-// yield waits for a turn at work that matters less than live saves.
+// yield waits for a turn at work that matters less than live saves. It never
+// refuses: a device that cannot catch up would miss saves for as long as an overload lasts.
 func (s *Server) yield(ctx context.Context) (done func(), err error) {
-	if s.load.commits.Load() > int64(s.cfg.Limits.Commits/2) {
-		return nil, s.refuse("background", "the gateway is busy with live saves")
-	}
 	if err := s.load.background.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

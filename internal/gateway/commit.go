@@ -113,6 +113,13 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.
 func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
+	leave, err := s.load.line.enter(ctx, e.carried)
+	if err != nil && ctx.Err() != nil {
+		return nil, err
+	} else if err != nil {
+		return nil, s.refuse("line", "the gateway has been too busy to store a commit for %v", longestWait)
+	}
+	defer leave()
 	var checks errgroup.Group
 	var mu sync.Mutex
 	var missing []wire.Hash

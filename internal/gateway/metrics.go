@@ -21,11 +21,11 @@ const behindAfter = 2 * time.Second
 var latencyBuckets = []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5, 10}
 
 type metrics struct {
-	ops, deliveries, fallbacks, reconfirmations prometheus.Counter
-	storedBytes, blockReads, supplied           prometheus.Counter
-	servedBytes, refusals                       *prometheus.CounterVec
-	commitLatency, commitToPush                 prometheus.Histogram
-	allRefusals                                 atomic.Uint64
+	ops, deliveries, fallbacks, reconfirmations  prometheus.Counter
+	storedBytes, blockReads, supplied, greetings prometheus.Counter
+	servedBytes, refusals                        *prometheus.CounterVec
+	commitLatency, commitToPush                  prometheus.Histogram
+	allRefusals                                  atomic.Uint64
 }
 
 func newMetrics(s *Server) *metrics {
@@ -48,6 +48,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices", "Connected devices.", func() int { return int(s.load.devices.Load()) })
 	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
+	gauge("commits_in_line", "Commits waiting for a turn to store their content.", func() int { return int(s.load.line.waiting.Load()) })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
 	m := &metrics{
 		ops:             counter("ops_total", "Ops in acknowledged commits."),
@@ -55,6 +56,7 @@ func newMetrics(s *Server) *metrics {
 		fallbacks:       counter("fallbacks_total", "Times that a subscriber was sent back to its cursor."),
 		reconfirmations: counter("reconfirmations_total", "Commits whose blocks a shard wanted confirmed again."),
 		storedBytes:     counter("stored_bytes_total", "Bytes of blocks passed to the block servers, before copies."),
+		greetings:       counter("greetings_total", "Main connections accepted from devices."),
 		blockReads:      counter("block_reads_total", "Blocks read from the block servers for devices."),
 		supplied:        counter("supplied_blocks_total", "Lost blocks that a member supplied."),
 		servedBytes:     counters("served_bytes_total", "Bytes of blocks that devices fetched.", "source"),

@@ -97,6 +97,7 @@ func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest
 	}
 	if c.hello.Swap(&wire.HelloRequest{Build: strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])}) == nil {
 		s.load.devices.Add(1)
+		s.metrics.greetings.Inc()
 		context.AfterFunc(c.conn.Context(), func() { s.load.devices.Add(-1) })
 		c.conn.Beat(wire.DeviceBeat)
 	}

@@ -286,6 +286,23 @@ func TestCommitsPastCapacityAreRefusedAndThenSaved(t *testing.T) {
 	d.hears(60)
 }
 
+func TestCommitsWaitInLineAndMembersStillCatchUp(t *testing.T) {
+	const commits = 300
+	c := startCluster(t, gateway.Limits{Commits: commits})
+	d, g := c.join("writer", wire.Permission_WRITE, 0), c.gateways[0]
+	g.upstream.stall(func(address string) bool {
+		return slices.ContainsFunc(c.servers, func(s *wire.Server) bool { return s.Role == "block" && s.Address == address })
+	})
+	saving := saveMany(1, 10, slices.Repeat([]*device{d}, commits)...)
+	c.eventually(func() bool { return g.count("commits_in_line") > commits/2 })
+	reader := c.join("reader", wire.Permission_READ, 0)
+	_, err := reader.Snapshot(c.ctx, c.folder, func([]*wire.Revision) error { return nil })
+	require.NoError(t, err)
+	g.upstream.stalled.Store(nil)
+	require.NoError(t, saving.Wait())
+	reader.hears(commits)
+}
+
 func TestADeviceCannotKeepTheMembersSearching(t *testing.T) {
 	c := startCluster(t, gateway.Limits{})
 	conn := c.raw(c.join("curious", wire.Permission_READ, 0).dialer)

@@ -28,7 +28,7 @@ type connection struct {
 	*rpc.Conn
 	client  *Client
 	address string
-	doubted chan string // Holds a gateway that may do better, or "" for any.
+	doubted chan reason
 	pacing  atomic.Bool
 	bulk    bulkPool
 	welcome *wire.Welcome // Guarded by client.mu.
@@ -140,7 +140,7 @@ func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *c
 		failed <- err
 		return
 	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan string, 1)}
+	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1)}
 	conn.Session.Store(n)
 	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
 		conn.Close()
@@ -223,13 +223,13 @@ type backoff struct {
 }
 
 func (b *backoff) wait(ctx context.Context, after error) {
-	const mostRefusals = 4
 	b.last = min(max(2*b.last, firstPause), longestPause)
 	pause := b.last/2 + rand.N(b.last/2)
 	// A refused commit is sent again with its content, so insisting makes an overload worse.
 	if after != nil && rpc.AsError(after).RetryAfter > 0 {
-		b.refusals = min(b.refusals+1, mostRefusals)
-		asked := rpc.AsError(after).RetryAfter * time.Duration(b.refusals)
+		b.refusals++
+		asked := rpc.AsError(after).RetryAfter
+		asked = max(asked, min(asked*time.Duration(b.refusals), longestPause))
 		pause += asked + rand.N(asked)
 	}
 	clock.Sleep(ctx, pause)

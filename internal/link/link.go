@@ -115,7 +115,7 @@ func newMux() *rpc.Mux {
 	wire.DeviceWelcome.Handle(m, routed((*connection).welcomed))
 	wire.DeviceUpdate.Handle(m, routed((*connection).updated))
 	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
-	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(advice.Address) }))
+	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(reason{address: advice.Address}) }))
 	wire.DeviceSupply.Handle(m, supply)
 	wire.DeviceAwait.Handle(m, await)
 	return m

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -70,11 +71,17 @@ func (c *Client) timeGreeting(took time.Duration, accepted bool) {
 	c.pace = c.pace.after(took, accepted)
 }
 
-func (n *connection) doubt() { n.consider("") }
+// reason is why a device thinks of leaving its gateway.
+type reason struct {
+	address string        // A gateway that may do better, or "" for any.
+	lag     time.Duration // If set, this one works but is so slow, and another has to be quicker.
+}
 
-func (n *connection) consider(address string) {
+func (n *connection) doubt() { n.consider(reason{}) }
+
+func (n *connection) consider(why reason) {
 	select {
-	case n.doubted <- address:
+	case n.doubted <- why:
 	default:
 	}
 }
@@ -94,10 +101,10 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 			if settled = nil; n.Silent() {
 				n.doubt()
 			}
-		case address := <-n.doubted:
+		case why := <-n.doubted:
 			// Any other cause that still holds will be heard of again.
 			if settled == nil || n.Silent() && c.currentPace().strikes < silenceStrikes {
-				n = c.move(ctx, n, address)
+				n = c.move(ctx, n, why)
 				settled = time.After(c.currentPace().settle())
 			}
 		}
@@ -106,13 +113,15 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 
 // move leaves n only once another gateway has accepted the device. If n was
 // merely slow and speaks again it is kept, with the requests in flight on it.
-func (c *Client) move(ctx context.Context, n *connection, address string) *connection {
-	addresses, patience, silent := []string{address}, c.currentPace().patience(), n.Silent()
-	if address == "" || silent {
+func (c *Client) move(ctx context.Context, n *connection, why reason) *connection {
+	addresses, patience, silent := []string{why.address}, c.currentPace().patience(), n.Silent()
+	if why.address == "" || silent {
 		addresses = c.gatewaysExcept(n.address)
 	}
 	if silent {
 		patience = greetTimeout
+	} else if why.lag > 0 {
+		patience = c.currentPace().quickest + why.lag
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -136,15 +145,18 @@ func (c *Client) move(ctx context.Context, n *connection, address string) *conne
 
 // checkPace runs when a commit is late. That is usually the servers behind the
 // gateway, and then moving would only add to the load. It may be the gateway
-// if an empty request takes longer than a whole greeting once did.
+// if an empty request takes longer than a whole greeting once did. An overloaded
+// gateway refuses that request, since its neighbours will be no better off.
 func (n *connection) checkPace() {
 	if !n.pacing.CompareAndSwap(false, true) {
 		return
 	}
 	defer time.AfterFunc(paceInterval, func() { n.pacing.Store(false) })
-	ctx, cancel := context.WithTimeout(n.Context(), n.client.currentPace().quickest+slowMargin)
+	ctx, cancel := context.WithTimeout(n.Context(), firstSettle)
 	defer cancel()
-	if _, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{}); err != nil && ctx.Err() != nil {
-		n.doubt()
+	began := time.Now()
+	_, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
+	if lag := time.Since(began); rpc.CodeOf(err) != rpc.Overloaded && lag > n.client.currentPace().quickest+slowMargin {
+		n.consider(reason{lag: lag})
 	}
 }
