@@ -108,6 +108,7 @@ func prepareCommand() *cobra.Command {
 	for name, list := range map[string]*[]string{"meta": &hosts.Meta, "block": &hosts.Block, "gateway": &hosts.Gateway, "load": &hosts.Load} {
 		cmd.Flags().StringSliceVar(list, name, nil, "the host of each "+name+" process")
 	}
+	cmd.Flags().StringSliceVar(&hosts.FullLoad, "full-load", nil, "hosts that take all the full devices, and no light ones")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
 	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with `vouch-sim server KIT/NAME/server.toml`")
@@ -115,7 +116,7 @@ func prepareCommand() *cobra.Command {
 		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
 			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
 		}
-		w, err := flags.load(args[0], len(hosts.Load))
+		w, err := flags.load(args[0], cmp.Or(len(hosts.FullLoad), len(hosts.Load)))
 		if err != nil {
 			return err
 		}

@@ -93,7 +93,7 @@ func TestARunSpansMachines(t *testing.T) {
 	// Two names for loopback stand for two machines, so one must take all the ports.
 	kit, here := filepath.Join(dir, "kit"), "127.0.0.1"
 	output, err := exec.Command(binary, "prepare", write(t, dir, "w.toml", small(2, "")), "--dir", kit, "--port", strings.TrimPrefix(spare[0], here+":"),
-		"--meta", here, "--block", here+","+here, "--gateway", here, "--load", here+",localhost").CombinedOutput()
+		"--meta", here, "--block", here+","+here, "--gateway", here, "--load", here, "--full-load", "localhost").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	other := exec.CommandContext(t.Context(), binary, "machine", kit, "localhost", "--dir", t.TempDir())
 	require.NoError(t, other.Start())

@@ -40,13 +40,15 @@ type Layout struct {
 	// Loads names the machine of each load process. The first hosts the rendezvous.
 	Loads      []string `toml:"loads"`
 	Rendezvous string   `toml:"rendezvous"`
+	// FullLoads is how many of Loads, at its end, hold the full devices and no others. With none, all hold both kinds.
+	FullLoads int `toml:"full_loads"`
 	// OwnServers leaves starting the servers, and harming them, to someone else.
 	// Updates may then be late without breaking a promise, but must all arrive.
 	OwnServers bool `toml:"own_servers"`
 }
 
 // Hosts lists a machine for each server of each role, and for each load process.
-type Hosts struct{ Meta, Block, Gateway, Load []string }
+type Hosts struct{ Meta, Block, Gateway, Load, FullLoad []string }
 
 // ProcessesFor returns how many gateways, and load processes, a fleet needs on one machine.
 func ProcessesFor(devices int) int { return (devices + devicesPerProcess - 1) / devicesPerProcess }
@@ -74,7 +76,7 @@ func OnHosts(w workload.Workload, hosts Hosts, firstPort int) Layout {
 		used[host] += 2 // A server's HTTP port follows its own.
 		return net.JoinHostPort(host, strconv.Itoa(firstPort+used[host]-2))
 	}
-	layout := Layout{Workload: w, Loads: hosts.Load}
+	layout := Layout{Workload: w, Loads: slices.Concat(hosts.Load, hosts.FullLoad), FullLoads: len(hosts.FullLoad)}
 	for i, list := range [][]string{hosts.Meta, hosts.Block, hosts.Gateway} {
 		for n, host := range list {
 			role, at := workload.Roles[i], address(host)
@@ -114,7 +116,7 @@ func OpenKit(dir string) (*Kit, error) {
 	if err := config.Load(filepath.Join(dir, layoutFile), &k.Layout); err != nil {
 		return nil, err
 	}
-	if k.Version != layoutVersion || k.Workload.Full == nil || len(k.Loads) == 0 {
+	if k.Version != layoutVersion || k.Workload.Full == nil || k.FullLoads < 0 || k.lightLoads() < 1 {
 		return nil, fmt.Errorf("%s was not prepared by this build", dir)
 	}
 	if err := k.Workload.Check(); err != nil {
@@ -127,6 +129,16 @@ func OpenKit(dir string) (*Kit, error) {
 	k.Plan = workload.NewPlan(k.Workload, servers)
 	return k, nil
 }
+
+// loadOf returns the load process that holds a device.
+func (k *Kit) loadOf(device int) int {
+	if k.FullLoads > 0 && k.Plan.IsFull(device) {
+		return k.lightLoads() + device%k.FullLoads
+	}
+	return device % k.lightLoads()
+}
+
+func (l Layout) lightLoads() int { return len(l.Loads) - l.FullLoads }
 
 func hostOf(server cluster.ServerPlan) string {
 	host, _, _ := net.SplitHostPort(server.Address) // Prepare checked it.

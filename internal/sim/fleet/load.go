@@ -68,7 +68,7 @@ func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
 	return l.takePart(ctx, loadParty(index), l.run)
 }
 
-func (l *load) owns(number int) bool { return number%len(l.Loads) == l.index }
+func (l *load) owns(device int) bool { return l.loadOf(device) == l.index }
 
 func (l *load) run(ctx context.Context) error {
 	fleetCtx, stopFleet := context.WithCancel(ctx)
@@ -210,7 +210,10 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		}
 		return light.Config{Dialer: rpc.Dialer{Credentials: credentials}, Gateways: gateways, Folders: folders, Blocks: &l.blocks, Recorder: &l.recorder}, nil
 	}
-	for number := l.index; number < l.Plan.Devices; number += len(l.Loads) {
+	for number := range l.Plan.Devices {
+		if !l.owns(number) {
+			continue
+		}
 		cfg, err := issue(deviceName(number), foldersOf[number])
 		if err != nil {
 			return err
@@ -258,7 +261,7 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config) simulated {
 }
 
 func (l *load) keptFolders() []*light.Folder {
-	return slices.DeleteFunc(slices.Clone(l.folders), func(f *light.Folder) bool { return !l.owns(f.Number) })
+	return slices.DeleteFunc(slices.Clone(l.folders), func(f *light.Folder) bool { return f.Number%len(l.Loads) != l.index })
 }
 
 func (l *load) everyFolder(ctx context.Context, do func(context.Context, *light.Folder) error) error {

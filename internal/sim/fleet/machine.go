@@ -217,8 +217,11 @@ func (m *machine) countWork(ctx context.Context) {
 	for _, s := range m.servers {
 		roles = append(roles, string(s.Role))
 	}
-	if slices.Contains(m.Loads, m.host) {
+	if slices.Contains(m.Loads[:m.lightLoads()], m.host) {
 		roles = append(roles, "load")
+	}
+	if slices.Contains(m.Loads[m.lightLoads():], m.host) {
+		roles = append(roles, "full load")
 	}
 	m.note(func(r *report.Record) {
 		r.Counters = counters

@@ -71,6 +71,9 @@ type Event struct {
 	From       float64 `json:"from_s"`
 	To         float64 `json:"to_s"`
 	SmallSaves Latency `json:"small_saves_ms"`
+	// During is the small saves that were due while it lasted, and CommitsPerS the rate of all commits then.
+	During      Latency `json:"small_saves_during_ms"`
+	CommitsPerS float64 `json:"commits_per_s"`
 	// Recovery runs from the event's end until each victim was in sync.
 	Recovery Latency `json:"recovery_ms"`
 }
@@ -232,6 +235,11 @@ func describe(hit workload.Hit, start check.Time, timings []check.Timing, outage
 	}
 	from, to := start.Add(hit.From-time.Second), start.Add(hit.To+aftermath)
 	event.SmallSaves = toLast(timings, func(t *check.Timing) bool { return t.Size <= SmallFile && t.Due >= from && t.Due < to })
+	if from, to := start.Add(hit.From), start.Add(hit.To); from < to {
+		event.During = toLast(timings, func(t *check.Timing) bool { return t.Size <= SmallFile && t.Due >= from && t.Due < to })
+		commits := toLast(timings, func(t *check.Timing) bool { return t.Committed >= from && t.Committed < to }).Count
+		event.CommitsPerS = float64(commits) / to.Sub(from).Seconds()
+	}
 	var recoveries []time.Duration
 	for _, outage := range outages {
 		if outage.Event == hit.Number {

@@ -28,7 +28,11 @@ func (r *Report) WriteText(out io.Writer) error {
 		row("up to 1 MiB, "+group.Name, group.Latency)
 	}
 	for _, event := range r.Events {
-		if row(fmt.Sprintf("up to 1 MiB, around %s at %g s", event.Name, event.From), event.SmallSaves); event.Recovery.Count > 0 {
+		row(fmt.Sprintf("up to 1 MiB, around %s at %g s", event.Name, event.From), event.SmallSaves)
+		if event.During.Count > 0 {
+			row(fmt.Sprintf("  while it lasted, at %.0f commits/s", event.CommitsPerS), event.During)
+		}
+		if event.Recovery.Count > 0 {
 			row("  its devices back in sync", event.Recovery)
 		}
 	}

@@ -25,7 +25,6 @@ import (
 
 const (
 	parallelBlocks = 2
-	pollInterval   = 10 * time.Millisecond
 	retryPause     = 200 * time.Millisecond
 )
 
@@ -49,6 +48,7 @@ type Device struct {
 	working sync.WaitGroup
 
 	mu         sync.Mutex
+	progress   sync.Cond // Signalled when a cursor, a download or a lane has moved on.
 	disconnect func()
 	absences   int
 	lanes      map[laneKey]*lane
@@ -71,6 +71,7 @@ type download struct {
 // New returns a device that lives until ctx ends.
 func New(ctx context.Context, cfg Config) *Device {
 	d := &Device{Config: cfg, ctx: ctx, name: cfg.Dialer.Credentials.Peer().Name, members: map[uint64]*membership{}, lanes: map[laneKey]*lane{}}
+	d.progress.L = &d.mu
 	for _, folder := range cfg.Folders {
 		d.members[folder.ID] = &membership{Folder: folder, downloads: map[uint64]*download{}}
 	}
@@ -108,6 +109,7 @@ func (d *Device) startOf(ctx context.Context, f *Folder) (_ *wire.Cursor, err er
 func (d *Device) follow(m *membership, cursor *wire.Cursor) {
 	d.mu.Lock()
 	m.cursor = cursor.GetSeq()
+	d.progress.Broadcast()
 	d.mu.Unlock()
 	d.Recorder.Saw(m.Number, check.Sighting{Device: int32(d.Number), Step: check.Skipped, Seq: uint32(cursor.GetSeq())})
 	d.link.Subscribe(m.ID, cursor)
@@ -144,6 +146,7 @@ func (d *Device) saw(m *membership, step check.Step, r *wire.Revision) {
 
 func (d *Device) receive(update *wire.Update) {
 	m := d.members[update.Folder]
+	defer d.progress.Broadcast()
 	if update.NeedsSnapshot {
 		d.startOver(m)
 	}
@@ -205,6 +208,7 @@ func (d *Device) download(m *membership, file uint64, had *wire.Content) {
 		if had, job.since, done = r.Content, r.Seq+1, job.latest == r; done {
 			delete(m.downloads, file)
 		}
+		d.progress.Broadcast()
 		d.mu.Unlock()
 	}
 }
@@ -279,12 +283,17 @@ func (d *Device) readBase(hash wire.Hash) ([]byte, error) {
 }
 
 // await returns once a condition, tested with the device locked, holds.
-func (d *Device) await(ctx context.Context, interval time.Duration, holds func() bool) error {
-	for ; ctx.Err() == nil; time.Sleep(interval) {
+// It must not poll: in an overload there are as many waiters as saves.
+func (d *Device) await(ctx context.Context, holds func() bool) error {
+	defer context.AfterFunc(ctx, func() {
 		d.mu.Lock()
-		held := holds()
-		d.mu.Unlock()
-		if held {
+		defer d.mu.Unlock()
+		d.progress.Broadcast()
+	})()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for ; ctx.Err() == nil; d.progress.Wait() {
+		if holds() {
 			return nil
 		}
 	}
@@ -294,7 +303,7 @@ func (d *Device) await(ctx context.Context, interval time.Duration, holds func()
 // Flush returns once every save so far is acknowledged.
 func (d *Device) Flush(ctx context.Context) error {
 	now := d.Recorder.Now()
-	return d.await(ctx, pollInterval, func() bool {
+	return d.await(ctx, func() bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Values(d.lanes)), func(l *lane) bool { return l.since != 0 && l.since <= now })
 	})
 }
@@ -305,7 +314,7 @@ func (d *Device) Sync(ctx context.Context) error {
 	heads, err := d.link.Heads(ctx, folders)
 	for i, head := range heads {
 		m := d.members[folders[i]]
-		err = errors.Join(err, d.await(ctx, pollInterval, func() bool {
+		err = errors.Join(err, d.await(ctx, func() bool {
 			pending := func(job *download) bool { return job.since <= head.GetSeq() }
 			return m.cursor >= head.GetSeq() && !slices.ContainsFunc(slices.Collect(maps.Values(m.downloads)), pending)
 		}))

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"vouch/internal/link"
 	"vouch/internal/sim/check"
@@ -81,15 +80,17 @@ func (d *Device) drive(m *membership, key laneKey, l *lane) {
 			if l.since = 0; l.opened == nil {
 				delete(d.lanes, key)
 			}
+			d.progress.Broadcast()
 			d.mu.Unlock()
 			return
 		}
 		saves, cursor := l.waiting[:min(len(l.waiting), batchOps)], m.cursor
 		l.waiting, l.since = l.waiting[len(saves):], saves[0].record.Started
+		d.progress.Broadcast()
 		d.mu.Unlock()
 		seq, _ := d.commit(d.ctx, m.Folder, cursor, saves) // A failure is in the history.
 		// The next batch starts from the log, so the log must show this one.
-		_ = d.await(d.ctx, 2*time.Millisecond, func() bool { return m.cursor >= seq })
+		_ = d.await(d.ctx, func() bool { return m.cursor >= seq })
 	}
 }
 
