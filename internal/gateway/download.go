@@ -3,12 +3,8 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"slices"
-	"time"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/blocks/blockclient"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -17,8 +13,6 @@ const (
 	connectionFetches = 8
 	// Asking for a block that no server has makes every member search for it.
 	searchRate, searchBurst = 2, 32
-	supplyWave              = 8
-	supplyPatience          = 5 * time.Second
 )
 
 // get serves a block from the cache, the block servers or, failing both, a member.
@@ -125,86 +119,4 @@ func (s *Server) readPlain(ctx context.Context, folder uint64, hash wire.Hash) (
 		}
 	}
 	return s.blocks.Get(ctx, folder, hash)
-}
-
-// askEveryMember looks for a lost block here, then on the other gateways. It
-// does not store it, or a reader could write by asking for a block of its own.
-func (s *Server) askEveryMember(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	block, err := s.askMembers(ctx, request)
-	for _, peer := range s.relay.peerClients() {
-		if err != nil {
-			block, err = wire.GatewaySupply.Do(ctx, peer, request)
-		}
-	}
-	if err != nil {
-		return nil, errLost(request)
-	}
-	return block, nil
-}
-
-func errLost(request *wire.GetBlockRequest) error {
-	return rpc.Errorf(rpc.NotFound, "no server or connected member has a good copy of block %x", request.Hash)
-}
-
-// askMembers asks a few subscribers at a time, and returns the first good copy.
-func (s *Server) askMembers(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
-	members := s.members(request.Folder)
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	for wave := range slices.Chunk(members, supplyWave) {
-		if block := askWave(ctx, wave, request); block != nil {
-			s.metrics.supplied.Inc()
-			return block, nil
-		}
-	}
-	return nil, errLost(request)
-}
-
-func askWave(ctx context.Context, members []*session, request *wire.GetBlockRequest) *wire.Block {
-	ctx, cancel := context.WithTimeout(ctx, supplyPatience)
-	defer cancel()
-	answers := make(chan *wire.Block, len(members))
-	for _, member := range members {
-		go func() {
-			block, err := wire.DeviceSupply.Do(ctx, member.conn, request)
-			if err == nil {
-				_, err = blockcodec.Decode(block, nil)
-			}
-			if err != nil || block.Patch != nil || !slices.Equal(block.Hash, request.Hash) {
-				block = nil
-			}
-			answers <- block
-		}()
-	}
-	for range members {
-		if block := <-answers; block != nil {
-			return block
-		}
-	}
-	return nil
-}
-
-func (s *Server) supplyPeer(ctx context.Context, _ *rpc.Conn, request *wire.GetBlockRequest) (*wire.Block, error) {
-	return s.askMembers(ctx, request)
-}
-
-// restore stores again whichever lost blocks the cache or a member here has.
-func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) (*wire.Empty, error) {
-	for _, hash := range wire.SplitHashes(wanted.Hashes) {
-		data, err := blockcodec.Decode(s.cache.get(blockKey{folder: wanted.Folder, hash: hash}), nil)
-		if err != nil {
-			block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: wanted.Folder, Hash: hash[:]})
-			if data, err = blockcodec.Decode(block, nil); err != nil {
-				continue
-			}
-		}
-		epoch, err := s.meta.Epoch(ctx, wire.ShardOf(wanted.Folder))
-		if err == nil {
-			err = s.blocks.Put(ctx, wanted.Folder, epoch, blockclient.Block{Hash: hash, Data: data})
-		}
-		if err != nil {
-			return nil, err
-		}
-		s.log.Info("restored a lost block", "folder", wanted.Folder, "block", hash)
-	}
-	return &wire.Empty{}, nil
 }

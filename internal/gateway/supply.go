@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/blockcodec"
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	supplyWave     = 8
+	supplyPatience = 5 * time.Second
+)
+
+// askEveryMember looks for a lost block here, then on the other gateways. It
+// does not store it, or a reader could write by asking for a block of its own.
+func (s *Server) askEveryMember(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	block, err := s.askMembers(ctx, request)
+	if err == nil {
+		return block, nil
+	}
+	block = firstBlock(ctx, slices.Collect(maps.Values(s.relay.peerClients())), func(ctx context.Context, peer *rpc.Client) *wire.Block {
+		// A gateway that is paused or cut off has no members to ask.
+		if !answers(ctx, peer) {
+			return nil
+		}
+		block, _ := wire.GatewaySupply.Do(ctx, peer, request)
+		return block
+	})
+	if block == nil {
+		return nil, cmp.Or(ctx.Err(), errLost(request))
+	}
+	return block, nil
+}
+
+func answers(ctx context.Context, peer *rpc.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, supplyPatience)
+	defer cancel()
+	_, err := wire.GatewayStanding.Do(ctx, peer, &wire.Empty{})
+	return err == nil
+}
+
+// firstBlock asks all the sources at once, and returns nil if none has the block.
+func firstBlock[Source any](ctx context.Context, sources []Source, ask func(context.Context, Source) *wire.Block) *wire.Block {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	blocks := make(chan *wire.Block, len(sources))
+	for _, source := range sources {
+		go func() { blocks <- ask(ctx, source) }()
+	}
+	for range sources {
+		if block := <-blocks; block != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+func errLost(request *wire.GetBlockRequest) error {
+	return rpc.Errorf(rpc.NotFound, "no server or connected member has a good copy of block %x", request.Hash)
+}
+
+// askMembers asks a few subscribers at a time, and returns the first good copy.
+func (s *Server) askMembers(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	members := s.members(request.Folder)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for wave := range slices.Chunk(members, supplyWave) {
+		if block := askWave(ctx, wave, request); block != nil {
+			s.metrics.supplied.Inc()
+			return block, nil
+		}
+	}
+	return nil, errLost(request)
+}
+
+func askWave(ctx context.Context, members []*session, request *wire.GetBlockRequest) *wire.Block {
+	ctx, cancel := context.WithTimeout(ctx, supplyPatience)
+	defer cancel()
+	return firstBlock(ctx, members, func(ctx context.Context, member *session) *wire.Block {
+		block, err := wire.DeviceSupply.Do(ctx, member.conn, request)
+		if err == nil {
+			_, err = blockcodec.Decode(block, nil)
+		}
+		if err != nil || block.Patch != nil || !slices.Equal(block.Hash, request.Hash) {
+			return nil
+		}
+		return block
+	})
+}
+
+func (s *Server) supplyPeer(ctx context.Context, _ *rpc.Conn, request *wire.GetBlockRequest) (*wire.Block, error) {
+	return s.askMembers(ctx, request)
+}
+
+// restore stores again whichever lost blocks the cache or a member here has.
+func (s *Server) restore(ctx context.Context, _ *rpc.Conn, wanted *wire.Wanted) (*wire.Empty, error) {
+	for _, hash := range wire.SplitHashes(wanted.Hashes) {
+		data, err := blockcodec.Decode(s.cache.get(blockKey{folder: wanted.Folder, hash: hash}), nil)
+		if err != nil {
+			block, _ := s.askMembers(ctx, &wire.GetBlockRequest{Folder: wanted.Folder, Hash: hash[:]})
+			if data, err = blockcodec.Decode(block, nil); err != nil {
+				continue
+			}
+		}
+		epoch, err := s.meta.Epoch(ctx, wire.ShardOf(wanted.Folder))
+		if err == nil {
+			err = s.blocks.Put(ctx, wanted.Folder, epoch, blockclient.Block{Hash: hash, Data: data})
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.log.Info("restored a lost block", "folder", wanted.Folder, "block", hash)
+	}
+	return &wire.Empty{}, nil
+}
