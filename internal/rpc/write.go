@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 )
@@ -24,6 +22,7 @@ type outbox struct {
 	writing bool
 	written time.Time     // When the last burst ended.
 	drained chan struct{} // Closed when bytes falls; nil if nobody waits.
+	pace    pace          // Only the writer uses it.
 }
 
 var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
@@ -143,29 +142,6 @@ func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
 		p.release()
 	}
 	return records.Flush()
-}
-
-// longBytes is more than any save that rides with its commit.
-const longBytes = 3 << 19
-
-// longTurns keeps most processors, and the run queue, free for small frames
-// when hundreds of connections have long ones to send.
-var longTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))
-
-// writeLong holds a turn while it encrypts into the corked socket, never while it waits for the peer.
-func (c *Conn) writeLong(data []byte) error {
-	for chunk := range slices.Chunk(data, burstBytes-recordBytes) {
-		if err := c.socket.flush(); err != nil {
-			return err
-		}
-		longTurns <- struct{}{}
-		_, err := c.tls.Write(chunk)
-		<-longTurns
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // next accounts for what was written and takes what has been queued since.
