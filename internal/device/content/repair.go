@@ -69,8 +69,20 @@ func (v *Version) fetchOnce(ctx context.Context, block int) ([]byte, error) {
 	return good.([]byte), err
 }
 
+type fillKey struct{}
+
+// Filling tells Config.Fetch that its block fills a gap in a partial body, and so
+// replaces nothing, and where in the file it belongs.
+func Filling(ctx context.Context) (offset int64, ok bool) {
+	offset, ok = ctx.Value(fillKey{}).(int64)
+	return offset, ok
+}
+
 func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	name := v.currentName()
+	if v.body.partial.Load() {
+		ctx = context.WithValue(ctx, fillKey{}, blockStart(block))
+	}
 	good, err := v.store.fetch(ctx, name, v.content, block)
 	if err != nil {
 		var baseErr error
@@ -367,6 +379,9 @@ func (v *Version) finishCheck(name Name) (item string, err error) {
 	}
 	if err == nil && (size != want || b.partial.Load()) {
 		err = file.Sync()
+	}
+	if err == nil && b.partial.Load() { // Filling it made its name, which a link under files/ must not outlive.
+		err = v.store.cfg.Disk.SyncDir(bodiesDir)
 	}
 	if err == nil {
 		b.hollow, b.incident = false, nil

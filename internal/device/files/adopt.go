@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -44,36 +45,64 @@ type rebuilder struct {
 	unclaimed []content.Recovered
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
 
-	lacking    map[contentKey][]uint64 // The entries that would have to download each content.
+	plain      []string                // The paths under files/ that are still to be looked at.
+	lacking    map[contentKey][]uint64 // The entries that would have to fetch each content.
 	safe       map[contentKey]bool     // Content that needs no keeping, because it is somewhere else.
-	recalled   map[contentKey][]*wire.Revision
-	standing   map[string]uint64 // The positions of the revisions that entries show, once recalled.
+	recalled   map[contentKey]uint64   // The file that each earlier content belonged to.
 	strangers  []*finding
 	needRepair map[uint64]bool
-	inodes     sync.Map // Those that have a body already.
+	owners     map[uint64]owner // By inode: the bodies that entries had before the hashing.
+	inodes     sync.Map         // Those that the hashing has given a body.
 }
+
+type owner struct{ entry, body, inode uint64 }
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
-		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey][]*wire.Revision{},
-		standing: map[string]uint64{},
+		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
 			r.edited[uint64(found.Version.Manifest().Body)] = true
 		}
 	}
-	c.eachEntry(f, func(e *file) {
+	return r
+}
+
+// settleSaves puts what the index does name into its bodies.
+func (r *rebuilder) settleSaves() error { return r.settle(false) }
+
+// lacks reports whether an entry shows a revision without having its bytes, and could take a body as it is.
+func lacks(e *file) bool {
+	return e.exists() && e.Saved.GetPartial() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0
+}
+
+func (r *rebuilder) listLacking() error {
+	r.eachEntry(r.folder, func(e *file) {
 		if e.Kind == wire.Kind_FILE && e.Alive() {
-			k := keyOf(e.Remote.Content)
-			if r.safe[k] = true; c.needsDownload(e) {
-				r.lacking[k] = append(r.lacking[k], e.id)
-				r.standing[string(e.Agreed.GetParent())] = 0
+			r.safe[keyOf(e.Remote.Content)] = true
+		}
+		if lacks(e) {
+			k := keyOf(e.Saved.Content)
+			r.lacking[k] = append(r.lacking[k], e.id)
+		}
+	})
+	// A body that the stale index named may hold a later revision. Whoever still
+	// has it open must not "repair" it back to what it used to be.
+	r.locked(func() {
+		for _, n := range r.byNumber {
+			if n.folder != r.folder || n.orphan == nil || n.version == nil {
+				continue
+			}
+			if body := n.version.Manifest().Body; r.index.Get(garbageTable.key(uint64(body))) != nil {
+				if version, err := r.store.Adopt(content.Name{}, content.Manifest{Body: body}); err == nil {
+					version.Close()
+				}
 			}
 		}
 	})
-	return r
+	return nil
 }
 
 func pathInFolder(fullPath string) string {
@@ -86,35 +115,134 @@ func (r *rebuilder) localAt(within string) *file {
 	return e
 }
 
-// adoptPlainFiles hashes every file under files/ that the index cannot vouch for.
-func (r *rebuilder) adoptPlainFiles() error {
-	var top string
+func (r *rebuilder) top() (top string) {
 	r.locked(func() { top = path.Join(filesDir, r.folder.Name) })
+	return top
+}
+
+func (r *rebuilder) listPlainFiles() error {
+	top := r.top()
 	for pending := []string{""}; len(pending) > 0; pending = pending[1:] {
 		items, err := r.cfg.Disk.ReadDir(path.Join(top, pending[0]))
 		if err != nil && !isAbsence(err) {
 			return err
 		}
-		var found []*finding
 		for _, item := range items {
-			within := path.Join(pending[0], item.Name())
-			if item.IsDir() {
+			if within := path.Join(pending[0], item.Name()); item.IsDir() {
 				pending = append(pending, within)
 			} else if item.Type().IsRegular() {
-				found = append(found, &finding{name: path.Join(top, within), path: within})
+				r.plain = append(r.plain, within)
 			}
 		}
-		if err := r.adoptAll(found, r.vouchedFor); err != nil {
+	}
+	return nil
+}
+
+// identifyPlain hashes those files under files/ that the index cannot vouch for.
+func (r *rebuilder) identifyPlain(paths []string, take func(*finding)) error {
+	top := r.top()
+	for part := range slices.Chunk(paths, chunk) {
+		found := make([]*finding, len(part))
+		for i, within := range part {
+			found[i] = &finding{name: path.Join(top, within), path: within}
+		}
+		if err := r.identifyAll(found, r.vouchedFor, take); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// findOwners notes which inode each entry's body has. An entry whose body is gone, or
+// may have been edited, lets go of it if the servers have the content.
+func (r *rebuilder) findOwners() error {
+	var all, unsound []owner
+	r.eachEntry(r.folder, func(e *file) {
+		if stored := e.Applied(); stored.GetBody() != 0 && !stored.Partial {
+			all = append(all, owner{entry: e.id, body: stored.Body})
+		}
+	})
+	r.owners = make(map[uint64]owner, len(all))
+	for _, one := range all {
+		info, err := r.cfg.Disk.Lstat(content.Path(content.ID(one.body)))
+		if err == nil {
+			one.inode, _ = statOf(info)
+			r.owners[one.inode] = one
+		} else if !isAbsence(err) {
+			return err
+		}
+		if err != nil || r.edited[one.body] {
+			unsound = append(unsound, one)
+		}
+	}
+	inChunks(r.Core, unsound, func(one owner) {
+		e := r.get(key{r.folder, one.entry})
+		if e.exists() && e.InAgreement() && e.Saved.Body == one.body && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0 && len(r.queued[e.key]) == 0 {
+			delete(r.owners, one.inode)
+			r.changeBody(e, r.absent(nil, nil))
+		}
+	})
+	return nil
+}
+
+func (r *rebuilder) ownerOf(found *finding) owner {
+	inode, _ := statOf(found.info)
+	return r.owners[inode]
+}
+
+// keepIgnored takes back the files that the rules kept on this device. The servers
+// cannot name them, so they are hashed before the folder's names count as known.
+func (r *rebuilder) keepIgnored() error {
+	r.loadRules(r.folder)
+	var err error
+	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) {
+		return err
+	}
+	var ignored, others []string
+	inChunks(r.Core, r.plain, func(within string) {
+		if !r.folder.rules.Match(within, false) {
+			others = append(others, within)
+			return
+		}
+		switch e, done := r.localAt(within), !r.namesUnknown(r.folder); {
+		case e != nil && e.Ignored && done: // A rebuild that was cut short took it, and it may have been saved since.
+		case e != nil && e.Agreed != nil || done:
+			others = append(others, within)
+		default:
+			ignored = append(ignored, within)
+		}
+	})
+	if r.plain = others; len(ignored) == 0 {
+		return nil
+	}
+	if err := r.findOwners(); err != nil {
+		return err
+	}
+	var homeless []*finding
+	err = r.identifyPlain(ignored, func(found *finding) {
+		if !r.adoptAsIgnored(found) {
+			homeless = append(homeless, found)
+		}
+	})
+	for _, found := range homeless {
+		err = errors.Join(err, r.setAside(found))
+	}
+	return err
+}
+
+func (r *rebuilder) adoptPlainFiles() error {
+	var unplaced []*finding
+	err := r.identifyPlain(r.plain, func(found *finding) {
+		if !r.adopt(found, false) {
+			unplaced = append(unplaced, found)
+		}
+	})
+	if err != nil {
+		return err
+	}
 	// Only now may a file go to another name: that name's own file had the first claim.
-	unplaced := r.strangers
-	r.strangers = nil
 	inChunks(r.Core, unplaced, func(found *finding) {
-		if r.adopt(found, true) {
-			r.disbelieve(found)
-		} else {
+		if !r.adopt(found, true) {
 			r.strangers = append(r.strangers, found)
 		}
 	})
@@ -125,21 +253,16 @@ func (r *rebuilder) adoptPlainFiles() error {
 func (r *rebuilder) vouchedFor(found *finding) bool {
 	var body uint64
 	r.locked(func() {
-		if e := r.localAt(found.path); e != nil && !r.needsDownload(e) {
+		e := r.localAt(found.path)
+		if e == nil || e.Applied().GetPartial() {
+			return
+		}
+		// No revision tells of an edit in place to an ignored file. Its time says whether to look.
+		if !e.Ignored || found.info.ModTime().UnixNano() == e.Applied().GetAttributes().GetMtimeNs() {
 			body = e.Applied().GetBody()
 		}
 	})
-	return body != 0 && !r.edited[body] && r.isLinkTo(found, body)
-}
-
-func (r *rebuilder) isLinkTo(found *finding, body uint64) bool {
-	stored, err := r.cfg.Disk.Lstat(content.Path(content.ID(body)))
-	if err != nil {
-		return false
-	}
-	a, _ := statOf(stored)
-	b, _ := statOf(found.info)
-	return a == b
+	return body != 0 && !r.edited[body] && r.ownerOf(found).body == body
 }
 
 // adoptLooseBodies finds what is still lacking among the bodies that nothing names or links.
@@ -156,13 +279,14 @@ func (r *rebuilder) adoptLooseBodies() error {
 		return err
 	}
 	for _, found := range r.unclaimed {
-		if found.Version != nil && found.Version.Manifest().Body == found.ID {
-			loose = append(loose, uint64(found.ID))
+		if found.Version != nil {
+			loose = append(loose, uint64(found.Version.Manifest().Body))
 		}
 	}
+	slices.Sort(loose)
 	var found []*finding
 	names := map[uint64]uint64{} // By inode: a rebuild that was cut short leaves several.
-	for _, body := range loose {
+	for _, body := range slices.Compact(loose) {
 		name := content.Path(content.ID(body))
 		if info, err := r.cfg.Disk.Lstat(name); err == nil && sizes[info.Size()] {
 			inode, links := statOf(info)
@@ -171,11 +295,11 @@ func (r *rebuilder) adoptLooseBodies() error {
 			}
 		}
 	}
-	return r.adoptAll(found, func(*finding) bool { return false })
+	return r.identifyAll(found, func(*finding) bool { return false }, func(one *finding) { r.adopt(one, true) })
 }
 
-// adoptAll gives each file that skip does not rule out to an entry that lacks its content.
-func (r *rebuilder) adoptAll(all []*finding, skip func(*finding) bool) error {
+// identifyAll hashes each file that skip does not rule out, and calls take with the core locked.
+func (r *rebuilder) identifyAll(all []*finding, skip func(*finding) bool, take func(*finding)) error {
 	for found := range slices.Chunk(all, chunk) {
 		var group errgroup.Group
 		group.SetLimit(hashers)
@@ -185,15 +309,14 @@ func (r *rebuilder) adoptAll(all []*finding, skip func(*finding) bool) error {
 		if err := errors.Join(group.Wait(), r.ctx.Err()); err != nil {
 			return err
 		}
+		if found = slices.DeleteFunc(found, func(one *finding) bool { return one.Content == nil }); len(found) == 0 {
+			continue
+		}
 		// A body's name is durable before the index can name it.
 		if err := r.cfg.Disk.SyncDir(path.Dir(content.Path(0))); err != nil {
 			return err
 		}
-		inChunks(r.Core, found, func(one *finding) {
-			if one.Content != nil && !r.adopt(one, one.path == "") && one.path != "" {
-				r.strangers = append(r.strangers, one)
-			}
-		})
+		inChunks(r.Core, found, take)
 	}
 	return nil
 }
@@ -205,11 +328,7 @@ func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err erro
 	} else if err != nil {
 		return err
 	}
-	inode, links := statOf(found.info)
 	if skip(found) {
-		if links > 2 {
-			r.inodes.Store(inode, true)
-		}
 		return nil
 	}
 	if found.Manifest, err = r.store.Identify(found.name); err != nil {
@@ -218,7 +337,8 @@ func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err erro
 	}
 	found.Body = r.store.NewID()
 	// Two bodies on one inode would be edited as if they were apart.
-	if _, taken := r.inodes.LoadOrStore(inode, true); taken {
+	inode, _ := statOf(found.info)
+	if _, taken := r.inodes.LoadOrStore(inode, true); taken || r.ownerOf(found).body != 0 {
 		return r.copyFile(found.name, content.Path(found.Body))
 	}
 	return r.cfg.Disk.Link(found.name, content.Path(found.Body))
@@ -238,15 +358,7 @@ func (r *rebuilder) copyFile(from, to string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-// disbelieve drops what a stale entry says about its body, if that is a file found to hold something else.
-func (r *rebuilder) disbelieve(found *finding) {
-	e := r.localAt(found.path)
-	if r.needsDownload(e) && e.Saved.GetBody() != 0 && e.Saved.Body != uint64(found.Body) && r.isLinkTo(found, e.Saved.Body) {
-		r.outdateViews(e.key, e.Agreed.GetParent())
-		r.withdraw(e)
-	}
-}
-
+// adopt gives a file to an entry that lacks its content.
 func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	k := keyOf(found.Content)
 	ids := r.lacking[k]
@@ -255,7 +367,7 @@ func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	}
 	i := slices.IndexFunc(ids[:min(len(ids), chunk)], func(id uint64) bool {
 		e := r.get(key{r.folder, id})
-		return e != nil && r.pathWithin(r.folder, e.Remote.GetPlace(), whereabouts) == found.path
+		return e.exists() && r.pathWithin(r.folder, e.Place, whereabouts) == found.path
 	})
 	if i < 0 && !anywhere {
 		return false
@@ -267,109 +379,109 @@ func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	} else {
 		r.lacking[k] = ids[1:]
 	}
-	return r.needsDownload(e) && entry.SameContent(e.Remote.Content, found.Content) && r.show(e, e.Remote, found, storedAs(found.Manifest))
+	if !lacks(e) || !entry.SameContent(e.Saved.Content, found.Content) {
+		return false
+	}
+	r.changeBody(e, storedAs(found.Manifest))
+	return true
 }
 
-// show installs a file that was found. If it is the entry's old body under a new
-// name, whoever has that open must not "repair" it back to what it used to be.
-func (r *rebuilder) show(e *file, revision *wire.Revision, found *finding, stored *entry.Stored) bool {
-	if old := e.Saved.GetBody(); old != 0 && r.isLinkTo(found, old) {
-		if version, err := r.store.Adopt(r.nameOf(e), content.Manifest{Content: stored.Content, Body: content.ID(old)}); err == nil {
-			version.Close()
-		}
+// changeBody puts another body under what an entry shows. Applications see no change.
+func (r *rebuilder) changeBody(e *file, stored *entry.Stored) {
+	e.Saved = e.Saved.CloneVT()
+	e.Saved.Body, e.Saved.Record, e.Saved.Partial, e.Saved.Version = stored.Body, stored.Record, stored.Partial, 0
+	r.save(e)
+	if n := r.byEntry[e.key]; n != nil && n.version != nil {
+		n.version.Close()
+		n.version = nil
+		_ = r.openBytes(n) // The next read tries again.
 	}
-	return r.install(e, revision, stored)
 }
 
 // settleStrangers decides about each plain file that holds no current revision.
 func (r *rebuilder) settleStrangers() error {
-	r.loadRules(r.folder)
-	lackingAt := map[string]uint64{}
-	for _, ids := range r.lacking {
-		inChunks(r.Core, ids, func(id uint64) {
-			if e := r.get(key{r.folder, id}); e != nil && e.Alive() {
-				lackingAt[r.pathWithin(r.folder, e.Remote.Place, whereabouts)] = id
-			}
-		})
-	}
 	for _, found := range r.strangers {
-		settled := false
+		safe, settled := r.safe[keyOf(found.Content)], false
 		r.locked(func() {
-			e := r.localAt(found.path)
-			if id, ok := lackingAt[found.path]; ok {
-				e = r.get(key{r.folder, id})
-			}
-			settled = r.adoptAsEarlier(found) || r.adoptInPlace(found, e) || r.adoptAsIgnored(found)
-			if !settled {
-				r.disbelieve(found)
-			}
+			settled = r.adoptInPlace(found, r.get(key{r.folder, r.ownerOf(found).entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
 		})
-		if settled || r.safe[keyOf(found.Content)] {
+		if settled {
 			continue
 		}
-		var shown string
-		r.locked(func() { shown = r.folder.Name + "/" + found.path })
-		lost := verdict.OfFound(verdict.Found{RecordGone: true})
-		if _, err := r.quarantine.Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
+		if safe {
+			r.salvage(found)
+		} else if err := r.setAside(found); err != nil {
 			return err
 		}
-		r.locked(func() { r.noteIncident(shown, lost) })
 	}
 	return nil
 }
 
-// adoptAsEarlier shows a revision that has since been replaced, so that only the difference is downloaded.
-func (r *rebuilder) adoptAsEarlier(found *finding) bool {
-	for _, revision := range slices.Backward(r.recalled[keyOf(found.Content)]) {
-		if e := r.get(key{r.folder, revision.File}); r.needsDownload(e) && e.Kind == wire.Kind_FILE && revision.Seq < e.Remote.Seq {
-			// files/ may lag behind the store, and a file must never go back a revision.
-			if e.Saved != nil && r.standing[string(e.Agreed.GetParent())] > revision.Seq && !r.isLinkTo(found, e.Saved.Body) {
-				return true
+func (r *rebuilder) setAside(found *finding) error {
+	var shown string
+	r.locked(func() { shown = r.folder.Name + "/" + found.path })
+	lost := verdict.OfFound(verdict.Found{RecordGone: true})
+	if _, err := r.quarantine.Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
+		return err
+	}
+	r.locked(func() { r.noteIncident(shown, lost) })
+	return nil
+}
+
+func sharesBlocks(a, b *wire.Content) bool {
+	return len(a.GetHashes()) > 0 && len(changedBlocks(a, b)) < wire.BlockCount(b.GetSize())
+}
+
+// salvage copies what an earlier revision shares with its file's current one, so that only the rest is fetched.
+func (r *rebuilder) salvage(found *finding) {
+	var version *content.Version
+	r.locked(func() {
+		for _, e := range []*file{r.localAt(found.path), r.get(key{r.folder, r.recalled[keyOf(found.Content)]})} {
+			if version == nil && lacks(e) && r.keepOf(e) != entry.Keep_ON_DEMAND && sharesBlocks(found.Content, e.Saved.Content) {
+				version, _ = r.openSaved(e)
 			}
-			return r.show(e, revision, found, storedAs(found.Manifest))
+		}
+	})
+	if version == nil {
+		return
+	}
+	defer version.Close()
+	donor, err := r.store.Open(content.Name{}, found.Manifest)
+	if err != nil {
+		return
+	}
+	defer donor.Close()
+	ctx, want := context.WithValue(withoutFetch(r.ctx), sourcesKey{}, &sources{donors: []*content.Version{donor}}), version.Manifest().Content
+	for block := range min(wire.BlockCount(want.Size), wire.BlockCount(found.Content.Size)) {
+		if want.BlockHash(block) == found.Content.BlockHash(block) {
+			_, _ = version.Block(ctx, block) // What fails is fetched with the rest.
 		}
 	}
-	return false
 }
 
 // adoptInPlace takes a file as the content of the entry at its path. If they differ it is
 // taken as rotten, provided that spares a download or the entry's own body is what
 // changed. Repair then keeps the evidence.
-func (r *rebuilder) adoptInPlace(found *finding, e *file) bool {
-	if e == nil || e.Kind != wire.Kind_FILE {
-		return false
-	}
-	stored := storedAs(found.Manifest)
+func (r *rebuilder) adoptInPlace(found *finding, e *file, safe bool) bool {
 	switch {
-	case r.needsDownload(e):
-		stored.Content = e.Remote.Content
-		shares := len(changedBlocks(found.Content, stored.Content)) < wire.BlockCount(stored.Content.GetSize())
-		if r.safe[keyOf(found.Content)] || !shares || !r.show(e, e.Remote, found, stored) {
-			return false
-		}
-	case e.Saved == nil || e.Saved.Fresh || e.Draft != nil || e.Link != 0:
+	case e == nil || e.Kind != wire.Kind_FILE || e.Saved == nil || e.Saved.Fresh || e.Draft != nil || e.Link != 0:
 		return false
-	case entry.SameContent(e.Saved.Content, found.Content) || !e.Ignored && r.isLinkTo(found, e.Saved.Body):
-		stored.Content, stored.Attributes = e.Saved.Content, e.Saved.Attributes
-		e.Saved = stored
-		r.save(e)
-	default:
+	case entry.SameContent(e.Saved.Content, found.Content):
+	case lacks(e) && !safe && sharesBlocks(found.Content, e.Saved.Content):
+	case e.Saved.Partial || e.Ignored || !r.isLinkTo(found.info, e.Saved.Body):
 		return false
 	}
-	r.needRepair[e.id] = !entry.SameContent(stored.Content, found.Content)
+	r.needRepair[e.id] = !entry.SameContent(e.Saved.Content, found.Content)
+	r.changeBody(e, storedAs(found.Manifest))
 	return true
 }
 
 // adoptAsIgnored keeps a file that never left this device because the rules ignore it.
 func (r *rebuilder) adoptAsIgnored(found *finding) bool {
-	names := strings.Split(found.path, "/")
-	ignored := false
-	for i := range names {
-		ignored = ignored || r.folder.rules.Match(path.Join(names[:i+1]...), i < len(names)-1)
-	}
-	if !ignored || len(found.Content.Hashes) != wire.BlockCount(found.Content.Size)*wire.HashSize {
+	if len(found.Content.Hashes) != wire.BlockCount(found.Content.Size)*wire.HashSize {
 		return false
 	}
+	names := strings.Split(found.path, "/")
 	e := r.get(r.folder.root())
 	for i, name := range names {
 		kind, stored := wire.Kind_DIRECTORY, &entry.Stored{Attributes: r.newAttributes(0o755)}
@@ -379,6 +491,8 @@ func (r *rebuilder) adoptAsIgnored(found *finding) bool {
 		}
 		parent, place := e, placeIn(e.id, name)
 		switch e = r.at(r.folder, place); {
+		case r.wasAnswered(r.folder, place) && (e == nil || kind == wire.Kind_FILE && !r.isLinkTo(found.info, e.Saved.GetBody())):
+			return true // The index knew of it, and an application has replaced or removed it since.
 		case e == nil:
 			e = r.add(key{r.folder, r.newID()}, kind)
 			e.Place = place

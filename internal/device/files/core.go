@@ -86,7 +86,7 @@ func Open(cfg Config) (*Core, error) {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
 	c.recover(condition, recovered)
-	c.opened = time.Now()
+	c.opened, c.lastOffline = time.Now(), time.Now()
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)
 	c.background.Go(c.scrubLoop)

@@ -42,8 +42,10 @@ func indexOfBlock(c *wire.Content, hash wire.Hash) int {
 
 // fetch gets a block for the content store, which calls it with the core unlocked.
 func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
-	if _, rebuilding := c.gate.Load(name.Folder); rebuilding && !c.awaitRebuild(ctx, name.Folder) {
-		return nil, errRebuilding
+	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
+		if data, err := c.fetchInRebuild(ctx, name, hash, size); data != nil || err != nil {
+			return data, err
+		}
 	}
 	request := &wire.GetBlockRequest{Folder: name.Folder, Hash: hash[:], Size: uint32(size)}
 	s, downloading := ctx.Value(sourcesKey{}).(*sources)

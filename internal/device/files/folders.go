@@ -30,6 +30,8 @@ type folder struct {
 
 	queue      []*op
 	committing bool
+
+	rebuildRunning bool
 }
 
 type folders struct {
@@ -186,8 +188,11 @@ func isRulesFile(place *wire.Place) bool {
 func (c *Core) watchRules(e *file, old *entry.Entry) {
 	was, is := isRulesFile(old.Place), isRulesFile(e.Place)
 	if was != is || is && !entry.SameContent(old.Saved.GetContent(), e.Saved.GetContent()) {
-		f := e.folder
-		c.afterwards(func() { c.loadRules(f) })
+		f, run := e.folder, c.afterwards
+		if e.Saved.GetPartial() {
+			run = c.spawn // Reading it needs the network, which the caller may be serving.
+		}
+		run(func() { c.loadRules(f) })
 	}
 }
 

@@ -123,9 +123,9 @@ func (c *Core) replace(e *file) bool {
 	switch {
 	case e.Kind != wire.Kind_FILE:
 		return c.install(e, revision, &entry.Stored{Content: revision.Content})
-	case e.folder.Rebuilding, c.finishing[e.key] > 0:
+	case c.finishing[e.key] > 0:
 		return false
-	case c.onDemand(e):
+	case e.folder.Rebuilding || c.onDemand(e):
 		return c.install(e, revision, c.absent(nil, revision.Content))
 	}
 	c.want(e.key, revision.Content)

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"errors"
 	"io/fs"
 	"strings"
 	"syscall"
@@ -13,11 +12,21 @@ import (
 
 // Lookup finds a name in a directory.
 func (c *Core) Lookup(directory Node, name string) (Attr, error) {
-	attr, err := c.lookup(directory, name)
-	if errors.Is(err, syscall.ENOENT) && c.awaitNames(func() *folder { return c.folderOf(directory) }) {
-		return c.lookup(directory, name)
+	c.mu.Lock()
+	defer c.unlock()
+	if directory == Root {
+		f, err := c.knownFolder(name)
+		if err != nil {
+			return Attr{}, err
+		}
+		return c.lookedUp(c.get(f.root())), nil
 	}
-	return attr, err
+	c.awaitNames(c.folderOf(directory))
+	e, err := c.child(directory, name)
+	if err != nil {
+		return Attr{}, err
+	}
+	return c.lookedUp(e), nil
 }
 
 // folderOf returns nil for the root.
@@ -28,39 +37,20 @@ func (c *Core) folderOf(number Node) *folder {
 	return nil
 }
 
-func (c *Core) lookup(directory Node, name string) (Attr, error) {
-	c.mu.Lock()
-	defer c.unlock()
-	if directory == Root {
-		if f := c.folderNamed(name); f != nil {
-			return c.lookedUp(c.get(f.root())), nil
-		}
-		return Attr{}, syscall.ENOENT
-	}
-	e, err := c.child(directory, name)
-	if err != nil {
-		return Attr{}, err
-	}
-	return c.lookedUp(e), nil
-}
-
 // Resolve looks up a whole path, and counts one lookup of its last node.
 func (c *Core) Resolve(path string) (Attr, error) {
 	if path == "" {
 		return c.GetAttr(Root)
 	}
-	attr, err := c.resolve(path)
-	top, _, _ := strings.Cut(path, "/")
-	if errors.Is(err, syscall.ENOENT) && c.awaitNames(func() *folder { return c.folderNamed(top) }) {
-		return c.resolve(path)
-	}
-	return attr, err
-}
-
-func (c *Core) resolve(path string) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
-	e, err := c.find(path)
+	top, _, _ := strings.Cut(strings.TrimLeft(path, "/"), "/")
+	f, err := c.knownFolder(top)
+	if err != nil {
+		return Attr{}, err
+	}
+	c.awaitNames(f)
+	e, err := c.walk(path, c.knownAt)
 	if err != nil {
 		return Attr{}, err
 	}
@@ -75,10 +65,7 @@ func (c *Core) child(directory Node, name string) (*file, error) {
 	if len(name) > wire.MaxNameBytes {
 		return nil, syscall.ENAMETOOLONG
 	}
-	if e := c.at(parent.folder, placeIn(parent.id, name)); e != nil {
-		return e, nil
-	}
-	return nil, syscall.ENOENT
+	return c.knownAt(parent.folder, placeIn(parent.id, name))
 }
 
 // firstCookie leaves the lower ones for "." and "..".
@@ -88,12 +75,13 @@ const firstCookie = 3
 // false. With lookup set, each accepted entry counts one lookup; without, its
 // Attr.Node is zero. add runs with the core locked. There is no "." or "..".
 func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error {
-	if after < firstCookie {
-		c.awaitNames(func() *folder { return c.folderOf(directory) })
-	}
 	c.mu.Lock()
 	defer c.unlock()
+	if err := c.awaitListing(directory, after < firstCookie); err != nil {
+		return err
+	}
 	offer := func(e *file, name string, cookie uint64) bool {
+		lookup := lookup && (e.isRoot() || c.mayShow(e.folder, e.Place))
 		n := c.byEntry[e.key]
 		if n == nil && !lookup && e.Link == 0 {
 			return add(DirEntry{name, cookie, describeEntry(e)})

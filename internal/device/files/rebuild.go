@@ -3,6 +3,9 @@ package files
 import (
 	"context"
 	"errors"
+	"math"
+	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -14,17 +17,15 @@ import (
 	"vouch/internal/wire"
 )
 
-// After the index is lost or rolled back, a folder is Rebuilding: it follows the
-// remote tree, but fetches, repairs and deletes nothing, because any byte on the
-// disk may be newer than the index believes. Once it has caught up, the disk is
-// compared with that tree by hash, and the good bytes are adopted
-// (adopt.go). Nothing found this way is ever uploaded.
+// After the index is lost or rolled back, a folder is Rebuilding: it changes and
+// deletes nothing on the disk, because any byte there may be newer than the index
+// believes. It follows the remote tree as if every file were kept on demand, so once
+// it has caught up (unknown.go) it is whole and current, however much it holds. Then
+// the disk is compared with that tree by hash, and the good bytes are adopted
+// (adopt.go). What is still lacking is fetched. Nothing found is ever uploaded.
 
-const (
-	// maxHistoryQuestions is how many files are asked about before the whole folder is.
-	maxHistoryQuestions = 64
-	rebuildPatience     = 30 * time.Second
-)
+// maxHistoryQuestions is how many files are asked about before the whole folder is.
+const maxHistoryQuestions = 64
 
 var errNotCaughtUp = errors.New("the folder has not caught up yet")
 
@@ -34,104 +35,119 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 	if condition == index.Sound && !c.inDoubt() {
 		return
 	}
-	if bodies, _ := c.store.List(); condition == index.Absent && !inFlight && len(bodies) == 0 {
-		if folders, _ := c.cfg.Disk.ReadDir(filesDir); len(folders) == 0 {
-			return // A new device.
-		}
+	if condition == index.Absent && !c.index.Preceded() && !inFlight && c.diskIsEmpty() {
+		return // A new device.
 	}
-	c.index.Put(doubtTable.key(), present)
 	if condition != index.Sound {
+		c.endDoubt() // Whatever an earlier rebuild had learned is stale too.
 		c.noteIncident("", verdict.StaleIndex)
 	}
+	c.index.Put(doubtTable.key(), present)
 	for _, f := range c.all {
 		f.Rebuilding = true
 	}
 }
 
+func (c *Core) diskIsEmpty() bool {
+	bodies, _ := c.store.List()
+	folders, _ := c.cfg.Disk.ReadDir(filesDir)
+	return len(bodies)+len(folders) == 0
+}
+
 func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }
 
-func (c *Core) nextToRebuild() *folder {
-	return c.findFolder(func(f *folder) bool { return f.Rebuilding && f.Member })
+func (c *Core) endDoubt() {
+	var keys [][]byte
+	for k := range c.index.From(doubtTable.key(), doubtTable.key()) {
+		keys = append(keys, slices.Clone(k))
+	}
+	for _, k := range keys {
+		c.index.Delete(k)
+	}
 }
 
-// awaitNames waits for a while if a lost index may be hiding names that exist, and
-// reports whether it did. which runs locked, and returns nil for the list of folders.
-func (c *Core) awaitNames(which func() *folder) (waited bool) {
-	for start := time.Now(); time.Since(start) < rebuildPatience; waited = true {
-		c.mu.Lock()
-		f := which()
-		hidden := f != nil && f.Rebuilding && (f.Member || !c.welcomed) || f == nil && !c.welcomed && c.inDoubt()
-		c.mu.Unlock()
-		// Offline there is nothing to wait for, but a client that has just started has yet to connect.
-		if !hidden || !c.connected.Load() && time.Since(c.opened) > retryDelay || !c.pause(settleTick) {
-			break
+func needsRebuild(f *folder) bool { return f.Rebuilding && f.Member || f.rebuildRunning }
+
+// fetchInRebuild returns neither a block nor an error if the servers may be asked.
+func (c *Core) fetchInRebuild(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
+	if offset, filling := content.Filling(ctx); filling {
+		return c.plainBlock(name.Path, offset, hash, size), nil
+	}
+	// A repair would overwrite bytes that have yet to be judged.
+	for start := time.Now(); ctx.Value(noFetchKey{}) == nil && c.mayHearSoon(start) && clock.Sleep(ctx, settleTick); {
+		if _, rebuilding := c.gate.Load(name.Folder); !rebuilding {
+			return nil, nil
 		}
 	}
-	return waited
+	return nil, errRebuilding
 }
 
-// awaitRebuild keeps an application's read waiting for a while, rather than failing it.
-func (c *Core) awaitRebuild(ctx context.Context, id uint64) (rebuilt bool) {
-	if ctx.Value(noFetchKey{}) != nil {
-		return false
+// plainBlock returns a block from a file under files/, or nil if that holds something else.
+func (c *Core) plainBlock(fullPath string, offset int64, hash wire.Hash, size int) []byte {
+	name := path.Join(filesDir, fullPath)
+	if info, err := c.cfg.Disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return nil
 	}
-	for start := time.Now(); time.Since(start) < rebuildPatience; {
-		if _, rebuilding := c.gate.Load(id); !rebuilding {
-			return true
-		}
-		// A client that has just started has yet to connect.
-		if !c.connected.Load() && time.Since(start) > retryDelay || !clock.Sleep(ctx, settleTick) {
-			break
-		}
+	file, err := c.cfg.Disk.OpenFile(name, os.O_RDONLY, 0)
+	if err != nil {
+		return nil
 	}
-	return false
+	defer file.Close()
+	data := make([]byte, size)
+	if n, _ := file.ReadAt(data, offset); n < size || wire.Sum(data) != hash {
+		return nil
+	}
+	return data
 }
 
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
 func (c *Core) rebuildWhenReady() {
-	if c.rebuildRunning || !c.welcomed || !c.connected.Load() {
+	if !c.welcomed || !c.connected.Load() {
+		c.lastOffline = time.Now()
 		return
 	}
-	job := c.judgeUnheardOf
-	if c.inDoubt() || c.nextToRebuild() != nil {
+	switch {
+	case c.rebuildRunning:
+	case c.findFolder(needsRebuild) != nil:
 		c.index.Put(doubtTable.key(), present) // A folder may come back long after the others were rebuilt.
-		job = c.rebuildAll
-	} else if len(c.unclaimed) == 0 {
-		return
+		for _, f := range c.all {
+			if needsRebuild(f) && !f.rebuildRunning {
+				c.attempt(&f.rebuildRunning, func() error { return c.rebuild(f) })
+			}
+		}
+	case c.inDoubt():
+		c.attempt(&c.rebuildRunning, c.finishRebuild)
+	case len(c.unclaimed) > 0:
+		c.attempt(&c.rebuildRunning, c.judgeUnheardOf)
 	}
-	c.rebuildRunning = true
+}
+
+// attempt runs a job in the background, with a flag set meanwhile.
+func (c *Core) attempt(running *bool, job func() error) {
+	*running = true
 	c.spawn(func() {
 		if err := job(); err != nil && c.ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot rebuild the index yet", "error", err)
 			c.pause(retryDelay)
 		}
-		c.locked(func() { c.rebuildRunning = false })
+		c.locked(func() { *running = false })
 		c.attend.raise()
 	})
 }
 
-func (c *Core) rebuildAll() error {
-	for {
-		var f *folder
-		c.locked(func() { f = c.nextToRebuild() })
-		if f == nil {
-			break
-		}
-		if err := c.rebuild(f); err != nil {
-			return err
-		}
-	}
+func (c *Core) finishRebuild() error {
 	// What is left was in flight in folders that this device no longer has.
 	if err := c.settleUnclaimed(c.unclaimedOf(nil), func(*wire.Content) bool { return false }); err != nil {
 		return err
 	}
+	c.refill()
 	// Tidying first lets go of the bodies that the journal still named.
 	if err := errors.Join(c.store.Tidy(), c.sweepLeftovers()); err != nil {
 		return err
 	}
 	c.locked(func() {
-		if c.nextToRebuild() == nil {
-			c.index.Delete(doubtTable.key())
+		if c.findFolder(needsRebuild) == nil {
+			c.endDoubt()
 		}
 	})
 	return nil
@@ -141,14 +157,16 @@ func (c *Core) rebuild(f *folder) error {
 	if err := c.catchUp(f); err != nil {
 		return err
 	}
-	if err := c.settle(false); err != nil {
+	r := c.newRebuilder(f)
+	if err := inOrder(r.settleSaves, r.listPlainFiles, r.keepIgnored); err != nil {
 		return err
 	}
-	r := c.newRebuilder(f)
-	for _, step := range []func() error{r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers} {
-		if err := step(); err != nil {
-			return err
-		}
+	c.locked(func() { c.index.Put(doubtTable.in(f), present) })
+
+	c.adoptMu.Lock()
+	defer c.adoptMu.Unlock()
+	if err := inOrder(r.findOwners, r.listLacking, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
+		return err
 	}
 	c.locked(func() {
 		f.Rebuilding = false
@@ -157,27 +175,52 @@ func (c *Core) rebuild(f *folder) error {
 		c.uploadable.raise()
 	})
 	c.eachEntry(f, func(e *file) {
-		if c.revisit(e); r.needRepair[e.id] && e.Saved != nil {
+		if c.revisit(e); e.Saved.GetPartial() && c.keepOf(e) != entry.Keep_ON_DEMAND {
+			c.noteStarved()
+			c.tooLittle = math.MinInt64
+		} else if r.needRepair[e.id] && e.Saved != nil {
 			c.noteDamaged(e, errRebuilding)
 		}
 	})
 	return nil
 }
 
-// catchUp waits until the remote tree is current, and the stale queue has been answered as far as it can be.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// catchUp waits until the stale queue has been answered as far as it can be, and the remote tree is current.
 func (c *Core) catchUp(f *folder) error {
-	if err := c.until(c.ctx, func() bool { return !f.Writer || !f.committing && len(readyOps(f.queue)) == 0 }); err != nil {
+	// An op without bytes either was committed long ago or never will be, and that is soon known.
+	undecided := func(o *op) bool {
+		return o.tracked == nil && o.Bytes.GetBody() == 0 && (o.state == opNeedsUpload || o.state == opUploading || o.state == opFailing)
+	}
+	if err := c.until(c.ctx, func() bool {
+		return !f.Writer || !f.committing && len(readyOps(f.queue)) == 0 && !slices.ContainsFunc(f.queue, undecided)
+	}); err != nil {
 		return err
 	}
-	heads, err := c.heads(c.ctx)
+	reply, err := c.cfg.Remote.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{f.Id}})
 	if err != nil {
 		return err
 	}
-	head, asked := heads[f]
-	if !asked {
+	if len(reply.Heads) != 1 {
 		return errNotCaughtUp
 	}
-	return c.until(c.ctx, func() bool { return !f.Member || f.Cursor != nil && f.Cursor.Seq >= head })
+	caughtUp := false
+	err = c.until(c.ctx, func() bool {
+		caughtUp = f.Cursor != nil && f.Cursor.Seq >= reply.Heads[0].GetSeq()
+		return caughtUp || !f.Member
+	})
+	if err == nil && !caughtUp {
+		return errNotCaughtUp
+	}
+	return err
 }
 
 // unclaimedOf lists what was in flight in a folder, or in any if f is nil.
@@ -237,9 +280,6 @@ func (r *rebuilder) recallHistory() error {
 	var paths []string
 	for _, stranger := range r.strangers {
 		unexplained[keyOf(stranger.Content)] = stranger.path
-		if len(r.lacking) > 0 { // Even a copy of another file may be an earlier revision of its own.
-			paths = append(paths, stranger.path)
-		}
 	}
 	for k, path := range unexplained {
 		if !r.safe[k] {
@@ -278,10 +318,7 @@ func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
 		for _, revision := range reply.Revisions {
 			k := keyOf(revision.Content)
 			if _, ok := sought[k]; ok && revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
-				r.safe[k], r.recalled[k] = true, append(r.recalled[k], revision)
-			}
-			if _, shown := r.standing[string(revision.Id)]; shown {
-				r.standing[string(revision.Id)] = revision.Seq
+				r.safe[k], r.recalled[k] = true, revision.File
 			}
 			request.AfterSeq = revision.Seq
 		}

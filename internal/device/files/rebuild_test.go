@@ -206,12 +206,13 @@ func TestAPowerCutDoesNotBringBackAMoveThatBecameASave(t *testing.T) {
 func TestAnEditorThatOpenedWhatAStaleIndexShowedOverwritesNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("A")
-		a.write("notes", "first")
+		first := noise(1, megabyte)
+		a.write("notes", first)
 		a.wait()
 		time.Sleep(time.Minute)
 		backup, err := a.disk.Snapshot("index")
 		require.NoError(t, err)
-		a.write("notes", "second")
+		a.open("notes", os.O_WRONLY).write("second").close() // In place, so that the stale index still opens it.
 		a.wait()
 		a.stop()
 		require.NoError(t, a.disk.Restore(backup))
@@ -223,6 +224,6 @@ func TestAnEditorThatOpenedWhatAStaleIndexShowedOverwritesNothing(t *testing.T) 
 		a.wait()
 		a.as(editor).replace("notes", "from the first")
 		a.wait()
-		require.Equal(t, []string{"from the first", "second"}, contents(a.tree()))
+		require.ElementsMatch(t, []string{"from the first", "second" + first[6:]}, contents(a.tree()))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,11 +104,12 @@ func TestARebuildDoesNotTakeAFileBackToWhatItsPlainCopyHolds(t *testing.T) {
 		release := s.withhold(third)
 
 		a.start()
-		require.Equal(t, "2", a.read("doc"))
+		_, err = a.tryRead("doc")
+		require.ErrorIs(t, err, syscall.EIO, "offline, nothing says which of the two is the later")
 		a.connect()
 		time.Sleep(time.Minute)
-		require.Equal(t, "2", a.read("doc"))
-		release()
+		time.AfterFunc(time.Second, release)
+		require.True(t, a.read("doc") == third)
 		require.True(t, requireSame(a, b)["doc"] == third)
 	})
 }

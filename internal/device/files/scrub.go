@@ -29,6 +29,8 @@ const (
 // auditor is the state of the long jobs that compare the disk with the index.
 type auditor struct {
 	rebuildRunning bool
+	lastOffline    time.Time           // While in doubt, to within a second.
+	adoptMu        sync.Mutex          // One folder is hashed at a time. Taken before sweepMu.
 	sweepMu        sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
 	leftovers      map[uint64]struct{} // Bodies in which that search has found no use yet.
 }

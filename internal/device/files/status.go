@@ -85,6 +85,8 @@ func (c *Core) reportFolder(s *Status, f *folder) {
 		s.report(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need", unsent)
 	case !f.Writer && unsent > 0:
 		s.report(f.Name, "this device may no longer write here. %d changes stay here unsent until it may again", unsent)
+	case c.namesUnknown(f):
+		s.report(f.Name, "the index was lost or out of date. Until the servers can be reached, what it forgot gives I/O errors, and is under %s", c.cfg.Disk.Path(filesDir))
 	case f.Rebuilding:
 		s.report(f.Name, "the index was lost or out of date. It is being rebuilt from the servers; nothing needs doing")
 	}

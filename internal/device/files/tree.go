@@ -147,6 +147,15 @@ func (c *Core) path(e *file) string { return c.pathAt(e.folder, whereabouts(e)) 
 
 // find walks a path without following links.
 func (c *Core) find(path string) (*file, error) {
+	return c.walk(path, func(f *folder, place *wire.Place) (*file, error) {
+		if e := c.at(f, place); e != nil {
+			return e, nil
+		}
+		return nil, syscall.ENOENT
+	})
+}
+
+func (c *Core) walk(path string, step func(*folder, *wire.Place) (*file, error)) (e *file, err error) {
 	names := strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
 	if len(names) == 0 {
 		return nil, syscall.EISDIR
@@ -155,13 +164,13 @@ func (c *Core) find(path string) (*file, error) {
 	if f == nil {
 		return nil, syscall.ENOENT
 	}
-	e := c.get(f.root())
+	e = c.get(f.root())
 	for _, name := range names[1:] {
 		if !e.isDir() {
 			return nil, syscall.ENOTDIR
 		}
-		if e = c.at(f, placeIn(e.id, name)); e == nil {
-			return nil, syscall.ENOENT
+		if e, err = step(f, placeIn(e.id, name)); err != nil {
+			return nil, err
 		}
 	}
 	return e, nil

@@ -35,7 +35,7 @@ func (c *Core) keepUnheardOf(found content.Recovered) {
 // judgeUnheardOf quarantines those saves that the servers did not get.
 func (c *Core) judgeUnheardOf() error {
 	for _, f := range c.allFolders() {
-		r := &rebuilder{Core: c, folder: f, unclaimed: c.unclaimedOf(f), safe: map[contentKey]bool{}, recalled: map[contentKey][]*wire.Revision{}}
+		r := c.newRebuilder(f)
 		member := false
 		if c.locked(func() { member = f.Member }); !member {
 			continue

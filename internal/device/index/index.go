@@ -45,7 +45,8 @@ const (
 // Index is the map. Get, From, Put, Delete and Commit need the guard held;
 // the other methods need it free.
 type Index struct {
-	disk disk.FS
+	disk     disk.FS
+	preceded bool
 
 	guard  sync.Locker
 	table  table
@@ -87,6 +88,7 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 		seen, witnessed = readWitness(file)
 		_ = file.Close()
 	}
+	x.preceded = witnessed
 	current := func(im *image) bool {
 		return !witnessed || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position
 	}
@@ -113,6 +115,9 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 	}
 	return x, Sound, nil
 }
+
+// Preceded reports whether Open found a witness, which tells a lost index from a first one.
+func (x *Index) Preceded() bool { return x.preceded }
 
 func (x *Index) load(name string) (*image, error) {
 	file, err := x.disk.OpenFile(name, os.O_RDONLY, 0)

@@ -1,0 +1,185 @@
+package files
+
+import (
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/wire"
+)
+
+// Between the loss of an index and catching up with the servers, a folder's names
+// are unknown. Applications wait for them. When waiting would not help, files/ is
+// the witness of what the device last showed: a name that it and the index agree
+// on is answered as on any offline device, and any other is an error.
+
+const (
+	// connectPatience is how long after its start a client counts as about to connect.
+	connectPatience = 5 * time.Second
+	rebuildPatience = 30 * time.Second
+)
+
+var errUnknown = fmt.Errorf("the index was lost, and only the servers know about this name: %w", syscall.EIO)
+
+// namesUnknown takes nil for the list of folders.
+func (c *Core) namesUnknown(f *folder) bool {
+	if f == nil {
+		return !c.welcomed && c.inDoubt()
+	}
+	return f.Rebuilding && (f.Member || !c.welcomed) && c.index.Get(doubtTable.in(f)) == nil
+}
+
+// awaitNames holds an application's call while the servers may soon say what a
+// folder holds. The core is locked, and is unlocked meanwhile.
+func (c *Core) awaitNames(f *folder) {
+	for c.namesUnknown(f) && c.ctx.Err() == nil && c.mayHearSoon(c.lastOffline) {
+		changed := c.nextChange()
+		c.unlock()
+		select {
+		case <-changed:
+		case <-time.After(settleTick):
+		}
+		c.mu.Lock()
+	}
+}
+
+func (c *Core) mayHearSoon(since time.Time) bool {
+	return time.Since(c.opened) < connectPatience || c.connected.Load() && time.Since(since) < rebuildPatience
+}
+
+// knownFolder returns the folder that has a name, or why there is none.
+func (c *Core) knownFolder(name string) (*folder, error) {
+	c.awaitNames(nil)
+	f := c.folderNamed(name)
+	switch {
+	case f == nil && c.namesUnknown(nil):
+		return nil, errUnknown
+	case f == nil:
+		return nil, syscall.ENOENT
+	}
+	return f, nil
+}
+
+// knownAt returns the entry that has a place, or why there is none.
+func (c *Core) knownAt(f *folder, place *wire.Place) (*file, error) {
+	if !c.mayShow(f, place) {
+		return nil, errUnknown
+	}
+	if c.namesUnknown(f) {
+		c.noteAnswered(f, place)
+	}
+	if e := c.at(f, place); e != nil {
+		return e, nil
+	}
+	return nil, syscall.ENOENT
+}
+
+// awaitListing is awaitNames for a listing, and fails one that would be short.
+func (c *Core) awaitListing(directory Node, atStart bool) error {
+	f := c.folderOf(directory)
+	if c.awaitNames(f); !c.namesUnknown(f) || !atStart {
+		return nil
+	}
+	if directory == Root {
+		return c.checkFolderList()
+	}
+	e, err := c.directory(directory)
+	if err != nil {
+		return err
+	}
+	return c.checkListing(e)
+}
+
+func (c *Core) checkFolderList() error {
+	items, err := c.cfg.Disk.ReadDir(filesDir)
+	if err != nil || slices.ContainsFunc(items, func(item fs.DirEntry) bool { return c.folderNamed(item.Name()) == nil }) {
+		return errUnknown
+	}
+	return nil
+}
+
+func (c *Core) checkListing(directory *file) error {
+	f := directory.folder
+	if !c.witnessesAll(f) {
+		return errUnknown
+	}
+	shown := c.shownPath(spot{f, directory.id, "."})
+	if shown == "" && directory.Remote == nil {
+		return nil // It was made here since.
+	}
+	items, err := c.cfg.Disk.ReadDir(shown)
+	if shown == "" || err != nil && (!isAbsence(err) || directory.Remote != nil) {
+		return errUnknown
+	}
+	for _, item := range items {
+		// The listing hands the kernel these names, which it may then change without a lookup.
+		if place := placeIn(directory.id, item.Name()); c.mayShow(f, place) {
+			c.noteAnswered(f, place)
+		} else if c.at(f, place) == nil {
+			return errUnknown
+		}
+	}
+	return nil
+}
+
+// mayShow reports whether what the index has at a place, or lacks there, is known to be right.
+func (c *Core) mayShow(f *folder, place *wire.Place) bool {
+	return !c.namesUnknown(f) || c.wasAnswered(f, place) || c.witnessAgrees(f, place)
+}
+
+// noteAnswered keeps a name known, since files/ stands still while applications change it.
+func (c *Core) noteAnswered(f *folder, place *wire.Place) {
+	c.index.Put(answeredKey(f, place), present)
+}
+
+func answeredKey(f *folder, place *wire.Place) []byte {
+	return append(doubtTable.in(f, place.Directory), place.Name...)
+}
+
+func (c *Core) wasAnswered(f *folder, place *wire.Place) bool {
+	return c.index.Get(answeredKey(f, place)) != nil
+}
+
+func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
+	e, name := c.at(f, place), c.shownPath(spotOf(f, place))
+	if e != nil && (e.Draft != nil || e.Saved.Fresh) {
+		return true // It is too new for files/.
+	}
+	if name == "" { // So is its directory, which is all known if it was made here.
+		return c.get(key{f, place.Directory}).Remote == nil
+	}
+	info, err := c.cfg.Disk.Lstat(name)
+	switch {
+	case e == nil:
+		return isAbsence(err) && c.witnessesAll(f)
+	case err != nil:
+		return isAbsence(err) && e.Saved.Partial
+	case e.Kind == wire.Kind_SYMLINK:
+		target, err := c.cfg.Disk.Readlink(name)
+		return err == nil && target == string(e.Saved.Content.GetLinkTarget())
+	case e.isDir():
+		return info.IsDir()
+	}
+	// An edit in place that keeps the size shows when its pages are read.
+	return uint64(info.Size()) == e.Saved.Content.GetSize() && c.isLinkTo(info, e.Saved.Body)
+}
+
+// witnessesAll reports whether files/ has every name. Files kept on demand leave no trace there.
+func (c *Core) witnessesAll(f *folder) bool {
+	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, f.Name))
+	return err == nil && !c.starved() && c.index.Get(evictedTable.in(f)) == nil
+}
+
+func (c *Core) isLinkTo(info fs.FileInfo, body uint64) bool {
+	stored, err := c.cfg.Disk.Lstat(content.Path(content.ID(body)))
+	if err != nil {
+		return false
+	}
+	a, _ := statOf(stored)
+	b, _ := statOf(info)
+	return a == b
+}

@@ -1,0 +1,222 @@
+package files_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// backUpIndex returns a function that stops the member and rolls its index back to now.
+func (m *member) backUpIndex() (rollBack func()) {
+	m.wait()
+	time.Sleep(time.Minute)
+	backup, err := m.disk.Snapshot("index")
+	require.NoError(m.t, err)
+	return func() {
+		m.stop()
+		require.NoError(m.t, m.disk.Restore(backup))
+	}
+}
+
+func (m *member) tryList(name string) error {
+	directory, err := m.Resolve(name)
+	if err != nil {
+		return err
+	}
+	return m.ReadDir(directory.Node, 0, false, func(files.DirEntry) bool { return true })
+}
+
+// slowBodies holds up the hashing of a rebuild, which gives each file a new name in the store.
+type slowBodies struct {
+	disk.FS
+	until context.Context
+}
+
+func (d slowBodies) Link(from, to string) error {
+	if strings.HasPrefix(to, "store/") {
+		<-d.until.Done()
+	}
+	return d.FS.Link(from, to)
+}
+
+// slowBlocks delays every download.
+type slowBlocks struct{ *member }
+
+func (r slowBlocks) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
+	time.Sleep(time.Second)
+	return r.member.Block(ctx, request)
+}
+
+func (m *member) startWith(fsys disk.FS, remote files.Remote) {
+	core, err := files.Open(files.Config{Disk: fsys, Remote: remote, Processes: editors{}, Device: m.name})
+	require.NoError(m.t, err)
+	m.Core, m.fs = core, fsys
+}
+
+func TestARebuildingDeviceShowsEveryFileAsItIsNow(t *testing.T) {
+	for name, harm := range map[string]func(a *member, rollBack func()){
+		"stale index": func(_ *member, rollBack func()) { rollBack() },
+		"no index":    func(a *member, _ func()) { a.loseIndex() },
+		"empty disk": func(a *member, _ func()) {
+			a.loseIndex()
+			for _, directory := range []string{"files", "store", "drafts"} {
+				require.NoError(a.t, a.disk.Destroy(directory))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				a.write("changed", "first")
+				a.write("deleted", "first")
+				rollBack := a.backUpIndex()
+				a.write("changed", "second")
+				a.write("forgotten", "first")
+				a.remove("deleted")
+				a.wait()
+				harm(a, rollBack)
+				b.wait()
+				b.write("changed", "third")
+				b.write("missed", "first")
+				b.wait()
+
+				a.startWith(a.disk.Boot(), slowBlocks{a})
+				time.AfterFunc(2*time.Second, a.connect)
+				require.Equal(t, tree{"changed": "third", "forgotten": "first", "missed": "first"}, a.tree())
+				a.replace("missed", "second")
+				settle(a, b)
+				require.Equal(t, tree{"changed": "third", "forgotten": "first", "missed": "second"}, requireSame(a, b))
+				require.Equal(t, a.tree(), a.plainTree())
+				require.Zero(t, a.Status().Quarantined)
+			})
+		})
+	}
+}
+
+func TestADeviceIsCurrentWhileItHashesItsFiles(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, large := s.join("A"), s.join("B"), noise(1, 2*wire.BlockSize)
+		a.write("large", large)
+		a.write("edited", "first")
+		a.write("renamed", "first of its kind")
+		a.wait()
+		a.loseIndex()
+		hashing, finish := context.WithCancel(t.Context())
+		defer finish()
+		a.startWith(slowBodies{a.disk.Boot(), hashing}, a)
+		a.fetched.Store(0)
+		a.connect()
+
+		require.True(t, large == a.read("large"))
+		a.open("edited", os.O_WRONLY|os.O_APPEND).write(", second").close()
+		a.rename("renamed", "moved")
+		require.Zero(t, a.fetched.Load(), "what the disk has is not fetched")
+		b.write("news", "of today")
+		time.Sleep(time.Second)
+		require.Equal(t, "of today", a.read("news"))
+		require.Equal(t, "first, second", b.read("edited"))
+
+		finish()
+		settle(a, b)
+		require.Len(t, requireSame(a, b), 4)
+		require.Equal(t, a.tree(), a.plainTree())
+		require.EqualValues(t, len("of today"), a.fetched.Load())
+		require.Empty(t, a.Status().Problems)
+		time.Sleep(time.Minute)
+		requireNoLeftovers(a)
+	})
+}
+
+func TestOfflineAStaleIndexAnswersOnlyWhatTheDiskConfirms(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.mkdir("quiet")
+		for _, name := range []string{"changed", "deleted", "quiet/kept", "quiet/dropped", "quiet/.DS_Store"} {
+			a.write(name, "first")
+		}
+		rollBack := a.backUpIndex()
+		a.write("changed", "other")
+		a.write("forgotten", "first")
+		a.remove("deleted")
+		a.wait()
+		rollBack()
+
+		a.start()
+		for _, name := range []string{"changed", "deleted", "forgotten"} {
+			_, err := a.stat(name)
+			require.ErrorIs(t, err, syscall.EIO, name)
+		}
+		require.ErrorIs(t, a.tryList("shared"), syscall.EIO)
+		require.Len(t, a.list("quiet"), 3)
+		require.Equal(t, "first", a.read("quiet/kept"))
+		_, err := a.stat("quiet/new")
+		require.ErrorIs(t, err, syscall.ENOENT)
+		for _, name := range []string{"quiet/new", "quiet/kept", "quiet/.DS_Store"} {
+			a.write(name, "offline")
+		}
+		a.remove("quiet/dropped")
+
+		a.stop()
+		a.start()
+		require.Len(t, a.list("quiet"), 3)
+		require.Equal(t, "offline", a.read("quiet/new"))
+		a.connect()
+		a.wait()
+		require.Equal(t, tree{
+			"changed": "other", "forgotten": "first", "quiet": "/", "quiet/kept": "offline", "quiet/new": "offline", "quiet/.DS_Store": "offline",
+		}, a.tree())
+		require.Empty(t, a.Status().Problems)
+	})
+}
+
+func TestOfflineWithNoIndexNoFolderIsSaidToBeAbsent(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		a.loseIndex()
+		a.start()
+		_, err := a.Lookup(files.Root, "shared")
+		require.ErrorIs(t, err, syscall.EIO)
+		require.ErrorIs(t, a.tryList(""), syscall.EIO)
+	})
+}
+
+func TestAStaleIndexFindsAnIgnoredFileThatWasEditedInPlace(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, megabyte)
+		a.write("Thumbs.db", text)
+		rollBack := a.backUpIndex()
+		a.open("Thumbs.db", os.O_WRONLY).write("edit").close()
+		time.Sleep(time.Minute)
+		rollBack()
+		a.start()
+		a.connect()
+		require.True(t, "edit"+text[4:] == a.read("Thumbs.db"))
+	})
+}
+
+func TestARebuildFetchesOnlyWhatAnEarlierRevisionLacks(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, text := s.join("A"), s.join("B"), noise(1, 3*wire.BlockSize)
+		a.write("big", text)
+		settle(a, b)
+		a.loseIndex()
+		b.open("big", os.O_WRONLY).write("edit").close()
+		b.rename("big", "moved")
+		b.wait()
+		a.comeBack()
+		require.True(t, "edit"+text[4:] == a.readPlain("files/"+a.full("moved")))
+		require.EqualValues(t, wire.BlockSize, a.fetched.Load())
+		require.Zero(t, a.Status().Quarantined)
+	})
+}
