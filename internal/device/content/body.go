@@ -42,6 +42,16 @@ func (b *body) release() {
 	}
 }
 
+// needed reports whether a draft or a usable version stands on b. The store is locked.
+func (b *body) needed() bool {
+	for v := range b.versions {
+		if v.needed() {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *body) keptPath(hash wire.Hash) string { return draftPath(b.id, hash.String()) }
 
 // carriesSums is false for a single page, which its hash checks as narrowly.

@@ -179,7 +179,9 @@ func (s *Store) List() ([]ID, error) {
 	defer s.mu.Unlock()
 	var ids []ID
 	for _, entry := range entries {
-		if id, ok := parseID(entry.Name()); ok && s.bodies[id] == nil {
+		// A body that is known and has no version yet is a spare, or being filled by an Apply.
+		id, ok := parseID(entry.Name())
+		if b := s.bodies[id]; ok && (b == nil || len(b.versions) > 0 && !b.needed()) {
 			ids = append(ids, id)
 		}
 	}

@@ -50,11 +50,7 @@ func (s *Store) FreeNow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for b := range s.swept {
-		needed := !b.doomed.Load()
-		for v := range b.versions {
-			needed = needed || v.needed()
-		}
-		if !needed {
+		if b.doomed.Load() && !b.needed() {
 			_ = s.removeFile(Path(b.id)) // Tidy tries again.
 		}
 	}

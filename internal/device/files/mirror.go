@@ -47,6 +47,7 @@ type mirror struct {
 
 	// These are guarded by roundMu.
 	mirrorKnown bool   // The last round left files/ as the index says, which a crash may not have.
+	putOff      bool   // This round skipped a name beneath a directory, so an old link may be left.
 	mirrored    []spot // Right, but not yet durably.
 }
 
@@ -186,6 +187,7 @@ func (c *Core) updateMirror() bool {
 	parked, allParked := c.park(moved)
 	slices.SortFunc(chores, func(a, b chore) int { return cmp.Compare(a.path, b.path) }) // A directory sorts before what is in it.
 
+	c.putOff = false
 	unlinked := true
 	var failure error
 	for _, job := range chores {
@@ -209,7 +211,7 @@ func (c *Core) updateMirror() bool {
 			c.mirrorError = failure
 		}
 	})
-	return unlinked
+	return unlinked && !c.putOff
 }
 
 // takeMarks returns the spots to put right, and the old paths of directories that moved.

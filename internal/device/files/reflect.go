@@ -177,7 +177,7 @@ func (c *Core) reflectBeneath(job chore) error {
 		child := chore{spot: spot{job.folder, job.want.id, name}}
 		c.locked(func() {
 			if _, changing := c.marked[child.spot]; changing {
-				c.marked[child.spot] = true // The next round does it, and knows of any move.
+				c.marked[child.spot], c.putOff = true, true // The next round does it, and knows of any move.
 			} else {
 				child = c.choreAt(child.spot, true)
 			}
@@ -186,6 +186,7 @@ func (c *Core) reflectBeneath(job chore) error {
 			failure = cmpErr(failure, c.reflect(child))
 		}
 	}
+	c.putOff = c.putOff || c.ctx.Err() != nil
 	return cmpErr(failure, c.ctx.Err())
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type auditor struct {
 // scrub is one pass over the stored files.
 type scrub struct {
 	*Core
-	pace     func(ctx context.Context, bytes int) error
+	pace     content.Pace
 	workers  int
 	progress Progress
 	total    int64
@@ -66,7 +67,7 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 		}
 	}
 	c.locked(c.hearDamage)
-	err = errors.Join(err, ctx.Err(), c.sweepLeftovers(), c.index.Rewrite(), c.store.Rewrite(), c.settle(false))
+	err = errors.Join(err, ctx.Err(), c.runErrands(), c.sweepLeftovers(), c.index.Rewrite(), c.store.Rewrite(), c.settle(false))
 	c.locked(func() {
 		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirrorError)
 	})
@@ -102,6 +103,7 @@ func (s *scrub) checkSome(ctx context.Context, f *folder, after uint64) (last ui
 	group.SetLimit(s.workers)
 	for _, id := range ids {
 		group.Go(func() error {
+			s.checkHeld(ctx, key{f, id})
 			s.check(ctx, key{f, id})
 			return nil
 		})
@@ -112,29 +114,69 @@ func (s *scrub) checkSome(ctx context.Context, f *folder, after uint64) (last ui
 
 func (s *scrub) check(ctx context.Context, k key) {
 	var version *content.Version
+	var size int64
 	s.locked(func() {
-		if e := s.get(k); e.exists() && ctx.Err() == nil {
-			version = s.openWhole(e)
+		e := s.get(k)
+		switch {
+		case !e.exists() || ctx.Err() != nil:
+		case !e.Saved.GetPartial():
+			version, size = s.openWhole(e), storedBytes(e.Entry)
+		case !e.folder.Rebuilding && (e.Saved.Fresh || s.cachedBytes(e.Saved.Body) > 0):
+			version, _ = s.openSaved(e)
 		}
 	})
 	if version == nil {
 		return
 	}
 	defer version.Close()
-	checked := version.Manifest().Content
-	err := version.Check(ctx, s.pace)
+	checked, check := version.Manifest().Content, version.Check
+	if size < int64(checked.Size) {
+		check = version.CheckStored
+	}
+	err := check(ctx, s.pace)
 	s.locked(func() {
 		s.report.Files++
-		if s.report.Bytes += int64(checked.Size); s.progress != nil {
+		if s.report.Bytes += size; s.progress != nil {
 			s.progress(s.report.Bytes, max(s.total, s.report.Bytes))
 		}
 		switch e := s.get(k); {
 		case !e.exists() || !entry.SameContent(e.Saved.GetContent(), checked) || ctx.Err() != nil:
 		case err != nil:
-			s.noteDamaged(e, err)
-			s.report.Damaged = append(s.report.Damaged, Problem{s.path(e), err.Error()})
-		case s.damaged[k] != nil:
+			if s.report.Damaged = append(s.report.Damaged, Problem{s.path(e), err.Error()}); !e.Saved.Partial {
+				s.noteDamaged(e, err)
+			}
+		case s.damaged[k] != nil && !e.Saved.Partial:
 			s.mended(e, version)
+		}
+	})
+}
+
+// checkHeld checks a held draft. One whose own pages have rotted could never be accepted, so it is lost.
+func (s *scrub) checkHeld(ctx context.Context, k key) {
+	var n *node
+	var w *work
+	s.locked(func() {
+		if n = s.byEntry[k]; n != nil && n.work != nil && n.work.Held != "" && n.names[0] == k.id && !k.folder.Rebuilding {
+			w = n.work
+		}
+	})
+	if w == nil {
+		return
+	}
+	err := w.draft.CheckStored(ctx, s.pace)
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	s.locked(func() {
+		switch {
+		case n.work != w || n.orphan != nil:
+		case errors.Is(err, content.ErrDamaged) && !n.openForWriting():
+			s.setAside(n, verdict.Lost, "it was damaged on this disk while it was held")
+			s.letGo(n)
+		default:
+			s.report.Damaged = append(s.report.Damaged, Problem{s.path(s.entryOf(n)), err.Error()})
 		}
 	})
 }

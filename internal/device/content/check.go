@@ -1,0 +1,210 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"vouch/internal/device/record"
+)
+
+// Pace is called before a check reads some bytes, and may wait. It may be nil.
+type Pace func(ctx context.Context, bytes int) error
+
+func (p Pace) wait(ctx context.Context, bytes int) error {
+	if p == nil {
+		return nil
+	}
+	return p(ctx, bytes)
+}
+
+// Check reads a version past the page cache, and repairs it in place or fetches what is absent.
+func (v *Version) Check(ctx context.Context, pace Pace) error { return v.check(ctx, pace, true) }
+
+// CheckStored is Check, except that it leaves absent what was never fetched.
+func (v *Version) CheckStored(ctx context.Context, pace Pace) error { return v.check(ctx, pace, false) }
+
+// CheckStored is like Version.CheckStored. ErrDamaged means that the draft's own pages are bad.
+func (d *Draft) CheckStored(ctx context.Context, pace Pace) error {
+	if !d.v.retainIfNeeded() {
+		return ErrEnded
+	}
+	defer d.v.Close()
+	if err := d.Sync(); err != nil {
+		return err
+	}
+	return d.v.check(ctx, pace, false)
+}
+
+func (v *Version) check(ctx context.Context, pace Pace, fill bool) error {
+	defer v.Retain().Close()
+	if err := v.dropCache(); err != nil {
+		return err
+	}
+	if !v.isFlat() {
+		return v.checkLayered(ctx, pace, fill)
+	}
+	fill = fill || !v.body.partial.Load()
+	err := eachBlock(ctx, blockCount(v.content), parallelism, func(ctx context.Context, block int) error {
+		if !fill && v.looksAbsent(block) {
+			return nil
+		}
+		if err := pace.wait(ctx, v.content.BlockLength(block)); err != nil {
+			return err
+		}
+		return v.checkBlock(ctx, block)
+	})
+	if err != nil || !fill {
+		return err
+	}
+	name := v.currentName()
+	item, err := v.finishCheck(name)
+	if item != "" {
+		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
+	}
+	return err
+}
+
+// dropCache has the next reads come from the disk.
+func (v *Version) dropCache() (err error) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	v.syncMu.Lock()
+	defer v.syncMu.Unlock()
+	if !v.durable.Load() && v.written != [2]bool{} {
+		return nil // After a failed sync the cache may hold the only copy.
+	}
+	files := []*lazyFile{v.body.file}
+	if !v.flat {
+		files = v.sides[:]
+	}
+	for _, lazy := range files {
+		if file, absent := lazy.open(0); absent == nil {
+			err = errors.Join(err, file.DropCache())
+		}
+	}
+	return err
+}
+
+// checkLayered checks a draft, or a version that is not applied yet, and then what it reads through.
+func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error {
+	for offset, more := int64(0), true; more; offset += blockSize {
+		var read int
+		var err error
+		if read, more, err = v.checkSides(offset); err == nil && read > 0 {
+			err = pace.wait(ctx, read)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	v.store.mu.Lock()
+	base := v.base
+	if base != nil {
+		base.retain()
+	}
+	v.store.mu.Unlock()
+	switch {
+	case base != nil:
+		defer base.Close()
+		return base.check(ctx, pace, fill)
+	case v.isFlat(): // It was applied meanwhile.
+		return v.check(ctx, pace, fill)
+	}
+	return nil
+}
+
+// checkSides verifies the pages written to the block at offset.
+func (v *Version) checkSides(offset int64) (read int, more bool, err error) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	layout := v.state.Current
+	if v.flat {
+		return 0, false, nil
+	}
+	for run := range layout.Runs(offset, min(offset+blockSize, layout.Size)) {
+		if run.Source >= record.SideA && err == nil {
+			data, giveBack := borrow(int(run.End - run.Offset))
+			read, err = read+len(data), v.readSide(layout, run, data)
+			giveBack()
+		}
+	}
+	return read, offset+blockSize < layout.Size, err
+}
+
+// looksAbsent reports whether a block of a partial body was never fetched. Most
+// are ruled out by one page, or a scrub would read every hole of a huge file.
+func (v *Version) looksAbsent(block int) bool {
+	length := v.content.BlockLength(block)
+	if length > smallFile && v.blockSums(block) == nil {
+		length = pageSize
+	}
+	data, giveBack := borrow(length)
+	defer giveBack()
+	_, err := v.readStored(block, data, 0)
+	return err == nil && isZero(data)
+}
+
+// checkBlock fetches a block unless it is here and good.
+func (v *Version) checkBlock(ctx context.Context, block int) error {
+	if err := ctx.Err(); err != nil || v.isStored(block) {
+		return err
+	}
+	if _, err := v.repair(ctx, block); err != nil {
+		return err
+	}
+	if !v.isStored(block) {
+		return fmt.Errorf("%q, block %d: the disk did not take a good copy", v.currentName().Path, block)
+	}
+	return nil
+}
+
+func (v *Version) isStored(block int) bool {
+	data, giveBack := borrow(v.content.BlockLength(block))
+	defer giveBack()
+	if isHole(v.content, block) {
+		v.readRaw(block, data, 0)
+		return isZero(data) || !v.isCurrent()
+	}
+	if !v.readWhole(block, data) {
+		return false
+	}
+	if v.content.Size > smallFile && v.blockSums(block) == nil {
+		v.learnSums(block, data)
+	}
+	return true
+}
+
+func (v *Version) isCurrent() bool {
+	v.body.mu.RLock()
+	defer v.body.mu.RUnlock()
+	return v.body.current.EqualVT(v.content)
+}
+
+// finishCheck sets the size of a body whose every block was found good.
+func (v *Version) finishCheck(name Name) (item string, err error) {
+	b, want := v.body, int64(v.content.Size)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.current.EqualVT(v.content) {
+		return "", nil
+	}
+	file, size, err := b.openToMend()
+	if err == nil && size > want {
+		item, err = v.store.keepEvidence(name, b, size, want, size)
+	}
+	if err == nil && size != want {
+		err = file.Truncate(want)
+	}
+	if err == nil && (size != want || b.partial.Load()) {
+		err = file.Sync()
+	}
+	if err == nil && b.partial.Load() { // Filling it made its name, which a link under files/ must not outlive.
+		err = v.store.cfg.Disk.SyncDir(bodiesDir)
+	}
+	if err == nil {
+		b.hollow, b.incident = false, nil
+		b.partial.Store(false)
+	}
+	return item, err
+}

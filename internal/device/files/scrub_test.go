@@ -1,0 +1,112 @@
+package files_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+func (m *member) scrub() files.ScrubReport {
+	m.t.Helper()
+	report, err := m.Scrub(m.t.Context(), nil)
+	require.NoError(m.t, err)
+	return report
+}
+
+// rotUnseen damages a file in a directory that is long enough, beneath the page cache.
+func (m *member) rotUnseen(directory string, offset int64) {
+	m.t.Helper()
+	time.Sleep(time.Minute)
+	_, err := m.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: directory, Offset: offset, Cached: true})
+	require.NoError(m.t, err)
+}
+
+func TestAScrubRepairsWhatWasFetchedOfAFileOnDemandAndFetchesNoMore(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, 3*wire.BlockSize)
+		a.write("film", text)
+		a.wait()
+		_, err := a.Evict(a.full("film"))
+		require.NoError(t, err)
+		readPage := func() string {
+			f, page := a.open("film", os.O_RDONLY), make([]byte, 4096)
+			defer f.close()
+			_, err := a.Read(t.Context(), f.handle, page, wire.BlockSize)
+			require.NoError(t, err)
+			return string(page)
+		}
+		readPage()
+		a.rotUnseen("store", wire.BlockSize+5)
+		a.disconnect()
+		require.Len(t, a.scrub().Damaged, 1)
+
+		a.connect()
+		a.fetched.Store(0)
+		report := a.scrub()
+		require.Empty(t, report.Damaged)
+		require.Equal(t, 1, report.Repaired)
+		a.wait()
+		require.EqualValues(t, wire.BlockSize, a.fetched.Load())
+		require.False(t, a.isWhole("film"))
+		a.disconnect()
+		require.Equal(t, text[wire.BlockSize:][:4096], readPage())
+	})
+}
+
+func TestAScrubFindsRotInAHeldFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, 400_000)
+		a.write("doc", text)
+		a.wait()
+		a.open("doc", appending).write("held").die()
+		a.rotUnseen("store", 5)
+		require.Equal(t, 1, a.scrub().Repaired, "rot in the save beneath it is repaired")
+		require.Equal(t, 1, a.Status().Held)
+
+		a.rotUnseen("drafts", int64(len(text))+1)
+		require.Empty(t, a.scrub().Damaged)
+		require.Zero(t, a.Status().Held)
+		require.Len(t, a.quarantined(), 2)
+		require.Equal(t, briefly(text), briefly(a.read("doc")))
+	})
+}
+
+func TestARebuildFindsBodiesThatOnlyRetiredVersionsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("doc", noise(1, 400_000))
+		a.wait()
+		time.Sleep(time.Minute) // It is retired, and still in the journal's file.
+		a.loseIndex()
+		require.NoError(t, a.disk.Destroy("files"))
+		a.comeBack()
+		require.Equal(t, briefly(noise(1, 400_000)), briefly(a.read("doc")))
+		require.Zero(t, a.fetched.Load())
+	})
+}
+
+func TestAStopSoonAfterACrashMakesNoStrays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.mkdir("d")
+		a.write("d/old", "old")
+		a.mkdir("e")
+		a.wait()
+		time.Sleep(time.Minute)
+		a.remove("d")
+		time.Sleep(time.Millisecond)
+		a.rename("e", "d")
+		a.kill()
+		a.start()
+		a.stop()
+		a.comeBack()
+		require.Zero(t, a.scrub().Strays)
+		require.Empty(t, a.quarantined())
+	})
+}
