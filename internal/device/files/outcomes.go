@@ -98,6 +98,9 @@ func (c *Core) unwind(lost *op) {
 	c.drop(lost)
 	lost.folder.compactQueue(len(lost.folder.queue))
 	e := c.get(lost.key())
+	if e != nil {
+		defer c.bypass(e, lost.Op)
+	}
 	if e == nil || !bytes.Equal(e.Agreed.GetParent(), id) {
 		return
 	}
@@ -113,4 +116,26 @@ func (c *Core) unwind(lost *op) {
 	default:
 		c.withdraw(e)
 	}
+}
+
+// bypass has whatever of an entry would follow a lost op follow that op's parent.
+// The servers would take a parent that they never heard of for a race.
+func (c *Core) bypass(e *file, lost *wire.Op) {
+	for _, earlier := range e.Earlier {
+		if bytes.Equal(earlier.Parent, lost.Id) {
+			earlier.Parent = lost.Parent
+		}
+	}
+	stale := lost.Parent
+	if bytes.Equal(stale, e.Agreed.GetParent()) {
+		stale = nil
+	}
+	if bytes.Equal(e.Unsent.GetParent(), lost.Id) {
+		e.Unsent.Parent = stale
+	}
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && bytes.Equal(n.work.Parent, lost.Id) {
+		n.work.Parent = stale
+		c.saveWork(n)
+	}
+	c.save(e)
 }

@@ -81,7 +81,8 @@ func (c *Core) hasSettled(k key, settle time.Duration) bool {
 	deadline, waiting := c.due[k]
 	if !waiting {
 		now := c.cfg.Stopwatch()
-		deadline = now.Add(settle + dueGrain - time.Duration(now.UnixNano())%dueGrain)
+		late := time.Duration(now.UnixNano()) % dueGrain
+		deadline = now.Add(settle + dueGrain - late + late/1000) // The last term keeps them in order.
 		if c.due[k] = deadline; c.wakeAt.IsZero() || deadline.Before(c.wakeAt) {
 			c.wakeAt = deadline
 			c.attend.raise()
