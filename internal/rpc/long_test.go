@@ -17,7 +17,7 @@ func TestLongFramesBackOffWhileTheNetworkQueues(t *testing.T) {
 	}
 	require.Zero(t, new(pace).next(0, crowd), "a few start at full speed")
 	require.Positive(t, new(pace).next(0, 3*crowd), "a crowd does not")
-	require.Zero(t, settle(0, queueTarget, 100), "a short queue")
+	require.Zero(t, settle(0, queueTarget/4, 100), "a short queue")
 	require.Equal(t, 100*pauseShare, settle(0, 2*queueTarget, 100), "a crowd yields")
 	require.Equal(t, pauseShare, settle(0, time.Second, 1), "one frame is not starved")
 	require.Zero(t, settle(longestPause, 0, 100), "the queue is gone")

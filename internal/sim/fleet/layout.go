@@ -96,6 +96,11 @@ func (l Layout) Prepare(kit string) error {
 	if l.OwnServers && slices.ContainsFunc(l.Workload.Events, func(e workload.Event) bool { return e.Kind.HitsServers() }) {
 		return errors.New("a workload cannot harm servers that the run did not start")
 	}
+	for i, e := range l.Workload.Events {
+		if e.Kind == workload.Wipe && e.Role == identity.Meta && (e.Count > 1 || len(l.servers(e.Role)) < 3) {
+			return fmt.Errorf("event %d would wipe most copies of a shard, which only a restore from backup can mend: wipe one metadata server of three or more", i+1)
+		}
+	}
 	if err := cluster.Create(kit, l.Cluster); err != nil {
 		return err
 	}
