@@ -6,6 +6,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -65,8 +66,12 @@ func (c Call[Request, Reply]) Do(ctx context.Context, state string, request Requ
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	encoder, decoder := gob.NewEncoder(conn), gob.NewDecoder(conn)
-	err = errors.Join(encoder.Encode(opening{version, string(c)}), encoder.Encode(request))
+	var call bytes.Buffer
+	encoder, decoder := gob.NewEncoder(&call), gob.NewDecoder(conn)
+	if err := errors.Join(encoder.Encode(opening{version, string(c)}), encoder.Encode(request)); err != nil {
+		return reply, err
+	}
+	_, _ = call.WriteTo(conn) // A device that hung up early has said why, or the read fails too.
 	for err == nil {
 		var f frame
 		switch err = decoder.Decode(&f); {

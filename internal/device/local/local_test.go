@@ -49,7 +49,8 @@ func TestCallCarriesBytesOutputAndErrors(t *testing.T) {
 
 	_, err = echo.Do(t.Context(), state, "", Watcher{})
 	require.EqualError(t, err, "no name")
-	_, err = Call[None, None]("newer").Do(t.Context(), state, false, Watcher{})
+	// So long that the device refuses it before it has all been sent.
+	_, err = Call[[]byte, None]("newer").Do(t.Context(), state, make([]byte, 4<<20), Watcher{})
 	require.ErrorContains(t, err, "another version")
 
 	info, err := os.Stat(filepath.Join(state, socketName))
