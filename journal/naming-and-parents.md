@@ -155,6 +155,11 @@ When the download ends, the whole chain moves and the new file is installed in o
 after 256 names, since renumbering a large sequence would otherwise be quadratic. A gap that the history really has,
 and that a device learns in two updates, is shown as it happened.
 
+A file that was edited and moved used to move first, so its new name showed bytes that it may never have had. It now
+downloads first and moves in the same transaction. If the move is blocked, the old name shows the new bytes meanwhile.
+That also ended a circle that one seed in 8,000 found: a directory waited, as a conflict copy, for the empty file that it
+had lost to, which waited to move into it.
+
 ## A body that an edit borrows
 
 An edit through an inode that sync has replaced is an overlay on the body of another entry. The first fix had such an

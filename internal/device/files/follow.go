@@ -137,7 +137,7 @@ func (c *Core) replace(e *file) bool {
 // and deleting the apparent duplicate would delete the only copy.
 func (c *Core) awaitsOriginal(e *file) bool {
 	original := c.get(key{e.folder, e.Remote.ConflictOf})
-	if !original.exists() || original.Kind != wire.Kind_FILE || !original.Alive() || original.Saved == nil ||
+	if e.isDir() || !original.exists() || original.Kind != wire.Kind_FILE || !original.Alive() || original.Saved == nil ||
 		!entry.SameContent(original.Saved.Content, e.Remote.Content) || entry.SameContent(original.Saved.Content, original.Remote.Content) {
 		return false
 	}

@@ -57,6 +57,21 @@ func TestANameStaysWhileItsNextFileDownloads(t *testing.T) {
 			b.wait()
 			b.write("log", theirs)
 		},
+		"it is edited and moved": func(_, b *member) {
+			b.write("log", theirs)
+			b.rename("log", "new")
+		},
+		"it is moved and edited": func(_, b *member) {
+			b.rename("log", "new")
+			b.wait()
+			b.write("new", theirs)
+		},
+		"files rotate after an edit": func(_, b *member) {
+			b.write("log", theirs)
+			b.rename("log.1", "log.2")
+			b.wait()
+			b.rename("log", "log.1")
+		},
 		"files rotate": func(_, b *member) {
 			b.rename("log.1", "log.2")
 			b.wait()
@@ -99,6 +114,29 @@ func TestANameStaysWhileItsNextFileDownloads(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFileCanMoveIntoTheDirectoryThatLostItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, c := s.join("a"), s.join("b"), s.join("c")
+		b.disconnect()
+		b.mkdir("x")
+		a.write("x", "")
+		settle(a, c)
+		c.disconnect()
+		b.connect()
+		settle(b, a)
+		a.write("x", "filled")
+		for name, text := range a.tree() {
+			if text == "/" {
+				a.rename("x", name+"/x")
+			}
+		}
+		a.wait()
+		s.squash()
+		c.connect()
+		require.Len(t, requireSame(a, b, c), 2)
+	})
 }
 
 // squash has a device that is behind learn all that it missed in one update.

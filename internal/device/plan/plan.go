@@ -62,6 +62,9 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 	case facts.InUse:
 		return AwaitWriter
 	case e.Alive() && !e.Remote.Place.EqualVT(e.Place) && e.Landed == 0:
+		if e.Draft == nil && e.Unsent == nil && !e.AttributesUnsent && lacksContent(e) {
+			return Replace // The move then follows at once. Its new name may never have had the old bytes.
+		}
 		return Move
 	case e.Draft != nil:
 		return AwaitWriter
@@ -71,12 +74,16 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 		return Merge
 	case !e.Alive():
 		return Remove
-	case e.Saved == nil || !entry.SameContent(e.Saved.Content, e.Remote.Content):
+	case lacksContent(e):
 		return Replace
 	case e.Link != 0 && !entry.SameAttributes(e.Saved.Attributes, e.Remote.Attributes):
 		return Replace // Its hard links keep the attributes that they had, so it needs an inode of its own.
 	}
 	return Agree
+}
+
+func lacksContent(e *entry.Entry) bool {
+	return e.Saved == nil || !entry.SameContent(e.Saved.Content, e.Remote.Content)
 }
 
 // How long a change waits for the rest of a multi-step save.

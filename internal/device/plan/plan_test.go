@@ -61,6 +61,7 @@ func TestIncoming(t *testing.T) {
 		{[]change{theyEdit, weDelete}, Facts{}, AwaitServers},
 		{[]change{theyChmod}, Facts{}, Agree},
 		{[]change{theyMove, theyEdit, weWrite}, Facts{}, Move},
+		{[]change{theyMove, theyEdit}, Facts{}, Replace},
 		{[]change{theyMove}, Facts{InUse: true}, AwaitWriter},
 		{[]change{theyDelete}, Facts{}, Remove},
 		{[]change{theyDelete, weWrite}, Facts{}, AwaitWriter},
