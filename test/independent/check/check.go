@@ -39,13 +39,6 @@ const (
 	Recovers     Rule = "- nodes recover, and never exit unasked"
 )
 
-// Gaps are known failures, listed in docs/independent-check.md. They are counted, and fail no run.
-const (
-	SlowRebuild  Rule = "gap: reads over 10 s behind during a rebuild"
-	Unplaced     Rule = "gap: files absent during a rebuild"
-	RebuildError Rule = "gap: saves that meet ENOENT during a rebuild"
-)
-
 // Violation is a broken rule and the evidence for it.
 type Violation struct {
 	Rule     Rule
@@ -57,7 +50,6 @@ type Report struct {
 	Judged     map[Rule]int   // how many cases each rule applied to
 	Happened   map[string]int // saves, reads, commands and faults, by kind
 	Violations []Violation
-	Gaps       []Violation
 }
 
 // Check judges events, which are in order of starting time. Times from
@@ -94,14 +86,6 @@ func (c *checker) demand(rule Rule, kept bool, format string, args ...any) {
 	}
 }
 
-// count is demand for a gap.
-func (c *checker) count(gap Rule, kept bool, e *event) {
-	c.Judged[gap]++
-	if !kept {
-		c.Gaps = append(c.Gaps, Violation{gap, e.String()})
-	}
-}
-
 func (r Report) String() string {
 	const shown = 5
 	var out strings.Builder
@@ -110,7 +94,7 @@ func (r Report) String() string {
 	}
 	out.WriteString("\n")
 	for _, rule := range slices.Sorted(maps.Keys(r.Judged)) {
-		broken := slices.DeleteFunc(slices.Concat(r.Violations, r.Gaps), func(v Violation) bool { return v.Rule != rule })
+		broken := slices.DeleteFunc(slices.Clone(r.Violations), func(v Violation) bool { return v.Rule != rule })
 		fmt.Fprintf(&out, "%-50s %7d judged %5d broken\n", rule, r.Judged[rule], len(broken))
 		for _, v := range broken[:min(shown, len(broken))] {
 			fmt.Fprintf(&out, "    %s\n", v.Evidence)

@@ -179,6 +179,21 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.wait("dev2", 51)
 			s.read("dev2", 52, content.Absent)
 		}},
+		{"the loser is back after a wait and then a draft", InOrder, func(s *story) { s.wait("dev2", 6); s.read("dev2", 31, loser) }},
+		{"a wait before a draft returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 31, first) }},
+		{"a wait after a draft's release returns early", AfterWait, func(s *story) {
+			s.save("dev1", 31, 5, second, later)
+			s.revise("r4", "r2", name, later)
+			s.wait("dev1", 32)
+			s.command("dev2", 33, record.Command{Name: "status", Status: &record.Status{}})
+		}},
+		{"a lost index hides a file", AfterWait, func(s *story) { s.fault("dev1", 50, record.NoIndex); s.read("dev1", 51, content.Absent) }},
+		{"an old index takes a file back", InOrder, func(s *story) { s.fault("dev2", 50, record.OldIndex); s.read("dev2", 51, first) }},
+		{"a rebuild takes over ten seconds", TenSeconds, func(s *story) { s.fault("dev2", 50, record.EmptyDisk); s.read("dev2", 61, content.Absent) }},
+		{"a save meets ENOENT in a rebuild", Available, func(s *story) {
+			s.fault("dev2", 50, record.NoIndex)
+			s.save("dev2", 51, 5, second, later).Err = "no such file or directory"
+		}},
 		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},
 		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.read("dev2", 16, first) }},
 		{"wait returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, first) }},

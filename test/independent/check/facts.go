@@ -16,7 +16,8 @@ var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 var (
 	newDisk   = []record.FaultKind{record.OldDisk, record.EmptyDisk}
 	lostIndex = []record.FaultKind{record.OldIndex, record.NoIndex, record.RotIndex}
-	setBack   = slices.Concat(newDisk, lostIndex, []record.FaultKind{record.PowerCut})
+	oldFiles  = slices.Concat(newDisk, []record.FaultKind{record.PowerCut})
+	setBack   = slices.Concat(oldFiles, lostIndex)
 	crashes   = slices.Concat(setBack, []record.FaultKind{record.Kill, record.Died})
 	delays    = slices.Concat(crashes, []record.FaultKind{record.Pause, record.CutOff, record.Starved})
 )

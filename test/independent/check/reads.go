@@ -12,14 +12,12 @@ import (
 const promised = 10 * time.Second
 
 func (c *checker) checkReads() {
-	type place struct{ node, name string }
 	type sighting struct {
 		read     *event
 		position int
 	}
 	acknowledged := c.acknowledgments()
-	type span struct{ from, to time.Time }
-	last, previous, held := map[place]sighting{}, map[place]time.Time{}, map[place]span{}
+	last, drafts := map[place]sighting{}, c.drafts()
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
@@ -42,44 +40,32 @@ func (c *checker) checkReads() {
 			}
 			return position
 		}
-		// Wait does not vouch for a file that is held here, so the one before the draft
-		// counts. A draft never excuses an absence.
-		here := place{e.Node, e.Read.Path}
-		if c.abandoned(e.Node, e.Read.Path, previous[here], e.Start) {
-			held[here] = span{previous[here], e.Start}
+		wait := c.lastWaitOutside(e.Node, e.Start, drafts[place{e.Node, record.Family(e.Read.Path)}])
+		unsettled := wait
+		if e.Read.Shape == content.Absent {
+			// A draft never excuses an absence.
+			unsettled = c.lastWait(e.Node, e.Start)
 		}
-		previous[here] = e.Start
-		wait := c.lastWait(e.Node, e.Start)
-		waitedOnDraft := !wait.After(held[here].to)
-		if waitedOnDraft && e.Read.Shape != content.Absent {
-			wait = c.lastWait(e.Node, held[here].from)
-		}
-		if c.ownUnsettled(e, wait) {
+		if c.ownUnsettled(e, unsettled) {
 			continue
 		}
 
+		here := place{e.Node, e.Read.Path}
 		before := last[here]
-		if before.read != nil && c.struck(e.Node, setBack, before.read.Start, e.End) {
+		if before.read != nil && c.struck(e.Node, oldFiles, before.read.Start, e.End) {
 			before = sighting{}
 		}
 		position := found(before.position)
 		c.demand(InOrder, position >= 0, "%v is not in the name's history at or after %v", e, before.read)
 		last[here] = sighting{e, max(position, 0)}
 
-		if !waitedOnDraft && !c.struck(e.Node, setBack, wait, e.End) {
+		if !c.struck(e.Node, oldFiles, wait, e.End) {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
 		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && c.withinAssumptions(from, e.End) {
 			floor := newest(from)
-			if c.rebuilding(e.Node, from) {
-				c.count(SlowRebuild, found(floor) >= 0, e)
-			} else {
-				c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
-			}
-		}
-		if c.rebuilding(e.Node, e.Start) && !c.struck(e.Node, newDisk, c.lastWait(e.Node, e.Start), e.End) {
-			c.count(Unplaced, e.Read.Shape != content.Absent || found(newest(e.Start.Add(-promised))) >= 0, e)
+			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
 		}
 	}
 	for _, e := range c.saves {
@@ -89,17 +75,45 @@ func (c *checker) checkReads() {
 	}
 }
 
-// rebuilding reports whether node had lost its index or disk by t, and no wait
-// had returned since. Until it has hashed its files, it fetches nothing.
-func (f *facts) rebuilding(node string, t time.Time) bool {
-	return f.struck(node, slices.Concat(lostIndex, newDisk), f.lastWait(node, t), t)
+// place is a name, or a family of names, on one device.
+type place struct{ node, name string }
+
+type span struct{ from, to time.Time }
+
+// drafts lists when each family may have had a held draft: from the start of a
+// save that failed until a status showed none, or the file was read free of it.
+func (f *facts) drafts() map[place][]span {
+	spans := map[place][]span{}
+	for _, save := range f.saves {
+		if save.succeeded() {
+			continue
+		}
+		family, freed := record.Family(save.Save.Path), never
+		for _, e := range f.commands["status"] {
+			if status := e.Command.Status; e.Node == save.Node && e.Start.After(save.End) && e.succeeded() && status.Held+status.Open == 0 {
+				freed = earliest(freed, e.End)
+			}
+		}
+		for _, e := range f.reads {
+			if e.Node == save.Node && e.Start.After(save.End) && e.Err == "" && !e.Read.Draft && record.Family(e.Read.Path) == family &&
+				!f.struck(e.Node, crashes, e.Start, e.End) {
+				freed = earliest(freed, e.Start)
+				break
+			}
+		}
+		spans[place{save.Node, family}] = append(spans[place{save.Node, family}], span{save.Start, freed})
+	}
+	return spans
 }
 
-// abandoned reports whether a writer on node left a draft of name between from and to.
-func (f *facts) abandoned(node, name string, from, to time.Time) bool {
-	return slices.ContainsFunc(f.family[record.Family(name)], func(e *event) bool {
-		return e.Node == node && !e.succeeded() && e.overlaps(from, to)
-	})
+// lastWaitOutside is lastWait for a file with drafts, since wait does not vouch for one that is held.
+func (f *facts) lastWaitOutside(node string, t time.Time, drafts []span) time.Time {
+	for _, wait := range slices.Backward(f.waits[node]) {
+		if wait.End.Before(t) && !slices.ContainsFunc(drafts, func(s span) bool { return wait.overlaps(s.from, s.to) }) {
+			return wait.Start
+		}
+	}
+	return time.Time{}
 }
 
 // checkBytes judges a read by itself, and reports whether it shows a version of its file.
@@ -134,12 +148,7 @@ func (c *checker) checkError(e *event, name string) {
 		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
 		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
 			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
-	missing := strings.Contains(e.Err, "no such file")
-	gone := missing && (record.IsLeaf(name) || c.deletedUnder(e))
-	if e.Save != nil && c.rebuilding(e.Node, e.Start) {
-		c.count(RebuildError, !missing || gone, e)
-		gone = missing
-	}
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
 	c.demand(Available, e.succeeded() || unrepaired || gone, "%v", e)
 }
 
@@ -168,7 +177,7 @@ func (c *checker) unsent(e *event, name string) bool {
 // yet be merged, lost to a fault or turned into a conflict copy.
 func (c *checker) ownUnsettled(e *event, wait time.Time) bool {
 	// A disk from the past brings back what was unsettled then.
-	if c.struck(e.Node, setBack, wait, e.End) {
+	if c.struck(e.Node, oldFiles, wait, e.End) {
 		wait = time.Time{}
 	}
 	return slices.ContainsFunc(c.family[record.Family(e.Read.Path)], func(save *event) bool {
