@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/test/independent/check"
+	"vouch/test/independent/record"
 )
 
 var (
@@ -25,6 +26,9 @@ var (
 )
 
 func TestEveryPromiseHoldsUnderLoadAndFaults(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting disk images needs root")
+	}
 	dir, err := os.MkdirTemp("", "audit")
 	require.NoError(t, err)
 	build := exec.Command("go", "build", "-o", dir, "vouch/cmd/vouch", "vouch/test/independent/audit")
@@ -41,7 +45,7 @@ func TestEveryPromiseHoldsUnderLoadAndFaults(t *testing.T) {
 	t.Logf("%s", out)
 	require.NoError(t, err, "the records and logs are in %s", filepath.Join(dir, "run", "records"))
 	// A report lists only the rules that had something to judge.
-	for _, rule := range []check.Rule{check.Acknowledged, check.KnownParent, check.WholeHistory, check.InOrder, check.AfterWait, check.Retained, check.SetAside} {
+	for _, rule := range []check.Rule{check.Acknowledged, check.KnownParent, check.WholeHistory, check.InOrder, check.AfterWait, check.Retained, check.SetAside, check.Story(record.Collisions)} {
 		require.Contains(t, string(out), string(rule))
 	}
 	require.NoError(t, os.RemoveAll(dir))

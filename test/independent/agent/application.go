@@ -1,15 +1,14 @@
 package agent
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -20,60 +19,62 @@ import (
 	"vouch/test/independent/record"
 )
 
-// Job is one save. Each runs in a process of its own, because Vouch takes a
-// save's parent from what its process read, and so that it can be killed.
+// Job is a step of a program: reading a file, changing it, or both.
 type Job struct {
-	record.Save
-	Node, Record string
-	Dir          string        // the folder in the mount
-	Cells        int           // how much to write
-	Think        time.Duration // between reading and writing
+	record.Save               // with no Pattern, it only reads
+	Dir         string        // the folder in the mount
+	Blind       bool          // it goes on from what the program last read or saved
+	Bytes       int           // how much to write, at least a cell
+	Think       time.Duration // between reading and writing
 }
 
-func (j Job) spawn() error {
-	argument, err := json.Marshal(j)
-	if err != nil {
-		return err
-	}
-	return exec.Command("/proc/self/exe", "save", string(argument)).Run()
+// application is what a program remembers between jobs.
+type application struct {
+	rec    *record.Writer
+	opened time.Time
+	file   []byte // nil if there is none
 }
 
-// Do reads the file, changes it, and records both. On any failure the process
-// dies by a signal: half a file that is closed normally counts as a save.
-func (j Job) Do() error {
-	rec, err := record.Open(j.Record, j.Node)
-	if err != nil {
-		return err
+// do reads the file and changes it, records both, and returns the save as it was made.
+func (a *application) do(j Job) (record.Save, error) {
+	var file *os.File
+	if !j.Blind {
+		a.opened = time.Now()
+		read := record.Event{Start: a.opened, Read: &record.Read{Path: j.Path}}
+		var err error
+		file, a.file, err = readFile(j.name(), j.flags(os.O_RDWR), 0)
+		read.Read.Shape = shapeOf(a.file)
+		a.rec.Finish(read, err)
+		if err != nil || !j.inPlace() {
+			file.Close()
+		}
+		if err != nil {
+			return record.Save{}, err
+		}
 	}
-	read := record.Event{Start: time.Now(), Read: &record.Read{Path: j.Path}}
-	file, base, err := readFile(j.name(), j.flags(), 0)
-	read.Read.Shape = shapeOf(file, base)
-	rec.Finish(read, err)
-	if err != nil || file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete) {
-		return nil
+	if j.Pattern == "" || a.file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete) {
+		return record.Save{}, nil
 	}
-	if file == nil && j.Pattern != record.Replace {
+	if a.file == nil && j.Pattern != record.Replace {
 		j.Pattern = record.Overwrite
 	}
-	if j.flags() == os.O_RDONLY {
-		file.Close()
-	}
-	offset, data, result := j.edit(base)
-	j.Base, j.Result = read.Read.Shape, result
+	offset, data, result := j.edit(a.file)
+	j.Opened, j.Base, j.Result = a.opened, shapeOf(a.file), shapeOf(result)
 	time.Sleep(j.Think)
 
 	e := record.Event{Start: time.Now(), Save: &j.Save}
-	rec.Add(e)
-	err = j.save(file, offset, data)
-	rec.Finish(e, err)
-	if err != nil {
-		err = unix.Kill(os.Getpid(), unix.SIGKILL)
-		time.Sleep(time.Minute)
+	a.rec.Add(e)
+	var err error
+	if j.Blind && j.inPlace() {
+		file, err = os.OpenFile(j.name(), j.flags(os.O_WRONLY), 0)
 	}
-	// Keeps the collector from closing an unfinished file.
-	file.Close()
-	unfinished.Close()
-	return err
+	unfinished = file
+	if err == nil {
+		err = j.save(file, offset, data)
+	}
+	a.rec.Finish(e, err)
+	a.file = result
+	return j.Save, err
 }
 
 // unfinished is the file that a failed save leaves open until its process dies.
@@ -81,36 +82,47 @@ var unfinished *os.File
 
 func (j Job) name() string { return filepath.Join(j.Dir, j.Path) }
 
+func (j Job) inPlace() bool {
+	return slices.Contains([]record.Pattern{record.InPlace, record.Mapped, record.Shorten, record.Append}, j.Pattern)
+}
+
 // flags opens an edit in place for writing at once, so that it changes the
 // very revision that it read.
-func (j Job) flags() int {
-	switch j.Pattern {
-	case record.InPlace, record.Mapped:
-		return os.O_RDWR
-	case record.Append:
-		return os.O_RDWR | os.O_APPEND
+func (j Job) flags(writing int) int {
+	switch {
+	case j.Pattern == record.Append:
+		return writing | os.O_APPEND
+	case j.inPlace():
+		return writing
 	}
 	return os.O_RDONLY
 }
 
 // edit decides what to write where, and what the file will then be.
-func (j Job) edit(base []byte) (offset int, data []byte, result content.Shape) {
-	size := j.Cells * content.CellSize
+func (j Job) edit(base []byte) (offset int, data, result []byte) {
+	size := j.Bytes
 	switch j.Pattern {
 	case record.Rename, record.Delete:
-		return 0, nil, content.Absent
+		return 0, nil, nil
 	case record.Append:
 		offset = len(base)
-	case record.InPlace, record.Mapped:
-		size = min(size, len(base))
+		size += toCell(offset)
+	case record.InPlace, record.Mapped, record.Shorten:
+		size = min(size, len(base)) / content.CellSize * content.CellSize
 		offset = rand.New(rand.NewPCG(j.ID, 0)).IntN((len(base)-size)/content.CellSize+1) * content.CellSize
+		if j.Pattern == record.Shorten {
+			base, size = base[:offset], size+j.Bytes%content.CellSize
+		}
 	default:
 		base = nil
 	}
 	data = make([]byte, size)
 	content.Fill(data, j.ID, offset)
-	return offset, data, content.Describe(slices.Concat(base[:offset], data, base[min(offset+size, len(base)):]))
+	return offset, data, slices.Concat(base[:offset], data, base[min(offset+size, len(base)):])
 }
+
+// toCell is how far the next cell is from offset.
+func toCell(offset int) int { return -offset & (content.CellSize - 1) }
 
 func (j Job) save(file *os.File, offset int, data []byte) error {
 	name := j.name()
@@ -141,7 +153,9 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 		if err != nil {
 			return err
 		}
-		copy(pages[offset:], data)
+		if err := store(pages[offset:], data); err != nil {
+			return err
+		}
 		if !j.Killed {
 			if err := unix.Munmap(pages); err != nil {
 				return err
@@ -152,7 +166,28 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 	if _, err := file.Seek(int64(offset), io.SeekStart); err != nil {
 		return err
 	}
-	return j.write(file, data)
+	if j.Pattern == record.Shorten {
+		if err := file.Truncate(int64(offset)); err != nil {
+			return err
+		}
+	}
+	// Written apart, so that no later piece ends inside a cell.
+	if _, err := file.Write(data[:toCell(offset)]); err != nil {
+		return err
+	}
+	return j.write(file, data[toCell(offset):])
+}
+
+// store copies into a mapping. The runtime would answer SIGBUS with an orderly exit, which is a save.
+func store(pages, data []byte) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("SIGBUS: %w", unix.EIO)
+		}
+	}()
+	copy(pages, data)
+	return nil
 }
 
 func (j Job) create(name string, data []byte) error {
@@ -209,7 +244,7 @@ func sibling(name, extension string) string {
 }
 
 // readFile reads all of a file, resting after the first page, and leaves it
-// open. The file is nil if there is none.
+// open. The file and its bytes are nil if there is none.
 func readFile(name string, flags int, rest time.Duration) (*os.File, []byte, error) {
 	file, err := os.OpenFile(name, flags, 0)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -223,8 +258,8 @@ func readFile(name string, flags int, rest time.Duration) (*os.File, []byte, err
 	return file, append(head, tail...), errors.Join(err, tailErr)
 }
 
-func shapeOf(file *os.File, data []byte) content.Shape {
-	if file == nil {
+func shapeOf(data []byte) content.Shape {
+	if data == nil {
 		return content.Absent
 	}
 	return content.Describe(data)

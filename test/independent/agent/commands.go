@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"strings"
 	"time"
 
 	"vouch/test/independent/content"
@@ -52,12 +53,12 @@ func into(v any) func([]byte) error {
 
 // do runs a device's command whose answer is its exit status.
 func (a *agent) do(ctx context.Context, args ...string) error {
-	return a.command(ctx, &record.Command{Name: args[0]}, nil, args...)
+	return a.command(ctx, &record.Command{Name: args[0], Flags: strings.Join(args[1:], " ")}, nil, args...)
 }
 
-func (a *agent) fsck(ctx context.Context, flags ...string) error {
+func (a *agent) fsck(ctx context.Context) error {
 	c := &record.Command{Name: "fsck"}
-	return a.command(ctx, c, into(&c.Fsck), append([]string{"admin", "fsck", "--json"}, flags...)...)
+	return a.command(ctx, c, into(&c.Fsck), "admin", "fsck", "--json")
 }
 
 func (a *agent) gc(ctx context.Context, grace string) error {
@@ -84,8 +85,9 @@ func (a *agent) cat(ctx context.Context, where, revision string) error {
 	}, "cat", where, "--revision", revision)
 }
 
-func (a *agent) discard(ctx context.Context, name string) error {
-	return a.command(ctx, &record.Command{Name: "discard", Path: name}, nil, "discard", path.Join(record.Folder, name))
+// on runs a command on a file, or on the whole folder.
+func (a *agent) on(ctx context.Context, command, name string) error {
+	return a.command(ctx, &record.Command{Name: command, Path: name}, nil, command, path.Join(record.Folder, name))
 }
 
 // quarantine lists the items and reads each. One that cannot be read is Absent.
@@ -100,4 +102,15 @@ func (a *agent) quarantine(ctx context.Context) error {
 		}
 		return err
 	}, "quarantine", "list", "--json")
+}
+
+// admin repeats an administrator's command that is safe to repeat, until it succeeds.
+func (a *agent) admin(ctx context.Context, args ...string) (out string, err error) {
+	err = eventually(ctx, "vouch admin "+args[0], func() error {
+		return a.command(ctx, &record.Command{Name: "admin", Flags: strings.Join(args, " ")}, func(printed []byte) error {
+			out = strings.TrimSpace(string(printed))
+			return nil
+		}, append([]string{"admin"}, args...)...)
+	})
+	return out, err
 }

@@ -45,11 +45,10 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 			leaf := pick(dice, leaves...)
 			move(leaf, filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))
 		default:
-			job := d.nextJob(dice)
-			job.Dir, job.Path = at(pick(dice, dirs...)), d.newName(record.LeafPrefix)
-			job.Pattern, job.Killed, job.Cells = record.Overwrite, false, 1+dice.IntN(200)
-			if job.spawn() != nil {
-				_ = d.discardHeld(ctx, record.Family(job.Path))
+			job := d.newJob(dice)
+			job.Dir, job.Path, job.Pattern = at(pick(dice, dirs...)), d.newName(record.LeafPrefix), record.Overwrite
+			if save, err := d.once(job); err != nil {
+				d.release(ctx, dice, save)
 			}
 		}
 	})

@@ -1,13 +1,18 @@
 package agent
 
 import (
+	"context"
 	"errors"
-	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/test/independent/record"
 )
 
 // filesUnder lists the regular files that have a byte to damage.
@@ -56,22 +61,39 @@ func rot(dice *rand.Rand, dir string) error {
 }
 
 // copyOver makes to a copy of from, hard links included.
-func (a *agent) copyOver(from, to string) error {
+func copyOver(from, to string) error {
 	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700)); err != nil {
 		return err
 	}
-	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
-		return fmt.Errorf("cp: %w: %s", err, out)
-	}
-	return a.flush(to)
+	return system("cp", "-a", from, to)
 }
 
-func (a *agent) flush(dir string) error {
-	if !a.layout.Separate {
-		return nil
-	}
-	return exec.Command("sync", "-f", dir).Run()
+// flush keeps a later power cut from undoing what a fault did to the disk.
+func (a *agent) flush() error { return system("sync", "-f", a.layout.Data) }
+
+// fillDisk takes all the room on the node's disk, or nearly all, for a while.
+func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+	name := filepath.Join(a.layout.Data, ballast)
+	return a.during(a.fault(record.FullDisk), func() error {
+		file, err := os.Create(name)
+		if err != nil {
+			return err
+		}
+		// A request that is too large may still take what there is.
+		for size := int64(1 << 30); size >= 4096; {
+			if end, _ := file.Seek(0, io.SeekEnd); unix.Fallocate(int(file.Fd()), 0, end, size) != nil {
+				size /= 4
+			}
+		}
+		end, err := file.Seek(0, io.SeekEnd)
+		err = errors.Join(err, file.Truncate(max(0, end-pick[int64](dice, 0, 0, 64<<10, 2<<20))), file.Close())
+		sleep(ctx, lasts)
+		return errors.Join(err, os.Remove(name), a.flush(), a.awaitReady(ctx))
+	})
 }
+
+// ballast is the file that fills a disk.
+const ballast = "ballast"
 
 // backup is where an old copy of dir is kept.
 func backup(dir string) string { return dir + ".old" }

@@ -12,6 +12,7 @@ import (
 
 	"vouch/test/independent/content"
 	"vouch/test/independent/record"
+	"vouch/test/independent/story"
 )
 
 // finish lets the cluster come to rest, then records this device's files, the
@@ -28,9 +29,10 @@ func (d *device) finish(ctx context.Context) error {
 		// The devices meet through the folder itself, so each knows that no more saves will come.
 		d.sayDone,
 		d.allDone,
+		func() error { return d.pinAll(ctx) },
 		wait,
 		func() error { return d.quarantine(ctx) },
-		func() error { return d.fsck(ctx, "--repair") },
+		func() error { return d.fsck(ctx) },
 	}
 	for _, step := range steps {
 		if err := eventually(ctx, "the cluster to settle", step); err != nil {
@@ -39,11 +41,12 @@ func (d *device) finish(ctx context.Context) error {
 	}
 
 	e := record.Event{Start: time.Now(), Final: &record.Final{}}
-	var errs [4]error
+	var errs [5]error
 	e.Final.Mount, e.Final.Paths, errs[0] = shapesIn(d.folder())
 	e.Final.Plain, _, errs[1] = shapesIn(d.plainFolder())
 	e.Final.Status, errs[2] = d.status(ctx)
 	e.Final.Log, errs[3] = d.log(ctx, "")
+	e.Final.Stories, errs[4] = story.List(d.node.Mount)
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
@@ -74,16 +77,26 @@ func (d *device) finish(ctx context.Context) error {
 func doneName(node Node) string { return "done-" + node.Name + ".bin" }
 
 func (d *device) sayDone() error {
-	job := Job{Node: d.node.Name, Record: d.recordFile(), Dir: d.folder(), Cells: 1}
+	job := Job{Dir: d.folder(), Bytes: content.CellSize}
 	job.Save = record.Save{ID: uint64(d.number() + 1), Path: doneName(d.node), Pattern: record.Overwrite, Fsync: true}
-	return job.spawn()
+	_, err := d.once(job)
+	return err
 }
 
 func (d *device) allDone() error {
-	if slices.ContainsFunc(d.layout.Devices, func(node Node) bool { return !exists(filepath.Join(d.folder(), doneName(node))) }) {
+	if !exists(filepath.Join(d.node.Mount, story.End)) ||
+		slices.ContainsFunc(d.layout.Devices, func(node Node) bool { return !exists(filepath.Join(d.folder(), doneName(node))) }) {
 		return errors.New("another device has not finished")
 	}
 	return nil
+}
+
+// pinAll brings back what was evicted, so that STATE/files can be compared.
+func (d *device) pinAll(ctx context.Context) error {
+	if !d.onDemand() {
+		return nil
+	}
+	return d.on(ctx, "pin", "")
 }
 
 // shapesIn reads a tree. Two files with one last name give a shape that no save has.

@@ -10,25 +10,38 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"vouch/test/independent/record"
 )
 
-// Layout is the layout.json of vouch demo, or the same for separate machines.
+// Layout is the plan of a run. Each node has a machine to itself.
 type Layout struct {
 	Admin            string
+	Data             string // on each machine, the disk that can fill up and lose power
 	Servers, Devices []Node
-	// Separate machines may lose power, so what a fault does to a disk is flushed.
-	Separate bool
+	Spare            Node // adds servers and retires them
+	Office           Node // plays the stories
+	// Lab machines are namespaces, whose agents cut their own network and power.
+	Lab bool
 }
+
+// Nodes lists every node.
+func (l Layout) Nodes() []Node { return slices.Concat(l.Servers, l.Devices, []Node{l.Spare, l.Office}) }
 
 // Node is a server or a device.
 type Node struct {
-	Name             string
+	Name, Host       string
 	Argv             []string
 	Role, Dir, Ready string
 	State, Mount     string
+}
+
+// NewDevice is a device with its state under data, and its mount under mounts.
+func NewDevice(program, name, data, mounts string) Node {
+	state := filepath.Join(data, name)
+	return Node{Name: name, State: state, Mount: filepath.Join(mounts, name), Argv: []string{program, "device", "--state", state}}
 }
 
 // Run is what all agents of one run agree on.
@@ -59,14 +72,14 @@ func ReadLayout(name string) (layout Layout, err error) {
 	return layout, json.Unmarshal(data, &layout)
 }
 
-// Play runs the named node: a server until ctx ends, and a device until it has
-// recorded its final state. Called again after a power cut, it carries on.
+// Play runs the named node: a server until ctx ends, and any other until it has
+// finished. Called again after a power cut, it carries on.
 func (r Run) Play(ctx context.Context, name string) (err error) {
 	a := &agent{Run: r}
 	if a.layout, err = ReadLayout(r.Layout); err != nil {
 		return err
 	}
-	for _, node := range append(a.layout.Servers, a.layout.Devices...) {
+	for _, node := range a.layout.Nodes() {
 		if node.Name == name {
 			a.node = node
 		}
@@ -87,14 +100,32 @@ func (r Run) Play(ctx context.Context, name string) (err error) {
 		a.rec.Add(cut)
 		booted = func() { a.rec.Finish(cut, nil) }
 	}
-	a.process = &process{argv: a.node.Argv, log: filepath.Join(r.Records, name+".log"), died: func(err error) {
-		a.rec.Finish(record.Event{Start: time.Now(), Fault: a.fault(record.Died)}, err)
-	}}
+	if a.layout.Lab {
+		err = a.makeDisk()
+	} else if len(earlier) > 0 {
+		// The power may have gone while the disk was full.
+		err = os.RemoveAll(filepath.Join(a.layout.Data, ballast))
+	}
+	if err != nil {
+		return err
+	}
+	a.process = a.newProcess(a.node)
 	go a.beat(ctx)
-	if a.node.Role != "" {
+	switch {
+	case a.node.Role != "":
 		return a.playServer(ctx, booted)
+	case name == a.layout.Spare.Name:
+		return a.playSpare(ctx)
+	case name == a.layout.Office.Name:
+		return a.playOffice(ctx)
 	}
 	return (&device{agent: a}).play(ctx, booted)
+}
+
+func (a *agent) newProcess(node Node) *process {
+	return &process{argv: node.Argv, log: filepath.Join(a.Records, node.Name+".log"), died: func(err error) {
+		a.rec.Finish(record.Event{Start: time.Now(), Fault: a.fault(record.Died)}, err)
+	}}
 }
 
 func (a *agent) recordFile() string { return filepath.Join(a.Records, a.node.Name+".jsonl") }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,10 +24,14 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 	}
 	booted()
 	err := a.slots(ctx, a.layout.Servers, serverSlot, func(dice *rand.Rand, end time.Time) error {
-		kind := pick(dice, record.Kill, record.Pause)
+		kinds := []record.FaultKind{record.Kill, record.Pause}
 		if a.node.Role != "gateway" {
-			kind = pick(dice, kind, kind, record.Rot, record.OldDisk, record.OldDisk, record.EmptyDisk)
+			kinds = append(kinds, record.Rot, record.OldDisk, record.OldDisk, record.EmptyDisk, record.FullDisk)
 		}
+		if a.layout.Lab {
+			kinds = append(kinds, record.Partition, record.Partition, record.PowerCut)
+		}
+		kind := pick(dice, kinds...)
 		if kind == record.OldDisk && !exists(backup(a.node.Dir)) {
 			kind = record.Kill
 		}
@@ -34,7 +39,18 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		if !a.mayFail(ctx, kind, end.Add(-serverSlot/6)) {
 			return nil
 		}
-		return a.during(a.fault(kind), func() error { return a.failServer(ctx, dice, kind) })
+		// Now and then an outage outlasts the promised ten seconds.
+		lasts := upTo(dice, 2*time.Second)
+		if dice.IntN(12) == 0 {
+			lasts = 12 * time.Second
+		}
+		switch kind {
+		case record.Partition:
+			return a.partition(ctx, dice, time.Second+lasts)
+		case record.FullDisk:
+			return a.fillDisk(ctx, dice, time.Second+lasts)
+		}
+		return a.during(a.fault(kind), func() error { return a.failServer(ctx, dice, kind, lasts) })
 	})
 	<-ctx.Done()
 	return err
@@ -45,12 +61,12 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 func (a *agent) mayFail(ctx context.Context, kind record.FaultKind, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	harmsBlocks := a.node.Role == "block" && kind != record.Kill && kind != record.Pause
+	harmsBlocks := a.node.Role == "block" && slices.Contains([]record.FaultKind{record.Rot, record.OldDisk, record.EmptyDisk}, kind)
 	return eventually(ctx, "a whole cluster", func() error {
 		if err := a.allReady(ctx); err != nil || !harmsBlocks {
 			return err
 		}
-		return a.fsck(ctx, "--repair")
+		return a.fsck(ctx)
 	}) == nil && ctx.Err() == nil
 }
 
@@ -63,12 +79,7 @@ func (a *agent) allReady(ctx context.Context) error {
 	return nil
 }
 
-func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.FaultKind) error {
-	// Now and then an outage outlasts the promised ten seconds.
-	lasts := upTo(dice, 2*time.Second)
-	if dice.IntN(12) == 0 {
-		lasts = 12 * time.Second
-	}
+func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.FaultKind, lasts time.Duration) error {
 	dir := a.node.Dir
 	switch {
 	case kind == record.Pause:
@@ -76,20 +87,25 @@ func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.Fau
 	case kind == record.Rot && a.node.Role == "block" && dice.IntN(2) == 0:
 		return rot(dice, dir)
 	}
-	a.process.stop(syscall.SIGKILL)
 	var err error
+	if kind == record.PowerCut {
+		err = a.cutPower()
+	}
+	a.process.stop(syscall.SIGKILL)
 	switch kind {
+	case record.PowerCut:
+		err = errors.Join(err, a.remount())
 	case record.Kill:
-		err = a.copyOver(dir, backup(dir))
+		err = copyOver(dir, backup(dir))
 	case record.Rot:
-		err = errors.Join(a.copyOver(dir, backup(dir)), rot(dice, dir))
+		err = errors.Join(copyOver(dir, backup(dir)), rot(dice, dir))
 	case record.OldDisk:
-		err = a.copyOver(backup(dir), dir)
+		err = copyOver(backup(dir), dir)
 	case record.EmptyDisk:
-		err = errors.Join(os.RemoveAll(backup(dir)), os.Rename(dir, backup(dir)), os.Mkdir(dir, 0o700), a.flush(dir))
+		err = errors.Join(os.RemoveAll(backup(dir)), os.Rename(dir, backup(dir)), os.Mkdir(dir, 0o700))
 	}
 	sleep(ctx, lasts)
-	return errors.Join(err, a.startServer(ctx))
+	return errors.Join(err, a.flush(), a.startServer(ctx))
 }
 
 func (a *agent) startServer(ctx context.Context) error {
@@ -99,7 +115,11 @@ func (a *agent) startServer(ctx context.Context) error {
 	return a.awaitReady(ctx)
 }
 
+// awaitReady returns once the node serves. A device that runs always does.
 func (a *agent) awaitReady(ctx context.Context) error {
+	if a.node.Role == "" {
+		return nil
+	}
 	return eventually(ctx, a.node.Name, func() error { return ready(ctx, a.node) })
 }
 

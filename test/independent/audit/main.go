@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,7 +17,7 @@ import (
 )
 
 const usage = `usage:
-  audit local -vouch PROGRAM -dir DIR [run flags]     run and check on this machine
+  audit local -vouch PROGRAM -dir DIR [run flags]     run and check on this machine, as root
   audit plan -vouch PROGRAM -dir DIR -data DIR HOST...  plan a run on separate machines
   audit node -layout FILE -records DIR -start UNIX [run flags] NAME
   audit check [-skew 250ms] RECORD...
@@ -55,20 +54,18 @@ func dispatch(ctx context.Context, args []string) error {
 	}
 	switch args[0] {
 	case "local":
-		return local(ctx, *program, *dir, run)
+		return isolated(ctx, append([]string{"lab"}, args[1:]...)...).Run()
+	case "lab":
+		return lab(ctx, *program, *dir, run)
 	case "plan":
-		return plan(*program, *dir, *data, flags.Args())
+		return plan(*program, *dir, agent.Layout{Data: *data}, flags.Args())
 	case "node":
 		run.Start = time.Unix(*start, 0)
 		return run.Play(ctx, flags.Arg(0))
 	case "check":
 		return judge(flags.Args(), *skew)
-	case "save":
-		var job agent.Job
-		if err := json.Unmarshal([]byte(flags.Arg(0)), &job); err != nil {
-			return err
-		}
-		return job.Do()
+	case "program":
+		return agent.Program(flags.Arg(0), flags.Arg(1))
 	}
 	return errors.New(usage)
 }

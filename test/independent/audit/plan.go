@@ -10,22 +10,23 @@ import (
 	"strings"
 
 	"vouch/test/independent/agent"
+	"vouch/test/independent/record"
 )
 
 // plan makes a cluster as docs/deploy.md describes. The hosts get, in order,
-// meta1 to meta3, block1 to block4, gateway1, gateway2, and then devices.
-func plan(program, dir, data string, hosts []string) error {
+// meta1 to meta3, block1 to block4, gateway1, gateway2, the spare, the office, and then devices.
+func plan(program, dir string, layout agent.Layout, hosts []string) error {
 	servers := strings.Fields("meta1 meta2 meta3 block1 block2 block3 block4 gateway1 gateway2")
-	if len(hosts) < len(servers)+2 {
-		return fmt.Errorf("name %d hosts for servers, and at least two for devices", len(servers))
+	if len(hosts) < len(servers)+5 {
+		return fmt.Errorf("name %d hosts for servers, two more, and at least three for devices", len(servers))
 	}
 	cluster := filepath.Join(dir, "cluster")
-	layout := agent.Layout{Admin: filepath.Join(cluster, "admin"), Separate: true}
+	layout.Admin = filepath.Join(cluster, "admin")
 	var toml strings.Builder
 	for i, name := range servers {
 		port := 7400 + 2*i
 		server := agent.Node{
-			Name: name, Role: name[:len(name)-1], Dir: filepath.Join(data, name),
+			Name: name, Host: hosts[i], Role: name[:len(name)-1], Dir: filepath.Join(layout.Data, name),
 			Ready: fmt.Sprintf("http://%s:%d/ready", hosts[i], port+1),
 			Argv:  []string{program, "server", "--config", filepath.Join(cluster, name, "server.toml")},
 		}
@@ -33,12 +34,13 @@ func plan(program, dir, data string, hosts []string) error {
 		fmt.Fprintf(&toml, "[[servers]]\nname = %q\nrole = %q\naddress = '%s:%d'\nzone = %q\nhttp = '0.0.0.0:%d'\ndata = %q\n",
 			name, server.Role, hosts[i], port, hosts[i], port+1, server.Dir)
 	}
-	for i := range hosts[len(servers):] {
-		name := fmt.Sprint("dev", i+1)
-		state := filepath.Join(data, name)
-		layout.Devices = append(layout.Devices, agent.Node{
-			Name: name, State: state, Mount: filepath.Join(dir, name), Argv: []string{program, "device", "--state", state},
-		})
+	hosts = hosts[len(servers):]
+	layout.Spare = agent.Node{Name: "spare", Host: hosts[0], Argv: []string{program}}
+	layout.Office = agent.Node{Name: record.Office, Host: hosts[1], Argv: []string{program}, Mount: filepath.Join(dir, record.Office)}
+	for i, host := range hosts[2:] {
+		device := agent.NewDevice(program, fmt.Sprint("dev", i+1), layout.Data, dir)
+		device.Host = host
+		layout.Devices = append(layout.Devices, device)
 	}
 	encoded, err := json.MarshalIndent(layout, "", "  ")
 	planFile := filepath.Join(dir, "plan.toml")

@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/test/independent/content"
@@ -30,6 +31,45 @@ func (c *checker) checkAnswers() {
 	}
 }
 
+// checkCommands demands that faults within the assumptions cost a command only time.
+func (c *checker) checkCommands() {
+	for _, e := range c.commands["wait"] {
+		if (e.succeeded() || e.End.Sub(e.Start) >= promised) && c.undisturbed(e, e.Start) && !c.repairWaits(e) {
+			c.demand(Prompt, e.succeeded() && e.End.Sub(e.Start) <= promised, "%v", e)
+		}
+	}
+	for _, e := range slices.Concat(c.commands["log"], c.commands["cat"]) {
+		// Users also ask about names that never existed, or have passed to another file.
+		unknown := strings.Contains(e.Err, "has no record of") || strings.Contains(e.Err, "has no revision")
+		if c.undisturbed(e, e.Start.Add(-promised)) && !unknown {
+			c.demand(Answers, e.succeeded(), "%v", e)
+		}
+	}
+}
+
+// repairWaits reports whether a save that rotted unsent may have kept a wait from returning. It cannot
+// be given up while a block server is out, since that server might have its bytes.
+func (f *facts) repairWaits(wait *event) bool {
+	since := f.lastWait(wait.Node, wait.Start)
+	return slices.ContainsFunc(f.faults, func(e *event) bool {
+		return strings.HasPrefix(e.Node, "block") && e.overlaps(wait.Start, wait.End)
+	}) && slices.ContainsFunc(f.saves, func(e *event) bool {
+		return e.Node == wait.Node && e.overlaps(since, wait.End) && f.rotted(e.Node, e.Save.Path, e.Start, wait.End)
+	})
+}
+
+// checkClaims judges the stories. One may stop early only if two servers were out.
+func (c *checker) checkClaims() {
+	for _, e := range c.claims {
+		if e.Err == "" || c.withinAssumptions(e.Start, e.End) {
+			c.demand(Story(e.Claim.Topic), e.Err == "" && e.Claim.Got == e.Claim.Want, "%v", e)
+		}
+	}
+	if len(c.claims) > 0 {
+		c.demand(Converged, c.office != nil, "the stories never ended")
+	}
+}
+
 // live is the folder as the history leaves it.
 func (h *history) live() map[string]content.Shape {
 	files := map[string]content.Shape{}
@@ -50,6 +90,14 @@ func (c *checker) checkEnd() {
 		c.demand(Converged, slices.Equal(e.Final.Log, c.finals[0].Final.Log), "%s and %s list different histories", e.Node, c.finals[0].Node)
 		c.demand(Converged, slices.Equal(e.Final.Paths, c.finals[0].Final.Paths), "%s and %s have different trees", e.Node, c.finals[0].Node)
 		c.demand(Converged, status.Connected && status.Pending+status.Held+status.Open == 0, "%s ends with status %+v", e.Node, status)
+		if c.office != nil {
+			names := maps.Clone(c.office.Final.Stories)
+			maps.Copy(names, e.Final.Stories)
+			for name := range names {
+				c.demand(Converged, e.Final.Stories[name] == c.office.Final.Stories[name],
+					"%s ends with %s as %s, and the office with %s", e.Node, name, e.Final.Stories[name], c.office.Final.Stories[name])
+			}
+		}
 		for place, files := range map[string]map[string]content.Shape{"mount": e.Final.Mount, "STATE/files": e.Final.Plain} {
 			names := maps.Clone(live)
 			maps.Copy(names, files)
@@ -88,10 +136,16 @@ func (c *checker) checkQuarantine() {
 		previous[e.Node] = e
 	}
 	for _, e := range c.saves {
-		if e.Save.Killed && e.Err == "killed" && !c.struck(e.Node, setBack, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
+		if e.Save.Killed && e.Err == "killed" && !c.accepted(e) && !c.struck(e.Node, setBack, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
 			c.demand(SetAside, c.quarantined(e.Node, holding(e)), "%v is not in quarantine", e)
 		}
 	}
+}
+
+func (f *facts) accepted(killed *event) bool {
+	return slices.ContainsFunc(f.family[record.Family(killed.Save.Path)], func(e *event) bool {
+		return e.Save.Pattern == record.Accept && e.Save.ID == killed.Save.ID
+	})
 }
 
 func holding(save *event) func(record.Item) bool {

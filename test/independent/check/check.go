@@ -23,6 +23,7 @@ const (
 	KnownParent  Rule = "2 a save replaces only what its writer read"
 	Visible      Rule = "2 a save stays visible until knowingly replaced"
 	Once         Rule = "2 a save takes effect once"
+	NoFalseCopy  Rule = "2 only a replaced base makes a conflict copy"
 	RightBytes   Rule = "3 no wrong byte is read"
 	WholeReads   Rule = "3 reads are whole saves"
 	WholeHistory Rule = "3 revisions are whole saves"
@@ -30,14 +31,19 @@ const (
 	InOrder      Rule = "4 reads never go back"
 	TenSeconds   Rule = "4 reads are at most 10 s behind"
 	AfterWait    Rule = "4 reads after wait are current"
+	Prompt       Rule = "4 wait returns within 10 s"
 	Converged    Rule = "4 devices end alike"
 	Retained     Rule = "5 every revision can be fetched"
 	NoneMissing  Rule = "5 fsck finds nothing missing"
 	Survives     Rule = "6 unacknowledged saves survive"
 	SetAside     Rule = "6 drafts and quarantined items are kept"
 	Available    Rule = "- an undisturbed mount gives no errors"
+	Answers      Rule = "- log and cat answer while one server is out"
 	Recovers     Rule = "- nodes recover, and never exit unasked"
 )
+
+// Story is the rule that a topic's stories go as the manual says.
+func Story(topic record.Topic) Rule { return Rule("story: " + topic) }
 
 // Violation is a broken rule and the evidence for it.
 type Violation struct {
@@ -58,6 +64,8 @@ func Check(events []record.Event, skew time.Duration) Report {
 	c := &checker{Report: Report{Judged: map[Rule]int{}, Happened: map[string]int{}}, skew: skew}
 	c.gather(events)
 	c.checkNodes()
+	c.checkClaims()
+	c.checkCommands()
 	if len(c.finals) == 0 {
 		c.demand(Converged, false, "no device recorded its final state")
 		return c.Report

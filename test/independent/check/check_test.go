@@ -16,6 +16,9 @@ const (
 	name     = "a.bin"
 	copyName = "a (conflict from dev2).bin"
 
+	eio  = "input/output error"
+	full = "no space left on device"
+
 	first  content.Shape = "0000000000000001*4"
 	second content.Shape = "0000000000000002*4"
 	loser  content.Shape = "0000000000000003*4"
@@ -50,8 +53,8 @@ func (s *story) read(node string, seconds float64, shape content.Shape) *record.
 	return s.add(node, seconds, record.Event{Read: &record.Read{Path: name, Shape: shape}})
 }
 
-func (s *story) command(node string, seconds float64, c record.Command) {
-	s.add(node, seconds, record.Event{Command: &c})
+func (s *story) command(node string, seconds float64, c record.Command) *record.Event {
+	return s.add(node, seconds, record.Event{Command: &c})
 }
 
 func (s *story) wait(node string, seconds float64) {
@@ -130,11 +133,21 @@ func TestHonestRecordsPass(t *testing.T) {
 			crashAfterSave(record.NoIndex, true)(s)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
 		},
-		"two saves in one revision": func(s *story) {
-			s.save("dev1", 50, 6, second, "0000000000000006*4")
-			s.save("dev1", 51, 5, "0000000000000006*4", later)
-			s.revise("r4", "r2", name, later)
+		"an accepted draft": func(s *story) {
+			s.save("dev2", 42, 4, second, killed).Save.Pattern = record.Accept
+			s.revise("r4", "r2", name, killed)
+			s.quarantine = nil
 		},
+		"an evicted file offline": func(s *story) {
+			s.command("dev2", 49, record.Command{Name: "evict"})
+			s.fault("dev2", 50, record.CutOff)
+			s.read("dev2", 50, content.Empty).Err = eio
+		},
+		"a write to a full disk": func(s *story) {
+			s.fault("dev2", 50, record.FullDisk)
+			s.save("dev2", 50, 5, second, later).Err = full
+		},
+		"rot in an unsent save, and quarantine": crashAfterSave(record.Rot, true),
 	} {
 		t.Run(what, func(t *testing.T) {
 			s := honest()
@@ -151,9 +164,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		doctor func(*story)
 	}{
 		{"a save vanishes", Acknowledged, func(s *story) { s.save("dev1", 50, 5, second, later) }},
-		{"a save is merged after wait", Acknowledged, func(s *story) {
+		{"a save on top of rot vanishes", Acknowledged, func(s *story) { s.fault("dev2", 49, record.Rot); s.save("dev2", 50, 5, second, later) }},
+		{"two saves become one revision", Acknowledged, func(s *story) {
 			s.save("dev1", 50, 6, second, "0000000000000006*4")
-			s.wait("dev1", 51)
 			s.save("dev1", 52, 5, "0000000000000006*4", later)
 			s.revise("r4", "r2", name, later)
 		}},
@@ -166,6 +179,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"the loser overwrites the winner", KnownParent, func(s *story) { s.log = s.log[:2]; s.revise("r3", "r2", name, loser) }},
 		{"the conflict copy is deleted", Visible, func(s *story) { s.revise("r4", "r3", copyName, content.Absent) }},
 		{"a save is replayed", Once, func(s *story) { s.revise("r4", "", "a (conflict from dev1).bin", second) }},
+		{"an editor's second save starts a second copy", NoFalseCopy, func(s *story) {
+			s.save("dev2", 50, 5, loser, later)
+			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
+		}},
+		{"an editor outlives a crash and overwrites", KnownParent, func(s *story) {
+			s.fault("dev2", 49, record.NoIndex)
+			s.save("dev2", 50, 5, first, later)
+			s.revise("r4", "r2", name, later)
+		}},
 		{"a flipped bit is read", RightBytes, func(s *story) { s.read("dev2", 50, "0000000000000002*3 wrong*1") }},
 		{"two revisions mix", WholeReads, func(s *story) { s.read("dev2", 50, "0000000000000001*2 0000000000000002*2") }},
 		{"a truncation shows", WholeReads, func(s *story) { s.read("dev2", 50, content.Empty) }},
@@ -209,6 +231,22 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.command("dev2", 6, record.Command{Name: "quarantine", Quarantine: []record.Item{{ID: "q0", Shape: first}}})
 		}},
 		{"a read fails for no reason", Available, func(s *story) { s.read("dev2", 50, content.Absent).Err = "input/output error" }},
+		{"an evicted file fails online", Available, func(s *story) {
+			s.command("dev2", 49, record.Command{Name: "evict"})
+			s.read("dev2", 50, content.Empty).Err = eio
+		}},
+		{"a full disk fails a read", Available, func(s *story) { s.fault("dev2", 50, record.FullDisk); s.read("dev2", 50, content.Empty).Err = full }},
+		{"wait takes eleven seconds", Prompt, func(s *story) { s.command("dev1", 50, record.Command{Name: "wait"}).End = at(61) }},
+		{"log fails for no reason", Answers, func(s *story) { s.command("dev1", 50, record.Command{Name: "log"}).Err = "unavailable" }},
+		{"a story ends otherwise", Story(record.Drafts), func(s *story) {
+			s.add(record.Office, 50, record.Event{Claim: &record.Claim{Topic: record.Drafts, Want: "old", Got: "xx"}})
+		}},
+		{"a story stops early", Story(record.History), func(s *story) {
+			s.add(record.Office, 50, record.Event{Claim: &record.Claim{Topic: record.History}}).Err = "restore failed"
+		}},
+		{"a device lacks a file of another folder", Converged, func(s *story) {
+			s.add(record.Office, 50, record.Event{Final: &record.Final{Stories: map[string]string{"art/file": "x"}}})
+		}},
 		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
 	} {
 		t.Run(c.what, func(t *testing.T) {

@@ -19,7 +19,7 @@ var (
 	oldFiles  = slices.Concat(newDisk, []record.FaultKind{record.PowerCut})
 	setBack   = slices.Concat(oldFiles, lostIndex)
 	crashes   = slices.Concat(setBack, []record.FaultKind{record.Kill, record.Died})
-	delays    = slices.Concat(crashes, []record.FaultKind{record.Pause, record.CutOff, record.Starved})
+	delays    = slices.Concat(crashes, []record.FaultKind{record.Pause, record.CutOff, record.Partition, record.FullDisk, record.Starved})
 )
 
 // event prints as evidence.
@@ -35,7 +35,9 @@ func (e *event) String() string {
 	case e.Read != nil:
 		return fmt.Sprintf("[%s read %s %q %s]", head, e.Read.Path, e.Read.Shape, e.Err)
 	case e.Fault != nil:
-		return fmt.Sprintf("[%s %s %s]", head, e.Fault.Kind, e.Err)
+		return fmt.Sprintf("[%s %s %s %s]", head, e.Fault.Kind, e.Fault.Detail, e.Err)
+	case e.Claim != nil:
+		return fmt.Sprintf("[%s %s: want %q, got %q %s]", head, e.Claim.What, e.Claim.Want, e.Claim.Got, e.Err)
 	case e.Command != nil:
 		return fmt.Sprintf("[%s vouch %s %s%s %s]", head, e.Command.Name, e.Command.Path, e.Command.Revision, e.Err)
 	}
@@ -49,6 +51,8 @@ func (e *event) overlaps(from, to time.Time) bool { return !e.Start.After(to) &&
 // facts is the record, sorted by kind. Each list is in order of starting time.
 type facts struct {
 	saves, reads, faults, finals []*event
+	claims                       []*event
+	office                       *event              // its final state
 	commands                     map[string][]*event // by name
 	waits                        map[string][]*event // the successful ones, by device
 	faultsOf                     map[string][]*event // by node
@@ -74,6 +78,10 @@ func (c *checker) gather(events []record.Event) {
 			c.Happened["reads"]++
 		case e.Fault != nil:
 			c.addFault(e)
+		case e.Claim != nil:
+			c.claims = append(c.claims, e)
+		case e.Final != nil && e.Node == record.Office:
+			c.office = e
 		case e.Final != nil:
 			c.finals = append(c.finals, e)
 		case e.Command != nil:
@@ -116,7 +124,7 @@ func (c *checker) addSave(e *event) {
 func (c *checker) addFault(e *event) {
 	c.faults = append(c.faults, e)
 	c.faultsOf[e.Node] = append(c.faultsOf[e.Node], e)
-	if e.Fault.Server {
+	if e.Fault.Server || e.Fault.Kind == record.Join || e.Fault.Kind == record.Retire {
 		c.Happened["server "+string(e.Fault.Kind)]++
 	} else {
 		c.Happened["device "+string(e.Fault.Kind)]++
@@ -151,6 +159,11 @@ func (f *facts) withinAssumptions(from, to time.Time) bool {
 		out = append(out, e)
 	}
 	return true
+}
+
+// undisturbed reports whether the ten seconds applied to node from then until e ended.
+func (f *facts) undisturbed(e *event, from time.Time) bool {
+	return !f.struck(e.Node, delays, from, e.End) && f.withinAssumptions(from, e.End)
 }
 
 // settled is when a wait first vouched for all that node had finished by t.

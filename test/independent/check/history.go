@@ -113,6 +113,9 @@ func (c *checker) checkHistory() {
 		}
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
 			c.Happened["conflict copies"]++
+			if base := first[save.Save.Base]; base != nil && !c.struck(save.Node, crashes, save.Save.Opened, r.Time) {
+				c.demand(NoFalseCopy, child[base.Revision.Revision] != "", "%v became %v, though nothing had replaced %v", save, r, base)
+			}
 		}
 		if strings.HasSuffix(r.name, record.RenamedMark) {
 			// Renaming over a file carries published content into that file's chain.

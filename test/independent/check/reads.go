@@ -63,7 +63,7 @@ func (c *checker) checkReads() {
 			floor := newest(wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
-		if from := e.Start.Add(-promised); !c.struck(e.Node, delays, from, e.End) && c.withinAssumptions(from, e.End) {
+		if from := e.Start.Add(-promised); c.undisturbed(e, from) {
 			floor := newest(from)
 			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
 		}
@@ -137,19 +137,24 @@ func (c *checker) checkBytes(e *event) bool {
 	return whole
 }
 
-// checkError allows errors from a crashed client, EIO from a file that has
-// rotted while it could not be repaired, and ENOENT from a name that another
-// device took away.
+// checkError allows errors from a crashed client, a failed write on a full disk,
+// EIO for bytes that the device lacks while it cannot fetch them, and ENOENT
+// from a name that another device took away.
 func (c *checker) checkError(e *event, name string) {
 	if c.struck(e.Node, crashes, e.Start, e.End) {
 		return
 	}
-	unrepaired := strings.Contains(e.Err, "input/output error") &&
-		(c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, time.Time{}, e.End)) &&
-		(c.struck(e.Node, delays, e.Start.Add(-promised), e.End) || !c.withinAssumptions(e.Start, e.End) ||
-			c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
+	eio := strings.Contains(e.Err, "input/output error")
+	full := e.Save != nil && (eio || strings.Contains(e.Err, "no space left")) && c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)
+	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), e.End) || c.onDemand(e.Node)
+	unfetched := eio && lacking &&
+		(!c.undisturbed(e, e.Start.Add(-promised)) || c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
-	c.demand(Available, e.succeeded() || unrepaired || gone, "%v", e)
+	c.demand(Available, e.succeeded() || full || unfetched || gone, "%v", e)
+}
+
+func (f *facts) onDemand(node string) bool {
+	return slices.ContainsFunc(f.commands["evict"], func(e *event) bool { return e.Node == node })
 }
 
 // deletedUnder reports whether another device had removed the name by the end

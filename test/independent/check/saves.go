@@ -33,7 +33,7 @@ func (c *checker) checkSaves() {
 			c.demand(Visible, visible[result] || len(heirs[result]) > 0 || c.replacedUnread(e), "%v is gone, and no writer that read it replaced it", e)
 		}
 		if e.succeeded() {
-			c.checkKept(e, c.published[result] || visible[result], heirs[result])
+			c.checkKept(e, c.published[result] || visible[result])
 		}
 	}
 }
@@ -61,14 +61,11 @@ func (c *checker) replacedUnread(save *event) bool {
 func renamed(name string) string { return record.Family(name) + record.RenamedMark }
 
 // checkKept follows the table "What survives" in docs/integrity.md.
-func (c *checker) checkKept(e *event, arrived bool, heirs []*event) {
+func (c *checker) checkKept(e *event, kept bool) {
 	settled := c.settled(e.Node, e.End)
 	struck := func(kinds ...record.FaultKind) bool { return c.struck(e.Node, kinds, e.Start, settled) }
-	// Saves may become one revision, but not once wait has vouched for the first.
-	kept := arrived || slices.ContainsFunc(heirs, func(heir *event) bool {
-		return heir.Node == e.Node && c.replacedBefore(e, settled)
-	})
-	rotted := c.rotted(e.Node, e.Save.Path, c.lastWait(e.Node, e.Start), settled)
+	// Rot in bytes that the servers have costs nothing.
+	rotted := c.rotted(e.Node, e.Save.Path, c.firstUnsent(e), settled)
 	switch {
 	case !struck(crashes...) && !rotted:
 		c.demand(Acknowledged, kept, "%v is not in the history, though wait returned at %v", e, settled)
@@ -85,9 +82,16 @@ func (c *checker) checkKept(e *event, arrived bool, heirs []*event) {
 	}
 }
 
-// replacedBefore reports whether the next change on top of save began before t.
-func (c *checker) replacedBefore(save *event, t time.Time) bool {
-	return slices.ContainsFunc(c.successors(save), func(next *event) bool { return next.Start.Before(t) })
+// firstUnsent is the start of the earliest save beneath this one that no wait had vouched for.
+func (f *facts) firstUnsent(save *event) time.Time {
+	wait := f.lastWait(save.Node, save.Start)
+	for _, e := range f.family[record.Family(save.Save.Path)] {
+		// An accepted draft was written long before.
+		if e.Node == save.Node && (e.overlaps(wait, save.Start) || e.Save.ID == save.Save.ID) {
+			return e.Start
+		}
+	}
+	return save.Start
 }
 
 func (f *facts) successors(save *event) (next []*event) {

@@ -13,8 +13,11 @@ import (
 // that id and the cell's position in the file.
 const CellSize = 64
 
-// Shape names a file's bytes exactly, as runs of "writer*cells". Two intact
-// files are equal if their shapes are.
+// padding writes the part of a cell that may end a file, which has no room for an id.
+const padding = 1<<64 - 1
+
+// Shape names a file's bytes exactly, as runs of "writer*cells", and "+bytes"
+// for a last part of a cell. Two intact files are equal if their shapes are.
 type Shape string
 
 const (
@@ -27,10 +30,17 @@ const (
 	zeros = "zeros"
 )
 
-// Fill writes the cells that save id puts at offset.
+// Fill writes what save id puts at offset: its cells, and padding in a first or last part of one.
 func Fill(buf []byte, id uint64, offset int) {
-	for at := 0; at < len(buf); at += CellSize {
-		fillCell(buf[at:at+CellSize], id, offset+at)
+	var cell [CellSize]byte
+	for len(buf) > 0 {
+		skip, by := offset%CellSize, id
+		if skip > 0 || len(buf) < CellSize {
+			by = padding
+		}
+		fillCell(cell[:], by, offset-skip)
+		n := copy(buf, cell[skip:])
+		buf, offset = buf[n:], offset+n
 	}
 }
 
@@ -52,12 +62,22 @@ func Describe(data []byte) Shape {
 		return Empty
 	}
 	var runs []string
+	whole := len(data) / CellSize * CellSize
+	data, tail := data[:whole], data[whole:]
 	for at := 0; at < len(data); {
 		first, cells := writerAt(data, at), 0
 		for ; at < len(data) && writerAt(data, at) == first; at += CellSize {
 			cells++
 		}
 		runs = append(runs, fmt.Sprintf("%s*%d", first, cells))
+	}
+	if len(tail) > 0 {
+		want := make([]byte, len(tail))
+		Fill(want, padding, whole)
+		if !bytes.Equal(tail, want) {
+			runs = append(runs, wrong)
+		}
+		runs = append(runs, fmt.Sprint("+", len(tail)))
 	}
 	return Shape(strings.Join(runs, " "))
 }
@@ -79,9 +99,6 @@ func (w writer) String() string {
 }
 
 func writerAt(data []byte, offset int) writer {
-	if offset+CellSize > len(data) {
-		return writer{}
-	}
 	cell := data[offset : offset+CellSize]
 	id := binary.LittleEndian.Uint64(cell)
 	var want [CellSize]byte

@@ -24,13 +24,14 @@ type Event struct {
 	Read    *Read    `json:",omitempty"`
 	Fault   *Fault   `json:",omitempty"`
 	Command *Command `json:",omitempty"`
+	Claim   *Claim   `json:",omitempty"`
 	Final   *Final   `json:",omitempty"`
 }
 
 // Pattern is a way to change a file.
 type Pattern string
 
-// The patterns. Those up to Mapped write content.
+// The patterns. Those up to Accept write content.
 const (
 	Overwrite Pattern = "overwrite" // create or truncate, then write
 	Replace   Pattern = "replace"   // write a temporary file, and rename it over
@@ -38,6 +39,8 @@ const (
 	InPlace   Pattern = "in-place"
 	Append    Pattern = "append"
 	Mapped    Pattern = "mapped"
+	Shorten   Pattern = "shorten" // write in place, and cut off what follows
+	Accept    Pattern = "accept"  // vouch accept, of the killed save with the same ID
 	Rename    Pattern = "rename"
 	Delete    Pattern = "delete"
 )
@@ -49,7 +52,8 @@ type Save struct {
 	Pattern Pattern
 	Fsync   bool
 	Killed  bool          // the process kills itself before it closes the file
-	Base    content.Shape // what it read
+	Opened  time.Time     // when it began to read
+	Base    content.Shape // what it read, or last saved
 	Result  content.Shape // the whole file if it finishes; Absent for Rename and Delete
 }
 
@@ -63,7 +67,7 @@ type Read struct {
 // FaultKind is what was done to a node, or befell it.
 type FaultKind string
 
-// The faults. The last three are noticed and not injected.
+// The faults. The last two are noticed and not injected.
 const (
 	Kill      FaultKind = "kill"
 	Pause     FaultKind = "pause"
@@ -76,6 +80,10 @@ const (
 	NoIndex   FaultKind = "no-index"
 	RotIndex  FaultKind = "rot-index"
 	PowerCut  FaultKind = "power-cut"
+	Partition FaultKind = "partition"
+	FullDisk  FaultKind = "full-disk"
+	Join      FaultKind = "join"    // a new server is added
+	Retire    FaultKind = "retire"  // and is drained and removed
 	Starved   FaultKind = "starved" // the machine did not run the recorder for a second
 	Died      FaultKind = "died"    // the node exited by itself
 )
@@ -85,12 +93,34 @@ type Fault struct {
 	Kind   FaultKind
 	Server bool   `json:",omitempty"`
 	Path   string `json:",omitempty"` // for Rot and Stray on a device
+	Detail string `json:",omitempty"`
+}
+
+// Topic is a part of the manual that a story plays.
+type Topic string
+
+// The topics.
+const (
+	History     Topic = "log, cat, restore and rewind"
+	Collisions  Topic = "colliding changes end as documented"
+	Drafts      Topic = "drafts are torn or held as documented"
+	OnDemand    Topic = "files on demand"
+	Attributes  Topic = "attributes, links, names and limits"
+	Permissions Topic = "readers, members and tokens"
+	Revocation  Topic = "a revoked device is cut off in 5 s"
+)
+
+// Claim is what the manual says that a story's user will find, and what they found.
+type Claim struct {
+	Topic           Topic
+	What, Want, Got string
 }
 
 // Command is a vouch command and its answer.
 type Command struct {
 	Name       string
 	Path       string        `json:",omitempty"`
+	Flags      string        `json:",omitempty"`
 	Revision   string        `json:",omitempty"`
 	Shape      content.Shape `json:",omitempty"`
 	Log        []Revision    `json:",omitempty"`
@@ -132,10 +162,14 @@ type Final struct {
 	Mount, Plain map[string]content.Shape // by last name: through the mount, and under STATE/files
 	Paths        []string                 // everything in the mount
 	Status       Status
+	Stories      map[string]string // the stories' folders, by path
 }
 
 // Folder is the folder that the load runs in.
 const Folder = "shared"
+
+// Office is the node that plays the stories.
+const Office = "office"
 
 // Extensions of the files that a save passes through, and of a renamed file.
 const (

@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"vouch/test/independent/record"
+)
+
+// editAtLeisure is an editor that reads a file once and saves it now and then,
+// while other devices change it and its own client crashes or loses its index.
+func (d *device) editAtLeisure(ctx, load context.Context, dice *rand.Rand) {
+	name, disk := editedName(dice.IntN(editedFiles)), d.disks.Load()
+	editor := d.launch()
+	defer editor.quit()
+	step := func(job Job) (done bool) {
+		job.Dir, job.Path = d.folder(), name
+		for ran := false; !ran && sleep(load, 10*time.Millisecond); {
+			d.using(name, func() {
+				if ran = true; d.disks.Load() != disk {
+					return
+				}
+				save, err := editor.do(job)
+				if done = err == nil; !done {
+					d.release(ctx, dice, save)
+				}
+			})
+		}
+		return done
+	}
+	for going, saves := step(Job{}), 1+dice.IntN(4); going && saves > 0; saves-- {
+		sleep(load, upTo(dice, pick(dice, time.Second, time.Second, 6*time.Second)))
+		job := d.newJob(dice)
+		job.Blind, job.Pattern = true, pick(dice, record.Overwrite, record.Replace, record.MoveAway)
+		going = step(job)
+	}
+}
+
+// workOnRot is for a device that is offline and was in sync. A program reads
+// one of the device's own files, which then rots. The program edits it in
+// place, and goes on to edit, replace, rename or delete it.
+func (d *device) workOnRot(ctx context.Context, dice *rand.Rand) {
+	name := pick(dice, largeName(d.node.Name), ownName(d.node, dice.IntN(ownFiles)))
+	d.using(name, func() {
+		editor := d.launch()
+		defer editor.quit()
+		if _, err := editor.do(Job{Dir: d.folder(), Save: record.Save{Path: name}}); err != nil {
+			return
+		}
+		d.rotFile(dice, name)
+		patterns := []record.Pattern{pick(dice, record.InPlace, record.Append)}
+		for range dice.IntN(3) {
+			patterns = append(patterns, pick(dice, record.InPlace, record.Append, record.Shorten, record.Overwrite, record.Replace, record.MoveAway, record.Delete))
+		}
+		for _, pattern := range patterns {
+			job := d.newJob(dice)
+			job.Path, job.Blind, job.Pattern, job.Bytes = name, true, pattern, someSize(dice, 4<<10, 4<<10)
+			if save, err := editor.do(job); err != nil {
+				d.release(ctx, dice, save)
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/test/independent/record"
+)
+
+// Interface is a lab machine's link to the others.
+const Interface = "uplink"
+
+func (a *agent) image() string { return a.layout.Data + ".memory/image" }
+
+// makeDisk mounts a new ext4 image. It is in memory, so that fifteen machines do not queue for one real disk.
+func (a *agent) makeDisk() error {
+	memory := a.layout.Data + ".memory"
+	if err := errors.Join(os.MkdirAll(a.layout.Data, 0o755), os.MkdirAll(memory, 0o755), unix.Mount("tmpfs", memory, "tmpfs", 0, "")); err != nil {
+		return err
+	}
+	return errors.Join(system("mkfs.ext4", "-q", "-m", "0", "-J", "size=16", "-E", "lazy_itable_init=1", a.image(), "8G"), a.mountDisk())
+}
+
+func (a *agent) mountDisk() error {
+	return system("mount", "-o", "loop,discard,noinit_itable", a.image(), a.layout.Data)
+}
+
+// cutPower freezes the node and drops whatever its disk has not synced. Call remount once it is dead.
+func (a *agent) cutPower() error {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+	dir, err := os.Open(a.layout.Data)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return errors.Join(a.process.signal(syscall.SIGSTOP), unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush))
+}
+
+func (a *agent) remount() error {
+	if err := eventually(context.Background(), "the disk", func() error { return unix.Unmount(a.layout.Data, 0) }); err != nil {
+		return err
+	}
+	return a.mountDisk()
+}
+
+// partition silently drops the packets between this machine and all others,
+// one role or a random half, in one direction or both.
+func (a *agent) partition(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+	direction, role := pick(dice, "to", "from", "to and from"), pick(dice, "meta", "block", "gateway", "gateway", "")
+	spared := pick(dice,
+		func(Node) bool { return false },
+		func(node Node) bool { return node.Role != role },
+		func(Node) bool { return dice.IntN(2) == 0 })
+	peers := slices.DeleteFunc(a.layout.Nodes(), func(node Node) bool { return node.Name == a.node.Name || spared(node) })
+	fault := a.fault(record.Partition)
+	fault.Detail = direction
+	var cut, heal []string
+	for _, peer := range peers {
+		fault.Detail += " " + peer.Name
+		if direction != "from" {
+			cut = append(cut, fmt.Sprintf("neighbour replace %s dev %s lladdr 02:00:00:00:00:01 nud permanent", peer.Host, Interface))
+			heal = append(heal, fmt.Sprintf("neighbour del %s dev %s", peer.Host, Interface))
+		}
+		if direction != "to" {
+			cut = append(cut, "rule add pref 1 blackhole from "+peer.Host)
+			heal = append(heal, "rule del pref 1 blackhole from "+peer.Host)
+		}
+	}
+	ip := func(commands []string) (err error) {
+		for _, command := range commands {
+			err = errors.Join(err, system(strings.Fields("ip "+command)...))
+		}
+		return err
+	}
+	return a.during(fault, func() error {
+		err := ip(cut)
+		sleep(ctx, lasts)
+		return errors.Join(err, ip(heal), a.awaitReady(ctx))
+	})
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"vouch/test/independent/agent"
+)
+
+// lab plays a run on machines that are namespaces, joined by a bridge, and
+// checks the records that they leave in dir/records. It is itself isolated, so
+// no address, route or mount outlives it or touches the real machine.
+func lab(ctx context.Context, program, dir string, run agent.Run) error {
+	run.Layout, run.Records = filepath.Join(dir, "layout.json"), filepath.Join(dir, "records")
+	hosts := make([]string, 15)
+	for i := range hosts {
+		hosts[i] = fmt.Sprint("192.0.2.", i+1)
+	}
+	if err := errors.Join(plan(program, dir, agent.Layout{Data: filepath.Join(dir, "data"), Lab: true}, hosts),
+		os.Mkdir(run.Records, 0o755), ip(os.Getpid(), "link add name switch up type bridge")); err != nil {
+		return err
+	}
+	layout, err := agent.ReadLayout(run.Layout)
+	if err != nil {
+		return err
+	}
+	start := time.Now().Add(6 * time.Second).Unix()
+	play := func(ctx context.Context, nodes []agent.Node) (wait func() error) {
+		results := make(chan error)
+		for _, node := range nodes {
+			cmd := isolated(ctx, "node", "-layout", run.Layout, "-records", run.Records, "-start", fmt.Sprint(start),
+				"-seed", fmt.Sprint(run.Seed), "-for", run.Duration.String(), "-pace", run.Pace.String(), node.Name)
+			go func() {
+				err := cmd.Start()
+				if err == nil {
+					err = errors.Join(plugIn(cmd.Process.Pid, node), cmd.Wait())
+				}
+				results <- err
+			}()
+		}
+		return func() (err error) {
+			for range nodes {
+				if result := <-results; !errors.Is(result, context.Canceled) {
+					err = errors.Join(err, result)
+				}
+			}
+			return err
+		}
+	}
+	serving, stopServers := context.WithCancel(ctx)
+	waitForServers := play(serving, layout.Servers)
+	err = play(ctx, layout.Nodes()[len(layout.Servers):])()
+	stopServers()
+	err = errors.Join(err, waitForServers())
+	records, globErr := filepath.Glob(filepath.Join(run.Records, "*.jsonl"))
+	return errors.Join(err, globErr, judge(records, 0))
+}
+
+// plugIn gives a node's namespace its address. Incoming packets meet the
+// agent's rules before the one that delivers them.
+func plugIn(pid int, node agent.Node) error {
+	return errors.Join(
+		ip(os.Getpid(), fmt.Sprintf("link add name %s master switch up type veth peer name %s netns %d", node.Name, agent.Interface, pid)),
+		ip(pid, "rule add pref 100 lookup local", "rule del pref 0", "link set lo up",
+			"address add "+node.Host+"/24 dev "+agent.Interface, "link set "+agent.Interface+" up"))
+}
+
+// ip changes the network of a process.
+func ip(pid int, commands ...string) error {
+	cmd := exec.Command("nsenter", "--net", "--target", fmt.Sprint(pid), "ip", "-batch", "-")
+	cmd.Stdin, cmd.Stderr = strings.NewReader(strings.Join(commands, "\n")+"\n"), os.Stderr
+	return cmd.Run()
+}
+
+// isolated is this program with a network and mounts of its own. It may clean up when ctx ends.
+func isolated(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", args...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}

@@ -1,0 +1,69 @@
+package story
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"vouch/test/independent/record"
+)
+
+// dieWriting has a shell open name with a redirection, write "xx" and be killed.
+func (u user) dieWriting(redirection, name string) {
+	_ = exec.Command("sh", "-c", "exec "+redirection+`"$0"; printf xx; kill -KILL $$`, u.at(name)).Run()
+}
+
+// setAside finds the items of name in quarantine, and what they hold.
+func (u user) setAside(name string) (ids, texts []string) {
+	var items []record.Item
+	u.list(&items, "quarantine", "list")
+	for _, item := range items {
+		if item.Path == filepath.Join(u.dir, name) {
+			ids, texts = append(ids, item.ID), append(texts, string(got(os.ReadFile(item.File))))
+		}
+	}
+	return ids, texts
+}
+
+// drafts follows "The verdicts" in docs/integrity.md.
+func drafts(t *telling, ann, bob user) {
+	for _, name := range []string{"accepted", "discarded", "emptied", "overtaken", "patched", "resumed"} {
+		ann.write(name, "old")
+	}
+	t.sync(ann, bob)
+	saved := bob.tree("")
+	ann.dieWriting(">", "emptied")
+	ann.dieWriting("1<>", "patched")
+	ann.dieWriting(">", "new")
+	for _, name := range []string{"accepted", "discarded", "overtaken", "resumed"} {
+		ann.dieWriting(">>", name)
+	}
+	t.sync(ann, bob)
+	t.claim("no draft leaves", saved, bob.tree(""))
+	t.claim("torn drafts give way, and held ones stay",
+		"accepted=oldxx, discarded=oldxx, emptied=old, new=xx, overtaken=oldxx, patched=old, resumed=oldxx", ann.tree(""))
+
+	bob.write("overtaken", "bob")
+	t.sync(bob, ann)
+	ann.vouch("accept", ann.at("accepted"), ann.at("new"), ann.at("overtaken"))
+	ann.vouch("discard", ann.at("discarded"))
+	must(exec.Command("sh", "-c", `printf yy >>"$0"`, ann.at("resumed")).Run())
+	for name, want := range map[string]string{"emptied": "xx", "patched": "xxd", "discarded": "oldxx"} {
+		ids, texts := ann.setAside(name)
+		t.claim(name+" is in quarantine", []string{want}, texts)
+		if name == "patched" && slices.Contains(texts, want) {
+			ann.vouch("quarantine", "restore", ids[0])
+		}
+	}
+	log := got(os.Create(ann.at("open")))
+	defer log.Close()
+	got(log.WriteString("line"))
+	must(log.Sync())
+	t.sync(ann, bob)
+	const released = "accepted=oldxx, discarded=old, emptied=old, new=xx, overtaken (conflict from ann)=oldxx, overtaken=bob, patched=xxd, resumed=oldxxyy"
+	t.claim("released drafts arrive, and an open file does not", released, bob.tree(""))
+	ann.vouch("accept", ann.at("open"))
+	t.sync(ann, bob)
+	t.claim("an open file can be accepted", "line", bob.read("open"))
+}

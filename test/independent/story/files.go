@@ -1,0 +1,79 @@
+package story
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// onDemand follows "Files on demand" in docs/using.md.
+func onDemand(t *telling, ann, bob user) {
+	first, second := noise(4<<20+999), noise(70000)
+	ann.write("film", first)
+	t.sync(ann, bob)
+	bob.vouch("evict", bob.at("film"))
+	bob.vouch("pause")
+	t.claim("an evicted file is listed in full", len(first), got(os.Stat(bob.at("film"))).Size())
+	_, err := os.ReadFile(bob.at("film"))
+	t.refused("offline, it cannot be read", syscall.EIO, err)
+	bob.write("unsent", "work")
+	_, _ = bob.try("evict", bob.at("unsent"))
+	t.claim("unsaved content is never evicted", "work", bob.read("unsent"))
+	bob.vouch("resume")
+	t.sync(bob)
+
+	opened := got(os.Open(bob.at("film")))
+	defer opened.Close()
+	ann.write("film", second)
+	t.sync(ann, bob)
+	t.claim("an open file fetches the revision that it opened", brief([]byte(first)), brief(got(io.ReadAll(opened))))
+	bob.vouch("pin", bob.at("film"))
+	t.sync(bob)
+	_, _ = bob.try("evict", bob.at(""))
+	bob.vouch("pause")
+	t.claim("a pinned file is there offline", brief([]byte(second)), bob.read("film"))
+	bob.vouch("resume")
+}
+
+// attributes follows "Ignored files", "How the mount differs from a disk" and "Limits" in docs/using.md.
+func attributes(t *telling, ann, bob user) {
+	names := []string{"script", "Case", "case", "-dash", " space ", "line\nbreak", "\xff\xfe", "a\\b:*?", "é", strings.Repeat("n", 255)}
+	for i, name := range names {
+		ann.write(name, fmt.Sprint(i))
+	}
+	ann.write("empty", "")
+	must(os.Chmod(ann.at("script"), 0o751))
+	must(syscall.Setxattr(ann.at("script"), attribute, []byte("red"), 0))
+	must(os.Chtimes(ann.at("script"), time.Time{}, time.Unix(1e9, 123456789)))
+	must(os.Symlink("../nowhere", ann.at("link")))
+	must(os.Link(ann.at("case"), ann.at("twin")))
+	ann.write("twin", "both")
+	sparse := got(os.Create(ann.at("sparse")))
+	got(sparse.WriteAt([]byte("end"), 9<<20))
+	must(sparse.Close())
+	ann.write(".DS_Store", "local")
+	t.sync(ann, bob)
+
+	for _, name := range append(names, "empty", "link", "twin", "sparse") {
+		t.claim(fmt.Sprintf("%q arrives as it is", name), got(describe(ann.at(name))), got(describe(bob.at(name))))
+	}
+	t.claim("bits, time and attributes sync", `-rwxr-x--x 2001-09-09T01:46:40.123456789Z "red" "0"`, got(describe(bob.at("script"))))
+	t.claim("a hard link's edit reaches both names", "both", bob.read("case"))
+	t.claim("a hole reads as zeros", brief(append(make([]byte, 9<<20), "end"...)), bob.read("sparse"))
+	_, err := os.Stat(bob.at(".DS_Store"))
+	t.refused("an ignored file stays on its device", syscall.ENOENT, err)
+	t.claim("and works there", "local", ann.read(".DS_Store"))
+
+	t.refused("a long name", syscall.ENAMETOOLONG, os.WriteFile(ann.at(strings.Repeat("n", 256)), nil, 0o644))
+	t.refused("a pipe", syscall.EPERM, syscall.Mkfifo(ann.at("pipe"), 0o644))
+	t.refused("a file over 1 TiB", syscall.EFBIG, os.Truncate(ann.at("empty"), 1<<40+1))
+	other := ann.in(filepath.Join(Folders[1], t.name))
+	other.write("script", "other")
+	t.refused("a rename between folders", syscall.EXDEV, os.Rename(ann.at("script"), other.at("moved")))
+	t.sync(ann, bob)
+	t.claim("folders are apart", "script=other", bob.in(other.dir).tree(""))
+}

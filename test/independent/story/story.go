@@ -1,0 +1,222 @@
+// Package story plays passages of the manual whose outcome is exact, and records
+// what the manual says beside what happened.
+package story
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"vouch/test/independent/record"
+)
+
+// Folders are where stories take place. The devices under load are members too.
+var Folders = []string{"art", "audio"}
+
+// End is the file, within a mount, that follows the last story.
+const End = "art/last/end"
+
+// Story is played by ann and bob in a new directory.
+type Story struct {
+	Topic record.Topic
+	play  func(t *telling, ann, bob user)
+}
+
+// All lists the stories.
+var All = []Story{
+	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
+	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
+}
+
+// Last writes End, once all else has arrived.
+var Last = Story{record.History, func(t *telling, ann, bob user) {
+	t.sync(bob, ann)
+	ann.write(filepath.Base(End), "end")
+	t.sync(ann, bob)
+}}
+
+// Device is a running device.
+type Device struct {
+	Name, State, Mount string
+	Stop               func()
+}
+
+// Stage is what stories need of a cluster.
+type Stage struct {
+	Record *record.Writer
+	Run    func(args ...string) ([]byte, error) // vouch, once
+	Admin  func(args ...string) (string, error) // vouch admin, until it succeeds
+	Enrol  func(name string, folders ...string) (Device, error)
+}
+
+// telling is one playing of a story.
+type telling struct {
+	Stage
+	name  string
+	topic record.Topic
+	since time.Time // the last claim
+}
+
+// failure ends a story whose next step cannot be taken.
+type failure struct{ error }
+
+// Play records a story's claims, and as a last one whether every step could be taken.
+func (s Stage) Play(story Story, name string, ann, bob Device) {
+	t := &telling{Stage: s, name: name, topic: story.Topic, since: time.Now()}
+	dir := filepath.Join(Folders[0], name)
+	defer func() {
+		var err error
+		switch stopped := recover().(type) {
+		case nil:
+		case failure:
+			err = stopped
+			_, _ = s.Run("resume", "--state", bob.State)
+		default:
+			panic(stopped)
+		}
+		s.Record.Finish(record.Event{Start: t.since, Claim: &record.Claim{Topic: t.topic, What: name + " is played to its end"}}, err)
+	}()
+	must(os.Mkdir(filepath.Join(ann.Mount, dir), 0o755))
+	story.play(t, user{t, ann, dir}, user{t, bob, dir})
+}
+
+func must(err error) {
+	if err != nil {
+		panic(failure{err})
+	}
+}
+
+func got[T any](value T, err error) T {
+	must(err)
+	return value
+}
+
+func (t *telling) claim(what string, want, got any) {
+	t.Record.Finish(record.Event{Start: t.since, Claim: &record.Claim{
+		Topic: t.topic, What: t.name + ": " + what, Want: fmt.Sprint(want), Got: fmt.Sprint(got),
+	}}, nil)
+	t.since = time.Now()
+}
+
+// refused claims that a call failed with want.
+func (t *telling) refused(what string, want syscall.Errno, err error) {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		err = errno
+	}
+	t.claim(what, want, err)
+}
+
+// sync has each user wait in turn.
+func (t *telling) sync(users ...user) {
+	for _, u := range users {
+		u.vouch("wait", "--timeout", "2m")
+	}
+}
+
+func (t *telling) admin(args ...string) string { return got(t.Admin(args...)) }
+
+// user works in one directory of a device.
+type user struct {
+	t *telling
+	Device
+	dir string
+}
+
+func (u user) in(dir string) user { return user{u.t, u.Device, dir} }
+
+func (u user) at(name string) string { return filepath.Join(u.Mount, u.dir, name) }
+
+func (u user) try(args ...string) ([]byte, error) {
+	return u.t.Run(append(args, "--state", u.State)...)
+}
+
+func (u user) vouch(args ...string) string { return string(got(u.try(args...))) }
+
+func (u user) list(into any, args ...string) {
+	must(json.Unmarshal(got(u.try(append(args, "--json")...)), into))
+}
+
+func (u user) log(name string) (log []record.Revision) {
+	u.list(&log, "log", u.at(name))
+	return log
+}
+
+// write saves text under name. It reads first, because this one process stands
+// for many programs, and none of them is a stale editor.
+func (u user) write(name, text string) {
+	must(os.MkdirAll(filepath.Dir(u.at(name)), 0o755))
+	_, _ = os.ReadFile(u.at(name))
+	must(os.WriteFile(u.at(name), []byte(text), 0o644))
+}
+
+func (u user) read(name string) string { return brief(got(os.ReadFile(u.at(name)))) }
+
+func (u user) move(from, to string) { must(os.Rename(u.at(from), u.at(to))) }
+
+func (u user) remove(name string) { must(os.RemoveAll(u.at(name))) }
+
+// brief is data itself, or its size and hash.
+func brief(data []byte) string {
+	if len(data) > 40 {
+		return fmt.Sprintf("%d bytes %.8x", len(data), sha256.Sum256(data))
+	}
+	return string(data)
+}
+
+var conflictDate = regexp.MustCompile(`(conflict from \w+) [^)]*`)
+
+// tree lists the files under dir as "path=content", with no dates in conflict names.
+func (u user) tree(dir string) string {
+	var files []string
+	must(fs.WalkDir(os.DirFS(u.at(dir)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files = append(files, conflictDate.ReplaceAllString(name, "$1")+"="+u.read(filepath.Join(dir, name)))
+		}
+		return err
+	}))
+	slices.Sort(files)
+	return strings.Join(files, ", ")
+}
+
+// List describes all that syncs of the stories' folders in a mount.
+func List(mount string) (map[string]string, error) {
+	list := map[string]string{}
+	var errs []error
+	for _, folder := range Folders {
+		errs = append(errs, filepath.Walk(filepath.Join(mount, folder), func(name string, _ fs.FileInfo, err error) error {
+			if err == nil {
+				list[fmt.Sprintf("%q", strings.TrimPrefix(name, mount))], err = describe(name)
+			}
+			return err
+		}))
+	}
+	return list, errors.Join(errs...)
+}
+
+const attribute = "user.colour"
+
+func describe(name string) (string, error) {
+	info, err := os.Lstat(name)
+	switch {
+	case err != nil:
+		return "", err
+	case info.IsDir():
+		return info.Mode().String(), nil
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := os.Readlink(name)
+		return "-> " + target, err
+	}
+	value := make([]byte, 64)
+	n, _ := syscall.Getxattr(name, attribute, value)
+	data, err := os.ReadFile(name)
+	return fmt.Sprintf("%v %s %q %q", info.Mode(), info.ModTime().UTC().Format(time.RFC3339Nano), value[:max(n, 0)], brief(data)), err
+}
