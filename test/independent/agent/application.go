@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -132,7 +133,7 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 	case record.Rename:
 		return j.syncDir(os.Rename(name, sibling(name, record.RenamedMark)))
 	case record.Overwrite:
-		return j.syncDir(j.create(name, data))
+		return j.create(name, data)
 	case record.Replace:
 		temporary := j.scratch(name, record.TemporaryMark)
 		if err := j.create(temporary, data); err != nil {
@@ -147,7 +148,7 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 		if err := j.create(name, data); err != nil {
 			return err
 		}
-		return j.syncDir(os.Remove(old))
+		return os.Remove(old)
 	case record.Mapped:
 		pages, err := unix.Mmap(int(file.Fd()), 0, offset+len(data), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 		if err != nil {
@@ -191,7 +192,11 @@ func store(pages, data []byte) (err error) {
 }
 
 func (j Job) create(name string, data []byte) error {
-	file, err := os.Create(name)
+	flags := os.O_RDWR | os.O_CREATE | os.O_TRUNC
+	if j.syncsEachWrite() {
+		flags |= os.O_SYNC
+	}
+	file, err := os.OpenFile(name, flags, 0o644)
 	if err != nil {
 		return err
 	}
@@ -213,9 +218,15 @@ func (j Job) write(file *os.File, data []byte) error {
 	return j.finish(file)
 }
 
+func (j Job) syncsEachWrite() bool { return j.Fsync && !j.inPlace() && j.ID>>24%4 == 0 }
+
 func (j Job) finish(file *os.File) error {
-	if j.Fsync {
-		if err := file.Sync(); err != nil {
+	if j.Fsync && !j.syncsEachWrite() {
+		sync := unix.Fsync
+		if j.ID>>16%2 == 0 {
+			sync = unix.Fdatasync
+		}
+		if err := sync(int(file.Fd())); err != nil {
 			return err
 		}
 	}
@@ -255,7 +266,12 @@ func readFile(name string, flags int, rest time.Duration) (*os.File, []byte, err
 	head, err := io.ReadAll(io.LimitReader(file, 4096))
 	time.Sleep(rest)
 	tail, tailErr := io.ReadAll(file)
-	return file, append(head, tail...), errors.Join(err, tailErr)
+	data := append(head, tail...)
+	info, statErr := file.Stat()
+	if err = cmp.Or(err, tailErr, statErr); err == nil && info.Size() != int64(len(data)) {
+		err = fmt.Errorf("read %d bytes, and fstat says %d", len(data), info.Size())
+	}
+	return file, data, err
 }
 
 func shapeOf(data []byte) content.Shape {

@@ -45,13 +45,23 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 			leaf := pick(dice, leaves...)
 			move(leaf, filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))
 		default:
-			job := d.newJob(dice)
-			job.Dir, job.Path, job.Pattern = at(pick(dice, dirs...)), d.newName(record.LeafPrefix), record.Overwrite
-			if save, err := d.once(job); err != nil {
-				d.release(ctx, dice, save)
-			}
+			d.unpack(ctx, dice, at(pick(dice, dirs...)), pick(dice, 1, 1, 1, 1, 1, 1, 1, 16))
 		}
 	})
+}
+
+// unpack has one program write leaves as fast as it can.
+func (d *device) unpack(ctx context.Context, dice *rand.Rand, dir string, leaves int) {
+	p := d.launch()
+	defer p.quit()
+	for range leaves {
+		job := d.newJob(dice)
+		job.Dir, job.Path, job.Pattern = dir, d.newName(record.LeafPrefix), record.Overwrite
+		if save, err := p.do(job); err != nil {
+			d.release(ctx, dice, save)
+			return
+		}
+	}
 }
 
 // newDirectory draws from few names, so that devices collide.

@@ -23,7 +23,10 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		return err
 	}
 	booted()
-	err := a.slots(ctx, a.layout.Servers, serverSlot, func(dice *rand.Rand, end time.Time) error {
+	err := a.slots(ctx, a.layout.Servers, serverSlot, func(dice *rand.Rand, end time.Time, everyone bool) error {
+		if everyone {
+			return a.during(a.fault(record.PowerCut), func() error { return a.failServer(ctx, dice, record.PowerCut, 0) })
+		}
 		kinds := []record.FaultKind{record.Kill, record.Pause}
 		if a.node.Role != "gateway" {
 			kinds = append(kinds, record.Rot, record.OldDisk, record.OldDisk, record.EmptyDisk, record.FullDisk)

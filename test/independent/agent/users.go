@@ -48,6 +48,10 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 			d.using(name, func() { _, _ = d.read(name, false, pick(dice, 0, 0, 0, 0, 0, 0, 0, d.Pace/4)) })
 		})
 	}
+	every(d.Pace, func(dice *rand.Rand) {
+		name := d.anyName(dice)
+		d.using(name, func() { d.lookFor(name) })
+	})
 	every(700*time.Millisecond, func(*rand.Rand) { _ = d.do(ctx, "wait", "--timeout", "10s") })
 	every(3*time.Second, func(*rand.Rand) { _, _ = d.status(ctx) })
 	every(time.Second, func(dice *rand.Rand) {
@@ -99,6 +103,15 @@ func (d *device) read(name string, draft bool, rest time.Duration) (content.Shap
 	e.Read = &record.Read{Path: name, Shape: shapeOf(data), Draft: draft}
 	d.rec.Finish(e, err)
 	return e.Read.Shape, err
+}
+
+// lookFor lists the folder, and records name as absent if it is not there.
+func (d *device) lookFor(name string) {
+	e := record.Event{Start: time.Now(), Read: &record.Read{Path: name}}
+	entries, err := os.ReadDir(d.folder())
+	if err != nil || !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name }) {
+		d.rec.Finish(e, err)
+	}
 }
 
 func (d *device) save(ctx context.Context, dice *rand.Rand) {

@@ -136,7 +136,7 @@ func (c *checker) checkQuarantine() {
 		previous[e.Node] = e
 	}
 	for _, e := range c.saves {
-		if e.Save.Killed && e.Err == "killed" && !c.accepted(e) && !c.struck(e.Node, setBack, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
+		if e.Save.Killed && e.Err == "killed" && !c.accepted(e) && !c.struck(e.Node, oldFiles, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
 			c.demand(SetAside, c.quarantined(e.Node, holding(e)), "%v is not in quarantine", e)
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	WholeHistory Rule = "3 revisions are whole saves"
 	NoAbsence    Rule = "3 only a recorded removal removes"
 	InOrder      Rule = "4 reads never go back"
+	OwnSaves     Rule = "4 a device reads its own saves"
 	TenSeconds   Rule = "4 reads are at most 10 s behind"
 	AfterWait    Rule = "4 reads after wait are current"
 	Prompt       Rule = "4 wait returns within 10 s"

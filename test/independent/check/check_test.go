@@ -70,6 +70,13 @@ func (s *story) revise(id, parent, name string, shape content.Shape) {
 	s.bytes[id], s.files[name] = shape, shape
 }
 
+// saveLater has dev1 make a save that is acknowledged by second 51.
+func (s *story) saveLater() {
+	s.save("dev1", 50, 5, second, later)
+	s.wait("dev1", 51)
+	s.revise("r4", "r2", name, later)
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -118,8 +125,8 @@ func crashAfterSave(kind record.FaultKind, fsync bool) func(*story) {
 func TestHonestRecordsPass(t *testing.T) {
 	for what, tell := range map[string]func(*story){
 		"as it is":                   func(*story) {},
-		"a read nine seconds behind": func(s *story) { s.read("dev2", 14, first) },
-		"a late read while cut off":  func(s *story) { s.fault("dev2", 12, record.CutOff); s.read("dev2", 20, first) },
+		"a read nine seconds behind": func(s *story) { s.saveLater(); s.read("dev2", 60, second) },
+		"a late read while cut off":  func(s *story) { s.saveLater(); s.fault("dev2", 58, record.CutOff); s.read("dev2", 66, second) },
 		"a wait while the file is held": func(s *story) {
 			s.save("dev1", 31, 5, second, later)
 			s.revise("r4", "r2", name, later)
@@ -147,7 +154,10 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 50, record.FullDisk)
 			s.save("dev2", 50, 5, second, later).Err = full
 		},
-		"rot in an unsent save, and quarantine": crashAfterSave(record.Rot, true),
+		"rot in an unsent save, and quarantine": func(s *story) {
+			crashAfterSave(record.Rot, true)(s)
+			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: "0000000000000005*3 wrong*1"})
+		},
 	} {
 		t.Run(what, func(t *testing.T) {
 			s := honest()
@@ -216,8 +226,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.fault("dev2", 50, record.NoIndex)
 			s.save("dev2", 51, 5, second, later).Err = "no such file or directory"
 		}},
+		{"a power cut hides an fsynced save", OwnSaves, func(s *story) { crashAfterSave(record.PowerCut, true)(s); s.read("dev2", 52, second) }},
 		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},
-		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.read("dev2", 16, first) }},
+		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.saveLater(); s.read("dev2", 62, second) }},
 		{"wait returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, first) }},
 		{"a device lacks a file", Converged, func(s *story) { delete(s.files, copyName) }},
 		{"a device never finishes", Converged, func(s *story) { s.read("dev3", 3, first) }},
@@ -226,6 +237,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a power cut takes an fsynced save", Survives, crashAfterSave(record.PowerCut, true)},
 		{"a kill takes a closed save", Survives, crashAfterSave(record.Kill, false)},
 		{"a lost index takes a save", Survives, crashAfterSave(record.NoIndex, true)},
+		{"rot takes a save without remains", Survives, crashAfterSave(record.Rot, true)},
+		{"a lost index takes a draft", SetAside, func(s *story) { s.fault("dev2", 31, record.NoIndex); s.quarantine = nil }},
+		{"a new file replaces one that came later", KnownParent, func(s *story) {
+			s.save("dev2", 0, 5, content.Absent, later)
+			s.revise("r4", "r2", name, later)
+		}},
 		{"a draft is thrown away", SetAside, func(s *story) { s.quarantine = nil }},
 		{"an item leaves quarantine", SetAside, func(s *story) {
 			s.command("dev2", 6, record.Command{Name: "quarantine", Quarantine: []record.Item{{ID: "q0", Shape: first}}})

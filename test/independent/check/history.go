@@ -76,7 +76,7 @@ func scratch(name string) bool {
 }
 
 // lineage lists what the writer of save had seen: its base, and the bases of
-// the saves beneath it that were merged into it and so never published.
+// the saves beneath it that a fault kept from being published.
 func (c *checker) lineage(save *event) []content.Shape {
 	seen := []content.Shape{save.Save.Base}
 	for {
@@ -124,9 +124,7 @@ func (c *checker) checkHistory() {
 		c.demand(Once, first[r.shape] == nil, "%v is both %v and %v", save, first[r.shape], r)
 		first[r.shape] = r
 		if r.parent != nil && !r.parent.Deleted {
-			// A writer that found no file has read nothing, and takes whatever is there when it starts.
-			seen := c.lineage(save)
-			c.demand(KnownParent, slices.Contains(seen, r.parent.shape) || slices.Contains(seen, content.Absent),
+			c.demand(KnownParent, slices.Contains(c.lineage(save), r.parent.shape) || c.foundNothing(save, r.parent),
 				"%v became %v, over %v", save, r, r.parent)
 		}
 	}

@@ -22,6 +22,7 @@ func (c *checker) checkReads() {
 		if !c.checkBytes(e) {
 			continue
 		}
+		c.checkOwnSave(e)
 		states := c.states(e.Read.Path)
 		// found is the first position from floor on that explains the read.
 		found := func(floor int) int {
@@ -72,6 +73,25 @@ func (c *checker) checkReads() {
 		if !e.Save.Killed {
 			c.checkError(e, e.Save.Path)
 		}
+	}
+}
+
+// checkOwnSave demands that a read does not show what its device's last save
+// replaced, unless a fault may have taken that save.
+func (c *checker) checkOwnSave(read *event) {
+	for _, e := range slices.Backward(c.family[record.Family(read.Read.Path)]) {
+		if e.Node != read.Node || e.Save.Path != read.Read.Path || e.Start.After(read.Start) || !e.succeeded() {
+			continue
+		}
+		takes := slices.Concat(newDisk, lostIndex)
+		if !e.Save.Fsync {
+			takes = crashes
+		}
+		if e.Save.Base != content.Absent && e.Save.Result != content.Absent &&
+			!c.struck(e.Node, takes, e.Start, read.End) && !c.rotted(e.Node, e.Save.Path, c.firstUnsent(e), c.settled(e.Node, e.End)) {
+			c.demand(OwnSaves, read.Read.Shape != e.Save.Base, "%v shows what %v replaced", read, e)
+		}
+		return
 	}
 }
 

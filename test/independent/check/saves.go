@@ -53,9 +53,17 @@ func (c *checker) replacedUnread(save *event) bool {
 			})
 		}
 		heir := c.author[r.shape]
-		return heir != nil && heir != save && slices.Contains(c.lineage(heir), content.Absent) ||
+		return heir != nil && heir != save && c.foundNothing(heir, r.parent) ||
 			r.parent.name == renamed(save.Save.Path) && heir != save
 	})
+}
+
+// foundNothing reports whether save's writer found no file, and r was there by the time it wrote.
+// Having read nothing, it takes whatever is there.
+func (c *checker) foundNothing(save *event, r *revision) bool {
+	earlier := c.author[r.shape]
+	there := r.Time.Before(save.End.Add(c.skew)) || earlier != nil && earlier.Node == save.Node && earlier.Start.Before(save.Start)
+	return there && slices.Contains(c.lineage(save), content.Absent)
 }
 
 func renamed(name string) string { return record.Family(name) + record.RenamedMark }
@@ -72,8 +80,9 @@ func (c *checker) checkKept(e *event, kept bool) {
 	case struck(newDisk...), !e.Save.Fsync && struck(record.PowerCut):
 		// Nothing is promised.
 	case rotted:
-		c.demand(Survives, kept || c.quarantined(e.Node, func(item record.Item) bool {
-			return record.Family(item.Path) == record.Family(e.Save.Path)
+		// A few flipped bits can put a tiny save beyond recognition.
+		c.demand(Survives, kept || c.setAside(e) || e.Save.Result.Cells(e.Save.ID) <= 2 && c.quarantined(e.Node, func(item record.Item) bool {
+			return record.Family(item.Path) == record.Family(e.Save.Path) && item.Shape.Damaged()
 		}), "%v rotted, and is neither in the history nor in quarantine", e)
 	case struck(lostIndex...) || !e.Save.Fsync:
 		c.demand(Survives, kept || c.setAside(e), "%v is neither in the history nor in quarantine", e)

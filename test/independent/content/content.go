@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -115,4 +116,15 @@ func writerAt(data []byte, offset int) writer {
 func (s Shape) Damaged() bool { return strings.Contains(string(s), wrong) }
 
 // Holds reports whether any cell is from save id.
-func (s Shape) Holds(id uint64) bool { return strings.Contains(string(s), writer{id, true}.String()) }
+func (s Shape) Holds(id uint64) bool { return s.Cells(id) > 0 }
+
+// Cells counts the cells from save id.
+func (s Shape) Cells(id uint64) (cells int) {
+	for run := range strings.FieldsSeq(string(s)) {
+		if count, ok := strings.CutPrefix(run, writer{id, true}.String()+"*"); ok {
+			n, _ := strconv.Atoi(count)
+			cells += n
+		}
+	}
+	return cells
+}
