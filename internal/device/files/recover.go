@@ -148,7 +148,9 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		c.lastPosition = max(c.lastPosition, o.position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
 		c.claimVersion(r, o.Bytes.GetVersion())
-		c.admit(o)
+		if c.admit(o); f.Rebuilding && o.tracked == nil && o.state == opNeedsUpload {
+			o.state = opReady // It has probably been committed, and its file is out of date until that is known.
+		}
 	}
 }
 
