@@ -220,3 +220,38 @@ func TestARebuildFetchesOnlyWhatAnEarlierRevisionLacks(t *testing.T) {
 		require.Zero(t, a.Status().Quarantined)
 	})
 }
+
+func TestNoSaveFollowsALostOneThatAStaleIndexStillQueues(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		a.write("notes", "first")
+		settle(a, b)
+		loser := a.as(newEditor())
+		require.Equal(t, "first", loser.read("notes"))
+		b.write("notes", "from B")
+		settle(a, b)
+		loser.write("notes", "a conflict copy")
+		settle(a, b)
+		a.disconnect()
+		loser.write("notes", "continues the copy, and rots")
+		time.Sleep(time.Minute)
+		a.flipBit("notes", 3)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.connect()
+		settle(a, b)
+
+		editor := newEditor()
+		require.Equal(t, "from B", a.as(editor).read("notes"))
+		a.as(editor).write("notes", "after B")
+		settle(a, b)
+		time.Sleep(time.Minute)
+		a.stop()
+		require.NoError(t, a.disk.Restore(backup))
+		a.start()
+		a.connect()
+		a.as(editor).replace("notes", "after that")
+		settle(a, b)
+		require.Equal(t, []string{"a conflict copy", "after that"}, contents(requireSame(a, b)))
+	})
+}

@@ -154,7 +154,7 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	case err == nil:
 		o.state, o.uploaded = opUploaded, true
 		c.sendable.raise()
-	case o.failures >= maxReadFailures:
+	case o.failures >= maxReadFailures, upload.version == nil && o.failures > 0 && o.folder.Rebuilding: // Applications are waiting.
 		c.giveUp(o, "it was damaged on this disk before it could be sent")
 	default:
 		c.needUpload(o)
