@@ -5,6 +5,7 @@ package kernel
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -217,16 +218,7 @@ func TestAFullDiskPublishesNothingAndRecovers(t *testing.T) {
 func TestDeletingFilesFreesADiskThatIsFullToTheLastBlock(t *testing.T) {
 	onEachFileSystem(t, func(t *testing.T, r *rig) {
 		r.share("large", 4*largeSize)
-		filler, err := os.Create(filepath.Join(r.mountedAt, "filler"))
-		require.NoError(t, err)
-		defer filler.Close()
-		for _, size := range []int{1 << 20, sectorSize} {
-			for chunk := make([]byte, size); err == nil; {
-				_, err = filler.Write(chunk)
-			}
-			require.ErrorIs(t, err, syscall.ENOSPC)
-			err = nil
-		}
+		r.fill()
 		// The client's own logs use up what is left of their last blocks.
 		for i := range 200 {
 			_ = os.WriteFile(r.sick.Path(fmt.Sprint("small", i%2)), nil, 0o644)
@@ -237,4 +229,52 @@ func TestDeletingFilesFreesADiskThatIsFullToTheLastBlock(t *testing.T) {
 		require.Eventually(t, func() bool { return os.WriteFile(r.sick.Path("new"), want, 0o644) == nil }, testbed.Patience, time.Second)
 		r.requireEverywhere("new", want)
 	})
+}
+
+func TestTheBytesOfAFailedWriteAreNotRead(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T, r *rig) {
+		good := r.share("report", smallSize)
+		r.fill()
+		file, err := os.OpenFile(r.sick.Path("report"), os.O_RDWR, 0)
+		require.NoError(t, err)
+		_, err = io.ReadAll(file) // Now the kernel has its pages.
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("never stored"), 10)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		_ = file.Close()
+		read, err := os.ReadFile(r.sick.Path("report"))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(good, read))
+	})
+}
+
+func TestTheRoomOfADeletedFileCanBeUsedAtOnce(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T, r *rig) {
+		file, err := os.Create(r.sick.Path("too large"))
+		require.NoError(t, err)
+		for chunk := randomBytes(1 << 20); err == nil; {
+			_, err = file.Write(chunk)
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		_ = file.Close()
+		require.NoError(t, os.Remove(r.sick.Path("too large")))
+		want := randomBytes(largeSize)
+		require.NoError(t, os.WriteFile(r.sick.Path("report"), want, 0o644))
+		r.requireEverywhere("report", want)
+	})
+}
+
+// fill leaves the disk without a free block.
+func (r *rig) fill() {
+	r.t.Helper()
+	filler, err := os.Create(filepath.Join(r.mountedAt, "filler"))
+	require.NoError(r.t, err)
+	defer filler.Close()
+	for _, size := range []int{1 << 20, sectorSize} {
+		for chunk := make([]byte, size); err == nil; {
+			_, err = filler.Write(chunk)
+		}
+		require.ErrorIs(r.t, err, syscall.ENOSPC)
+		err = nil
+	}
 }

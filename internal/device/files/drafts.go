@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -30,6 +31,8 @@ type work struct {
 
 	resumed bool // Held, and since then only appended to, or recovered by SQLite.
 	ending  bool // conclude is at work on it, with the core unlocked.
+	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
+	rewound bool
 }
 
 // edit is one change to a file's bytes.
@@ -51,21 +54,44 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	}
 	n.writing.RLock()
 	defer n.writing.RUnlock()
-	c.mu.Lock()
-	w, err := c.workFor(n, p, h, change)
-	c.unlock()
-	if err != nil {
-		return asErrno(err)
-	}
-	if tooLarge {
+	var w *work
+	err := c.withRoom(func() (err error) {
+		c.mu.Lock()
+		defer c.unlock()
+		w, err = c.workFor(n, p, h, change)
+		return err
+	})
+	if err == nil && tooLarge {
 		err = syscall.EFBIG
-	} else {
-		err = change.apply(ctx, w.draft)
+	} else if err == nil {
+		err = c.withRoom(func() error { return change.apply(ctx, w.draft) })
 	}
 	if err != nil {
-		c.locked(func() { w.failure = cmp.Or(w.failure, "a write failed: "+err.Error()) })
+		c.locked(func() { c.noteFailure(n, h, w, err) })
 	}
 	return asErrno(err)
+}
+
+// withRoom tries once more, on a full disk, after freeing what has been deleted. The core is not locked.
+func (c *Core) withRoom(try func() error) error {
+	err := try()
+	if !errors.Is(err, syscall.ENOSPC) || c.awaitSettling(c.ctx) != nil {
+		return err
+	}
+	for range 2 { // The first round may free the last thing that needs a body.
+		_ = c.settle(true) // Even one that fails frees what it can.
+	}
+	return try()
+}
+
+// noteFailure spoils the save that an edit belonged to. w is nil if no draft could be started.
+func (c *Core) noteFailure(n *node, h *handle, w *work, err error) {
+	if w == nil {
+		h.failed = cmp.Or(h.failed, "a write failed: "+err.Error())
+	} else {
+		w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())
+	}
+	c.cfg.Kernel.InvalidateNode(n.id) // The kernel put the bytes in its cache before it asked.
 }
 
 // workFor returns the draft that an edit goes to, with the edit already noted.
@@ -75,7 +101,6 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	record := n.work == nil || supersedes
 	if record {
 		if err := c.startDraft(n, p, h, change.empties); err != nil {
-			h.failed = cmp.Or(h.failed, "a write failed: "+err.Error())
 			return nil, err
 		}
 	}
@@ -91,6 +116,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	case change.offset < w.baseSize:
 		note(&w.InPlace, true)
 	}
+	record = c.renewOp(w) || record
 	if w.Held != "" {
 		appends := change.data != nil && change.offset >= w.draft.Size() && !w.InPlace
 		w.resumed = appends && (w.resumed || !n.beingWritten())
@@ -109,6 +135,14 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 		c.saveWork(n)
 	}
 	return w, nil
+}
+
+// renewOp runs before anything is made of a draft, which the servers must not take for a replay.
+func (c *Core) renewOp(w *work) (renewed bool) {
+	if renewed, w.rewound = w.rewound, false; renewed {
+		w.Op = c.newOpID()
+	}
+	return renewed
 }
 
 func (w *work) noteWriter(p Process, h *handle) {

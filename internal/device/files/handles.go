@@ -27,7 +27,15 @@ func (h *handle) access() int    { return h.flags & (os.O_WRONLY | os.O_RDWR) }
 func (h *handle) writable() bool { return h.access() != os.O_RDONLY }
 
 // Create makes a file and opens it. It takes the flags of os.OpenFile.
-func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs.FileMode) (Attr, Handle, error) {
+func (c *Core) Create(p Process, directory Node, name string, flags int, mode fs.FileMode) (attr Attr, h Handle, err error) {
+	err = c.withRoom(func() (err error) {
+		attr, h, err = c.create(p, directory, name, flags, mode)
+		return err
+	})
+	return attr, h, err
+}
+
+func (c *Core) create(p Process, directory Node, name string, flags int, mode fs.FileMode) (Attr, Handle, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	parent, place, err := c.target(directory, name)

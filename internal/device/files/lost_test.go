@@ -24,3 +24,41 @@ func TestADraftThatFollowedALostSaveMakesNoConflict(t *testing.T) {
 		require.Equal(t, tree{"doc": "held"}, requireSame(a))
 	})
 }
+
+// sentAndForgotten leaves a device with the start of a save as a held draft, and the servers with all of it.
+func sentAndForgotten(t *testing.T, s *servers) *member {
+	a := s.join("a")
+	a.write("doc", "base")
+	time.Sleep(time.Minute)
+	f := a.open("doc", appending).write(" one").sync()
+	f.write(" two").close()
+	time.Sleep(10 * time.Millisecond)
+	require.Equal(t, []string{"doc=base", "doc=base one two"}, s.story())
+	a.cutPower(faultdisk.LoseEverything)
+	a.start()
+	require.Equal(t, 1, a.Status().Held)
+	return a
+}
+
+func TestAHeldDraftGivesWayToItsOwnFinishedSave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := sentAndForgotten(t, s)
+		a.connect()
+		require.Equal(t, tree{"doc": "base one two"}, requireSame(a))
+		require.Empty(t, a.Status().Problems)
+	})
+}
+
+func TestWhatIsMadeOfAHeldDraftIsNotTakenForAReplay(t *testing.T) {
+	for want, release := range map[string]func(*member){
+		"base one":       func(a *member) { require.NoError(a.t, a.Accept(a.t.Context(), a.full("doc"))) },
+		"base one three": func(a *member) { a.open("doc", appending).write(" three").sync().close() },
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := sentAndForgotten(t, s)
+			release(a)
+			a.connect()
+			require.ElementsMatch(t, []string{"base one two", want}, contents(requireSame(a)))
+		})
+	}
+}

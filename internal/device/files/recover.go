@@ -292,7 +292,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		case found.Marked:
 			w.Held, finished = "", true
 		default:
-			w.failure, finished = cmp.Or(w.Held, "the device stopped while it was being written"), true
+			w.failure, w.rewound, finished = cmp.Or(w.Held, "the device stopped while it was being written"), true, true
 		}
 	})
 	if finished {

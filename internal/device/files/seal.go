@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +27,7 @@ func (c *Core) conclude(n *node, accepted bool) error {
 		return nil
 	}
 	w.ending = true
+	c.renewOp(w)
 	c.unlock()
 	version, err := w.draft.Seal()
 	c.mu.Lock()
@@ -136,7 +138,23 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 	if n.database {
 		c.setJournalsAside(entries[0], aside.Reason)
 	}
-	draft := c.endWork(n)
+	c.quarantineDraft(c.revert(n), aside)
+}
+
+// dropIfSent discards a held draft that turns out to be an early state of a save which the servers have.
+func (c *Core) dropIfSent(e *file) {
+	if e.Draft.GetHeld() == "" || !bytes.Equal(e.Remote.GetId(), e.Draft.Op) {
+		return
+	}
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.rewound && !n.database && len(n.names) == 1 && !n.openForWriting() {
+		c.revert(n).Discard()
+		c.letGo(n)
+	}
+}
+
+// revert brings back a node's last finished save, and leaves the fate of its draft to the caller.
+func (c *Core) revert(n *node) *content.Draft {
+	entries, draft := c.entriesOf(n), c.endWork(n)
 	// Those who still have it open get the last save, or an error if there is none.
 	if len(n.handles) > 0 && entries[0].Saved != nil {
 		_ = c.openBytes(n)
@@ -150,7 +168,7 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 		}
 	}
 	c.cfg.Kernel.InvalidateNode(n.id)
-	c.quarantineDraft(draft, aside)
+	return draft
 }
 
 // withdraw takes an entry out of the local tree without deleting it anywhere

@@ -34,19 +34,9 @@ func (c *Core) Wait(ctx context.Context) error {
 		return err
 	}
 
-	// What is settling takes its time: it may be the first step of somebody's save.
-	var settled time.Time
-	c.locked(func() {
-		for _, deadline := range c.due {
-			if deadline.After(settled) {
-				settled = deadline
-			}
-		}
-	})
-	if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
-		return ctx.Err()
+	if err := c.awaitSettling(ctx); err != nil {
+		return err
 	}
-	c.publishDue(false)
 	var last uint64
 	c.locked(func() { last = c.lastPosition })
 	// Only now can the heads cover what those ops caused, such as conflict copies.
@@ -74,6 +64,23 @@ func (c *Core) Wait(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// awaitSettling lets what is settling take its time, since it may be the first step of somebody's save.
+func (c *Core) awaitSettling(ctx context.Context) error {
+	var settled time.Time
+	c.locked(func() {
+		for _, deadline := range c.due {
+			if deadline.After(settled) {
+				settled = deadline
+			}
+		}
+	})
+	if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
+		return ctx.Err()
+	}
+	c.publishDue(false)
+	return nil
 }
 
 func (c *Core) until(ctx context.Context, ready func() bool) error {

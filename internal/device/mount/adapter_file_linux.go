@@ -40,6 +40,9 @@ func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out 
 func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	handle, err := a.core.OpenFile(a.processes.owner(in.Pid), files.Node(in.NodeId), int(in.Flags)&openFlags)
 	a.opened(out, in.Flags, handle)
+	if a.notices.onItsWay(notice{node: files.Node(in.NodeId)}) { // As after a write that failed.
+		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
+	}
 	return status(err)
 }
 

@@ -61,14 +61,19 @@ func (v *invalidator) add(n notice) {
 // cached, which is out of date if a notice is still on its way.
 func (v *invalidator) renamed(a, b notice) {
 	for _, pair := range [][2]notice{{a, b}, {b, a}} {
-		v.mu.Lock()
-		_, queued := v.queued[pair[0]]
-		_, sending := v.sending[pair[0]]
-		v.mu.Unlock()
-		if queued || sending {
+		if v.onItsWay(pair[0]) {
 			v.add(pair[1])
 		}
 	}
+}
+
+// onItsWay reports whether the kernel may have yet to hear a notice.
+func (v *invalidator) onItsWay(n notice) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, queued := v.queued[n]
+	_, sending := v.sending[n]
+	return queued || sending
 }
 
 func (v *invalidator) signal() {
