@@ -30,6 +30,7 @@ type rig struct {
 	t                *testing.T
 	sick, healthy    testbed.Device
 	image, mountedAt string
+	options          string // For mount.
 }
 
 func onEachFileSystem(t *testing.T, test func(t *testing.T, r *rig)) {
@@ -54,9 +55,10 @@ func newRig(t *testing.T, kind string) *rig {
 	dir := t.TempDir()
 	r := &rig{t: t, image: filepath.Join(dir, "image"), mountedAt: filepath.Join(dir, "demo", "dev1", "state")}
 	require.NoError(t, os.MkdirAll(r.mountedAt, 0o700))
+	r.options = map[string]string{"ext4": "loop", "xfs": "loop,nouuid"}[kind]
 	r.run("truncate", "-s", "320M", r.image)
 	r.run("mkfs."+kind, "-q", r.image)
-	r.run("mount", "-o", "loop", r.image, r.mountedAt)
+	r.run("mount", "-o", r.options, r.image, r.mountedAt)
 	t.Cleanup(func() { r.run("umount", "--lazy", r.mountedAt) })
 	r.Bed = testbed.StartIn(t, filepath.Join(dir, "demo"), 2)
 	r.sick, r.healthy = r.Device(1), r.Device(2)
@@ -121,7 +123,10 @@ func (r *rig) cutPower(keepLog bool, open ...*os.File) {
 		_ = file.Close()
 	}
 	r.run("umount", r.mountedAt)
-	r.run("mount", "-o", "loop", r.image, r.mountedAt)
+	// Another test's mount namespace may still hold the dead file system, which the same image would bring back.
+	r.run("cp", "--sparse=always", r.image, r.image+".next")
+	r.run("mv", r.image+".next", r.image)
+	r.run("mount", "-o", r.options, r.image, r.mountedAt)
 	r.Restart("dev1")
 	r.sick.Wait()
 }
