@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
+	"github.com/git-pkgs/gitignore"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -33,11 +33,11 @@ const defaultRules = `
 Thumbs.db
 `
 
-var defaults = &Rules{gitignore.NewMatcher(patterns(defaultRules))}
+var defaults = compile("")
 
 // Rules are gitignore rules on top of the defaults. Nil means the defaults alone.
 type Rules struct {
-	matcher gitignore.Matcher
+	matcher *gitignore.Matcher
 }
 
 // Parse reads a rules file saved as UTF-8, or as UTF-16 with a byte order mark.
@@ -53,17 +53,14 @@ func Parse(data []byte) (*Rules, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New(FileName + " holds zero bytes, as UTF-16 without a byte order mark does: save it as UTF-8")
 	}
-	return &Rules{gitignore.NewMatcher(patterns(defaultRules + text))}, nil
+	return compile(text), nil
 }
 
-func patterns(text string) []gitignore.Pattern {
-	var parsed []gitignore.Pattern
-	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
-		if !strings.HasPrefix(line, "#") && strings.TrimSpace(line) != "" {
-			parsed = append(parsed, gitignore.ParsePattern(line, nil))
-		}
-	}
-	return parsed
+// compile skips a malformed pattern, as git does.
+func compile(text string) *Rules {
+	matcher := gitignore.New("")
+	matcher.AddPatterns([]byte(defaultRules+strings.ReplaceAll(text, "\r", "\n")), "")
+	return &Rules{matcher}
 }
 
 // Match reports whether a slash-separated path within the folder is ignored.
@@ -72,14 +69,5 @@ func (r *Rules) Match(path string, isDir bool) bool {
 	if r == nil {
 		r = defaults
 	}
-	if path == FileName {
-		return false
-	}
-	names := strings.Split(path, "/")
-	for depth := 1; depth <= len(names); depth++ {
-		if r.matcher.Match(names[:depth], isDir || depth < len(names)) {
-			return true
-		}
-	}
-	return false
+	return path != FileName && r.matcher.MatchPath(path, isDir)
 }
