@@ -15,7 +15,8 @@ import (
 )
 
 // The field cases are failures that users reported against other sync
-// products. These are the ones about damage, absence and the servers.
+// products. These are the ones about damage and absence. Those that need a
+// real disk to fail are also in test/kernel.
 
 // overwrite changes stored bytes as a failing disk would, unseen by the mount.
 func overwrite(t *testing.T, path string, offset int64, data []byte) {
@@ -195,33 +196,4 @@ func TestField05TheIndexIsLost(t *testing.T) {
 	a.Run("quarantine", "restore", kept[0].ID).OK()
 	settle(t, bed)
 	require.Equal(t, "unrecorded", b.Read("x"))
-}
-
-func TestField16CollectionDuringAnUpload(t *testing.T) {
-	bed, a, b := pair(t)
-	content := random(64 << 20)
-	a.Run("limit", "--upload", "16MiB").OK()
-	a.Write("large", content)
-	eventually(t, "part of it is uploaded", func() bool { return count(a).Sent > 16<<20 })
-	offline(a)
-	bed.RunAdmin("gc").OK()
-	a.Run("limit", "--upload", "0").OK()
-	online(a)
-
-	// Content that has just lost its name comes back while collections run.
-	for i := range 3 {
-		require.NoError(t, os.Remove(a.Path("large")))
-		a.Wait()
-		collected := make(chan testbed.Result)
-		go func() { collected <- bed.RunAdmin("gc") }()
-		a.Write("large", content)
-		a.Wait()
-		(<-collected).OK()
-		b.Wait()
-		require.True(t, content == b.Read("large"), "round %d", i)
-	}
-	bed.Resume(3)
-	settle(t, bed)
-	require.True(t, content == bed.Device(3).Read("large"))
-	bed.RunAdmin("fsck", "--repair").OK()
 }

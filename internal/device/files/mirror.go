@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
 
@@ -147,15 +148,16 @@ func (c *Core) shownPath(s spot) string {
 // chore is one spot to put right.
 type chore struct {
 	spot
-	path  string
-	want  image
-	deep  bool
-	audit bool   // No change here called for it.
-	from  string // Where the directory that belongs here is now, if it moved.
+	path, folded string
+	want         image
+	deep         bool
+	audit        bool   // No change here called for it.
+	from         string // Where the directory that belongs here is now, if it moved.
 }
 
 func (c *Core) choreAt(s spot, deep bool) chore {
 	job := chore{spot: s, path: c.shownPath(s), deep: deep, audit: c.audits[s]}
+	job.folded = plan.Fold(job.path)
 	delete(c.audits, s)
 	if s.directory == 0 {
 		job.want = image{kind: wire.Kind_DIRECTORY, id: wire.RootDirectory}
@@ -179,13 +181,23 @@ func (c *Core) updateMirror() bool {
 	inChunks(c, slices.Collect(maps.Keys(marked)), func(s spot) {
 		if job := c.choreAt(s, marked[s]); job.path != "" {
 			chores = append(chores, job)
+			if job.want.id != 0 {
+				return
+			}
+			// On a disk that ignores case, clearing a name also clears its neighbour.
+			if other := c.neighbour(s.folder, s.place()); other != nil {
+				c.mark(spotOf(s.folder, other.Place), true)
+			}
 		}
 	})
 	// A change to files/ must not outlive the mark that would undo it. On a disk
 	// too full for that, the worst result is a wrong link until the next scrub.
 	_ = c.index.Sync()
 	parked, allParked := c.park(moved)
-	slices.SortFunc(chores, func(a, b chore) int { return cmp.Compare(a.path, b.path) }) // A directory sorts before what is in it.
+	// A directory sorts before what is in it, and a name that goes before another spelling of it.
+	slices.SortFunc(chores, func(a, b chore) int {
+		return cmp.Or(cmp.Compare(a.folded, b.folded), cmp.Compare(a.want.id, b.want.id))
+	})
 
 	c.putOff = false
 	unlinked := true

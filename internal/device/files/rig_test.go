@@ -123,6 +123,7 @@ type member struct {
 	name       string
 	disk       *faultdisk.Disk
 	fs         disk.FS
+	wrap       func(disk.FS) disk.FS
 	permission wire.Permission
 	budget     int64
 	crashed    bool
@@ -174,6 +175,9 @@ func (s *servers) join(name string) *member {
 
 func (m *member) start() {
 	fsys := m.disk.Boot()
+	if m.wrap != nil {
+		fsys = m.wrap(fsys)
+	}
 	core, err := files.Open(files.Config{Disk: fsys, Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget})
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys

@@ -41,17 +41,25 @@ func (c *Core) relist(e *file) {
 
 // oddName says why other systems would have trouble with an entry's name, or returns "".
 func (c *Core) oddName(e *file) string {
-	name := string(e.Place.Name)
+	if other := c.neighbour(e.folder, e.Place); other != nil {
+		return "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
+	}
+	return plan.Unportable(string(e.Place.Name))
+}
+
+// neighbour returns an entry whose name differs from a place's only in case or composition, or nil.
+func (c *Core) neighbour(f *folder, place *wire.Place) *file {
+	name := string(place.Name)
 	first := cookieOf(name) >> exactBits << exactBits
-	for k := range c.index.From(nameTable.in(e.folder, e.Place.Directory), nameTable.in(e.folder, e.Place.Directory, first)) {
+	for k := range c.index.From(nameTable.in(f, place.Directory), nameTable.in(f, place.Directory, first)) {
 		if cookieIn(k)>>exactBits != first>>exactBits {
 			break
 		}
-		if other := c.get(key{e.folder, lastPart(k)}); other != e && other.exists() && plan.Fold(string(other.Place.Name)) == plan.Fold(name) {
-			return "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
+		if other := c.get(key{f, lastPart(k)}); other.exists() && string(other.Place.Name) != name && plan.Fold(string(other.Place.Name)) == plan.Fold(name) {
+			return other
 		}
 	}
-	return plan.Unportable(name)
+	return nil
 }
 
 func cookieIn(nameKey []byte) uint64 { return binary.BigEndian.Uint64(nameKey[len(nameKey)-16:]) }
