@@ -179,3 +179,13 @@ func TestFioVerifies(t *testing.T) {
 		}
 	}
 }
+
+func TestZipAndPatchKeepOneHistory(t *testing.T) {
+	need(t, "zip", "patch")
+	bed, a, b := pair(t)
+	sh(t, a, `for i in 1 2 3; do seq $i > $OUTSIDE/$i; zip -qj all.zip $OUTSIDE/$i; done
+		cp $OUTSIDE/1 text; for i in 2 3; do (diff text $OUTSIDE/$i || true) | patch -s text; done`)
+	require.Len(t, requireUntroubled(t, bed), 2)
+	require.Len(t, versions(b, "all.zip"), 3)
+	require.Equal(t, []string{"1\n", "1\n2\n", "1\n2\n3\n"}, versions(b, "text"))
+}

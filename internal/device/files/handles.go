@@ -65,7 +65,7 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 	e := c.arrive(parent, place, wire.Kind_FILE)
 	c.reviewJournal(e)
 	n := c.nodeOf(e)
-	c.births.Add(n.inode, birth{c.viewClock, p})
+	c.births.Add(n.inode, birth{c.viewClock, p, likeMkstemp(flags, mode)})
 	number, h := c.addHandle(p, n, flags)
 	c.beginWork(n, p, h, draft, c.newAttributes(mode))
 	n.work.noteWriter(p, h)

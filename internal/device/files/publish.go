@@ -35,6 +35,9 @@ func (c *Core) publish(e *file, force bool) {
 			delete(c.due, e.key)
 			return
 		}
+		if born, _ := c.births.Peek(e.inode()); born.unique {
+			settle = max(settle, plan.SettleTemporary)
+		}
 	}
 	if !force && settle > 0 && !c.hasSettled(e.key, settle) {
 		return

@@ -117,6 +117,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		e.Saved.CtimeNs = c.now()
 	}
 	if heir == nil {
+		if born.unique {
+			c.births.Add(e.inode(), birth{born.clock, born.author, false})
+		}
 		e.Place, e.Refused = place, ""
 		c.save(e)
 		c.reviewJournal(e)

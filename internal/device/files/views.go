@@ -2,6 +2,8 @@ package files
 
 import (
 	"bytes"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -52,13 +54,17 @@ type departure struct {
 type birth struct {
 	clock  uint64
 	author Process
+	unique bool // It was made as mkstemp does, and still has that name.
+}
+
+func likeMkstemp(flags int, mode fs.FileMode) bool {
+	return flags&(os.O_RDWR|os.O_EXCL) == os.O_RDWR|os.O_EXCL && mode.Perm() == 0o600
 }
 
 // contentSwitch is a remote revision taking a name.
 type contentSwitch struct {
 	key
 	clock uint64
-	from  []byte
 }
 
 func newViews() views {
@@ -193,7 +199,7 @@ func (c *Core) outdateViews(k key, from []byte) {
 	if len(c.switches) == maxSwitches {
 		c.switches = slices.Delete(c.switches, 0, maxSwitches/2)
 	}
-	c.switches = append(c.switches, contentSwitch{k, c.viewClock, from})
+	c.switches = append(c.switches, contentSwitch{k, c.viewClock})
 	c.viewClock++
 }
 
@@ -237,8 +243,8 @@ func (c *Core) passViews(from, to *file) {
 }
 
 // parentFor returns the parent of a save by op, or nil if its writer started from
-// what e shows. The first of the writers that has a view decides; failing that, what e
-// showed when the temporary file was born. A stale writer's next save follows this one.
+// what e shows. The first of the writers that has a view decides; failing that, whether e
+// has changed since the temporary file was born. A stale writer's next save follows this one.
 func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []byte {
 	for _, p := range writers {
 		switch w := c.viewers[p].of(e.key); {
@@ -258,7 +264,7 @@ func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []
 			break
 		}
 		if change.key == e.key {
-			parent = change.from
+			parent = noRevision // Not what it replaced, which may be a later save that became a conflict copy.
 		}
 	}
 	if v := c.viewers[writers[0]]; parent != nil && v != nil {

@@ -240,3 +240,20 @@ func TestARevisionThatArrivesInTheMiddleOfAnOfficeSaveIsNotOverwritten(t *testin
 		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestATemporaryFileDoesNotContinueAConflictCopyMadeAfterItsBirth(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "5")
+		settle(a, b)
+		a.disconnect()
+		a.write("doc.tmp", "slow")
+		a.write("doc", "loser")
+		b.write("doc", "6")
+		b.wait()
+		a.connect()
+		settle(a, b)
+		a.rename("doc.tmp", "doc")
+		require.Equal(t, []string{"6", "loser", "slow"}, contents(requireSame(a, b)))
+	})
+}
