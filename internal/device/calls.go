@@ -17,6 +17,8 @@ const (
 	CallWait       local.Call[local.None, local.None]        = "wait"
 	CallStatus     local.Call[local.None, Status]            = "status"
 	CallPause      local.Call[bool, local.None]              = "pause"
+	CallStayPaused local.Call[local.None, local.None]        = "stay paused"
+	CallUsage      local.Call[string, files.Usage]           = "usage"
 	CallLimits     local.Call[Limits, Limits]                = "limits"
 	CallLog        local.Call[LogRequest, []Version]         = "log"
 	CallCat        local.Call[RevisionRequest, local.None]   = "cat"
@@ -60,6 +62,7 @@ func (d *Device) calls() local.Mux {
 		return d.core.Scrub(ctx, s.Progress)
 	})
 	query(d, mux, CallEvict, func(_ context.Context, path string, _ *local.Stream) (int64, error) { return d.core.Evict(path) })
+	query(d, mux, CallUsage, func(_ context.Context, path string, _ *local.Stream) (files.Usage, error) { return d.core.Usage(path) })
 	query(d, mux, CallProbe, func(ctx context.Context, _ local.None, _ *local.Stream) (time.Duration, error) {
 		return d.syncer.Probe(ctx)
 	})
@@ -68,10 +71,14 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallPause, func(_ context.Context, paused bool, _ *local.Stream) error {
 		if paused {
 			d.Pause()
-		} else {
-			d.Resume() //nolint:contextcheck // Syncing outlives the command.
+			return nil
 		}
-		return nil
+		d.Resume() //nolint:contextcheck // Syncing outlives the command.
+		return d.keepPaused(false)
+	})
+	order(d, mux, CallStayPaused, func(context.Context, local.None, *local.Stream) error {
+		d.Pause()
+		return d.keepPaused(true)
 	})
 	order(d, mux, CallCat, func(ctx context.Context, r RevisionRequest, s *local.Stream) error {
 		return d.Cat(ctx, r.Path, r.Revision, s, s.Progress)
@@ -82,7 +89,9 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallAccept, func(ctx context.Context, path string, _ *local.Stream) error { return d.core.Accept(ctx, path) })
 	order(d, mux, CallDiscard, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Discard(path) })
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
-		return d.core.Pin(ctx, path, s.Progress)
+		// Blocks count only once they are whole, and on a slow link many travel at once.
+		before := d.syncer.Received()
+		return d.core.Pin(ctx, path, func(done, total int64) { s.Progress(min(total, max(done, d.syncer.Received()-before)), total) })
 	})
 	order(d, mux, CallUnpin, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Unpin(path) })
 	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.Quarantine().Drop(id) })

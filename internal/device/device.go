@@ -120,7 +120,7 @@ func (d *Device) open(cfg Config) error {
 	if err := d.openCore(cfg); err != nil {
 		return err
 	}
-	d.syncer.Start(d.core)
+	d.syncer.Start(d.core, d.settings.Paused)
 	d.closers = append(d.closers, func() error { d.syncer.Pause(); return nil })
 	if d.mount != nil {
 		if err := mount.Clear(d.state, d.mountDir); err != nil {

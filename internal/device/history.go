@@ -1,9 +1,11 @@
 package device
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"vouch/internal/device/files"
+	"vouch/internal/link"
 	"vouch/internal/wire"
 )
 
@@ -46,17 +49,27 @@ func (d *Device) revisionOf(ctx context.Context, path, id string) (location, *wi
 	if err != nil {
 		return at, nil, err
 	}
+	var found []*wire.Revision
+	search := func(request *wire.HistoryRequest, named []byte) error {
+		return d.syncer.HistoryPages(ctx, request, func(page *wire.HistoryReply) {
+			for i, r := range page.Revisions {
+				if strings.HasPrefix(hex.EncodeToString(r.Id), strings.ToLower(id)) && (named == nil || bytes.Equal(page.Paths[i], named)) {
+					found = append(found, r)
+				}
+			}
+		})
+	}
 	request := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
 	if info, err := d.core.Inspect(path); err == nil && len(at.rest) > 0 {
 		request.File = info.File
 	}
-	history, err := d.syncer.History(ctx, request)
+	// An earlier file of that name, since deleted or moved, shows only in its directory's log.
+	if err = search(request, nil); len(found) == 0 && (err == nil || link.IsNotFound(err)) {
+		err = search(&wire.HistoryRequest{Folder: at.folder, Path: at.rest[:max(0, bytes.LastIndexByte(at.rest, '/'))]}, at.rest)
+	}
 	if err != nil {
 		return at, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	found := slices.DeleteFunc(history.Revisions, func(r *wire.Revision) bool {
-		return !strings.HasPrefix(hex.EncodeToString(r.Id), strings.ToLower(id))
-	})
 	switch {
 	case len(found) == 0:
 		return at, nil, fmt.Errorf("%s has no revision %q: `vouch log` lists those that are kept", path, id)
@@ -93,29 +106,48 @@ func (d *Device) Restore(ctx context.Context, path, id string) error {
 	if err := d.Wait(ctx); err != nil {
 		return err
 	}
-	if info, err := d.core.Inspect(path); err == nil && info.Held {
+	switch info, _ := d.core.Inspect(path); {
+	case info.Held:
 		return fmt.Errorf("%s is held: run `vouch accept` or `vouch discard` on it first", path)
+	case info.Shown.GetKind() == wire.Kind_DIRECTORY:
+		return fmt.Errorf("%s is now a directory: move it away first, or use `vouch cat`", path)
 	}
-	chain, err := d.syncer.History(ctx, &wire.HistoryRequest{Folder: at.folder, File: revision.File, AfterSeq: revision.Seq})
+	newest, err := d.headAt(ctx, at, revision)
 	if err != nil {
 		return err
-	}
-	newest := revision
-	if n := len(chain.Revisions); n > 0 {
-		newest = chain.Revisions[n-1]
 	}
 	// A fresh time makes build tools and backups notice the change.
 	attributes := cmp.Or(revision.Attributes, &wire.Attributes{})
 	attributes.MtimeNs = d.clock().UnixNano()
 	op := &wire.Op{
-		Verb: wire.Op_WRITE, File: newest.File, Parent: newest.Id, Kind: revision.Kind,
+		Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: newest.File, Parent: newest.Id, Kind: revision.Kind,
 		Place: newest.Place, Attributes: attributes, Content: revision.Content,
+	}
+	if rand.Read(op.Id); newest.Id == nil {
+		op.Verb, op.File = wire.Op_CREATE, binary.BigEndian.Uint64(op.Id)|2
 	}
 	overtaken, err := d.Rewind(ctx, Plan{at.folder, []Step{{Path: path, Ops: []*wire.Op{op}}}}, nil)
 	if err == nil && len(overtaken) > 0 {
 		err = fmt.Errorf("%s %s", path, overtaken[0].Message)
 	}
 	return err
+}
+
+// headAt returns the newest revision of the file that has a path, or had it until it was
+// deleted. If the file has moved away it returns only the place, which an earlier revision gives.
+func (d *Device) headAt(ctx context.Context, at location, earlier *wire.Revision) (*wire.Revision, error) {
+	head := &wire.Revision{Place: earlier.Place}
+	request := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
+	err := d.syncer.HistoryPages(ctx, request, func(page *wire.HistoryReply) {
+		last := len(page.Revisions) - 1
+		if r := page.Revisions[last]; r.Kind != wire.Kind_DIRECTORY && bytes.Equal(page.Paths[last], at.rest) {
+			head = r
+		}
+	})
+	if link.IsNotFound(err) {
+		err = nil
+	}
+	return head, err
 }
 
 // RewindRequest says which earlier state to bring back.
@@ -156,6 +188,9 @@ func (d *Device) PlanRewind(ctx context.Context, request RewindRequest) (Plan, e
 		question.ToTimeNs = max(request.To.UnixNano(), 1)
 	}
 	steps, err := d.syncer.Rewind(ctx, question)
+	if _, absent := d.core.Inspect(request.Path); err == nil && len(steps) == 0 && absent != nil {
+		_, err = d.Log(ctx, LogRequest{Path: request.Path}, nil) // A mistyped path must not pass for one with nothing to undo.
+	}
 	plan := Plan{Folder: at.folder}
 	for _, step := range steps {
 		plan.Steps = append(plan.Steps, Step{at.pathOf(step.Path), step.Summary, step.Ops})
@@ -167,18 +202,14 @@ func (d *Device) PlanRewind(ctx context.Context, request RewindRequest) (Plan, e
 // reports the steps that newer changes have overtaken.
 func (d *Device) Rewind(ctx context.Context, plan Plan, progress files.Progress) ([]files.Problem, error) {
 	var overtaken []files.Problem
-	for rest := plan.Steps; len(rest) > 0; {
+	var rest []*wire.RewindStep
+	var paths []string // Of each op that is yet to be sent.
+	for _, step := range plan.Steps {
+		rest, paths = append(rest, &wire.RewindStep{Ops: step.Ops}), append(paths, slices.Repeat([]string{step.Path}, len(step.Ops))...)
+	}
+	for len(rest) > 0 {
 		var ops []*wire.Op
-		var paths []string
-		for bytes := 0; len(rest) > 0 && (ops == nil || len(ops)+len(rest[0].Ops) <= wire.MaxCommitOps && bytes < wire.BlockSize); rest = rest[1:] {
-			for _, op := range rest[0].Ops {
-				if len(op.Id) == 0 {
-					op.Id = make([]byte, wire.IDSize)
-					rand.Read(op.Id)
-				}
-				ops, paths, bytes = append(ops, op), append(paths, rest[0].Path), bytes+op.SizeVT()
-			}
-		}
+		ops, rest = wire.NextCommit(rest)
 		outcomes, err := d.syncer.Recommit(ctx, plan.Folder, ops)
 		if err != nil {
 			return overtaken, err
@@ -188,7 +219,7 @@ func (d *Device) Rewind(ctx context.Context, plan Plan, progress files.Progress)
 				overtaken = append(overtaken, files.Problem{Path: paths[i], Message: why + outcome.Reason})
 			}
 		}
-		if progress != nil {
+		if paths = paths[len(ops):]; progress != nil {
 			progress(int64(len(plan.Steps)-len(rest)), int64(len(plan.Steps)))
 		}
 	}

@@ -30,6 +30,7 @@ type Settings struct {
 	UploadLimit   config.Size `toml:"upload_limit" comment:"Bytes a second, such as \"2 MiB\". Zero is no limit."`
 	DownloadLimit config.Size `toml:"download_limit"`
 	DiskBudget    config.Size `toml:"disk_budget" comment:"The most content to keep. Zero is as much as fits."`
+	Paused        bool        `toml:"paused,omitempty" comment:"Start without connecting, until vouch resume."`
 }
 
 // ErrNotEnrolled means that a directory is not a device's state.
@@ -41,7 +42,7 @@ func LoadSettings(state string) (Settings, error) {
 	path := filepath.Join(state, SettingsFile)
 	err := config.Load(path, &settings)
 	if errors.Is(err, fs.ErrNotExist) {
-		return settings, fmt.Errorf("%w in %s: run `vouch enrol TOKEN`, or name another with --state", ErrNotEnrolled, state)
+		return settings, fmt.Errorf("%w in %s: run `vouch enrol TOKEN`, or name another with --state. If one was, check that its disk is attached", ErrNotEnrolled, state)
 	} else if err != nil {
 		return settings, err
 	}
@@ -89,22 +90,14 @@ func (d *Device) SetLimits(change Limits) (Limits, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if change != (Limits{Unchanged, Unchanged, Unchanged}) {
-		settings, err := saveLimits(d.state, change)
-		if err != nil {
+		if err := d.changeSettings(change.apply); err != nil {
 			return Limits{}, err
 		}
-		d.settings = settings
-		d.syncer.SetLimits(settings.UploadLimit.Bytes, settings.DownloadLimit.Bytes)
-		d.core.SetBudget(int64(settings.DiskBudget.Bytes))
 	}
 	return Limits{int64(d.settings.UploadLimit.Bytes), int64(d.settings.DownloadLimit.Bytes), int64(d.settings.DiskBudget.Bytes)}, nil
 }
 
-func saveLimits(state string, change Limits) (Settings, error) {
-	settings, err := LoadSettings(state) // Someone may have edited the rest.
-	if err != nil {
-		return settings, err
-	}
+func (change Limits) apply(settings *Settings) {
 	for setting, bytes := range map[*config.Size]int64{
 		&settings.UploadLimit: change.Upload, &settings.DownloadLimit: change.Download, &settings.DiskBudget: change.Disk,
 	} {
@@ -112,10 +105,35 @@ func saveLimits(state string, change Limits) (Settings, error) {
 			setting.Bytes = uint64(bytes)
 		}
 	}
-	if err := settings.check(state); err != nil {
-		return settings, err
+}
+
+// keepPaused stores whether the device starts paused.
+func (d *Device) keepPaused(paused bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.settings.Paused == paused {
+		return nil
 	}
-	return settings, config.Save(filepath.Join(state, SettingsFile), settings)
+	return d.changeSettings(func(settings *Settings) { settings.Paused = paused })
+}
+
+// changeSettings stores a change, and applies the limits. The caller holds d.mu.
+func (d *Device) changeSettings(change func(*Settings)) error {
+	settings, err := LoadSettings(d.state) // Someone may have edited the rest.
+	if err != nil {
+		return err
+	}
+	change(&settings)
+	if err := settings.check(d.state); err != nil {
+		return err
+	}
+	if err := config.Save(filepath.Join(d.state, SettingsFile), settings); err != nil {
+		return err
+	}
+	d.settings = settings
+	d.syncer.SetLimits(settings.UploadLimit.Bytes, settings.DownloadLimit.Bytes)
+	d.core.SetBudget(int64(settings.DiskBudget.Bytes))
+	return nil
 }
 
 type heardGateways struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -284,4 +285,71 @@ func TestALimitedUploadDoesNotHoldUpSmallSaves(t *testing.T) {
 	require.Contains(t, a.Run("status").OK(), "uploading 1 save")
 	a.Run("limit", "--upload", "0").OK()
 	requireUntroubled(t, bed)
+}
+
+func TestEveryRevisionThatALogListsCanBeHadByItsPath(t *testing.T) {
+	bed, a, b := pair(t)
+	for _, step := range []string{"mkdir d; echo 1 > d/reused; echo 2 > d/moved", "rm d/reused; mv d/moved d/elsewhere", "echo 3 > d/reused"} {
+		sh(t, a, step)
+		bed.Sync()
+	}
+	var log []struct{ Revision, Path, Change string }
+	b.Run("log", b.Path("d"), "--json").JSON(&log)
+	for name, want := range map[string]string{"d/reused": "1\n", "d/moved": "2\n"} {
+		first := log[slices.IndexFunc(log, func(v struct{ Revision, Path, Change string }) bool { return v.Path == "shared/"+name })].Revision
+		require.Equal(t, want, b.Run("cat", b.Path(name), "-r", first).OK())
+		b.Run("restore", b.Path(name), "-r", first).OK()
+		b.Run("cat", b.Path("d/typo"), "-r", first).Fails(1, "no revision")
+	}
+	requireUntroubled(t, bed)
+	require.Equal(t, map[string]string{"d/reused": "1\n", "d/moved": "2\n", "d/elsewhere": "2\n"}, contents(t, a))
+	require.Equal(t, []string{"3\n", "1\n"}, versions(a, "d/reused"))
+}
+
+func TestAMistakeIsNeverTakenForNothingToDo(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("f", "one")
+	bed.Sync()
+	require.Contains(t, sh(t, a, testbed.Program+" rewind shared --to 1h --dry-run"), "shared/f")
+	a.Run("rewind", a.Path("typo"), "--to", "1h").Fails(1, "no record")
+	a.Run("rewind", "shared", "--to", "2200-01-01").Fails(2, "future")
+	a.Run("restore", a.Path("f"), "--revision", "").Fails(2, "empty")
+	require.Contains(t, sh(t, a, testbed.Program+" __complete cat f -r ''"), a.History("f")[0].Revision[:12])
+}
+
+func TestAPauseEndsAtARestartUnlessItPersists(t *testing.T) {
+	bed, a, b := pair(t)
+	restart := func() {
+		bed.Kill("dev1")
+		bed.Restart("dev1")
+		eventually(t, "the device is back", func() bool { return a.Run("status").Code == 0 })
+	}
+	a.Run("pause", "--persist").OK()
+	restart()
+	a.Write("f", "queued")
+	a.Run("wait", "--timeout", "1s").Fails(1, "paused")
+	require.NoFileExists(t, b.Path("f"))
+	online(a)
+	offline(a)
+	restart()
+	requireUntroubled(t, bed)
+	require.Equal(t, "queued", b.Read("f"))
+}
+
+func TestPinningShowsProgressWithinOneFile(t *testing.T) {
+	bed, a, b := pair(t)
+	const size = 24 << 20
+	b.Run("evict", b.Mount).OK()
+	a.Write("reel", random(size))
+	bed.Sync()
+	usage := func() string { return strings.Join(strings.Fields(b.Run("du", b.Path("reel")).OK())[5:], " ") }
+	require.Equal(t, "1 24 MiB 0 B 0 B shared/reel", usage())
+	b.Run("limit", "--download", "3MiB/s").OK()
+	pinned := make(chan testbed.Result)
+	go func() { pinned <- b.Run("pin", b.Path("reel")) }()
+	eventually(t, "status shows the download", func() bool { return strings.Contains(b.Run("status").OK(), "downloading 1 file") })
+	result := <-pinned
+	result.OK()
+	require.Regexp(t, `[1-9]\S* MiB of 24 MiB .*/s, .* left`, result.Stderr)
+	require.Equal(t, "1 24 MiB 24 MiB 24 MiB shared/reel", usage())
 }

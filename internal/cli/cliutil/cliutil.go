@@ -36,6 +36,9 @@ func Main(root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
 	fmt.Fprintf(os.Stderr, "%s: %s\n", root.Name(), printable(err.Error()))
 	if _, wrongUsage := errors.AsType[usageError](err); started && !wrongUsage {
 		return 1
@@ -105,7 +108,7 @@ func Text(name string) string {
 func printable(message string) string {
 	lines := strings.Split(message, "\n")
 	for i, line := range lines {
-		lines[i] = Text(line)
+		lines[i] = Text(strings.ReplaceAll(line, "\t", "  "))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -2,8 +2,12 @@
 package devicecmd
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,12 +21,15 @@ func Commands() []*cobra.Command {
 		statusCommand(), waitCommand(), pauseCommand(), resumeCommand(), limitCommand(), doctorCommand(),
 		logCommand(), catCommand(), restoreCommand(), rewindCommand(), conflictsCommand(),
 		acceptCommand(), discardCommand(), scrubCommand(), quarantineCommand(),
-		pinCommand(), unpinCommand(), evictCommand(),
+		pinCommand(), unpinCommand(), evictCommand(), usageCommand(),
 	}
 	for _, cmd := range commands {
 		cmd.PersistentFlags().String(stateFlag, "", "the device's state `directory` (default: that of the mount in use, then $"+
 			stateVariable+", then ~/.local/state/vouch)")
 		_ = cmd.MarkPersistentFlagDirname(stateFlag)
+		if !strings.Contains(cmd.Use, "PATH") && !strings.Contains(cmd.Use, "FOLDER") {
+			cmd.ValidArgsFunction = cobra.NoFileCompletions
+		}
 	}
 	return commands
 }
@@ -33,12 +40,18 @@ func ask[Request, Reply any](cmd *cobra.Command, state string, call local.Call[R
 }
 
 func askCounting[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
-	line := newLiveLine(cmd.ErrOrStderr())
-	defer line.clear()
+	var latest atomic.Pointer[[2]int64]
 	var pace pace
+	began := time.Now()
+	defer showEvery(cmd.Context(), cmd.ErrOrStderr(), func(context.Context) string {
+		if progress := latest.Load(); progress != nil {
+			return pace.describe(progress[0], progress[1], unit)
+		}
+		return fmt.Sprintf("working, for %s so far", time.Since(began).Round(time.Second))
+	})()
 	reply, err := call.Do(cmd.Context(), state, request, local.Watcher{
 		Output:   cmd.OutOrStdout(),
-		Progress: func(done, total int64) { line.show(pace.describe(done, total, unit)) },
+		Progress: func(done, total int64) { latest.Store(&[2]int64{done, total}) },
 	})
 	return reply, explain(state, err)
 }
@@ -74,12 +87,26 @@ func eachPath(do func(cmd *cobra.Command, at target) error) func(*cobra.Command,
 	}
 }
 
-// onPaths is eachPath for a call that has no reply.
-func onPaths(call local.Call[string, local.None]) func(*cobra.Command, []string) error {
+// eachTree is eachPath, and takes the mount itself for all its folders.
+func eachTree(do func(cmd *cobra.Command, at target) error) func(*cobra.Command, []string) error {
 	return eachPath(func(cmd *cobra.Command, at target) error {
+		if at.path != "" {
+			return do(cmd, at)
+		}
+		status, failures := readStatus(cmd.Context(), at.state)
+		for _, at.path = range status.Folders {
+			failures = errors.Join(failures, do(cmd, at))
+		}
+		return failures
+	})
+}
+
+// calling makes a call that takes a path and has no reply.
+func calling(call local.Call[string, local.None]) func(*cobra.Command, target) error {
+	return func(cmd *cobra.Command, at target) error {
 		_, err := ask(cmd, at.state, call, at.path)
 		return err
-	})
+	}
 }
 
 // tell prints a message, which is not a result.

@@ -19,6 +19,12 @@ func conflictsCommand() *cobra.Command {
 		Example: "  vouch conflicts\n  vouch conflicts resolve cover.psd --keep copy",
 		Args:    cobra.NoArgs,
 	}
+	list := &cobra.Command{Use: "list", Short: "List conflict copies", Example: "  vouch conflicts list --json", Args: cobra.NoArgs}
+	cmd.AddCommand(listingConflicts(list), resolveCommand())
+	return listingConflicts(cmd)
+}
+
+func listingConflicts(cmd *cobra.Command) *cobra.Command {
 	asJSON := cliutil.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conflicts, err := askDevice(cmd, device.CallConflicts, false)
@@ -28,7 +34,6 @@ func conflictsCommand() *cobra.Command {
 		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, conflicts, []string{"COPY", "ORIGINAL"},
 			func(c files.Conflict) []string { return []string{c.Path, c.Original} })
 	}
-	cmd.AddCommand(resolveCommand())
 	return cmd
 }
 

@@ -23,7 +23,7 @@ func acceptCommand() *cobra.Command {
 		Short:   "Publish a held or still-open file as it stands",
 		Example: "  vouch accept render.mov",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    onPaths(device.CallAccept),
+		RunE:    eachPath(calling(device.CallAccept)),
 	}
 }
 
@@ -33,7 +33,7 @@ func discardCommand() *cobra.Command {
 		Short:   "Quarantine a held file and go back to its last save",
 		Example: "  vouch discard render.mov",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    onPaths(device.CallDiscard),
+		RunE:    eachPath(calling(device.CallDiscard)),
 	}
 }
 

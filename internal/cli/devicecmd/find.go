@@ -84,8 +84,8 @@ func findPath(cmd *cobra.Command, arg string) (target, error) {
 // printedForm lets a path pasted from a listing work from any directory of the
 // mount, when that is the only reading under which its first name exists.
 func printedForm(root, rest, arg string) string {
-	first, _, nested := strings.Cut(filepath.Clean(arg), "/")
-	if nested && filepath.IsLocal(arg) && !exists(first) && exists(filepath.Join(root, first)) {
+	first, _, _ := strings.Cut(arg, "/")
+	if filepath.IsLocal(arg) && !exists(first) && exists(filepath.Join(root, first)) {
 		return filepath.Clean(arg)
 	}
 	return rest

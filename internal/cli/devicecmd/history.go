@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,7 +46,27 @@ func logCommand() *cobra.Command {
 }
 
 func revisionFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().StringP("revision", "r", "", "the revision's `id` from vouch log, or its first digits")
+	id := cmd.Flags().StringP("revision", "r", "", "the revision's `id` from vouch log, or its first digits")
+	_ = cmd.RegisterFlagCompletionFunc("revision", completeRevisions)
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("revision") && *id == "" {
+			return cliutil.Usagef("--revision is empty: take an id from `vouch log`")
+		}
+		return nil
+	}
+	return id
+}
+
+// completeRevisions offers the newest first.
+func completeRevisions(cmd *cobra.Command, args []string, _ string) (ids []cobra.Completion, _ cobra.ShellCompDirective) {
+	_ = eachPath(func(cmd *cobra.Command, at target) error {
+		versions, err := ask(cmd, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: 50})
+		for _, v := range slices.Backward(versions) {
+			ids = append(ids, cobra.CompletionWithDesc(v.Revision[:shortID], fmt.Sprint(formatTime(v.Time), ", ", v.Change, " by ", cliutil.Text(v.Device))))
+		}
+		return err
+	})(cmd, args)
+	return ids, cobra.ShellCompDirectiveNoFileComp | cobra.ShellCompDirectiveKeepOrder
 }
 
 func catCommand() *cobra.Command {
@@ -118,6 +139,9 @@ TIME is RFC 3339, a local "2027-01-05 14:30" or "2027-01-05", or an age such as 
 		if err != nil {
 			return cliutil.Usagef("--to: %w", err)
 		}
+		if time.Until(when) > time.Minute { // The servers' clocks may be a little ahead.
+			return cliutil.Usagef("--to: %s is in the future", formatTime(when))
+		}
 		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path, To: when, Device: *only})
 		if err != nil {
 			return err
@@ -128,6 +152,9 @@ TIME is RFC 3339, a local "2027-01-05 14:30" or "2027-01-05", or an age such as 
 		}
 		if len(plan.Steps) == 0 {
 			tell(cmd, "Nothing to undo since %s.", formatTime(when))
+			if *only != "" {
+				tell(cmd, "Check that %q is the device's name as `vouch log` shows it.", *only)
+			}
 			return nil
 		}
 		if !*yes && !confirm(cmd, fmt.Sprintf("Make %s, going back to %s?", count(len(plan.Steps), "change"), formatTime(when))) {

@@ -1,6 +1,7 @@
 package devicecmd
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -8,11 +9,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
+
+	"vouch/internal/clock"
 )
 
 const (
-	// quietFor spares short commands a flash of progress.
-	quietFor = 500 * time.Millisecond
 	// logEvery is how often progress is printed when it cannot be redrawn.
 	logEvery = 5 * time.Second
 	// paceWindow is how far back the rate looks.
@@ -34,7 +35,7 @@ type liveLine struct {
 
 func newLiveLine(out io.Writer) *liveLine {
 	if isTerminal(out) {
-		return &liveLine{out: out, terminal: true, next: time.Now().Add(quietFor)}
+		return &liveLine{out: out, terminal: true}
 	}
 	return &liveLine{out: out, next: time.Now().Add(logEvery)}
 }
@@ -55,6 +56,25 @@ func (l *liveLine) show(text string) {
 func (l *liveLine) clear() {
 	if l.drawn {
 		fmt.Fprint(l.out, "\r\x1b[K")
+	}
+}
+
+// showEvery keeps a line up to date until it is stopped.
+func showEvery(ctx context.Context, out io.Writer, describe func(context.Context) string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	line, done := newLiveLine(out), make(chan struct{})
+	go func() {
+		defer close(done)
+		for clock.Sleep(ctx, watchEvery) {
+			if text := describe(ctx); ctx.Err() == nil {
+				line.show(text)
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+		line.clear()
 	}
 }
 

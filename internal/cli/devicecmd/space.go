@@ -1,14 +1,18 @@
 package devicecmd
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/config"
 	"vouch/internal/device"
+	"vouch/internal/device/files"
 )
 
 func pinCommand() *cobra.Command {
@@ -17,7 +21,7 @@ func pinCommand() *cobra.Command {
 		Short:   "Download files and keep them on this device",
 		Example: "  vouch pin ~/Vouch/film/reel2",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    onPaths(device.CallPin),
+		RunE:    eachTree(calling(device.CallPin)),
 	}
 }
 
@@ -27,7 +31,7 @@ func unpinCommand() *cobra.Command {
 		Short:   "Let pinned files be evicted again",
 		Example: "  vouch unpin ~/Vouch/film/reel2",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    onPaths(device.CallUnpin),
+		RunE:    eachTree(calling(device.CallUnpin)),
 	}
 }
 
@@ -38,7 +42,7 @@ func evictCommand() *cobra.Command {
 		Long:    "Free the space of files. They stay listed, and reading them fetches what is needed.\nUnsaved and pinned content is never evicted.",
 		Example: "  vouch evict ~/Vouch/film",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: eachPath(func(cmd *cobra.Command, at target) error {
+		RunE: eachTree(func(cmd *cobra.Command, at target) error {
 			freed, err := ask(cmd, at.state, device.CallEvict, at.path)
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: freed %s\n", cliutil.Text(at.mounted(at.path)), formatBytes(freed))
@@ -46,6 +50,31 @@ func evictCommand() *cobra.Command {
 			return err
 		}),
 	}
+}
+
+func usageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "du PATH...",
+		Short:   "Show how much of a file or a tree is on this device, and pinned",
+		Example: "  vouch du ~/Vouch/film/*",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	asJSON := cliutil.JSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var all []files.Usage
+		failures := eachTree(func(cmd *cobra.Command, at target) error {
+			usage, err := ask(cmd, at.state, device.CallUsage, at.path)
+			if err == nil {
+				all = append(all, usage)
+			}
+			return err
+		})(cmd, args)
+		headings := []string{"FILES", "SIZE", "STORED", "PINNED", "PATH"}
+		return errors.Join(failures, cliutil.PrintList(cmd.OutOrStdout(), *asJSON, all, headings, func(u files.Usage) []string {
+			return []string{humanize.Comma(u.Files), formatBytes(u.Size), formatBytes(u.Stored), formatBytes(u.Pinned), u.Path}
+		}))
+	}
+	return cmd
 }
 
 // sizeFlag is a flag written like 2MiB.
@@ -56,7 +85,7 @@ func (sizeFlag) Type() string   { return "size" }
 
 func (f sizeFlag) Set(text string) error {
 	var size config.Size
-	err := size.UnmarshalText([]byte(text))
+	err := size.UnmarshalText([]byte(strings.TrimSuffix(text, "/s")))
 	*f.bytes = int64(min(size.Bytes, math.MaxInt64))
 	return err
 }

@@ -18,7 +18,10 @@ import (
 	"vouch/internal/device/local"
 )
 
-const watchEvery = 500 * time.Millisecond
+const (
+	watchEvery = 500 * time.Millisecond
+	trickle    = 1000 // Bytes a second.
+)
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -90,6 +93,12 @@ type traffic struct{ up, down pace }
 func (t *traffic) describe(s device.Status) string {
 	now := time.Now()
 	up, down := t.up.perSecond(now, s.Sent), t.down.perSecond(now, s.Received)
+	// Below the slowest limit, what moves is other small saves, and says nothing of the time left.
+	for _, rate := range []*float64{&up, &down} {
+		if *rate < trickle {
+			*rate = 0
+		}
+	}
 	var parts []string
 	if !s.Connected {
 		parts = append(parts, connection(s))
@@ -211,33 +220,34 @@ func awaitSync(ctx context.Context, state string) error {
 }
 
 func showTraffic(ctx context.Context, cmd *cobra.Command, state string) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	line, done := newLiveLine(cmd.ErrOrStderr()), make(chan struct{})
-	go func() {
-		defer close(done)
-		var traffic traffic
-		for clock.Sleep(ctx, watchEvery); ctx.Err() == nil; clock.Sleep(ctx, watchEvery) {
-			if status, err := readStatus(ctx, state); err == nil {
-				line.show(traffic.describe(status))
-			}
+	var traffic traffic
+	return showEvery(ctx, cmd.ErrOrStderr(), func(ctx context.Context) string {
+		status, err := readStatus(ctx, state)
+		if err != nil {
+			return "waiting for the device to start"
 		}
-	}()
-	return func() {
-		cancel()
-		<-done
-		line.clear()
-	}
+		return traffic.describe(status)
+	})
 }
 
 func pauseCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "pause",
 		Short:   "Disconnect from the servers",
 		Long:    "Disconnect from the servers until `vouch resume` or a restart. Files stay usable, and saves queue.",
-		Example: "  vouch pause",
+		Example: "  vouch pause\n  vouch pause --persist",
 		Args:    cobra.NoArgs,
-		RunE:    setPaused(true),
 	}
+	persist := cmd.Flags().Bool("persist", false, "stay paused across restarts too, until vouch resume")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if *persist {
+			_, err = askDevice(cmd, device.CallStayPaused, false)
+		} else {
+			_, err = askDevice(cmd, device.CallPause, true)
+		}
+		return err
+	}
+	return cmd
 }
 
 func resumeCommand() *cobra.Command {
@@ -246,13 +256,9 @@ func resumeCommand() *cobra.Command {
 		Short:   "Reconnect after a pause",
 		Example: "  vouch resume && vouch wait",
 		Args:    cobra.NoArgs,
-		RunE:    setPaused(false),
-	}
-}
-
-func setPaused(paused bool) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, _ []string) error {
-		_, err := askDevice(cmd, device.CallPause, paused)
-		return err
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := askDevice(cmd, device.CallPause, false)
+			return err
+		},
 	}
 }

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
+
+const progressEvery = 200 * time.Millisecond
 
 // keepOf returns the choice made for an entry, or for the nearest directory above it.
 func (c *Core) keepOf(e *file) entry.Keep {
@@ -71,10 +74,12 @@ func (c *Core) Pin(ctx context.Context, path string, progress Progress) error {
 	})
 	for ; len(missing) > 0 && err == nil; missing = missing[1:] {
 		var size int64
-		size, err = c.awaitWhole(ctx, missing[0])
-		if done += size; progress != nil {
-			progress(min(done, total), total)
-		}
+		size, err = c.awaitWhole(ctx, missing[0], func(fetched int64) {
+			if progress != nil {
+				progress(min(done+fetched, total), total)
+			}
+		})
+		done += size
 	}
 	if err != nil {
 		return fmt.Errorf("pin %s: %w", path, err)
@@ -82,8 +87,13 @@ func (c *Core) Pin(ctx context.Context, path string, progress Progress) error {
 	return c.settle(false)
 }
 
-func (c *Core) awaitWhole(ctx context.Context, k key) (size int64, failure error) {
-	err := c.until(ctx, func() bool {
+// awaitWhole reports, now and then, how much of the file has come.
+func (c *Core) awaitWhole(ctx context.Context, k key, report func(fetched int64)) (size int64, failure error) {
+	var fetched int64
+	whole := func() bool {
+		if t := c.wanted[k]; t != nil {
+			fetched = t.fetched.Load()
+		}
 		e := c.get(k)
 		if !e.exists() || !e.Saved.GetPartial() {
 			if e != nil {
@@ -96,8 +106,15 @@ func (c *Core) awaitWhole(ctx context.Context, k key) (size int64, failure error
 		}
 		c.want(k, e.Saved.Content)
 		return failure != nil
-	})
-	return size, errors.Join(err, failure)
+	}
+	for {
+		report(fetched)
+		round, cancel := context.WithTimeout(ctx, progressEvery)
+		err := c.until(round, whole)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return size, errors.Join(err, failure)
+		}
+	}
 }
 
 // Unpin lets the budget evict a file or a tree.
@@ -119,12 +136,50 @@ func (c *Core) Evict(path string) (freed int64, err error) {
 		})
 	}
 	if err == nil {
+		c.measureCache()
 		err = c.settle(true)
 	}
 	if err != nil {
 		return freed, fmt.Errorf("evict %s: %w", path, err)
 	}
 	return freed, nil
+}
+
+// Usage is how much of a file or a tree is on this device.
+type Usage struct {
+	Path   string `json:"path"`
+	Files  int64  `json:"files"`
+	Size   int64  `json:"size"`
+	Stored int64  `json:"stored_bytes"`
+	Pinned int64  `json:"pinned_bytes"`
+}
+
+// Usage adds up the saved files at a path.
+func (c *Core) Usage(path string) (usage Usage, err error) {
+	var top key
+	c.locked(func() {
+		var e *file
+		if e, err = c.find(path); err == nil {
+			top = e.key
+		}
+	})
+	if usage.Path = path; err != nil {
+		return usage, fmt.Errorf("%s: %w", path, err)
+	}
+	c.eachBeneath(top, func(e *file) {
+		if e.Kind != wire.Kind_FILE {
+			return
+		}
+		size := int64(e.Saved.GetContent().GetSize())
+		usage.Files, usage.Size, usage.Stored = usage.Files+1, usage.Size+size, usage.Stored+storedBytes(e.Entry)
+		if e.Saved.GetPartial() && c.index.Get(cachedTable.in(e.folder, e.id)) != nil {
+			usage.Stored += c.cachedBytes(e.Saved.Body)
+		}
+		if c.keepOf(e) == entry.Keep_PINNED {
+			usage.Pinned += size
+		}
+	})
+	return usage, nil
 }
 
 // evictable reports whether the servers could give back all that a file holds here.

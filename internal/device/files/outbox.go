@@ -26,7 +26,6 @@ type op struct {
 	failures     int
 	troubleSince time.Time // When the disk first refused to read its bytes.
 	uploaded     bool
-	read         atomic.Int64 // Bytes handed to uploads, for progress.
 }
 
 type opState int

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,11 +40,10 @@ type auditor struct {
 // scrub is one pass over the stored files.
 type scrub struct {
 	*Core
-	pace     content.Pace
-	workers  int
-	progress Progress
-	total    int64
-	report   ScrubReport // Under the core's lock.
+	pace    content.Pace
+	workers int
+	total   int64
+	report  ScrubReport // Under the core's lock.
 }
 
 // Scrub checks every stored file against its record, past the page cache, and repairs.
@@ -51,7 +51,15 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 	if err := c.until(ctx, func() bool { return !c.inDoubt() || !c.connected.Load() }); err != nil {
 		return ScrubReport{}, err
 	}
-	s := &scrub{Core: c, workers: scrubWorkers, progress: progress}
+	s := &scrub{Core: c, workers: scrubWorkers}
+	if progress != nil {
+		var read atomic.Int64
+		s.pace = func(_ context.Context, bytes int) error {
+			done := read.Add(int64(bytes))
+			progress(done, max(s.total, done))
+			return nil
+		}
+	}
 	s.report.Damaged = []Problem{}
 	var doubtful bool
 	var repaired, strays int
@@ -136,9 +144,7 @@ func (s *scrub) check(ctx context.Context, k key) {
 	err := check(ctx, s.pace)
 	s.locked(func() {
 		s.report.Files++
-		if s.report.Bytes += size; s.progress != nil {
-			s.progress(s.report.Bytes, max(s.total, s.report.Bytes))
-		}
+		s.report.Bytes += size
 		switch e := s.get(k); {
 		case !e.exists() || !entry.SameContent(e.Saved.GetContent(), checked) || ctx.Err() != nil:
 		case err != nil:

@@ -23,7 +23,7 @@ func (c *Core) Status() Status {
 	c.hearDamage()
 	s := &Status{
 		Problems: slices.Clone(c.notices), Quarantined: len(items) + len(c.errands), Repaired: c.repaired,
-		Pending: len(c.due), Incoming: len(c.incoming), StoredBytes: c.storedBytes,
+		Pending: len(c.due), Incoming: len(c.incoming), StoredBytes: c.storedBytes + c.cached,
 	}
 	for _, item := range items[max(0, len(items)-maxProblems):] {
 		s.report(item.Path, "%s. Its bytes are in quarantine: run `vouch quarantine restore %s` or `vouch quarantine drop %[2]s`", item.Reason, item.ID)
@@ -75,7 +75,7 @@ func (c *Core) reportFolder(s *Status, f *folder) {
 			unsent++
 		}
 		if o.state == opReady || o.state == opNeedsUpload || o.state == opUploading {
-			s.UploadBytes += max(0, bytesIn(o.Op.Content, o.Blocks)-o.read.Load())
+			s.UploadBytes += bytesIn(o.Op.Content, o.Blocks)
 		}
 	}
 	s.Pending += unsent
@@ -142,6 +142,7 @@ func (c *Core) reportDownloads(s *Status) {
 			s.report(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")
 		}
 	}
+	c.reportFills(s)
 	seen = 0
 	for k, err := range c.stalled {
 		e := c.get(k)
@@ -163,6 +164,28 @@ func (c *Core) reportDownloads(s *Status) {
 			s.report(c.path(e), "it is damaged on this disk. Reads of the bad part fail until it can be repaired from the servers")
 		}
 	}
+}
+
+// reportFills counts the files that are shown already, and whose bytes are on their way, as after a pin.
+func (c *Core) reportFills(s *Status) {
+	var seen, fills, bytes int64
+	for k, t := range c.wanted {
+		if seen == 10*maxProblems {
+			break
+		}
+		seen++
+		if _, behind := c.incoming[k]; behind {
+			continue
+		}
+		if e := c.get(k); e.exists() && e.Saved.GetPartial() {
+			if fills, bytes = fills+1, bytes+int64(e.Saved.Content.GetSize()); t != nil {
+				bytes -= min(t.fetched.Load(), int64(e.Saved.Content.GetSize()))
+			}
+		}
+	}
+	scale := float64(len(c.wanted)) / float64(max(seen, 1))
+	s.Incoming += int(float64(fills) * scale)
+	s.DownloadBytes += int64(float64(bytes) * scale)
 }
 
 // Inspect ties a path to its history.

@@ -61,9 +61,6 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 		}
 		return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
 	}
-	if u.op != nil {
-		u.op.read.Add(int64(len(data)))
-	}
 	return &wire.Block{Hash: block.Hash[:], Data: data}, nil
 }
 

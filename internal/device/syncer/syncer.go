@@ -79,10 +79,13 @@ func New(cfg Config) *Syncer {
 	return s
 }
 
-// Start begins syncing. Pause ends it.
-func (s *Syncer) Start(core *files.Core) {
-	s.core = core
-	s.Resume()
+// Start begins syncing, or waits for Resume. Pause ends it.
+func (s *Syncer) Start(core *files.Core, paused bool) {
+	if s.core = core; paused {
+		s.reach.pause()
+	} else {
+		s.Resume()
+	}
 }
 
 // Resume connects, unless the Syncer is running already.
@@ -168,6 +171,9 @@ type Connection struct {
 
 // Uploaded returns how many bytes of the uploads under way are on the servers already.
 func (s *Syncer) Uploaded() int64 { return s.uploaded.Load() }
+
+// Received returns how many bytes of content have come since the start.
+func (s *Syncer) Received() int64 { return s.down.total.Load() }
 
 // Status reports on the connection, and on work that keeps failing.
 func (s *Syncer) Status() (Connection, []files.Problem) {
