@@ -1,0 +1,48 @@
+# Watching a cluster, and installing one
+
+## Save-to-last in the console
+
+The product's one number is the time from a save to its last member. The first console plotted only the part that
+servers can see, from the shard's timestamp to the last push. A device on a slow link, or with a slow disk, never
+showed in it: that is the case an administrator opens the page for.
+
+| Option | Why not, or why |
+|---|---|
+| Every device acknowledges every update | 80,000 more packets a second at peak, on links where packets were already the limit |
+| Store the save's age in the revision | Changes a stored format and the state machine, for a plot |
+| Devices report their own histograms | "Last member" is a maximum over devices for one save. No sum of histograms gives it |
+| Sample by time, such as the first save of each tick | Over-represents quiet moments, and gateways that follow different folders would pick different saves |
+| **Sample by revision id; the gateway asks each member; the console joins** | Chosen |
+
+The console names a power of two, and every gateway times the saves whose ids divide by it. So gateways agree without
+talking, and still share a sample while the number changes. The question is an ordinary call that a device answers once
+the revision is readable; the author also says how long ago it saved. Device clocks are never compared. Each answer
+spends one trip getting back, the author's too, so the trips cancel out. At 50 saves a second and ten members each it
+is 500 calls a second for the whole cluster, and none without a console.
+
+What it misses: the seal itself, since the clock starts when the op is queued, and saves that became conflict copies.
+The browser test limits one member to 64 KiB a second and requires the plot to show it.
+
+## The alert rules
+
+They had been written and never loaded. All ten parsed, but a real Prometheus found that
+`vouch_gateway_refusals_total` did not exist until the first refusal, because a labelled counter has no series before
+that. A test now requires every metric that the rules name to be scraped from a healthy cluster, and each rule to fire
+on made-up series and to stay quiet before.
+
+## The package under systemd
+
+The test machines have no systemd, and no FUSE for anyone but root, so the units and the `fusermount3` path had never
+run. `packaging/vm/run` boots Debian 12 under emulation and follows the guide. It takes five to ten minutes, which is
+why it is not in CI. It is also the only run on Linux 6.1.
+
+**Wrong guess:** that the units' sandboxing or the setuid helper would break something. Neither did. All three failures
+on the way were the script's. The guide had three gaps: the console's unit had no instructions, a single device's token
+is printed without its name, and a machine where nobody logs in needs `loginctl enable-linger`.
+
+## Upgrading
+
+A fix to the merge rules needed a second command format. As first written, a new leader used it at once and its two older
+peers stopped, so following the manual's "one server at a time" took the cluster down. The choice was an upgrade note or a
+gate. Every later format will have the same need, so a shard now takes up a format only once all its replicas have said that
+they read it. `TestARollingUpgradeFailsNoSave` hung without the gate. It needs the released program, so it is run by hand.
