@@ -24,12 +24,21 @@ type FS interface {
 	Remove(name string) error
 	Lstat(name string) (fs.FileInfo, error)
 	ReadDir(name string) ([]fs.DirEntry, error)
+	// List is ReadDir with inode numbers, which spares an Lstat for each name.
+	List(name string) ([]Entry, error)
 	SyncDir(name string) error
 	// SyncAll makes every earlier change to the tree durable.
 	SyncAll() error
 	Space() (Space, error)
 	// Path returns the absolute path that people know name by.
 	Path(name string) string
+}
+
+// Entry is one name in a directory.
+type Entry struct {
+	Name  string
+	Type  fs.FileMode
+	Inode uint64 // To compare with that of another Entry.
 }
 
 // File is an open regular file. Writes are durable only after Sync.

@@ -136,16 +136,6 @@ func (d *Dir) Remove(name string) error {
 	})
 }
 
-// Lstat implements FS.
-func (d *Dir) Lstat(name string) (fs.FileInfo, error) {
-	file, err := d.open(name, openWithoutFollowing, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return file.Stat()
-}
-
 // ReadDir implements FS. Entries come in no particular order.
 func (d *Dir) ReadDir(name string) ([]fs.DirEntry, error) {
 	dir, err := d.open(name, unix.O_DIRECTORY, 0)

@@ -7,10 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	unlinkedDirectory    = unix.EPERM
-	openWithoutFollowing = unix.O_SYMLINK
-)
+const unlinkedDirectory = unix.EPERM
 
 // openDirectory walks path below root, refusing links.
 func openDirectory(root int, path string) (int, error) {

@@ -9,10 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	unlinkedDirectory    = unix.EISDIR
-	openWithoutFollowing = unix.O_PATH
-)
+const unlinkedDirectory = unix.EISDIR
 
 // openDirectory walks path below root, refusing links. A path longer than the
 // kernel takes in one call is walked in parts.

@@ -188,6 +188,18 @@ func (s *Store) List() ([]ID, error) {
 	return ids, nil
 }
 
+// Inodes returns the inode number of every body, as disk.FS lists them.
+func (s *Store) Inodes() (map[ID]uint64, error) {
+	entries, err := s.cfg.Disk.List(bodiesDir)
+	inodes := make(map[ID]uint64, len(entries))
+	for _, entry := range entries {
+		if id, ok := parseID(entry.Name); ok {
+			inodes[id] = entry.Inode
+		}
+	}
+	return inodes, err
+}
+
 // Identify hashes a file in the state directory, to compare with revisions that
 // the index forgot. To adopt a file that is no body yet, link it to Path(NewID()).
 func (s *Store) Identify(name string) (Manifest, error) {

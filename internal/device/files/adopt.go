@@ -32,9 +32,10 @@ func keyOf(c *wire.Content) contentKey { return contentKey{c.GetSize(), wire.Sum
 
 // finding is a file on the disk, and what it turned out to hold.
 type finding struct {
-	name string // In the state directory.
-	path string // In its folder; empty for a body with no link.
-	info fs.FileInfo
+	name  string // In the state directory.
+	path  string // In its folder; empty for a body with no link.
+	inode uint64
+	info  fs.FileInfo
 	content.Manifest
 }
 
@@ -45,22 +46,20 @@ type rebuilder struct {
 	unclaimed []content.Recovered
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
 
-	plain      []string                // The paths under files/ that are still to be looked at.
+	plain      []*finding              // The files under files/ that the index cannot vouch for.
 	lacking    map[contentKey][]uint64 // The entries that would have to fetch each content.
 	safe       map[contentKey]bool     // Content that needs no keeping, because it is somewhere else.
 	recalled   map[contentKey]uint64   // The file that each earlier content belonged to.
 	strangers  []*finding
 	needRepair map[uint64]bool
-	owners     map[uint64]owner // By inode: the bodies that entries had before the hashing.
+	owners     map[uint64]owner // By inode.
 	inodes     sync.Map         // Those that the hashing has given a body.
 }
-
-type owner struct{ entry, body, inode uint64 }
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
-		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{},
+		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{}, owners: map[uint64]owner{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
@@ -78,33 +77,6 @@ func lacks(e *file) bool {
 	return e.exists() && e.Saved.GetPartial() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0
 }
 
-func (r *rebuilder) listLacking() error {
-	r.eachEntry(r.folder, func(e *file) {
-		if e.Kind == wire.Kind_FILE && e.Alive() {
-			r.safe[keyOf(e.Remote.Content)] = true
-		}
-		if lacks(e) {
-			k := keyOf(e.Saved.Content)
-			r.lacking[k] = append(r.lacking[k], e.id)
-		}
-	})
-	// A body that the stale index named may hold a later revision. Whoever still
-	// has it open must not "repair" it back to what it used to be.
-	r.locked(func() {
-		for _, n := range r.byNumber {
-			if n.folder != r.folder || n.orphan == nil || n.version == nil {
-				continue
-			}
-			if body := n.version.Manifest().Body; r.index.Get(garbageTable.key(uint64(body))) != nil {
-				if version, err := r.store.Adopt(content.Name{}, content.Manifest{Body: body}); err == nil {
-					version.Close()
-				}
-			}
-		}
-	})
-	return nil
-}
-
 func pathInFolder(fullPath string) string {
 	_, within, _ := strings.Cut(fullPath, "/")
 	return within
@@ -120,74 +92,12 @@ func (r *rebuilder) top() (top string) {
 	return top
 }
 
-func (r *rebuilder) listPlainFiles() error {
+func (r *rebuilder) identifyPlain(all []*finding, take func(*finding)) error {
 	top := r.top()
-	for pending := []string{""}; len(pending) > 0; pending = pending[1:] {
-		items, err := r.cfg.Disk.ReadDir(path.Join(top, pending[0]))
-		if err != nil && !isAbsence(err) {
-			return err
-		}
-		for _, item := range items {
-			if within := path.Join(pending[0], item.Name()); item.IsDir() {
-				pending = append(pending, within)
-			} else if item.Type().IsRegular() {
-				r.plain = append(r.plain, within)
-			}
-		}
+	for _, found := range all {
+		found.name = path.Join(top, found.path)
 	}
-	return nil
-}
-
-// identifyPlain hashes those files under files/ that the index cannot vouch for.
-func (r *rebuilder) identifyPlain(paths []string, take func(*finding)) error {
-	top := r.top()
-	for part := range slices.Chunk(paths, chunk) {
-		found := make([]*finding, len(part))
-		for i, within := range part {
-			found[i] = &finding{name: path.Join(top, within), path: within}
-		}
-		if err := r.identifyAll(found, r.vouchedFor, take); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// findOwners notes which inode each entry's body has. An entry whose body is gone, or
-// may have been edited, lets go of it if the servers have the content.
-func (r *rebuilder) findOwners() error {
-	var all, unsound []owner
-	r.eachEntry(r.folder, func(e *file) {
-		if stored := e.Applied(); stored.GetBody() != 0 && !stored.Partial {
-			all = append(all, owner{entry: e.id, body: stored.Body})
-		}
-	})
-	r.owners = make(map[uint64]owner, len(all))
-	for _, one := range all {
-		info, err := r.cfg.Disk.Lstat(content.Path(content.ID(one.body)))
-		if err == nil {
-			one.inode, _ = statOf(info)
-			r.owners[one.inode] = one
-		} else if !isAbsence(err) {
-			return err
-		}
-		if err != nil || r.edited[one.body] {
-			unsound = append(unsound, one)
-		}
-	}
-	inChunks(r.Core, unsound, func(one owner) {
-		e := r.get(key{r.folder, one.entry})
-		if e.exists() && e.InAgreement() && e.Saved.Body == one.body && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0 && len(r.queued[e.key]) == 0 {
-			delete(r.owners, one.inode)
-			r.changeBody(e, r.absent(nil, nil))
-		}
-	})
-	return nil
-}
-
-func (r *rebuilder) ownerOf(found *finding) owner {
-	inode, _ := statOf(found.info)
-	return r.owners[inode]
+	return r.identifyAll(all, take)
 }
 
 // keepIgnored takes back the files that the rules kept on this device. The servers
@@ -198,26 +108,21 @@ func (r *rebuilder) keepIgnored() error {
 	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) {
 		return err
 	}
-	var ignored, others []string
-	inChunks(r.Core, r.plain, func(within string) {
-		if !r.folder.rules.Match(within, false) {
-			others = append(others, within)
+	var ignored, others []*finding
+	inChunks(r.Core, r.plain, func(found *finding) {
+		if !r.folder.rules.Match(found.path, false) {
+			others = append(others, found)
 			return
 		}
-		switch e, done := r.localAt(within), !r.namesUnknown(r.folder); {
+		switch e, done := r.localAt(found.path), !r.namesUnknown(r.folder); {
 		case e != nil && e.Ignored && done: // A rebuild that was cut short took it, and it may have been saved since.
 		case e != nil && e.Agreed != nil || done:
-			others = append(others, within)
+			others = append(others, found)
 		default:
-			ignored = append(ignored, within)
+			ignored = append(ignored, found)
 		}
 	})
-	if r.plain = others; len(ignored) == 0 {
-		return nil
-	}
-	if err := r.findOwners(); err != nil {
-		return err
-	}
+	r.plain = others
 	var homeless []*finding
 	err = r.identifyPlain(ignored, func(found *finding) {
 		if !r.adoptAsIgnored(found) {
@@ -237,7 +142,7 @@ func (r *rebuilder) adoptPlainFiles() error {
 			unplaced = append(unplaced, found)
 		}
 	})
-	if err != nil {
+	if r.plain = nil; err != nil {
 		return err
 	}
 	// Only now may a file go to another name: that name's own file had the first claim.
@@ -247,22 +152,6 @@ func (r *rebuilder) adoptPlainFiles() error {
 		}
 	})
 	return nil
-}
-
-// vouchedFor reports whether a plain file is the very body that a current entry names.
-func (r *rebuilder) vouchedFor(found *finding) bool {
-	var body uint64
-	r.locked(func() {
-		e := r.localAt(found.path)
-		if e == nil || e.Applied().GetPartial() {
-			return
-		}
-		// No revision tells of an edit in place to an ignored file. Its time says whether to look.
-		if !e.Ignored || found.info.ModTime().UnixNano() == e.Applied().GetAttributes().GetMtimeNs() {
-			body = e.Applied().GetBody()
-		}
-	})
-	return body != 0 && !r.edited[body] && r.ownerOf(found).body == body
 }
 
 // adoptLooseBodies finds what is still lacking among the bodies that nothing names or links.
@@ -291,45 +180,40 @@ func (r *rebuilder) adoptLooseBodies() error {
 		if info, err := r.cfg.Disk.Lstat(name); err == nil && sizes[info.Size()] {
 			inode, links := statOf(info)
 			if names[inode]++; names[inode] == links {
-				found = append(found, &finding{name: name})
+				found = append(found, &finding{name: name, inode: inode})
 			}
 		}
 	}
-	return r.identifyAll(found, func(*finding) bool { return false }, func(one *finding) { r.adopt(one, true) })
+	return r.identifyAll(found, func(one *finding) { r.adopt(one, true) })
 }
 
-// identifyAll hashes each file that skip does not rule out, and calls take with the core locked.
-func (r *rebuilder) identifyAll(all []*finding, skip func(*finding) bool, take func(*finding)) error {
+// identifyAll hashes each file, and calls take with the core locked.
+func (r *rebuilder) identifyAll(all []*finding, take func(*finding)) error {
 	for found := range slices.Chunk(all, chunk) {
 		var group errgroup.Group
 		group.SetLimit(hashers)
 		for _, one := range found {
-			group.Go(func() error { return r.identify(one, skip) })
+			group.Go(func() error { return r.identify(one) })
 		}
 		if err := errors.Join(group.Wait(), r.ctx.Err()); err != nil {
 			return err
-		}
-		if found = slices.DeleteFunc(found, func(one *finding) bool { return one.Content == nil }); len(found) == 0 {
-			continue
 		}
 		// A body's name is durable before the index can name it.
 		if err := r.cfg.Disk.SyncDir(path.Dir(content.Path(0))); err != nil {
 			return err
 		}
-		inChunks(r.Core, found, take)
+		inChunks(r.Core, slices.DeleteFunc(found, func(one *finding) bool { return one.Content == nil }), take)
+		clear(found) // A million of them would add up.
 	}
 	return nil
 }
 
 // identify hashes a file and links it as a new body, which is swept up later if nothing takes it.
-func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err error) {
+func (r *rebuilder) identify(found *finding) (err error) {
 	if found.info, err = r.cfg.Disk.Lstat(found.name); isAbsence(err) {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	if skip(found) {
-		return nil
 	}
 	if found.Manifest, err = r.store.Identify(found.name); err != nil {
 		// What cannot be read is nobody's content, and goes to quarantine as it is.
@@ -337,8 +221,7 @@ func (r *rebuilder) identify(found *finding, skip func(*finding) bool) (err erro
 	}
 	found.Body = r.store.NewID()
 	// Two bodies on one inode would be edited as if they were apart.
-	inode, _ := statOf(found.info)
-	if _, taken := r.inodes.LoadOrStore(inode, true); taken || r.ownerOf(found).body != 0 {
+	if _, taken := r.inodes.LoadOrStore(found.inode, true); taken || r.owners[found.inode].body != 0 {
 		return r.copyFile(found.name, content.Path(found.Body))
 	}
 	return r.cfg.Disk.Link(found.name, content.Path(found.Body))
@@ -403,7 +286,7 @@ func (r *rebuilder) settleStrangers() error {
 	for _, found := range r.strangers {
 		safe, settled := r.safe[keyOf(found.Content)], false
 		r.locked(func() {
-			settled = r.adoptInPlace(found, r.get(key{r.folder, r.ownerOf(found).entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
+			settled = r.adoptInPlace(found, r.get(key{r.folder, r.owners[found.inode].entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
 		})
 		if settled {
 			continue

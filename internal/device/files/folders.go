@@ -32,6 +32,7 @@ type folder struct {
 	committing bool
 
 	rebuildRunning bool
+	passed         map[contentKey]uint64 // While it is rebuilt: contents that the log has replaced, and their files.
 }
 
 type folders struct {
@@ -153,8 +154,9 @@ func (c *Core) addFolder(id uint64, name string) {
 	root := c.add(f.root(), wire.Kind_DIRECTORY)
 	root.Inode = c.newID()
 	root.Saved = &entry.Stored{Attributes: &wire.Attributes{Mode: 0o755, MtimeNs: c.now()}}
-	c.save(root)
-	c.markDeep(f)
+	if c.save(root); !f.Rebuilding { // A rebuild marks what it finds.
+		c.markDeep(f)
+	}
 	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)
 }

@@ -37,6 +37,7 @@ func (c *Core) Learn(update *wire.Update) error {
 			}
 			f.Cursor = &wire.Cursor{Seq: revision.Seq, Revision: bytes.Clone(revision.Id)}
 			c.cfg.Observer.Learned(f.Id, revision)
+			c.notePassed(f, revision.File)
 			c.takeRemote(f, revision)
 		}
 		c.saveFolder(f)
@@ -138,7 +139,7 @@ func (c *Core) beginSnapshot(f *folder, at *wire.Cursor) {
 			c.sendable.raise()
 		}
 	}
-	f.Cursor = nil
+	f.Cursor, f.passed = nil, nil
 	c.saveFolder(f)
 }
 

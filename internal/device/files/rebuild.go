@@ -158,20 +158,21 @@ func (c *Core) rebuild(f *folder) error {
 		return err
 	}
 	r := c.newRebuilder(f)
-	if err := inOrder(r.settleSaves, r.listPlainFiles, r.keepIgnored); err != nil {
+	if err := inOrder(r.settleSaves, r.survey, r.keepIgnored); err != nil {
 		return err
 	}
 	c.locked(func() { c.index.Put(doubtTable.in(f), present) })
 
 	c.adoptMu.Lock()
 	defer c.adoptMu.Unlock()
-	if err := inOrder(r.findOwners, r.listLacking, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
+	if err := inOrder(r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
 		return err
 	}
 	c.locked(func() {
 		f.Rebuilding = false
 		c.saveFolder(f)
-		c.markDeep(f)
+		f.passed = nil
+		c.mark(spot{folder: f}, false)
 		c.uploadable.raise()
 	})
 	c.eachEntry(f, func(e *file) {
@@ -269,6 +270,20 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Co
 	return c.store.Tidy()
 }
 
+// notePassed runs before a revision from the log replaces another. The log shows that the
+// servers had that one too, which spares a question about each file that is out of date.
+func (c *Core) notePassed(f *folder, id uint64) {
+	if !f.Rebuilding {
+		return
+	}
+	if e := c.get(key{f, id}); e != nil && e.Kind == wire.Kind_FILE && e.Alive() {
+		if f.passed == nil {
+			f.passed = map[contentKey]uint64{}
+		}
+		f.passed[keyOf(e.Remote.Content)] = id
+	}
+}
+
 // recallHistory looks for what is still unexplained among the revisions that have been replaced.
 func (r *rebuilder) recallHistory() error {
 	unexplained := map[contentKey]string{}
@@ -281,6 +296,13 @@ func (r *rebuilder) recallHistory() error {
 	for _, stranger := range r.strangers {
 		unexplained[keyOf(stranger.Content)] = stranger.path
 	}
+	r.locked(func() {
+		for k := range unexplained {
+			if id, ok := r.folder.passed[k]; ok {
+				r.safe[k], r.recalled[k] = true, id
+			}
+		}
+	})
 	for k, path := range unexplained {
 		if !r.safe[k] {
 			paths = append(paths, path)

@@ -144,6 +144,13 @@ func (b *boot) ReadDir(name string) ([]fs.DirEntry, error) {
 	})
 }
 
+func (b *boot) List(name string) ([]disk.Entry, error) {
+	return ask(b, Lookups, name, func() ([]disk.Entry, error) {
+		entries, err := b.base.List(name)
+		return slices.DeleteFunc(entries, func(e disk.Entry) bool { return e.Name == atticName && path.Clean(name) == "." }), err
+	})
+}
+
 // entry asks the boot, not the wrapped FS, for its FileInfo.
 type entry struct {
 	fs.DirEntry

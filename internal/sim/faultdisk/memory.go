@@ -212,6 +212,15 @@ func (m *memory) ReadDir(name string) (entries []fs.DirEntry, err error) {
 	return sortedByName(entries), err
 }
 
+func (m *memory) List(name string) (entries []disk.Entry, err error) {
+	found, err := m.ReadDir(name)
+	for _, item := range found {
+		info, _ := item.Info()
+		entries = append(entries, disk.Entry{Name: item.Name(), Type: item.Type(), Inode: info.(*memoryInfo).node.number})
+	}
+	return entries, err
+}
+
 func sortedByName(entries []fs.DirEntry) []fs.DirEntry {
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	return entries
