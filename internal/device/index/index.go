@@ -26,8 +26,10 @@ const (
 	witnessName = "index.witness"
 	newSuffix   = ".new"
 
-	// minLogBytes of changes may always follow the table before it is rewritten.
-	minLogBytes = 2 << 20
+	// This many bytes of changes may always follow the table before it is rewritten. Replaying
+	// them costs a start 20 ms a megabyte, so Check, which runs in a lull, allows fewer.
+	busyLogBytes = 2 << 20
+	calmLogBytes = 256 << 10
 )
 
 // Condition is what Open found.

@@ -21,14 +21,14 @@ func (x *Index) Sync() error {
 	return x.sync()
 }
 
-// Check rewrites the files if someone has replaced, cut or removed them.
+// Check rewrites the files if someone has replaced, cut or removed them, or they would be slow to open.
 func (x *Index) Check() error {
 	x.syncMu.Lock()
 	defer x.syncMu.Unlock()
 	x.writeMu.Lock()
-	intact := x.intact(x.main) && x.intact(x.spare)
+	usable := x.usable(calmLogBytes)
 	x.writeMu.Unlock()
-	if intact {
+	if usable {
 		return nil
 	}
 	return x.rewrite()
@@ -52,6 +52,11 @@ func (x *Index) Close() error {
 		_ = x.witness.Close()
 	}
 	return err
+}
+
+// usable reports whether the files may still be appended to. The caller holds writeMu.
+func (x *Index) usable(logBytes int64) bool {
+	return x.intact(x.main) && x.intact(x.spare) && x.main.size-x.main.tableBytes <= max(logBytes, x.main.tableBytes/4)
 }
 
 func (x *Index) intact(c *copyFile) bool {
@@ -91,7 +96,7 @@ func (x *Index) sync() error {
 	x.writeMu.Lock()
 	frames, flushed := x.takeUnsynced()
 	main := x.main
-	usable := x.intact(main) && x.intact(x.spare) && main.size-main.tableBytes <= max(minLogBytes, main.tableBytes/4)
+	usable := x.usable(busyLogBytes)
 	x.writeMu.Unlock()
 	// After a failed fsync the pages may be gone although they read back, so
 	// only a new file will do.
