@@ -5,6 +5,7 @@ package kernel
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -18,14 +19,15 @@ import (
 	"vouch/internal/testbed"
 )
 
-var fileCount = flag.Int("files", 100_000, "how many files BenchmarkRestart stores")
+var fileCount = flag.Int("files", 100_000, "how many files the benchmarks store")
 
-// BenchmarkRestart kills a device that stores many files, and times its return
-// until a new save has been acknowledged. It then reports the memory of the idle process.
-func BenchmarkRestart(b *testing.B) {
-	const perDirectory, idle = 500, 10 * time.Second
-	bed := testbed.Start(b, 1)
-	device := bed.Device(1)
+const perDirectory = 500
+
+func documentName(i int) string {
+	return fmt.Sprintf("directory %d/document %d.txt", i-i%perDirectory, i)
+}
+
+func storeFiles(b *testing.B, device testbed.Device) {
 	var writers errgroup.Group
 	writers.SetLimit(4)
 	for first := 0; first < *fileCount; first += perDirectory {
@@ -33,13 +35,22 @@ func BenchmarkRestart(b *testing.B) {
 			dir := device.Path(fmt.Sprint("directory ", first))
 			err := os.Mkdir(dir, 0o755)
 			for i := first; i < first+perDirectory && err == nil; i++ {
-				err = os.WriteFile(filepath.Join(dir, fmt.Sprintf("document %d.txt", i)), randomBytes(100+i%9000), 0o644)
+				err = os.WriteFile(device.Path(documentName(i)), randomBytes(100+i%9000), 0o644)
 			}
 			return err
 		})
 	}
 	require.NoError(b, writers.Wait())
 	device.Wait()
+}
+
+// BenchmarkRestart kills a device that stores many files, and times its return
+// until a new save has been acknowledged. It then reports the memory of the idle process.
+func BenchmarkRestart(b *testing.B) {
+	const idle = 10 * time.Second
+	bed := testbed.Start(b, 1)
+	device := bed.Device(1)
+	storeFiles(b, device)
 
 	var slowest time.Duration
 	for b.Loop() {
@@ -58,6 +69,73 @@ func BenchmarkRestart(b *testing.B) {
 	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "resident-MiB")
 	// The rest is the program's own file, which is shared and can be dropped at any time.
 	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "private-MiB")
+}
+
+// BenchmarkRebuild kills a device and takes its index back by 20 revisions, or away, while
+// another saves 20 more. It times the return until the newest of those can be read,
+// and until the device is in sync.
+func BenchmarkRebuild(b *testing.B) {
+	const changes = 20
+	bed := testbed.Start(b, 2)
+	device, peer := bed.Device(1), bed.Device(2)
+	storeFiles(b, device)
+	peer.Wait()
+	change := func() (name, text string) {
+		for range changes {
+			name, text = documentName(rand.IntN(*fileCount)), string(randomBytes(4000))
+			peer.Write(name, text)
+		}
+		peer.Wait()
+		return name, text
+	}
+	index := filepath.Join(device.State, "index")
+	for _, fault := range []string{"stale", "lost"} {
+		b.Run(fault, func(b *testing.B) {
+			var current, inSync, cpu time.Duration
+			for b.Loop() {
+				time.Sleep(4 * time.Second) // The last round's work is over.
+				backup := filepath.Join(b.TempDir(), "index")
+				require.NoError(b, os.CopyFS(backup, os.DirFS(index)))
+				change()
+				device.Wait()
+				bed.Kill("dev1")
+				require.NoError(b, os.RemoveAll(index))
+				if fault == "stale" {
+					require.NoError(b, os.CopyFS(index, os.DirFS(backup)))
+				}
+				name, text := change()
+
+				start := time.Now()
+				bed.Restart("dev1")
+				for data := []byte(nil); string(data) != text; time.Sleep(time.Millisecond) {
+					data, _ = os.ReadFile(device.Path(name))
+				}
+				current += time.Since(start)
+				device.Wait()
+				inSync += time.Since(start)
+				cpu += cpuTime(b, bed.PID("dev1"))
+			}
+			for unit, total := range map[string]time.Duration{"current-ms": current, "in-sync-ms": inSync, "cpu-ms": cpu} {
+				b.ReportMetric(float64(total.Milliseconds())/float64(b.N), unit)
+			}
+			b.ReportMetric(0, "ns/op")
+			require.Zero(b, device.Status().Quarantined)
+		})
+	}
+}
+
+// cpuTime adds up a process's threads, in finer units than the clock ticks of its stat file.
+func cpuTime(b *testing.B, pid int) (total time.Duration) {
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	require.NoError(b, err)
+	for _, thread := range threads {
+		var ran time.Duration
+		if text, err := os.ReadFile(thread); err == nil {
+			_, _ = fmt.Sscan(string(text), &ran)
+		}
+		total += ran
+	}
+	return total
 }
 
 func memoryMiB(b *testing.B, pid int, field string) float64 {
