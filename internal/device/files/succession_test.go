@@ -132,7 +132,7 @@ func TestAFileCanMoveIntoTheDirectoryThatLostItsName(t *testing.T) {
 				a.rename("x", name+"/x")
 			}
 		}
-		a.wait()
+		settle(a, b)
 		s.squash()
 		c.connect()
 		require.Len(t, requireSame(a, b, c), 2)
@@ -140,6 +140,7 @@ func TestAFileCanMoveIntoTheDirectoryThatLostItsName(t *testing.T) {
 }
 
 // squash has a device that is behind learn all that it missed in one update.
+// Every connected device must have caught up.
 func (s *servers) squash() {
 	all := s.revisions()
 	s.mu.Lock()
