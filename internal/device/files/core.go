@@ -251,6 +251,7 @@ func (nobody) Running() []Process               { return nil }
 func (nobody) Killed(Process) bool              { return false }
 func (nobody) InvalidateName(Node, string)      {}
 func (nobody) InvalidateNode(Node)              {}
+func (nobody) DropPages(Node)                   {}
 func (nobody) Learned(uint64, *wire.Revision)   {}
 func (nobody) Snapshotted(uint64, *wire.Cursor) {}
 func (nobody) Shown(uint64, *wire.Revision)     {}

@@ -188,6 +188,7 @@ func (c *Core) retireContent(e *file) {
 			c.outdateViews(e.key, e.Agreed.GetParent())
 		}
 		c.keepAsDonor(e)
+		c.dropPages(e)
 		if e.OnlyCopy && !e.Saved.Partial {
 			c.quarantineSaved(e, &entry.Aside{Path: c.path(e), Reason: "lost: the servers went back to an earlier state that lacks this revision"})
 		} else {

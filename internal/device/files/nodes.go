@@ -284,3 +284,11 @@ func (c *Core) invalidate(f *folder, place *wire.Place) {
 		c.cfg.Kernel.InvalidateNode(directory.id)
 	}
 }
+
+// dropPages runs before sync replaces or removes a file, and before its name is invalidated.
+func (c *Core) dropPages(e *file) {
+	const large = 16 << 20
+	if n := c.byEntry[e.key]; n != nil && len(n.handles) == 0 && e.Saved.Content.GetSize() >= large {
+		c.cfg.Kernel.DropPages(n.id)
+	}
+}

@@ -60,6 +60,8 @@ type Kernel interface {
 	InvalidateName(directory Node, name string)
 	// InvalidateNode says that attributes, content or a listing changed.
 	InvalidateNode(node Node)
+	// DropPages says that a large file, which nobody has open, is about to lose its name.
+	DropPages(node Node)
 }
 
 // Observer follows a device's progress through each folder's log. Its methods

@@ -186,7 +186,7 @@ func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) 
 		return fuse.EINVAL
 	}
 	err := a.core.Rename(a.processes.owner(in.Pid), files.Node(in.NodeId), from, files.Node(in.Newdir), to, mode)
-	a.notices.renamed(notice{files.Node(in.NodeId), from}, notice{files.Node(in.Newdir), to})
+	a.notices.renamed(notice{node: files.Node(in.NodeId), name: from}, notice{node: files.Node(in.Newdir), name: to})
 	return status(err)
 }
 

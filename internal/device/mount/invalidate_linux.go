@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -19,6 +20,7 @@ type invalidator struct {
 	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
 	drained []chan struct{}
 
+	dropping sync.WaitGroup
 	wake     chan struct{}
 	stopping chan struct{}
 	stopped  chan struct{}
@@ -28,6 +30,7 @@ type invalidator struct {
 type notice struct {
 	node files.Node
 	name string
+	long bool // It has many pages to drop, and nobody needs to wait for that.
 }
 
 func newInvalidator() *invalidator {
@@ -41,11 +44,14 @@ func newInvalidator() *invalidator {
 
 // InvalidateName implements files.Kernel.
 func (v *invalidator) InvalidateName(directory files.Node, name string) {
-	v.add(notice{directory, name})
+	v.add(notice{node: directory, name: name})
 }
 
 // InvalidateNode implements files.Kernel.
 func (v *invalidator) InvalidateNode(node files.Node) { v.add(notice{node: node}) }
+
+// DropPages implements files.Kernel.
+func (v *invalidator) DropPages(node files.Node) { v.add(notice{node: node, long: true}) }
 
 func (v *invalidator) add(n notice) {
 	v.mu.Lock()
@@ -85,6 +91,7 @@ func (v *invalidator) signal() {
 
 func (v *invalidator) sendNotices(l *loop) {
 	defer close(v.stopped)
+	defer v.dropping.Wait()
 	for {
 		select {
 		case <-v.stopping:
@@ -97,7 +104,11 @@ func (v *invalidator) sendNotices(l *loop) {
 		v.queue, v.queued, v.drained = nil, map[notice]struct{}{}, nil
 		v.mu.Unlock()
 		for _, n := range queue {
-			l.send(n.encode())
+			if n.long {
+				v.sendAside(l, n)
+			} else {
+				l.send(n.encode())
+			}
 		}
 		v.mu.Lock()
 		v.sending = nil
@@ -105,6 +116,21 @@ func (v *invalidator) sendNotices(l *loop) {
 		for _, waiter := range drained {
 			close(waiter)
 		}
+	}
+}
+
+// sendAside gives a notice a head start. The kernel frees a node's pages in
+// whichever call lets go of it last. That should be this one: the notice for its
+// name would keep the directory locked meanwhile, for 120 ms a GiB.
+func (v *invalidator) sendAside(l *loop, n notice) {
+	sent := make(chan struct{})
+	v.dropping.Go(func() {
+		defer close(sent)
+		l.send(n.encode())
+	})
+	select {
+	case <-sent:
+	case <-time.After(time.Millisecond):
 	}
 }
 
