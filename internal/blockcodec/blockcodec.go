@@ -44,6 +44,14 @@ func Decode(block *wire.Block, base []byte) ([]byte, error) {
 	return data, nil
 }
 
+// Unwrap returns a whole block's bytes unchecked, for a caller that hashes them itself.
+func Unwrap(block *wire.Block) ([]byte, error) {
+	if err := Check(block); err != nil {
+		return nil, err
+	}
+	return expand(block)
+}
+
 // Check reports a malformed block without reading its data.
 func Check(block *wire.Block) error {
 	switch {

@@ -40,7 +40,8 @@ func indexOfBlock(c *wire.Content, hash wire.Hash) int {
 	return -1
 }
 
-// fetch gets a block for the content store, which calls it with the core unlocked.
+// fetch gets a block for the content store, which calls it with the core unlocked,
+// and checks what it gets against the hash.
 func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, size int) ([]byte, error) {
 	if _, rebuilding := c.gate.Load(name.Folder); rebuilding {
 		if data, err := c.fetchInRebuild(ctx, name, hash, size); data != nil || err != nil {
@@ -78,7 +79,7 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 	if err != nil {
 		return nil, err
 	}
-	return blockcodec.Decode(block, nil)
+	return blockcodec.Unwrap(block)
 }
 
 // likelyBase returns the block that a wanted one was probably edited from, or nil.
