@@ -52,7 +52,7 @@ type outbox struct {
 	uploads         []*op
 	lastPosition    uint64
 	nextFolder      int
-	vacancies       uint64 // How often an entry changed while it had a move or a deletion that no op carried.
+	vacancies       uint64 // How often the index left a state that must not come back: see outliveVacancies.
 	syncedVacancies atomic.Uint64
 	sendable        signal
 	uploadable      signal

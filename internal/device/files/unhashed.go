@@ -87,6 +87,7 @@ func (c *Core) noteHashes(t *tracked) {
 			if content.Unhashed(o.Op.Content) {
 				o.Op.Content = manifest.Content
 				c.saveOp(o)
+				c.vacancies++ // If a power cut brought the stand-ins back, the op would seem never to have been sent.
 			}
 			c.offer(o)
 		}

@@ -137,3 +137,23 @@ func TestADeviceDoesNotWaitForItselfToSupplyABlock(t *testing.T) {
 		require.Equal(t, briefly(text), briefly(a.read("doc")))
 	})
 }
+
+func TestASaveSentJustAfterItWasHashedIsKnownAsSentAfterAPowerCut(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", noise(1, 400_000))
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.flipBit("doc", rottenAt)
+		a.open("doc", os.O_RDWR).write("never synced").close()
+		a.open("doc", overwrite).write("next").sync().close()
+		a.connect()
+		time.Sleep(10 * time.Millisecond)
+		require.Len(t, s.revisions(), 3)
+		a.cutPower(faultdisk.LoseEverything)
+		a.comeBack()
+		a.write("doc", "last")
+		require.Equal(t, tree{"doc": "last"}, requireSame(a))
+		require.Empty(t, a.quarantined())
+	})
+}

@@ -118,7 +118,7 @@ func (e *episode) breach(kind Breach, format string, args ...any) {
 	story := slices.Clone(e.story)
 	e.storyMu.Unlock()
 	for _, p := range e.servers.since(e.judged) {
-		story = append(story, fmt.Sprintf("published by %s: %s, file %x, %d bytes, deleted %t", p.Device, p.path, p.File>>48, len(p.data), p.Deleted))
+		story = append(story, fmt.Sprintf("published by %s: %s, %.2x after %.2x, file %x, %d bytes, deleted %t", p.Device, p.path, p.Id, p.Parent, p.File>>48, len(p.data), p.Deleted))
 	}
 	e.violations = append(e.violations, Violation{e.seed, e.rounds, kind, fmt.Sprintf(format, args...), story, e.before})
 }

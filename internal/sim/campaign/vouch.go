@@ -3,6 +3,7 @@ package campaign
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -150,6 +151,11 @@ func (c *vouchClient) commit(ctx context.Context) error {
 	var reply *wire.CommitReply
 	if c.reachable() {
 		reply = c.servers.commit(deviceName, request.CloneVT())
+	}
+	for i, op := range request.Ops {
+		if reply != nil && (reply.Missing != nil || reply.Outcomes[i].Result != wire.Outcome_APPLIED) {
+			c.logger.Info("not applied", "op", fmt.Sprintf("%s %.2x after %.2x", op.Verb, op.Id, op.Parent), "size", op.Content.GetSize(), "missing", reply.Missing != nil)
+		}
 	}
 	c.core.FinishCommit(request, reply)
 	if reply == nil || reply.Missing != nil {
