@@ -145,6 +145,9 @@ func (c *Core) afterwards(work func()) { c.pending = append(c.pending, work) }
 
 // unlock ends a transaction.
 func (c *Core) unlock() {
+	if len(c.todo) > 0 {
+		c.announceChange() // What an entry waits for can change with nothing to write to the index.
+	}
 	c.drain()
 	for _, e := range c.dirty {
 		c.record(e)

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -61,4 +62,26 @@ func TestWhatIsMadeOfAHeldDraftIsNotTakenForAReplay(t *testing.T) {
 			require.ElementsMatch(t, []string{"base one two", want}, contents(requireSame(a)))
 		})
 	}
+}
+
+func TestAConflictCopyDoesNotAppearWhileItsDeletionIsOnItsWay(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "base")
+		a.write("other", "old")
+		settle(a, b)
+		b.disconnect()
+		a.write("doc", "winner")
+		a.wait()
+		b.write("doc", "loser")
+		b.rename("doc", "other") // Its deletion of doc will follow the save into the conflict copy.
+		b.connect()
+		time.Sleep(100 * time.Millisecond)
+		for name := range b.tree() {
+			if strings.Contains(name, "conflict") {
+				b.rename(name, "other")
+			}
+		}
+		require.Equal(t, tree{"doc": "winner", "other": "loser"}, requireSame(a, b))
+	})
 }

@@ -128,6 +128,7 @@ func (c *Core) drop(o *op) {
 	if e := c.get(o.key()); e != nil {
 		c.save(e)
 	}
+	c.wakeBlocked(o.key()) // A deletion may have outlived its entry.
 	c.sendable.raise()
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -147,6 +148,7 @@ func TestASaveSentJustAfterItWasHashedIsKnownAsSentAfterAPowerCut(t *testing.T) 
 		a.flipBit("doc", rottenAt)
 		a.open("doc", os.O_RDWR).write("never synced").close()
 		a.open("doc", overwrite).write("next").sync().close()
+		synctest.Wait()
 		a.connect()
 		time.Sleep(10 * time.Millisecond)
 		require.Len(t, s.revisions(), 3)
@@ -154,6 +156,6 @@ func TestASaveSentJustAfterItWasHashedIsKnownAsSentAfterAPowerCut(t *testing.T) 
 		a.comeBack()
 		a.write("doc", "last")
 		require.Equal(t, tree{"doc": "last"}, requireSame(a))
-		require.Empty(t, a.quarantined())
+		require.Len(t, a.quarantined(), 1, "only the rot")
 	})
 }
