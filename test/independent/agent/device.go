@@ -45,8 +45,11 @@ func (d *device) play(ctx context.Context, booted func()) error {
 	var users sync.WaitGroup
 	d.startUsers(ctx, load, &users)
 	// The first device is spared, so that the ten seconds always apply to one.
-	err := d.slots(load, d.layout.Devices[1:], deviceSlot, func(dice *rand.Rand, _ time.Time, _ bool) error {
-		return d.fail(ctx, dice)
+	err := d.slots(load, d.layout.Devices[1:], deviceSlot, func(s slot) error {
+		if !s.mine {
+			return nil
+		}
+		return d.fail(ctx, s.dice)
 	})
 	users.Wait()
 	if err != nil {

@@ -60,12 +60,16 @@ func rot(dice *rand.Rand, dir string) error {
 	return nil
 }
 
-// copyOver makes to a copy of from, hard links included.
+// copyOver makes to a copy of from, hard links included. A power cut never leaves half of one.
 func copyOver(from, to string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700)); err != nil {
+	next := to + ".next"
+	if err := errors.Join(os.RemoveAll(next), os.MkdirAll(from, 0o700), system("cp", "-a", from, next), system("sync", "-f", next)); err != nil {
 		return err
 	}
-	return system("cp", "-a", from, to)
+	if !exists(to) {
+		return os.Rename(next, to)
+	}
+	return errors.Join(unix.Renameat2(unix.AT_FDCWD, next, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE), os.RemoveAll(next))
 }
 
 // flush keeps a later power cut from undoing what a fault did to the disk.

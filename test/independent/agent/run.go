@@ -154,28 +154,34 @@ func (a *agent) beat(ctx context.Context) {
 	}
 }
 
-// slots calls turn at the start of each of this node's slots in the timetable.
-// Nodes take turns in an order that is shuffled for each round. Now and then a
-// slot is everyone's.
-func (a *agent) slots(ctx context.Context, nodes []Node, length time.Duration, turn func(dice *rand.Rand, end time.Time, everyone bool) error) error {
+// slots calls turn at the start of each slot in the timetable, and says whether it is this
+// node's. Nodes take turns in an order that is shuffled for each round.
+func (a *agent) slots(ctx context.Context, nodes []Node, length time.Duration, turn func(slot) error) error {
 	var order []int
-	for slot := range int(a.Duration / length) {
-		dice := rand.New(rand.NewPCG(a.Seed, uint64(slot)<<40+uint64(length)))
-		if slot%len(nodes) == 0 {
+	for n := range int(a.Duration / length) {
+		dice := rand.New(rand.NewPCG(a.Seed, uint64(n)<<40+uint64(length)))
+		if n%len(nodes) == 0 {
 			order = dice.Perm(len(nodes))
 		}
-		start, everyone := a.Start.Add(time.Duration(slot)*length), a.layout.Lab && a.node.Role != "" && slot%20 == 10
-		if nodes[order[slot%len(nodes)]].Name != a.node.Name && !everyone || time.Since(start) > length/2 {
+		start := a.Start.Add(time.Duration(n) * length)
+		if time.Since(start) > length/2 {
 			continue
 		}
 		if !sleep(ctx, time.Until(start)) {
 			return nil
 		}
-		if err := turn(dice, start.Add(length), everyone); err != nil {
+		if err := turn(slot{n, nodes[order[n%len(nodes)]].Name == a.node.Name, dice, start.Add(length)}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+type slot struct {
+	number int
+	mine   bool
+	dice   *rand.Rand
+	end    time.Time
 }
 
 // sleep reports whether ctx lasted for d.

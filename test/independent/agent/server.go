@@ -17,15 +17,26 @@ import (
 
 const serverSlot = 3 * time.Second
 
+// Two slots of every cycle are no single server's.
+const (
+	cycle      = 20
+	sparesSlot = 6  // a block server that the spare added dies for good
+	blackout   = 10 // in a lab, every server loses power
+)
+
 func (a *agent) playServer(ctx context.Context, booted func()) error {
 	defer a.process.stop(syscall.SIGKILL)
 	if err := a.startServer(ctx); err != nil {
 		return err
 	}
 	booted()
-	err := a.slots(ctx, a.layout.Servers, serverSlot, func(dice *rand.Rand, end time.Time, everyone bool) error {
-		if everyone {
+	err := a.slots(ctx, a.layout.Servers, serverSlot, func(s slot) error {
+		dice := s.dice
+		if s.number%cycle == blackout && a.layout.Lab {
 			return a.during(a.fault(record.PowerCut), func() error { return a.failServer(ctx, dice, record.PowerCut, 0) })
+		}
+		if !s.mine || s.number%cycle == sparesSlot {
+			return nil
 		}
 		kinds := []record.FaultKind{record.Kill, record.Pause}
 		if a.node.Role != "gateway" {
@@ -38,8 +49,8 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		if kind == record.OldDisk && !exists(backup(a.node.Dir)) {
 			kind = record.Kill
 		}
-		// The margin lets the next slot's owner see this fault.
-		if !a.mayFail(ctx, kind, end.Add(-serverSlot/6)) {
+		harms := slices.Contains([]record.FaultKind{record.Rot, record.OldDisk, record.EmptyDisk}, kind)
+		if !a.mayFail(ctx, harms && a.node.Role == "block", s.end) {
 			return nil
 		}
 		// Now and then an outage outlasts the promised ten seconds.
@@ -61,10 +72,10 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 
 // mayFail keeps to the documented assumption: one server is out at a time, and
 // a block server's disk is harmed only after fsck has exited 0.
-func (a *agent) mayFail(ctx context.Context, kind record.FaultKind, deadline time.Time) bool {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+func (a *agent) mayFail(ctx context.Context, harmsBlocks bool, slotEnd time.Time) bool {
+	// The margin lets the next slot's owner see this fault.
+	ctx, cancel := context.WithDeadline(ctx, slotEnd.Add(-serverSlot/6))
 	defer cancel()
-	harmsBlocks := a.node.Role == "block" && slices.Contains([]record.FaultKind{record.Rot, record.OldDisk, record.EmptyDisk}, kind)
 	return eventually(ctx, "a whole cluster", func() error {
 		if err := a.allReady(ctx); err != nil || !harmsBlocks {
 			return err

@@ -18,16 +18,25 @@ import (
 func (a *agent) playSpare(ctx context.Context) error {
 	dice := rand.New(rand.NewPCG(a.Seed, 0))
 	roles := []string{"block", "meta", "gateway"}
+	doom := a.Start.Add(sparesSlot * serverSlot)
 	sleep(ctx, time.Until(a.Start))
 	for n := 0; time.Since(a.Start) < a.Duration-5*time.Second && ctx.Err() == nil; n++ {
-		if err := a.visit(ctx, roles[(n+int(a.Seed%3))%3], n, time.Second+upTo(dice, 8*time.Second)); err != nil {
+		for time.Now().After(doom) {
+			doom = doom.Add(cycle * serverSlot)
+		}
+		role, leaves := roles[(n+int(a.Seed%3))%3], time.Now().Add(time.Second+upTo(dice, 8*time.Second))
+		dies := time.Until(doom) < 10*time.Second
+		if dies {
+			role, leaves = "block", doom
+		}
+		if err := a.visit(ctx, role, n, leaves, dies); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a *agent) visit(ctx context.Context, role string, n int, stays time.Duration) error {
+func (a *agent) visit(ctx context.Context, role string, n int, leaves time.Time, dies bool) error {
 	name, port := fmt.Sprint("spare-", role, n), 7500+2*n
 	dir := filepath.Join(a.layout.Data, name)
 	server := Node{Name: name, Ready: fmt.Sprintf("http://127.0.0.1:%d/ready", port+1),
@@ -44,7 +53,14 @@ func (a *agent) visit(ctx context.Context, role string, n int, stays time.Durati
 	if err != nil {
 		return err
 	}
-	sleep(ctx, stays)
+	sleep(ctx, time.Until(leaves))
+	if dies && a.mayFail(ctx, true, leaves.Add(serverSlot)) {
+		return a.during(&record.Fault{Kind: record.Dead, Server: true, Detail: name}, func() error {
+			process.stop(syscall.SIGKILL)
+			_, err := a.admin(ctx, "server", "remove", name, "--dead")
+			return err
+		})
+	}
 	return a.during(&record.Fault{Kind: record.Retire, Detail: name}, func() error {
 		if _, err := a.admin(ctx, "server", "drain", name); err != nil {
 			return err

@@ -9,7 +9,11 @@ import (
 	"vouch/test/independent/record"
 )
 
-const promised = 10 * time.Second
+const (
+	promised = 10 * time.Second
+	// reconnecting is how long a device may take to find a gateway, by docs/integrity.md.
+	reconnecting = 5 * time.Second
+)
 
 func (c *checker) checkReads() {
 	type sighting struct {
@@ -168,7 +172,7 @@ func (c *checker) checkError(e *event, name string) {
 	full := e.Save != nil && (eio || strings.Contains(e.Err, "no space left")) && c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)
 	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), e.End) || c.onDemand(e.Node)
 	unfetched := eio && lacking &&
-		(!c.undisturbed(e, e.Start.Add(-promised)) || c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
+		(!c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
 	c.demand(Available, e.succeeded() || full || unfetched || gone, "%v", e)
 }

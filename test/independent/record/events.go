@@ -84,6 +84,7 @@ const (
 	FullDisk  FaultKind = "full-disk"
 	Join      FaultKind = "join"    // a new server is added
 	Retire    FaultKind = "retire"  // and is drained and removed
+	Dead      FaultKind = "dead"    // or is lost with its disk, and removed
 	Starved   FaultKind = "starved" // the machine did not run the recorder for a second
 	Died      FaultKind = "died"    // the node exited by itself
 )
