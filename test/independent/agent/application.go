@@ -27,6 +27,7 @@ type Job struct {
 	Blind       bool          // it goes on from what the program last read or saved
 	Bytes       int           // how much to write, at least a cell
 	Think       time.Duration // between reading and writing
+	Dawdle      time.Duration // before and after the fsync, so that faults meet open drafts
 }
 
 // application is what a program remembers between jobs.
@@ -53,7 +54,7 @@ func (a *application) do(j Job) (record.Save, error) {
 			return record.Save{}, err
 		}
 	}
-	if j.Pattern == "" || a.file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete) {
+	if j.Pattern == "" || a.file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete || record.IsLeaf(j.Path) && j.inPlace()) {
 		return record.Save{}, nil
 	}
 	if a.file == nil && j.Pattern != record.Replace {
@@ -221,6 +222,7 @@ func (j Job) write(file *os.File, data []byte) error {
 func (j Job) syncsEachWrite() bool { return j.Fsync && !j.inPlace() && j.ID>>24%4 == 0 }
 
 func (j Job) finish(file *os.File) error {
+	time.Sleep(j.Dawdle)
 	if j.Fsync && !j.syncsEachWrite() {
 		sync := unix.Fsync
 		if j.ID>>16%2 == 0 {
@@ -230,6 +232,7 @@ func (j Job) finish(file *os.File) error {
 			return err
 		}
 	}
+	time.Sleep(j.Dawdle)
 	if j.Killed {
 		return errors.New("killed")
 	}

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +16,8 @@ import (
 )
 
 // rearrange makes one random change to a tree that every device rearranges at
-// once. Its files are written once under names of their own, and never
-// deleted, so each must end up somewhere, once. A change may fail because
+// once. Its files have names of their own, are edited only by their maker and are never
+// deleted, so each must end up somewhere, once, with every edit. A change may fail because
 // another device's got there first.
 func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 	d.using(record.LeafPrefix, func() {
@@ -34,7 +36,7 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 		move := func(from, to string) {
 			_ = unix.Renameat2(unix.AT_FDCWD, at(from), unix.AT_FDCWD, at(to), unix.RENAME_NOREPLACE)
 		}
-		switch roll := dice.IntN(10); {
+		switch roll := dice.IntN(12); {
 		case roll < 2 && len(dirs) < 20:
 			_ = os.Mkdir(at(newDirectory(dice, pick(dice, "", pick(dice, dirs...)))), 0o755)
 		case roll < 3:
@@ -44,6 +46,16 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 		case roll < 8 && len(leaves) > 0:
 			leaf := pick(dice, leaves...)
 			move(leaf, filepath.Join(pick(dice, dirs...), filepath.Base(leaf)))
+		case roll < 10 && len(leaves) > 0:
+			if own := slices.DeleteFunc(leaves, func(leaf string) bool {
+				return !strings.Contains(leaf, d.node.Name) || strings.Contains(leaf, "conflict")
+			}); len(own) > 0 {
+				job, leaf := d.newJob(dice), pick(dice, own...)
+				job.Dir, job.Path, job.Pattern = at(filepath.Dir(leaf)), filepath.Base(leaf), pick(dice, record.InPlace, record.Append, record.Mapped)
+				if save, err := d.once(job); err != nil {
+					d.release(ctx, dice, save)
+				}
+			}
 		default:
 			d.unpack(ctx, dice, at(pick(dice, dirs...)), pick(dice, 1, 1, 1, 1, 1, 1, 1, 16))
 		}
@@ -57,6 +69,7 @@ func (d *device) unpack(ctx context.Context, dice *rand.Rand, dir string, leaves
 	for range leaves {
 		job := d.newJob(dice)
 		job.Dir, job.Path, job.Pattern = dir, d.newName(record.LeafPrefix), record.Overwrite
+		job.Dawdle = 0
 		if save, err := p.do(job); err != nil {
 			d.release(ctx, dice, save)
 			return

@@ -52,6 +52,11 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 		name := d.anyName(dice)
 		d.using(name, func() { d.lookFor(name) })
 	})
+	every(3*d.Pace, func(dice *rand.Rand) {
+		// A touch may fail as a save may, and must change nothing that is judged.
+		name := pick(dice, editedName(dice.IntN(editedFiles)), largeName("raced"))
+		d.using(name, func() { _ = os.Chtimes(filepath.Join(d.folder(), name), time.Time{}, time.Unix(dice.Int64N(2e9), 0)) })
+	})
 	every(700*time.Millisecond, func(*rand.Rand) { _ = d.do(ctx, "wait", "--timeout", "10s") })
 	every(3*time.Second, func(*rand.Rand) { _, _ = d.status(ctx) })
 	every(time.Second, func(dice *rand.Rand) {
@@ -172,6 +177,9 @@ func (d *device) newJob(dice *rand.Rand) Job {
 	job.ID = rand.Uint64()
 	job.Pattern = pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.InPlace, record.Append, record.Mapped, record.Shorten)
 	job.Fsync = dice.IntN(2) == 0
+	if dice.IntN(10) == 0 {
+		job.Dawdle = upTo(dice, 600*time.Millisecond)
+	}
 	job.Bytes = someSize(dice, pick(dice, 4<<10, 16<<10, 16<<10, 200<<10), 4<<10)
 	return job
 }

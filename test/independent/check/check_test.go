@@ -193,6 +193,11 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.save("dev2", 50, 5, loser, later)
 			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
 		}},
+		{"a touch makes a conflict", NoFalseCopy, func(s *story) {
+			s.save("dev2", 50, 5, second, later)
+			s.revise("r4", "r2", name, second)
+			s.revise("r5", "", "a (conflict from dev2 2).bin", later)
+		}},
 		{"an editor outlives a crash and overwrites", KnownParent, func(s *story) {
 			s.fault("dev2", 49, record.NoIndex)
 			s.save("dev2", 50, 5, first, later)

@@ -90,6 +90,7 @@ func (c *checker) lineage(save *event) []content.Shape {
 
 func (c *checker) checkHistory() {
 	child := map[string]string{}
+	replaced := map[content.Shape]bool{} // by other bytes, or by leaving its name
 	first := map[content.Shape]*revision{}
 	for _, r := range c.log {
 		id := r.Revision.Revision
@@ -97,6 +98,9 @@ func (c *checker) checkHistory() {
 			c.demand(OneChain, r.parent != nil && child[r.Parent] == "",
 				"%s of %s has parent %s, which is unknown or also has child %s", id, r.name, r.Parent, child[r.Parent])
 			child[r.Parent] = id
+		}
+		if r.parent != nil && !scratch(r.parent.name) && (r.parent.shape != r.shape || r.parent.name != r.name) {
+			replaced[r.parent.shape] = true
 		}
 		if r.Deleted || record.IsDirectory(r.name) {
 			continue
@@ -114,7 +118,7 @@ func (c *checker) checkHistory() {
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
 			c.Happened["conflict copies"]++
 			if base := first[save.Save.Base]; base != nil && !c.struck(save.Node, crashes, save.Save.Opened, r.Time) {
-				c.demand(NoFalseCopy, child[base.Revision.Revision] != "", "%v became %v, though nothing had replaced %v", save, r, base)
+				c.demand(NoFalseCopy, replaced[base.shape], "%v became %v, though nothing had replaced %v", save, r, base)
 			}
 		}
 		if strings.HasSuffix(r.name, record.RenamedMark) {

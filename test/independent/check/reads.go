@@ -148,8 +148,8 @@ func (c *checker) checkBytes(e *event) bool {
 		return false
 	}
 	if read.Shape == content.Absent {
-		// A dead client's mount point is an empty directory.
-		return !read.Draft && !c.struck(e.Node, crashes, e.Start, e.End)
+		// A dead client's mount point is an empty directory, and a leaf may have moved.
+		return !read.Draft && !record.IsLeaf(read.Path) && !c.struck(e.Node, crashes, e.Start, e.End)
 	}
 	c.demand(RightBytes, !read.Shape.Damaged(), "%v", e)
 	if read.Draft {
