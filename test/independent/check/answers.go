@@ -114,8 +114,10 @@ func (c *checker) checkEnd() {
 	}
 }
 
-// discarding is how long the recorder leaves a draft held.
-const discarding = 3 * time.Second
+const (
+	discarding = 3 * time.Second        // how long the recorder leaves a draft held
+	exiting    = 500 * time.Millisecond // how long a killed process takes to go
+)
 
 // checkQuarantine demands that an item stays as it is for as long as its disk
 // does, and that a killed writer's bytes are among the items.
@@ -136,7 +138,9 @@ func (c *checker) checkQuarantine() {
 		previous[e.Node] = e
 	}
 	for _, e := range c.saves {
-		if e.Save.Killed && e.Err == "killed" && !c.accepted(e) && !c.struck(e.Node, oldFiles, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
+		// Unsynced stores to a mapping reach the client only as their process exits.
+		unseen := e.Save.Pattern == record.Mapped && !e.Save.Fsync && c.struck(e.Node, crashes, e.Start, e.End.Add(exiting))
+		if e.Save.Killed && e.Err == "killed" && !unseen && !c.accepted(e) && !c.struck(e.Node, oldFiles, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
 			c.demand(SetAside, c.quarantined(e.Node, holding(e)), "%v is not in quarantine", e)
 		}
 	}

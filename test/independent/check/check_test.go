@@ -257,6 +257,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.command("dev2", 49, record.Command{Name: "evict"})
 			s.read("dev2", 50, content.Empty).Err = eio
 		}},
+		{"rot in a sent save fails a read", Available, func(s *story) { s.fault("dev2", 49, record.Rot); s.read("dev2", 50, content.Empty).Err = eio }},
+		{"a kill takes a mapped writer's draft later", SetAside, func(s *story) {
+			e := s.save("dev2", 50, 5, second, later)
+			e.Save.Pattern, e.Save.Fsync, e.Save.Killed, e.Err = record.Mapped, false, true, "killed"
+			s.fault("dev2", 51, record.Kill)
+		}},
 		{"a full disk fails a read", Available, func(s *story) { s.fault("dev2", 50, record.FullDisk); s.read("dev2", 50, content.Empty).Err = full }},
 		{"wait takes eleven seconds", Prompt, func(s *story) { s.command("dev1", 50, record.Command{Name: "wait"}).End = at(61) }},
 		{"log fails for no reason", Answers, func(s *story) { s.command("dev1", 50, record.Command{Name: "log"}).Err = "unavailable" }},

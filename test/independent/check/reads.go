@@ -171,8 +171,7 @@ func (c *checker) checkError(e *event, name string) {
 	eio := strings.Contains(e.Err, "input/output error")
 	full := e.Save != nil && (eio || strings.Contains(e.Err, "no space left")) && c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)
 	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), e.End) || c.onDemand(e.Node)
-	unfetched := eio && lacking &&
-		(!c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rotted(e.Node, name, e.Start.Add(-promised), e.End) && c.unsent(e, name))
+	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
 	c.demand(Available, e.succeeded() || full || unfetched || gone, "%v", e)
 }
@@ -194,11 +193,12 @@ func (c *checker) deletedUnder(e *event) bool {
 	})
 }
 
-// unsent reports whether e's device had a change to name that no wait had vouched for.
-func (c *checker) unsent(e *event, name string) bool {
+// rottedUnsent reports whether rot had struck a change to name that no wait had vouched for,
+// so that no good copy may exist. The rule for wait bounds how long that lasts.
+func (c *checker) rottedUnsent(e *event, name string) bool {
 	wait := c.lastWait(e.Node, e.Start)
 	return slices.ContainsFunc(c.family[record.Family(name)], func(save *event) bool {
-		return save.Node == e.Node && save.overlaps(wait, e.End)
+		return save.Node == e.Node && save.overlaps(wait, e.End) && c.rotted(e.Node, name, save.Start, e.End)
 	})
 }
 
