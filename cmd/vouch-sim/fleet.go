@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,7 +62,11 @@ func runCommand() *cobra.Command {
 	metas := cmd.Flags().Int("meta", 3, "metadata servers")
 	blocks := cmd.Flags().Int("block", 4, "block servers")
 	gateways := cmd.Flags().Int("gateway", 0, "gateways (default: one for every 5,000 devices, and at least two)")
+	roundTrip := cmd.Flags().Duration("round-trip", 0, "delay to add between each device and its gateway")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *roundTrip < 0 || *roundTrip > time.Second {
+			return cliutil.Usagef("--round-trip must be from 0 to 1s, not %v", *roundTrip)
+		}
 		if *metas < 1 || *blocks < 2 || *gateways < 0 {
 			return cliutil.Usagef("a cluster needs at least one metadata server, two block servers and one gateway")
 		}
@@ -76,6 +81,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		layout.RoundTrip.Duration = *roundTrip
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err

@@ -42,6 +42,8 @@ type Layout struct {
 	Rendezvous string   `toml:"rendezvous"`
 	// FullLoads is how many of Loads, at its end, hold the full devices and no others. With none, all hold both kinds.
 	FullLoads int `toml:"full_loads"`
+	// RoundTrip is added, in software, between each device and its gateway.
+	RoundTrip config.Duration `toml:"round_trip"`
 	// OwnServers leaves starting the servers, and harming them, to someone else.
 	// Updates may then be late without breaking a promise, but must all arrive.
 	OwnServers bool `toml:"own_servers"`

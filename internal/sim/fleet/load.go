@@ -21,6 +21,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/sim/check"
+	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/sim/fleet/full"
 	"vouch/internal/sim/fleet/light"
 	"vouch/internal/sim/workload"
@@ -218,7 +219,7 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		if err != nil {
 			return err
 		}
-		cfg.Number = number
+		cfg.Number, cfg.Dialer.Network = number, distance.Network(l.RoundTrip.Duration)
 		l.devices[number] = l.newDevice(fleetCtx, cfg)
 	}
 	keeper, err := issue(fmt.Sprint("keeper", l.index), l.keptFolders())
@@ -253,7 +254,7 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config) simulated {
 	return full.New(full.Config{
 		Setup: full.Setup{
 			Number: cfg.Number, Seed: uint64(l.Plan.Seed), Dir: filepath.Join(l.dir, name),
-			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset,
+			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: l.RoundTrip.Duration,
 		},
 		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, OnCrash: l.crashed,
 		OnStart: func(pid int) { l.meter.watch("full devices", name, pid) },

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/sim/workload"
 	"vouch/internal/wire"
 )
@@ -39,13 +40,14 @@ const (
 
 // Setup is what a device's process is told first.
 type Setup struct {
-	Number   int
-	Life     uint16
-	Seed     uint64
-	Dir      string
-	Gateways []string
-	Folders  map[uint64]int // Numbers by id.
-	Offset   time.Duration  // As for check.Recorder.
+	Number    int
+	Life      uint16
+	Seed      uint64
+	Dir       string
+	Gateways  []string
+	Folders   map[uint64]int // Numbers by id.
+	Offset    time.Duration  // As for check.Recorder.
+	RoundTrip time.Duration
 }
 
 // order is one instruction to the process. They are carried out in order.
@@ -144,7 +146,8 @@ func (p *process) boot() error {
 	p.disk.SyncDelay = SyncDelay
 	p.client, err = device.Open(device.Config{
 		Disk: p.disk.Boot(), Credentials: credentials, Gateways: p.Gateways, Processes: &p.processes, Observer: p,
-		Clock: func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
+		Network: distance.Network(p.RoundTrip),
+		Clock:   func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 	})
 	return err
 }

@@ -1,0 +1,67 @@
+// Package distance puts devices far from their gateways, on a machine that cannot delay packets.
+package distance
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"vouch/internal/rpc"
+)
+
+// Network returns a network for rpc.Dialer on which every exchange takes roundTrip
+// longer. All of the delay is on the way up, which costs a save the same as half
+// each way. TCP itself does not see it.
+func Network(roundTrip time.Duration) func(context.Context, string) (net.Conn, error) {
+	if roundTrip <= 0 {
+		return nil
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		time.Sleep(roundTrip)
+		conn, err := rpc.DialTCP(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &farConn{Conn: conn, delay: roundTrip}, nil
+	}
+}
+
+type farConn struct {
+	net.Conn
+	delay time.Duration
+
+	mu       sync.Mutex
+	underway []parcel
+}
+
+type parcel struct {
+	data []byte
+	due  time.Time
+}
+
+// Write never waits. A device has only so many requests out, which bounds what is held.
+func (c *farConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.underway = append(c.underway, parcel{bytes.Clone(b), time.Now().Add(c.delay)}); len(c.underway) == 1 {
+		time.AfterFunc(c.delay, c.deliver)
+	}
+	return len(b), nil
+}
+
+func (c *farConn) deliver() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.underway) > 0 {
+		next := c.underway[0]
+		c.mu.Unlock()
+		time.Sleep(time.Until(next.due))
+		if _, err := c.Conn.Write(next.data); err != nil {
+			c.Close() // The reader then reports it.
+		}
+		c.mu.Lock()
+		c.underway[0], c.underway = parcel{}, c.underway[1:]
+	}
+}
