@@ -54,10 +54,11 @@ func (d Dialer) DialRaw(ctx context.Context, address string) (net.Conn, error) {
 	return d.Network(ctx, address)
 }
 
-// DialTCP is the real network.
+// DialTCP is the real network. Reads must not overlap each other, nor writes.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}
-	return dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	return direct(conn), err
 }
 
 // Client is a Caller that dials when first used, and again after a failure.

@@ -32,7 +32,7 @@ func Serve(ctx context.Context, listener net.Listener, credentials *identity.Cre
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			readers.Go(func() { accept(ctx, tls.Server(&socket{Conn: raw}, config), mux, &readers) })
+			readers.Go(func() { accept(ctx, tls.Server(&socket{Conn: direct(raw)}, config), mux, &readers) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
