@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,6 +38,8 @@ const (
 	changeBatch   = 2000
 	baseBytes     = 512 << 20
 	readBackBytes = 64 << 20 // For each load process. fsck sees to the rest.
+	// Thousands of devices share one heap, and each collection scans all their stacks.
+	loadGCPercent = 200
 )
 
 // simulated is a light or a full device.
@@ -64,6 +67,7 @@ type load struct {
 
 // RunLoad is a load process. Its full devices live in dir.
 func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
+	debug.SetGCPercent(loadGCPercent)
 	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}, blocks: light.Blocks{Limit: baseBytes}}
 	l.meter.watch("light devices", loadParty(index), os.Getpid())
 	return l.takePart(ctx, loadParty(index), l.run)
