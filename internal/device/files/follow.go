@@ -135,7 +135,7 @@ func (c *Core) replace(e *file) bool {
 // awaitsOriginal keeps a conflict copy back while the save that became it is still
 // shown under the original's name. Until then both names would stand for one file,
 // and deleting the apparent duplicate would delete the only copy. Nor may it
-// appear while a deletion of that name, which will follow the save, is on its way.
+// appear while a change to that name, which will follow the save, is on its way.
 func (c *Core) awaitsOriginal(e *file) bool {
 	original := c.get(key{e.folder, e.Remote.ConflictOf})
 	if e.isDir() || original == nil || original.Kind != wire.Kind_FILE {
@@ -145,7 +145,8 @@ func (c *Core) awaitsOriginal(e *file) bool {
 		slices.ContainsFunc(c.queued[original.key], func(o *op) bool { return o.Op.Verb == wire.Op_DELETE })
 	shown := original.Alive() && original.Saved != nil &&
 		entry.SameContent(original.Saved.Content, e.Remote.Content) && !entry.SameContent(original.Saved.Content, original.Remote.Content)
-	if !shown && !deleting {
+	editing := e.Remote.Device == c.cfg.Device && (original.Unsent != nil || len(c.queued[original.key]) > 0)
+	if !shown && !deleting && !editing {
 		return false
 	}
 	c.block(e, original.id, false)

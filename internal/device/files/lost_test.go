@@ -85,3 +85,22 @@ func TestAConflictCopyDoesNotAppearWhileItsDeletionIsOnItsWay(t *testing.T) {
 		require.Equal(t, tree{"doc": "winner", "other": "loser"}, requireSame(a, b))
 	})
 }
+
+func TestAConflictCopyDoesNotAppearWhileLaterSavesFollowIntoIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "base")
+		settle(a, b)
+		b.disconnect()
+		a.write("doc", "winner")
+		a.wait()
+		b.write("doc", "loser")
+		f := b.open("doc", appending).write(" goes on")
+		b.connect()
+		time.Sleep(time.Second)
+		b.hangUp() // Downloads go on, and commits do not.
+		f.close()
+		time.Sleep(time.Second)
+		require.Equal(t, tree{"doc": "loser goes on"}, b.tree(), "moving one over the other would delete both")
+	})
+}
