@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -107,6 +108,22 @@ func TestAStopSoonAfterACrashMakesNoStrays(t *testing.T) {
 		a.stop()
 		a.comeBack()
 		require.Zero(t, a.scrub().Strays)
+		require.Empty(t, a.quarantined())
+	})
+}
+
+func TestFreeingAFullDiskInHasteMakesNoStrays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("old", "old")
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		a.remove("old")
+		time.Sleep(10 * time.Second)
+		a.disk.Heal()
+		require.NoError(t, errors.Join(a.SyncDir(files.Root), a.fs.SyncDir("store")))
+		a.cutPower(faultdisk.LoseEverything)
+		a.comeBack()
 		require.Empty(t, a.quarantined())
 	})
 }

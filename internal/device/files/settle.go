@@ -294,6 +294,7 @@ func (c *Core) freeInHaste(garbage []uint64) {
 		}
 	})
 	c.removeGarbage(garbage)
+	_ = c.store.SyncAll() // A link that outlived its body would look like a stray. This needs no room.
 	c.store.FreeNow()
 }
 
