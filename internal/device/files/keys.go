@@ -86,6 +86,16 @@ func (c *Core) lastParts(prefix []byte) []uint64 {
 	return parts
 }
 
+func (c *Core) deleteAll(prefix []byte) {
+	var keys [][]byte
+	for key := range c.index.From(prefix, prefix) {
+		keys = append(keys, slices.Clone(key))
+	}
+	for _, key := range keys {
+		c.index.Delete(key)
+	}
+}
+
 func (c *Core) setFlag(key []byte, on bool) {
 	if on {
 		c.index.Put(key, present)

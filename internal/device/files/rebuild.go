@@ -56,15 +56,7 @@ func (c *Core) diskIsEmpty() bool {
 
 func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }
 
-func (c *Core) endDoubt() {
-	var keys [][]byte
-	for k := range c.index.From(doubtTable.key(), doubtTable.key()) {
-		keys = append(keys, slices.Clone(k))
-	}
-	for _, k := range keys {
-		c.index.Delete(k)
-	}
-}
+func (c *Core) endDoubt() { c.deleteAll(doubtTable.key()) }
 
 func needsRebuild(f *folder) bool { return f.Rebuilding && f.Member || f.rebuildRunning }
 

@@ -34,6 +34,9 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.doubt(condition, len(recovered) > 0)
 	for _, f := range c.all {
 		c.saveFolder(f)
+		if r.stale {
+			c.deleteAll(mirrorTable.in(f)) // They were seen to long ago, and the rebuild marks what is wrong now.
+		}
 		c.loadMarks(f)
 		c.recoverQueue(r, f)
 	}
