@@ -104,3 +104,21 @@ func TestAConflictCopyDoesNotAppearWhileLaterSavesFollowIntoIt(t *testing.T) {
 		require.Equal(t, tree{"doc": "loser goes on"}, b.tree(), "moving one over the other would delete both")
 	})
 }
+
+func TestATreeLeavesSyncWhileAFileIsMovingUpInIt(t *testing.T) {
+	for _, name := range []string{"a", "b", "c", "e", "f", "g"} { // So that it is listed both before and after sub.
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write(".vouchignore", "ignored\n")
+			a.mkdir("d")
+			a.mkdir("d/sub")
+			a.write("d/sub/file", "kept")
+			settle(a, b)
+			a.rename("d/sub/file", "d/"+name)
+			a.rename("d", "ignored")
+			settle(a, b)
+			require.Equal(t, "kept", a.read("ignored/"+name))
+			require.Equal(t, tree{".vouchignore": "ignored\n"}, b.tree())
+		})
+	}
+}

@@ -72,6 +72,8 @@ func (c *Core) detach(e *file) {
 	for _, child := range children {
 		child.Place = placeIn(twin.id, string(child.Place.Name))
 		c.save(child)
+	}
+	for _, child := range children { // Only now: publishing one may publish another, which must not lead back to e.
 		c.publish(child, true)
 	}
 	c.publish(e, true)
