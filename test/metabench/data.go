@@ -20,7 +20,8 @@ const (
 	// Each size gets a day of its own, on which every folder has this many files
 	// rewritten, so that a like amount of history falls due at each size.
 	agedFiles = 50
-	fillStep  = 1000
+	// Long runs in one folder keep a load local, so that it is rewritten less.
+	fillStep = 30_000
 )
 
 func dataCommand() *cobra.Command {

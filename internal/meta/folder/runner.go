@@ -46,12 +46,14 @@ func (r *Runner) Apply(tx kv.Tx, index uint64, command *wire.ShardCommand) (*Res
 
 // Scout looks ahead for commits, in state that has applied the log up to index
 // or beyond.
-func Scout(r kv.Reader, index uint64, commits []*wire.ShardCommit) (_ *wire.Scouting, err error) {
-	defer kv.Catch(&err)
-	keys := likelyAbsent(commits)
-	scouting := &wire.Scouting{Index: index, Absent: make([]byte, (len(keys)+7)/8)}
-	for i, key := range keys {
-		if kv.Get(r, key) == nil {
+func Scout(r kv.Reader, index uint64, commits []*wire.ShardCommit) (*wire.Scouting, error) {
+	found, err := r.Has(likelyAbsent(commits))
+	if err != nil {
+		return nil, err
+	}
+	scouting := &wire.Scouting{Index: index, Absent: make([]byte, (len(found)+7)/8)}
+	for i, exists := range found {
+		if !exists {
 			scouting.Absent[i/8] |= 1 << (i % 8)
 		}
 	}

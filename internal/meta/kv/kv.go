@@ -14,6 +14,8 @@ import (
 type Reader interface {
 	// Get returns a copy of the key's value, or nil if the key is absent.
 	Get(key []byte) ([]byte, error)
+	// Has reports which of the keys exist. It costs less than a Get for each.
+	Has(keys []Key) ([]bool, error)
 	// Scan visits keys in [lower, upper), ascending, until visit returns false.
 	// The slices are valid only during the visit.
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error

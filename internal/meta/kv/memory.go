@@ -26,6 +26,15 @@ func (m *Memory) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
+// Has implements Reader.
+func (m *Memory) Has(keys []Key) ([]bool, error) {
+	found := make([]bool, len(keys))
+	for i, key := range keys {
+		found[i] = m.tree.Has(key)
+	}
+	return found, nil
+}
+
 // Scan implements Reader.
 func (m *Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	m.tree.Ascend(btreemap.GE(lower), btreemap.LT(upper))(visit)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/wire"
 )
@@ -30,6 +31,28 @@ func (s *State) key(key []byte) []byte { return slices.Concat(userStart(s.group)
 func (s *State) Get(key []byte) ([]byte, error) {
 	value, err := get(s.from, s.key(key))
 	return value, s.store.check(err)
+}
+
+// Has reports which of the keys exist. Taking them in order, with one iterator,
+// opens each table once.
+func (s *State) Has(keys []kv.Key) ([]bool, error) {
+	order, found := make([]int, len(keys)), make([]bool, len(keys))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	iter, err := s.from.NewIter(nil)
+	if err != nil {
+		return nil, s.store.check(err)
+	}
+	sought := slices.Grow(userStart(s.group), 64)
+	for _, i := range order {
+		sought = append(sought[:userKeyOffset], keys[i]...)
+		if found[i] = iter.SeekPrefixGE(sought); iter.Error() != nil {
+			break
+		}
+	}
+	return found, s.store.check(iter.Close())
 }
 
 // Scan visits keys in [lower, upper), ascending.

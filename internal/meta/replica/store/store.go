@@ -25,7 +25,12 @@ import (
 const (
 	formatVersion = "1"
 	memTableBytes = 32 << 20
-	cacheBytes    = 1 << 30 // Filled only as needed.
+	cacheBytes    = 256 << 20 // The memtables count against it.
+	openTables    = 8000
+	// A table's filter is read whole, which pays only while it stays cached. So the
+	// last two levels, with 99% of the data, have none, and their indexes come in
+	// small blocks. A lookup then reads the same few pages whatever the size.
+	firstUnfiltered = 5
 	// minimumFree keeps a nearly full disk from joining only to fail again.
 	minimumFree = 8 << 20
 )
@@ -76,6 +81,7 @@ func (s *Store) configure(logger *slog.Logger) {
 		Merger:                      chainMerger,
 		Logger:                      pebbleLogger{logger},
 		CacheSize:                   cacheBytes,
+		MaxOpenFiles:                openTables,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
@@ -86,8 +92,12 @@ func (s *Store) configure(logger *slog.Logger) {
 			BackgroundError: func(err error) { s.fail(classify(err)) },
 		},
 	}
+	// Every lookup visits each layer of level 0, so a backlog there is cleared early.
+	s.options.Experimental.L0CompactionConcurrency = 2
+	s.options.Experimental.CompactionDebtConcurrency = 256 << 20
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	s.options.Levels[0].IndexBlockSize = 256 << 10 // One level of index, so one cache lookup fewer.
+	s.options.Levels[firstUnfiltered] = pebble.LevelOptions{FilterPolicy: pebble.NoFilterPolicy, IndexBlockSize: 4 << 10}
 	s.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	s.options.EnsureDefaults()
 }
