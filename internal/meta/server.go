@@ -31,6 +31,7 @@ type Server struct {
 	metrics *metrics
 	control controlGroup
 	rewinds rewinds
+	rounds  rounds
 	// clockError is what to add to this server's clock, in nanoseconds.
 	clockError atomic.Int64
 

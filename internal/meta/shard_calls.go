@@ -96,22 +96,21 @@ func folderRead[Request interface{ GetFolder() uint64 }, Reply any](s *Server, r
 }
 
 func (s *Server) commit(ctx context.Context, _ *rpc.Conn, batch *wire.CommitBatch) (*wire.CommitBatchReply, error) {
+	if batch.Shard == wire.ControlGroup {
+		return nil, errNotAShard
+	}
 	for _, commit := range batch.Commits {
 		if err := checkOwner(batch.Shard, commit.Folder); err != nil {
 			return nil, err
 		}
 	}
 	start := time.Now()
-	command := &wire.ShardCommand{TimeNs: s.now().UnixNano(), Commits: batch.Commits}
-	if m := s.shard(batch.Shard); m != nil {
-		command.Scouting = m.scout(batch.Commits)
-	}
-	result, err := s.command(ctx, batch.Shard, command)
+	replies, err := s.commitInRound(ctx, batch)
 	if err != nil {
-		return nil, err
+		return nil, redirect(err)
 	}
-	s.metrics.committed(result.Replies, time.Since(start))
-	return &wire.CommitBatchReply{Replies: result.Replies}, nil
+	s.metrics.committed(replies, time.Since(start))
+	return &wire.CommitBatchReply{Replies: replies}, nil
 }
 
 func (s *Server) heads(ctx context.Context, _ *rpc.Conn, request *wire.HeadsRequest) (*wire.HeadsReply, error) {

@@ -13,8 +13,13 @@ import (
 	"vouch/internal/wire"
 )
 
-// followerBatch entries are applied without waiting for the next tick.
-const followerBatch = 64
+// Nobody waits for a shard's follower, and one large batch costs far less than
+// many. So it applies only every few ticks, or once it has this much.
+const (
+	followerTicks   = 5
+	followerEntries = 256
+	followerBytes   = 256 << 10
+)
 
 // electionTicks is how long a replica that was serving may lack a leader before that is a problem.
 const electionTicks = 15
@@ -38,7 +43,8 @@ type group struct {
 	barriers barriers
 	applies  []*consensus.Apply // Not yet handed to the applier.
 	applying bool
-	applyDue bool // Without waiting for more.
+	applyDue bool                                // Without waiting for more.
+	held     struct{ ticks, entries, bytes int } // What applies comes to.
 	offered  *store.Import
 	excused  int // Ticks left in which having no leader is an ordinary election.
 }
@@ -96,20 +102,24 @@ func (g *group) touch() {
 	}
 }
 
-func (g *group) enqueue(q *request) {
-	if q.command == nil {
-		g.barriers.queued = append(g.barriers.queued, q)
-	} else {
-		g.queued = append(g.queued, q)
+func enqueue(requests []*request) {
+	for _, q := range requests {
+		if g := q.group; q.command == nil {
+			g.barriers.queued = append(g.barriers.queued, q)
+		} else {
+			g.queued = append(g.queued, q)
+		}
+		q.group.touch()
 	}
-	g.touch()
 }
 
 func (g *group) tick(placement consensus.Placement, slowDisk bool) {
 	// Requests outlast the moment between two terms, which is all that a
 	// peer's restart costs, but not a second tick without leadership.
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
-	g.applyDue, g.excused = true, max(0, g.excused-1)
+	g.excused = max(0, g.excused-1)
+	g.held.ticks++
+	g.applyDue = g.applyDue || g.held.ticks >= followerTicks || g.id == wire.ControlGroup || g.replica.Problem() != ""
 	g.replica.Tick(placement, slowDisk)
 	g.replica.Flush()
 	if g.publish(); deposed {
@@ -219,15 +229,18 @@ func (g *group) Write(w *consensus.Write) {
 		write.snapshot, g.offered = g.offered, nil
 	}
 	g.run.writes = append(g.run.writes, write)
-	g.run.pacer.logged += len(w.Entries)
 }
 
 // Apply implements consensus.Effects.
 func (g *group) Apply(a *consensus.Apply) {
 	g.applies = append(g.applies, a)
-	// Nobody waits for a follower, and one large batch costs far less than many.
-	// But a machine must hear at once that it no longer leads.
-	g.applyDue = g.applyDue || g.status.Load().Leader == g.run.cfg.Name || len(a.Entries) >= followerBatch || len(g.applies) >= followerBatch
+	for _, e := range a.Entries {
+		g.held.entries++
+		g.held.bytes += len(e.Data)
+		g.applyDue = g.applyDue || consensus.Command(e) == nil // Elections and moves wait for these.
+	}
+	// A machine must hear at once that it no longer leads.
+	g.applyDue = g.applyDue || g.status.Load().Leader == g.run.cfg.Name || g.held.entries >= followerEntries || g.held.bytes >= followerBytes
 }
 
 // Confirmed implements consensus.Effects.
@@ -250,6 +263,7 @@ func (g *group) startApplying(applied uint64) {
 			}
 		}
 		g.applies, g.applying, g.applyDue = nil, true, false
+		g.held.ticks, g.held.entries, g.held.bytes = 0, 0, 0
 		g.work <- job
 	}
 	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {

@@ -155,52 +155,6 @@ func (h *Host) unavailable(group uint32, leader, why string) error {
 	return &UnavailableError{group, leader, fmt.Sprintf("group %d on %s: %s", group, h.cfg.Name, why)}
 }
 
-// Propose commits a command and returns what Apply returned for it here. It
-// fails with an *UnavailableError unless this server leads the group, or with
-// the context's error. The caller must not modify the command afterwards.
-func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
-	if len(command) == 0 || len(command) > MaxCommand {
-		return nil, rpc.Errorf(rpc.Invalid, "a command of %d bytes is empty or over the limit of %d", len(command), MaxCommand)
-	}
-	return h.ask(ctx, group, command)
-}
-
-// MaxCommand is the largest command, in bytes.
-const MaxCommand = 16 << 20
-
-// Barrier returns once a quorum has confirmed that this server leads the group
-// and everything committed before the call is applied here, which makes a
-// following View linearizable. Concurrent calls share one round of messages.
-func (h *Host) Barrier(ctx context.Context, group uint32) error {
-	_, err := h.ask(ctx, group, nil)
-	return err
-}
-
-func (h *Host) ask(ctx context.Context, group uint32, command []byte) (any, error) {
-	g, err := h.group(group)
-	if err != nil {
-		return nil, err
-	}
-	req := &request{ctx: ctx, group: g, command: command, done: make(chan struct{})}
-	if command == nil {
-		g.run.post(func() { g.enqueue(req) })
-	} else {
-		select {
-		case g.run.commands <- req:
-		case <-ctx.Done():
-		case <-g.run.stopped:
-		}
-	}
-	select {
-	case <-req.done:
-		return req.result, req.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-g.run.stopped:
-		return nil, h.unavailable(group, "", "the metadata store is closing")
-	}
-}
-
 // View calls read with a consistent view of the group's applied state. It works
 // on followers too, where it may be behind, but never before the replica has
 // caught up after a start. Keep it short; it may not call the Host.

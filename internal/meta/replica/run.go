@@ -36,7 +36,7 @@ type run struct {
 	stop     context.CancelCauseFunc
 	stopped  <-chan struct{}
 	events   chan func()
-	commands chan *request // Left there between rounds, so that they wake nobody.
+	commands chan []*request // Left there during a write, so that they wake nobody.
 	batches  chan []groupWrite
 	sending  chan struct{} // Limits the snapshots being sent.
 
@@ -48,7 +48,6 @@ type run struct {
 	tasks   sync.WaitGroup
 
 	// The loop's own.
-	pacer      pacer
 	touched    []*group
 	writes     []groupWrite
 	writing    bool
@@ -67,8 +66,8 @@ type groupWrite struct {
 
 func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 	r := &run{
-		Host: h, store: st, events: make(chan func(), 4096), commands: make(chan *request, 4096),
-		batches: make(chan []groupWrite, 1), pacer: pacer{timer: time.NewTimer(0)},
+		Host: h, store: st, events: make(chan func(), 4096), commands: make(chan []*request, 4096),
+		batches: make(chan []groupWrite, 1),
 		sending: make(chan struct{}, 3), links: map[string]*link{}, inbound: map[string]*rpc.Conn{},
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
@@ -152,22 +151,20 @@ func (r *run) serve(stored map[uint32]consensus.Stored) (err error) {
 		// so share their messages as well as their fsync. But a hung disk must
 		// not keep them from being sent to another leader.
 		commands := r.commands
-		if r.writing && r.writeTicks == 0 || r.pacer.resume != nil {
+		if r.writing && r.writeTicks == 0 {
 			commands = nil
 		}
 		select {
-		case q := <-commands:
-			q.group.enqueue(q)
-			r.takeCommands(1)
-		case <-r.pacer.resume:
-			r.pacer.resume = nil
+		case first := <-commands:
+			enqueue(first)
+			r.takeCommands()
 		case do := <-r.events:
 			do()
 			for range len(r.events) {
 				(<-r.events)()
 			}
-			if !r.writing && r.pacer.resume == nil { // They can share the write that the events have caused.
-				r.takeCommands(0)
+			if !r.writing { // They can share the write that the events have caused.
+				r.takeCommands()
 			}
 		case <-ticker.C:
 			r.tick()
@@ -177,15 +174,9 @@ func (r *run) serve(stored map[uint32]consensus.Stored) (err error) {
 	}
 }
 
-// takeCommands completes a round of which some have been taken already.
-func (r *run) takeCommands(taken int) {
+func (r *run) takeCommands() {
 	for range len(r.commands) {
-		q := <-r.commands
-		q.group.enqueue(q)
-		taken++
-	}
-	if taken > 0 {
-		r.pacer.proposed(taken)
+		enqueue(<-r.commands)
 	}
 }
 
@@ -215,7 +206,6 @@ func (r *run) need(id uint32) *group {
 }
 
 func (r *run) tick() {
-	r.pacer.tick()
 	if r.shunned--; r.writing {
 		if r.writeTicks++; r.writeTicks >= slowTicks {
 			r.shunned = shunTicks

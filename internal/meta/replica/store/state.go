@@ -7,25 +7,26 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"vouch/internal/meta/kv"
-	"vouch/internal/meta/replica/consensus"
-	"vouch/internal/wire"
 )
 
 // State reads one group's machine's keys, which it presents without their prefix.
 type State struct {
-	store *Store
-	from  pebble.Reader
-	group uint32
+	store  *Store
+	from   pebble.Reader
+	group  uint32
+	prefix []byte
 }
 
 // View returns the group's state as it is now. Close it afterwards. No snapshot
 // may be installed in the group meanwhile.
-func (s *Store) View(group uint32) *State { return &State{s, s.db.NewSnapshot(), group} }
+func (s *Store) View(group uint32) *State {
+	return &State{s, s.db.NewSnapshot(), group, userStart(group)}
+}
 
 // Close releases the state.
 func (s *State) Close() { _ = s.from.Close() } // Cannot fail.
 
-func (s *State) key(key []byte) []byte { return slices.Concat(userStart(s.group), key) }
+func (s *State) key(key []byte) []byte { return slices.Concat(s.prefix, key) }
 
 // Get returns a copy of the key's value, or nil if the key is absent.
 func (s *State) Get(key []byte) ([]byte, error) {
@@ -45,7 +46,7 @@ func (s *State) Has(keys []kv.Key) ([]bool, error) {
 	if err != nil {
 		return nil, s.store.check(err)
 	}
-	sought := slices.Grow(userStart(s.group), 64)
+	sought := append(make([]byte, 0, 64), s.prefix...)
 	for _, i := range order {
 		sought = append(sought[:userKeyOffset], keys[i]...)
 		if found[i] = iter.SeekPrefixGE(sought); iter.Error() != nil {
@@ -75,40 +76,4 @@ func (s *State) scan(lower, upper []byte, backward bool, visit func(key, value [
 	return s.store.check(scan(s.from, s.key(lower), end, backward, func(key, value []byte) bool {
 		return visit(key[userKeyOffset:], value)
 	}))
-}
-
-// Tx gathers changes to one group's state, and reads them back.
-type Tx struct {
-	State
-	batch *pebble.Batch
-}
-
-// Begin starts a change. Close it afterwards.
-func (s *Store) Begin(group uint32) *Tx {
-	batch := s.db.NewIndexedBatch()
-	return &Tx{State{s, batch, group}, batch}
-}
-
-// Set stores a value.
-func (t *Tx) Set(key, value []byte) {
-	op := t.batch.SetDeferred(userKeyOffset+len(key), len(value))
-	copy(op.Key[copy(op.Key, userStart(t.group)):], key)
-	copy(op.Value, value)
-	_ = op.Finish() // Batches fail only when committed.
-}
-
-// Delete removes a key.
-func (t *Tx) Delete(key []byte) { _ = t.batch.Delete(t.key(key), nil) }
-
-// SetMembers records an applied change of membership.
-func (t *Tx) SetMembers(members *wire.RaftMembers) { put(t.batch, membersKey(t.group), members) }
-
-// Commit publishes the changes that applied the entries from first to last.
-// They become durable with the next Write; until then the log can redo them.
-func (t *Tx) Commit(first uint64, last consensus.Position) error {
-	if err := t.store.Err(); err != nil { // A machine may have ignored a failed read.
-		return err
-	}
-	_ = t.batch.Merge(appliedKey(t.group), link{first - 1, last.Index, last.Term}.encode(), nil)
-	return t.store.check(t.batch.Commit(pebble.NoSync))
 }
