@@ -25,7 +25,7 @@ const (
 	fullRoundCalls = 128
 	fullRoundBytes = 64 << 10
 	// Scouting in turn wakes no other thread. It stops once it has taken this long.
-	scoutingInTurn = 300 * time.Microsecond
+	scoutingInTurn = time.Millisecond
 )
 
 type rounds struct {

@@ -29,8 +29,9 @@ func NewRunner() *Runner {
 func (r *Runner) Apply(tx kv.Tx, index uint64, command *wire.ShardCommand) (*Result, error) {
 	r.cache.Begin(tx, index)
 	if scouting := command.Scouting; scouting != nil {
-		var absent []kv.Key
-		for i, key := range likelyAbsent(command.Commits) {
+		keys := likelyAbsent(command.Commits)
+		absent := keys[:0]
+		for i, key := range keys {
 			if i/8 < len(scouting.Absent) && scouting.Absent[i/8]&(1<<(i%8)) != 0 {
 				absent = append(absent, key)
 			}
@@ -61,7 +62,8 @@ func Scout(r kv.Reader, index uint64, commits []*wire.ShardCommit) (*wire.Scouti
 }
 
 // likelyAbsent gives the bits of a Scouting their meaning, so it is part of Format.
-func likelyAbsent(commits []*wire.ShardCommit) (keys []kv.Key) {
+func likelyAbsent(commits []*wire.ShardCommit) []kv.Key {
+	keys := make([]kv.Key, 0, 4*len(commits))
 	for _, commit := range commits {
 		v := view{id: commit.Folder}
 		for _, op := range commit.Ops {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"hash/maphash"
+	"slices"
 	"strings"
 )
 
@@ -31,7 +32,7 @@ type Cache struct {
 
 	index, first uint64             // Positions in the log: being applied, and the first seen.
 	written      [writeSlots]uint64 // When a key with this hash was last written.
-	absent       map[string]struct{}
+	absent       []Key              // In order.
 	absentAt     uint64
 }
 
@@ -48,15 +49,16 @@ func (c *Cache) Begin(tx Tx, index uint64) {
 
 // Absent says, for this entry alone, that keys were absent at some moment
 // after an earlier entry was applied. Any written since are looked up anyway.
+// It keeps keys.
 func (c *Cache) Absent(keys []Key, after uint64) {
 	if after+1 < c.first {
 		return // The cache has not seen every write since.
 	}
-	c.absent, c.absentAt = make(map[string]struct{}, len(keys)), after
-	for _, key := range keys {
-		c.absent[string(key)] = struct{}{}
-	}
+	slices.SortFunc(keys, compareKeys)
+	c.absent, c.absentAt = keys, after
 }
+
+func compareKeys(a, b Key) int { return bytes.Compare(a, b) }
 
 // find returns a key's slot, if its table has them, and when it was last written.
 func (c *Cache) find(key []byte) (s *slot, written *uint64) {
@@ -73,7 +75,7 @@ func (c *Cache) Get(key []byte) ([]byte, error) {
 	if s != nil && s.holds(key) {
 		return bytes.Clone(s.data[s.keyLength:s.length]), nil
 	}
-	if _, absent := c.absent[string(key)]; absent && *written <= c.absentAt {
+	if _, absent := slices.BinarySearchFunc(c.absent, Key(key), compareKeys); absent && *written <= c.absentAt {
 		return nil, nil
 	}
 	value, err := c.Tx.Get(key)

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
 )
@@ -148,4 +151,39 @@ func TestScrubFindsRotThatNobodyReads(t *testing.T) {
 	flipBit(t, dir, "*.sst", 8000)
 	require.ErrorIs(t, s.Scrub(t.Context()), store.ErrDamaged)
 	require.ErrorIs(t, s.Write(nil), store.ErrDamaged)
+}
+
+func TestAChangeAlwaysAgreesWithAPlainKeySpace(t *testing.T) {
+	_, _, s := founded(t)
+	defer s.Close()
+	random, plain := mathrand.New(mathrand.NewPCG(1, 2)), kv.NewMemory()
+	key := func() kv.Key { return kv.Table('a').Number(random.Uint64N(12)) }
+	for index := range uint64(300) {
+		apply(t, s, 1, index+2, func(tx *store.Tx) {
+			for range random.IntN(40) {
+				switch k := key(); random.IntN(16) {
+				case 0:
+					require.Equal(t, keys(t, plain.Scan, key()[:1], k), keys(t, tx.Scan, key()[:1], k))
+				case 1:
+					asked := []kv.Key{k, key(), key(), k}
+					want, _ := plain.Has(asked)
+					got, err := tx.Has(asked)
+					require.NoError(t, err)
+					require.Equal(t, want, got)
+				case 2, 3, 4:
+					plain.Delete(k)
+					tx.Delete(k)
+				case 5, 6, 7, 8, 9:
+					value := bytes.Repeat([]byte{byte(random.Int())}, random.IntN(4)*random.IntN(200))
+					plain.Set(k, value)
+					tx.Set(k, value)
+					clear(value)
+				default:
+					got := kv.Get(tx, k)
+					require.Equal(t, kv.Get(plain, k), got)
+					clear(got)
+				}
+			}
+		})
+	}
 }
