@@ -60,8 +60,14 @@ edit, a deletion after a `chmod`, and worst, `cp -r a b; rm -r a` against `mv a 
 | The op says how much of the log its device had seen | Exact, but needs every device upgraded, and its own queued ops are not in that position |
 | The merge adds a revision with a new content id, which not even its author has seen | Chosen. The rules for unseen content already cover every chain of ops |
 
-Files that never moved, nor their directories, merge as before. The price is a conflict copy for an edit that races such a
-merge, even where its author had only one of the names. An empty directory can still go with the `rm -r`.
+The price is a conflict copy for an edit that races such a merge, even where its author had only one of the names.
+An empty directory can still go with the `rm -r`.
+
+We first left other merges without a revision. The devices' random test then lost a file's only copy: both devices saved
+the same bytes to one name, and each deleted what it took for a spare. Had the delete come before the second save, the file
+would have come back, so the result hung on the order of arrival. Now every merge of files gets such a revision and beats a
+delete. Where nothing has moved, the node also notes since when its bytes have been the same, so that edits make no conflict.
+Marking the node alone would not do: a later delete that had seen everything would look just like an early one.
 
 A rule is part of the format, since replicas must agree. So commands carry format 2, and format 1 keeps its rules. A flag that
 an old replica ignores would have let it diverge silently; an unknown format stops it.

@@ -426,14 +426,17 @@ func (x *LogEntry) GetContinues() bool {
 
 // TreeNode is a file's current position, small enough to walk ancestors by.
 type TreeNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Directory     uint64                 `protobuf:"fixed64,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	IsDirectory   bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
-	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Height        uint32                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`                    // No descendant is further down than this. It never shrinks.
-	AliasOf       uint64                 `protobuf:"fixed64,6,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`  // If set, nothing else is.
-	MergedBy      string                 `protobuf:"bytes,7,opt,name=merged_by,json=mergedBy,proto3" json:"merged_by,omitempty"` // Set if this file may stand for a copy too: the last device that merged one.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Seq         uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Directory   uint64                 `protobuf:"fixed64,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	IsDirectory bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	Deleted     bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Height      uint32                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`                    // No descendant is further down than this. It never shrinks.
+	AliasOf     uint64                 `protobuf:"fixed64,6,opt,name=alias_of,json=aliasOf,proto3" json:"alias_of,omitempty"`  // If set, nothing else is.
+	MergedBy    string                 `protobuf:"bytes,7,opt,name=merged_by,json=mergedBy,proto3" json:"merged_by,omitempty"` // Set if this file may stand for a copy too: the last device that merged one.
+	// If set, every write from this position on has merged into the content with the id equal_to.
+	EqualSince    uint64 `protobuf:"varint,8,opt,name=equal_since,json=equalSince,proto3" json:"equal_since,omitempty"`
+	EqualTo       []byte `protobuf:"bytes,9,opt,name=equal_to,json=equalTo,proto3" json:"equal_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +518,20 @@ func (x *TreeNode) GetMergedBy() string {
 		return x.MergedBy
 	}
 	return ""
+}
+
+func (x *TreeNode) GetEqualSince() uint64 {
+	if x != nil {
+		return x.EqualSince
+	}
+	return 0
+}
+
+func (x *TreeNode) GetEqualTo() []byte {
+	if x != nil {
+		return x.EqualTo
+	}
+	return nil
 }
 
 // Memo remembers an op or a revision by its id.
@@ -805,7 +822,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x1c\n" +
-	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\xc7\x01\n" +
+	"\tcontinues\x18\x04 \x01(\bR\tcontinues\"\x83\x02\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\x12!\n" +
@@ -813,7 +830,10 @@ const file_metastate_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\rR\x06height\x12\x19\n" +
 	"\balias_of\x18\x06 \x01(\x06R\aaliasOf\x12\x1b\n" +
-	"\tmerged_by\x18\a \x01(\tR\bmergedBy\"\xa5\x01\n" +
+	"\tmerged_by\x18\a \x01(\tR\bmergedBy\x12\x1f\n" +
+	"\vequal_since\x18\b \x01(\x04R\n" +
+	"equalSince\x12\x19\n" +
+	"\bequal_to\x18\t \x01(\fR\aequalTo\"\xa5\x01\n" +
 	"\x04Memo\x12-\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x15.vouch.Outcome.ResultR\x06result\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x10\n" +

@@ -154,6 +154,12 @@ func (m *TreeNode) CloneVT() *TreeNode {
 	r.Height = m.Height
 	r.AliasOf = m.AliasOf
 	r.MergedBy = m.MergedBy
+	r.EqualSince = m.EqualSince
+	if rhs := m.EqualTo; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EqualTo = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -438,6 +444,12 @@ func (this *TreeNode) EqualVT(that *TreeNode) bool {
 		return false
 	}
 	if this.MergedBy != that.MergedBy {
+		return false
+	}
+	if this.EqualSince != that.EqualSince {
+		return false
+	}
+	if string(this.EqualTo) != string(that.EqualTo) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -930,6 +942,18 @@ func (m *TreeNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EqualTo) > 0 {
+		i -= len(m.EqualTo)
+		copy(dAtA[i:], m.EqualTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EqualTo)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.EqualSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EqualSince))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.MergedBy) > 0 {
 		i -= len(m.MergedBy)
 		copy(dAtA[i:], m.MergedBy)
@@ -1370,6 +1394,13 @@ func (m *TreeNode) SizeVT() (n int) {
 		n += 9
 	}
 	l = len(m.MergedBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EqualSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EqualSince))
+	}
+	l = len(m.EqualTo)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2511,6 +2542,59 @@ func (m *TreeNode) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MergedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EqualSince", wireType)
+			}
+			m.EqualSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EqualSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EqualTo", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EqualTo = append(m.EqualTo[:0], dAtA[iNdEx:postIndex]...)
+			if m.EqualTo == nil {
+				m.EqualTo = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4200,6 +4284,56 @@ func (m *TreeNode) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.MergedBy = stringValue
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EqualSince", wireType)
+			}
+			m.EqualSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EqualSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EqualTo", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EqualTo = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -155,6 +155,9 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 		w.tx.Set(w.chainKey(next.File).Number(previous.Seq), present)
 		_, old := w.node(next.File)
 		node.Height, node.MergedBy = old.Height, old.MergedBy
+		if bytes.Equal(next.ContentId, previous.ContentId) {
+			node.EqualSince, node.EqualTo = old.EqualSince, old.EqualTo
+		}
 	}
 	kv.Save(w.tx, w.nodeKey(next.File), node)
 

@@ -26,7 +26,7 @@ import (
 
 // Format is the version of the commands and of the keys. A command is applied
 // by the rules of its own format, so that an old log replays to the same state.
-// Format 2 changed only how equal files merge.
+// Format 2 changed only how equal content merges.
 const Format = 2
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }

@@ -2,16 +2,20 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
 
-// A new file that equals the one at its name is merged into it. If that one was
-// moved there, the author may know it too, under its old name, and go on to
-// change either while counting on the other to stay. So such a merge counts as
-// a write that nobody has seen, its author included.
+// A save of the bytes that a file already holds is merged into it. Neither author
+// knew of the other's save, so the merge counts as a write that nobody has seen, and
+// beats a delete by either. Their edits go through, and replace only bytes that they had.
+//
+// But if a new file merges into one that was moved there, the author may know that
+// one too, under its old name, and go on to change either while counting on the other
+// to stay. Edits to such a file conflict until the merge has been seen.
 
 // movesLookback is how many of a file's revisions are searched for a move.
 const movesLookback = 16
@@ -26,24 +30,41 @@ func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.
 			w.noteCopy(survivor.File)
 		}
 		return w.merged(survivor)
-	case !w.mayHaveMoved(survivor.File) && !slices.ContainsFunc(way.living, w.mayHaveMoved):
+	case w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved):
+		w.noteCopy(survivor.File)
+	}
+	return w.merge(op, survivor)
+}
+
+// merge answers a save of what the survivor already holds, with a revision that
+// changes nothing but the content's id.
+func (w *writer) merge(op *wire.Op, survivor *wire.Revision) *wire.Memo {
+	if w.format == 1 {
 		return w.merged(survivor)
 	}
-	w.noteCopy(survivor.File)
+	_, before := w.node(survivor.File)
 	next := successor(survivor)
 	next.ContentId = derivedID(op, next.File)
 	memo := w.addDerived(op, survivor, next)
 	memo.Result, memo.Basis = wire.Outcome_MERGED, op.Id
+	if _, node := w.node(next.File); node.MergedBy == "" {
+		node.EqualSince, node.EqualTo = cmp.Or(before.EqualSince, next.Seq), before.EqualTo
+		if before.EqualSince == 0 {
+			node.EqualTo = survivor.ContentId
+		}
+		kv.Save(w.tx, w.nodeKey(next.File), node)
+	}
 	return memo
 }
 
-// mergeEdit answers a stale edit whose content the file already holds. Its
-// author may build on that, unless the file also stands for a copy.
-func (w *writer) mergeEdit(s subject) *wire.Memo {
-	if _, node := w.node(s.file); node.MergedBy != "" && w.format > 1 {
-		return w.unchanged(s, wire.Outcome_MERGED, "")
+// missedOnlyMerges reports whether a stale op's author had the bytes that the file holds, and has held since.
+func (w *writer) missedOnlyMerges(s subject) bool {
+	_, node := w.node(s.file)
+	if node.EqualSince == 0 {
+		return false
 	}
-	return w.merged(s.head)
+	merge := w.memo(s.basis)
+	return bytes.Equal(s.basis, node.EqualTo) || merge.GetFile() == s.file && merge.Seq >= node.EqualSince
 }
 
 func (w *writer) merged(survivor *wire.Revision) *wire.Memo {

@@ -112,12 +112,12 @@ func TestAMergedCopyIsAnOrdinaryFileOnceSeen(t *testing.T) {
 	}
 }
 
-func TestAFileThatNeverMovedMergesWithoutARevision(t *testing.T) {
+func TestAFileThatNeverMovedMergesWithoutAConflict(t *testing.T) {
 	w := newWorld(t)
 	w.apply(w.on(w.put("d"), wire.Op_SET_ATTRIBUTES))
 	theirs := w.apply(w.write(w.put("d/x", "old"), "work"))
 	w.copyTo(w.place("d/x"))
-	require.Same(t, theirs, w.at("d/x"))
+	w.do("dev1", w.write(theirs, "edit"), wire.Outcome_APPLIED)
 }
 
 // The digest was taken with the release that wrote format 1.
@@ -145,4 +145,39 @@ func TestCopiesMergedInFormatOneAreGuarded(t *testing.T) {
 	files := twoNames["another device merges later"](w)
 	w.Format = Format
 	w.do("dev2", w.write(files[0].Revision, "edit"), wire.Outcome_CONFLICT_COPY)
+}
+
+// equalSaves are the ways in which dev3 saves the bytes that dev2 has just saved. Each returns both saves.
+var equalSaves = map[string]func(w *world) (first held, second *wire.Op){
+	"two edits": func(w *world) (held, *wire.Op) {
+		old := w.put("x", "old")
+		return w.queue(w.write(old, "work"), "work"), w.write(old, "work")
+	},
+	"two new files": func(w *world) (held, *wire.Op) { return w.copyTo(w.place("x")), w.create(w.place("x"), "work") },
+}
+
+func TestAMergedSaveBeatsADeleteAndMakesNoConflict(t *testing.T) {
+	for name, start := range equalSaves {
+		t.Run(name, func(t *testing.T) {
+			for _, before := range []func(*world, held) held{func(_ *world, h held) held { return h }, changes[0], changes[2], changes[3]} {
+				begin := func() (*world, held, *wire.Revision) {
+					w := newWorld(t)
+					first, second := start(w)
+					w.do("dev3", second, wire.Outcome_MERGED)
+					return w, first, queued(second)
+				}
+				w, first, _ := begin()
+				w.do("dev2", w.on(before(w, first).Revision, wire.Op_DELETE), wire.Outcome_DROPPED)
+				w, first, _ = begin()
+				w.do("dev2", w.write(before(w, first).Revision, "edit"), wire.Outcome_APPLIED)
+				w, first, second := begin()
+				before(w, first)
+				w.do("dev3", w.write(second, "edit"), wire.Outcome_APPLIED)
+				w.do("dev2", w.write(first.Revision, "late"), wire.Outcome_CONFLICT_COPY)
+				w, _, second = begin()
+				w.do("dev3", w.on(before(w, held{second, "work"}).Revision, wire.Op_DELETE), wire.Outcome_DROPPED)
+				w.do("dev3", w.on(w.log[len(w.log)-1], wire.Op_DELETE), wire.Outcome_APPLIED)
+			}
+		})
+	}
 }

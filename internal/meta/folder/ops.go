@@ -105,8 +105,8 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	case !s.alive():
 		return w.create(op, s)
 	case s.stale() && holds(s.head, op):
-		return w.mergeEdit(s), nil
-	case s.stale(), w.standsForCopy(s) && !holds(s.head, op):
+		return w.merge(op, s.head), nil
+	case s.stale() && !w.missedOnlyMerges(s), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
 	}
 	next := written(op, s.file)
