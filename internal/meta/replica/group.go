@@ -60,8 +60,8 @@ type request struct {
 	done    chan struct{}
 }
 
-func (q *request) finish(result any, err error) {
-	q.result, q.err = result, err
+func (q *request) finish(err error) {
+	q.err = err
 	close(q.done)
 }
 
@@ -167,7 +167,7 @@ func (g *group) propose() {
 	at, err := g.replica.Propose(commands)
 	if err != nil {
 		for _, q := range queued {
-			q.finish(nil, g.run.unavailable(g.id, g.run.cfg.Name, err.Error()))
+			q.finish(g.run.unavailable(g.id, g.run.cfg.Name, err.Error()))
 		}
 		return
 	}
@@ -183,7 +183,7 @@ func (g *group) propose() {
 
 func (g *group) refuse(requests *[]*request) {
 	for _, q := range *requests {
-		q.finish(nil, g.unavailable())
+		q.finish(g.unavailable())
 	}
 	*requests = nil
 }
@@ -267,7 +267,7 @@ func (g *group) startApplying(applied uint64) {
 		g.work <- job
 	}
 	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {
-		q.finish(nil, nil)
+		q.finish(nil)
 	}
 }
 
