@@ -24,6 +24,9 @@ type client interface {
 	connect(online bool)
 	wait(ctx context.Context) error
 	scrub(ctx context.Context) error
+	// evict keeps every file on demand, until refill.
+	evict() error
+	refill(ctx context.Context) error
 	isHeld(name string) bool
 	accept(ctx context.Context, name string) error
 	discard(name string) error

@@ -136,6 +136,7 @@ type round struct {
 
 	mayQuarantine bool
 	hiddenRot     bool
+	evicted       bool
 	evidence      []byte // Damaged bytes that quarantine must hold, unless a save replaced them.
 	maxFetches    int    // Negative for no limit.
 	faults        int
@@ -268,6 +269,11 @@ func (r *round) recover() error {
 	defer cancel()
 	// A scrub may find a save lost, and then has its last good revision to wait for.
 	_ = r.client.scrub(ctx)
+	if r.evicted {
+		if err := r.client.refill(ctx); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(r.catchUp(), r.inspectQuarantine(), r.releaseHeld(ctx), r.catchUp()); err != nil {
 		return err
 	}

@@ -32,6 +32,9 @@ var faults = []fault{
 	{"disk missing", (*round).diskMissing},
 	{"wrong times", (*round).wrongTimes},
 	{"failing disk", (*round).failingDisk},
+	{"failing disk in recovery", (*round).failingDiskInRecovery},
+	{"failing disk in a repair", (*round).failingDiskInRepair},
+	{"trouble with files on demand", (*round).onDemand},
 }
 
 func (r *round) sometimes() bool { return r.random.IntN(2) == 0 }
@@ -425,19 +428,40 @@ func (r *round) wrongTimes() error {
 	return nil
 }
 
-func (r *round) failingDisk() error {
-	r.check.fragile, r.mayQuarantine = true, true
-	offline := r.maybeOffline()
+// failCalls makes the disk fail until heal, which counts the fault if it struck.
+func (r *round) failCalls(latest int) (heal func()) {
 	before := r.medium.Injected()
-	failure := faultdisk.Failure{Skip: r.random.IntN(12), Count: r.random.IntN(3), Err: syscall.EIO}
+	failure := faultdisk.Failure{Skip: r.random.IntN(latest), Count: r.random.IntN(3), Err: syscall.EIO}
 	kinds := []faultdisk.Call{faultdisk.Writes, faultdisk.Syncs, faultdisk.Syncs, faultdisk.Reads, faultdisk.Changes, faultdisk.AnyCalls}
 	if failure.Calls = kinds[r.random.IntN(len(kinds))]; r.random.IntN(3) == 0 {
 		r.tell("the disk is full after %d writes", failure.Skip)
 		r.medium.Fill(failure.Skip)
 	} else {
+		if failure.Calls == faultdisk.AnyCalls {
+			failure.Skip *= 1 + r.random.IntN(5) // There are many more of those.
+		}
 		r.tell("calls fail: %+v", failure)
 		r.medium.Fail(failure)
 	}
+	return func() {
+		if r.medium.Heal(); r.medium.Injected() > before {
+			r.faults++
+		}
+	}
+}
+
+// maybeCut shows whether a sync that followed a failed one was honest, which only a power cut can.
+func (r *round) maybeCut() (err error) {
+	if r.sometimes() {
+		_, err = r.cutDuring(0, func() {})
+	}
+	return err
+}
+
+func (r *round) failingDisk() error {
+	r.check.fragile, r.mayQuarantine = true, true
+	offline := r.maybeOffline()
+	heal := r.failCalls(12)
 	if r.random.IntN(4) == 0 {
 		r.peerSaves(r.anyFile(), r.sometimes())
 	} else {
@@ -446,14 +470,73 @@ func (r *round) failingDisk() error {
 	if !offline {
 		r.waitWhilePowered(time.Second, r.client.wait)
 	}
-	r.medium.Heal()
-	if r.medium.Injected() > before {
-		r.faults++
+	heal()
+	return r.maybeCut()
+}
+
+// failingDiskInRecovery starts a client that has unsent work to find on a disk that fails.
+func (r *round) failingDiskInRecovery() error {
+	r.check.fragile = true
+	r.client.connect(false)
+	r.interruptAfter(r.random.IntN(12), func() error {
+		r.medium.Kill()
+		return nil
+	})
+	_ = r.work(r.anyFile(), allPatterns)
+	r.medium.Kill()
+	if err := r.maybeCut(); err != nil {
+		return err
 	}
+	r.halt()
+	r.medium.Boot()
+	heal := r.failCalls(20)
+	if r.boot() == nil { // It may refuse to start.
+		r.client.connect(true)
+		r.waitWhilePowered(time.Second, r.client.wait)
+	}
+	heal()
+	return r.maybeCut()
+}
+
+func (r *round) failingDiskInRepair() error {
+	if err := r.boot(); err != nil { // No recent edit is applied again.
+		return err
+	}
+	r.client.connect(true)
+	if err := r.rotStored(r.anyFile(), false); err != nil {
+		return err
+	}
+	r.evidence = nil // A page that cannot be read is overwritten unkept.
+	heal := r.failCalls(12)
+	r.waitWhilePowered(time.Second, r.client.scrub)
+	heal()
+	return r.maybeCut()
+}
+
+// onDemand edits files whose bytes are absent or partly fetched, through rot and power cuts.
+func (r *round) onDemand() error {
+	r.mayQuarantine, r.evicted = true, true
+	if err := r.client.evict(); err != nil {
+		return err
+	}
+	name := r.anyFile()
 	if r.sometimes() {
+		if _, err := r.read(name); err != nil {
+			return err
+		}
+		if err := r.medium.Settle(); err != nil {
+			return err
+		}
+		_, _ = r.damage("store", false)
+	}
+	offline := r.maybeOffline()
+	if r.sometimes() {
+		_ = r.work(name, allPatterns) // Offline, what is absent cannot be read.
 		return nil
 	}
-	// Only a power cut shows whether a sync that followed a failed one was honest.
-	_, err := r.cutDuring(0, func() {})
-	return err
+	return r.randomCut(func() {
+		if r.work(name, allPatterns) == nil && !offline {
+			r.settleDown()
+		}
+	})
 }

@@ -264,6 +264,15 @@ func (c *vouchClient) scrub(ctx context.Context) error {
 	return err
 }
 
+func (c *vouchClient) evict() error {
+	_, err := c.core.Evict(folderName)
+	return err
+}
+
+func (c *vouchClient) refill(ctx context.Context) error {
+	return errors.Join(c.core.Pin(ctx, folderName, nil), c.core.Unpin(folderName))
+}
+
 func (c *vouchClient) isHeld(name string) bool {
 	info, err := c.core.Inspect(full(name))
 	return err == nil && info.Held
