@@ -1,10 +1,11 @@
 package content
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 
-	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
@@ -247,6 +248,7 @@ func (v *Version) applyToNewBody() error {
 }
 
 // copyTo writes out all that is on this disk, unverified and without the network.
+// ErrUnreadable means that it did so with zeros for what the disk refused to read.
 func (v *Version) copyTo(file disk.File) error {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
@@ -256,67 +258,45 @@ func (v *Version) copyTo(file disk.File) error {
 	}
 	buffer, giveBack := borrow(int(min(blockSize, size)))
 	defer giveBack()
+	var unreadable error
 	for offset := int64(0); offset < size; offset += blockSize {
 		data := buffer[:min(blockSize, size-offset)]
-		if v.readUnverified(data, offset); isZero(data) {
+		if unreadable = cmp.Or(v.readUnverified(data, offset), unreadable); isZero(data) {
 			continue
 		}
 		if _, err := file.WriteAt(data, offset); err != nil {
 			return err
 		}
 	}
-	return file.Truncate(size)
+	if err := file.Truncate(size); err != nil || unreadable == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnreadable, unreadable)
 }
 
 // readUnverified needs v.mu. Its bytes go only where they will be verified, or to quarantine.
-func (v *Version) readUnverified(pages []byte, offset int64) {
+func (v *Version) readUnverified(pages []byte, offset int64) (failure error) {
 	if v.flat {
 		if block := int(offset / blockSize); isHole(v.content, block) {
 			clear(pages)
 		} else {
-			v.readRaw(block, pages, int(offset%blockSize))
+			_, failure = v.readStored(block, pages, int(offset%blockSize))
 		}
-		return
+		return failure
 	}
 	for run := range v.state.Current.Runs(offset, offset+int64(len(pages))) {
+		var err error
 		switch part := pages[run.Offset-offset : run.End-offset]; {
 		case run.Source >= record.SideA:
-			_, _ = v.side(run.Source).read(part, run.Offset)
+			_, err = v.side(run.Source).read(part, run.Offset)
 		case run.Source == record.Base && v.base != nil:
 			v.base.mu.RLock()
-			v.base.readUnverified(part, run.Offset)
+			err = v.base.readUnverified(part, run.Offset)
 			v.base.mu.RUnlock()
 		default:
 			clear(part)
 		}
+		failure = cmp.Or(failure, err)
 	}
-}
-
-// SetAside durably copies what is left of the version to quarantine.
-func (v *Version) SetAside(reason string) (quarantine.Item, error) {
-	defer v.Retain().Close()
-	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, v.copyTo)
-}
-
-// SetAside durably puts what is left of the draft in quarantine, then discards it.
-func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
-	_ = d.catchUp()
-	v, s := d.v, d.v.store
-	v.mu.RLock()
-	ended, movable := d.ended, !v.state.Overlay && v.state.Synced == nil
-	v.mu.RUnlock()
-	if ended {
-		return item, ErrEnded
-	}
-	if movable { // That takes no time, and keeps even what the record missed.
-		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason, Path(v.ID()))
-	} else {
-		item, err = v.SetAside(reason)
-	}
-	if err != nil {
-		return item, err
-	}
-	d.Discard()
-	_ = s.journal.Sync() // At worst it is set aside twice.
-	return item, nil
+	return failure
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/record"
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -320,6 +321,14 @@ func (d *Draft) truncate(ctx context.Context, size int64) error {
 		return d.record(&record.Change{Size: size, Offset: old}, old+1)
 	}
 	d.forgetHashes(size, old)
+	err := d.shorten(ctx, size)
+	if err == nil {
+		d.scrap(func(body disk.File) error { return body.Truncate(size) })
+	}
+	return err
+}
+
+func (d *Draft) shorten(ctx context.Context, size int64) error {
 	if size%pageSize == 0 {
 		return d.record(&record.Change{Size: size, Offset: size}, size)
 	}
@@ -347,7 +356,11 @@ func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
 			return err
 		}
 		d.scattered = true
-		return d.record(&record.Change{Size: size, Offset: from, Holes: (to - from) / pageSize}, to)
+		err := d.record(&record.Change{Size: size, Offset: from, Holes: (to - from) / pageSize}, to)
+		if err == nil {
+			d.scrap(func(body disk.File) error { return body.PunchHole(from, to-from) })
+		}
+		return err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/device/record"
@@ -49,6 +50,8 @@ type Version struct {
 	retired      bool
 	retireLogged bool
 	unsettled    bool
+
+	unreadableSince atomic.Pointer[time.Time] // When SetAside first met an error.
 
 	lastRead, readAhead atomic.Int64 // One past the last block read, and the last one asked for early.
 }

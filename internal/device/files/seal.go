@@ -98,6 +98,10 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		}
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		e.Database = n.database
+		if stored.Partial && !e.Saved.GetPartial() { // Its base was filled in after the draft began.
+			c.want(e.key, stored.Content)
+			c.noteStarved()
+		}
 		c.noteSave(e, stored.CloneVT(), op, parent, e.Saved.GetContent())
 	}
 }

@@ -12,12 +12,8 @@ import (
 	"vouch/internal/wire"
 )
 
-const (
-	// maxReadFailures is how often a save's own disk may fail it before it counts as lost.
-	maxReadFailures = 3
-	// A disk that refuses to read may only be unplugged, and giving up would keep nothing.
-	unreadablePatience = 10 * time.Minute
-)
+// maxReadFailures is how often a save's own disk may fail it before it counts as lost.
+const maxReadFailures = 3
 
 // Upload is large blocks that must be on the servers before their commit.
 type Upload struct {
@@ -143,7 +139,7 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	if upload.refused.Load() && o.troubleSince.IsZero() {
 		o.troubleSince = time.Now()
 	}
-	if upload.unreadable.Load() && (!upload.refused.Load() || time.Since(o.troubleSince) > unreadablePatience) {
+	if upload.unreadable.Load() && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
 		o.failures++
 	}
 	switch {

@@ -1,0 +1,67 @@
+package content
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"vouch/internal/device/quarantine"
+	"vouch/internal/disk"
+)
+
+// UnreadablePatience is how long a disk may refuse to read the only copy of
+// something. It may just be unplugged, and giving up would keep nothing.
+const UnreadablePatience = 10 * time.Minute
+
+// SetAside durably copies what is left of the version to quarantine. If the disk
+// refuses to read some of it, that fails with ErrUnreadable until patience runs out.
+func (v *Version) SetAside(reason string) (quarantine.Item, error) {
+	defer v.Retain().Close()
+	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, func(file disk.File) error {
+		err := v.copyTo(file)
+		if errors.Is(err, ErrUnreadable) {
+			v.unreadableSince.CompareAndSwap(nil, new(time.Now()))
+			if time.Since(*v.unreadableSince.Load()) >= UnreadablePatience {
+				return nil
+			}
+		}
+		return err
+	})
+}
+
+// SetAside durably puts what is left of the draft in quarantine, then discards it.
+func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
+	_ = d.catchUp()
+	v, s := d.v, d.v.store
+	v.mu.RLock()
+	ended, movable := d.ended, d.isItsBody()
+	v.mu.RUnlock()
+	if ended {
+		return item, ErrEnded
+	}
+	if movable { // That takes no time, and keeps even what the record missed.
+		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason, Path(v.ID()))
+	}
+	if !movable || errors.Is(err, fs.ErrNotExist) { // An attempt that failed late may have moved it.
+		item, err = v.SetAside(reason)
+	}
+	if err != nil {
+		return item, err
+	}
+	d.Discard()
+	_ = s.journal.Sync() // At worst it is set aside twice.
+	return item, nil
+}
+
+// isItsBody reports whether one plain file holds the draft and nothing else.
+func (d *Draft) isItsBody() bool { return !d.v.state.Overlay && d.v.state.Synced == nil }
+
+// scrap takes bytes that the draft no longer has out of a body that SetAside would move.
+func (d *Draft) scrap(cut func(disk.File) error) {
+	if !d.isItsBody() {
+		return
+	}
+	if file, err := d.v.body.file.open(0); err == nil {
+		_ = cut(file) // No read depends on it.
+	}
+}

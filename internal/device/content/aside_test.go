@@ -1,0 +1,67 @@
+package content
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+)
+
+func TestAnEditIsNotCopiedThroughReadErrors(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(2 * smallFile)
+	want := overwritten(old, []byte("real work"), 0)
+	v := r.seal(r.edit(r.stored(old), []byte("real work"), 0))
+	require.NoError(t, v.Fork())
+	require.NoError(t, r.Sync(v))
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Reads, Under: draftsDir})
+	_, err := v.Apply()
+	require.ErrorIs(t, err, ErrUnreadable)
+	_, err = v.SetAside("lost")
+	require.ErrorIs(t, err, ErrUnreadable)
+	r.medium.Heal()
+	requireSame(t, want, r.file(Path(r.apply(v).Body)))
+}
+
+func TestWhatCanBeReadIsSetAsideInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		old := r.data(2 * smallFile)
+		d := r.edit(r.stored(old), []byte("real work"), 0)
+		r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Reads, Under: draftsDir})
+		_, err := d.SetAside("torn")
+		require.Error(t, err)
+		time.Sleep(UnreadablePatience)
+		_, err = d.SetAside("torn")
+		require.NoError(t, err)
+		requireSame(t, old[pageSize:], r.quarantined()[0][pageSize:])
+	})
+}
+
+func TestSettingADraftAsideCanBeRepeatedAfterAnyFailedSync(t *testing.T) {
+	for skip := range 10 {
+		r := newRig(t, 1)
+		want := r.data(100)
+		d := r.create(want)
+		r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Syncs, Skip: skip, Count: 1})
+		if _, err := d.SetAside("torn"); err != nil {
+			_, err = d.SetAside("torn")
+			require.NoError(t, err)
+		}
+		require.Contains(t, r.quarantined(), want)
+	}
+}
+
+func TestADraftIsSetAsideWithoutWhatWasCutFromIt(t *testing.T) {
+	r := newRig(t, 1)
+	want := r.data(5 * pageSize)
+	d := r.create(want)
+	require.NoError(t, d.Truncate(r.ctx, 3*pageSize+5))
+	require.NoError(t, d.PunchHole(r.ctx, pageSize, pageSize))
+	_, err := d.SetAside("torn")
+	require.NoError(t, err)
+	requireSame(t, overwritten(want[:3*pageSize+5], zeroPage[:], pageSize), r.quarantined()[0])
+}
