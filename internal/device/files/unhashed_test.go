@@ -132,8 +132,8 @@ func TestADeviceDoesNotWaitForItselfToSupplyABlock(t *testing.T) {
 		a.wait()
 		a.flipBit("doc", rottenAt)
 		a.beforeFetch = func(hash wire.Hash) {
-			_, has := a.LocalBlock(folderID, hash)
-			assert.False(t, has)
+			data, has := a.LocalBlock(folderID, hash)
+			assert.True(t, !has || wire.Sum(data) == hash) // A second repair may find the first one done.
 		}
 		require.Equal(t, briefly(text), briefly(a.read("doc")))
 	})

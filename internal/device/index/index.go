@@ -86,7 +86,7 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 	x := &Index{disk: fsys, guard: guard, stamp: stamp{lineage: lineage}}
 	var seen stamp
 	witnessed := false
-	if file, err := fsys.OpenFile(witnessName, os.O_RDONLY, 0); err == nil {
+	if file, err := openPatiently(fsys, witnessName); err == nil {
 		seen, witnessed = readWitness(file)
 		_ = file.Close()
 	}
@@ -122,7 +122,7 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 func (x *Index) Preceded() bool { return x.preceded }
 
 func (x *Index) load(name string) (*image, error) {
-	file, err := x.disk.OpenFile(name, os.O_RDONLY, 0)
+	file, err := openPatiently(x.disk, name)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -188,6 +189,18 @@ func TestRunningIndexOutlivesItsFiles(t *testing.T) {
 			fault(r)
 			r.changeAndSync(1)
 			r.requireSoundAfterCut()
+		})
+	}
+}
+
+func TestAPassingReadErrorLosesNothing(t *testing.T) {
+	for skip := range 8 {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.change()
+			require.NoError(t, r.Close())
+			r.disk.Fail(faultdisk.Failure{Calls: faultdisk.Reads | faultdisk.Lookups, Skip: skip, Count: 3})
+			require.Equal(t, index.Sound, r.open())
 		})
 	}
 }
