@@ -23,18 +23,23 @@ const fullPerCore = 16
 
 // workloadFlags adapt a workload file to the machines at hand.
 type workloadFlags struct {
-	scale float64
-	full  int
+	scale     float64
+	full      int
+	roundTrip time.Duration
 }
 
 func (f *workloadFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply devices, folders, save rate and device-event counts")
 	cmd.Flags().IntVar(&f.full, "full", -1, "how many devices are full, whatever the workload says")
+	cmd.Flags().DurationVar(&f.roundTrip, "round-trip", 0, "delay to add between each device and its gateway")
 }
 
 func (f *workloadFlags) load(path string, machines int) (workload.Workload, error) {
 	if !(f.scale > 0 && f.scale <= 1e6) {
 		return workload.Workload{}, cliutil.Usagef("--scale must be above 0, not %g", f.scale)
+	}
+	if f.roundTrip < 0 || f.roundTrip > time.Second {
+		return workload.Workload{}, cliutil.Usagef("--round-trip must be from 0 to 1s, not %v", f.roundTrip)
 	}
 	w, err := workload.Load(path)
 	if err != nil {
@@ -62,11 +67,7 @@ func runCommand() *cobra.Command {
 	metas := cmd.Flags().Int("meta", 3, "metadata servers")
 	blocks := cmd.Flags().Int("block", 4, "block servers")
 	gateways := cmd.Flags().Int("gateway", 0, "gateways (default: one for every 5,000 devices, and at least two)")
-	roundTrip := cmd.Flags().Duration("round-trip", 0, "delay to add between each device and its gateway")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *roundTrip < 0 || *roundTrip > time.Second {
-			return cliutil.Usagef("--round-trip must be from 0 to 1s, not %v", *roundTrip)
-		}
 		if *metas < 1 || *blocks < 2 || *gateways < 0 {
 			return cliutil.Usagef("a cluster needs at least one metadata server, two block servers and one gateway")
 		}
@@ -81,7 +82,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		layout.RoundTrip.Duration = *roundTrip
+		layout.RoundTrip.Duration = flags.roundTrip
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err
@@ -127,7 +128,7 @@ func prepareCommand() *cobra.Command {
 			return err
 		}
 		layout := fleet.OnHosts(w, hosts, *port)
-		layout.OwnServers, layout.Cluster.Shards = *own, *shards
+		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
 		return layout.Prepare(*dir)
 	}
 	return cmd

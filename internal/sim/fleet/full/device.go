@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"vouch/internal/disk"
 	"vouch/internal/identity"
@@ -76,10 +75,7 @@ func (d *Device) spawn() error {
 	if err != nil {
 		return err
 	}
-	if d.OnStart(process.PID()); d.Life > 0 {
-		// Dozens recover at once on one machine, and must not starve the healthy devices beside them.
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, process.PID(), 19)
-	}
+	d.OnStart(process.PID())
 	l := &life{Process: process, orders: gob.NewEncoder(process.In)}
 	if err := l.orders.Encode(d.Setup); err != nil {
 		return err
