@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/rpc"
+	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
 
@@ -244,6 +245,7 @@ func (c *Client) post(size int, deliver func()) {
 }
 
 func (c *Client) drain() {
+	stack.Reserve()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.inbox.letters) > 0 {

@@ -78,3 +78,17 @@ func (c *directConn) Write(b []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+// WriteAtOnce implements hastyWriter.
+func (c *directConn) WriteAtOnce(b []byte) int {
+	n, _ := c.out.move("write", c.once, b)
+	return n
+}
+
+// once is raw.Write without the waiting.
+func (c *directConn) once(try func(fd uintptr) bool) error {
+	return c.raw.Write(func(fd uintptr) bool {
+		try(fd)
+		return true
+	})
+}

@@ -88,13 +88,13 @@ func (p Push[Message]) Encode(m *Message) (Frame, error) {
 	return encode(header{kind: kindPush, method: p.ID}, any(m).(message))
 }
 
-// Send queues the push as Conn.Send does.
+// Send never blocks, and fails as Conn.Send does.
 func (p Push[Message]) Send(conn *Conn, m *Message) error {
 	frame, err := p.Encode(m)
 	if err != nil {
 		return err
 	}
-	return conn.Send(frame)
+	return conn.send(frame, conn.sendPromptly)
 }
 
 // Handle receives the push on the connection's reading goroutine, so receive

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"vouch/internal/stack"
 )
 
 const (
@@ -98,6 +100,7 @@ func (c *Conn) receiveRequest(h header) error {
 	}
 	ctx := c.startServing(h.call)
 	go func() {
+		stack.Reserve()
 		defer done()
 		defer c.stopServing(h.call)
 		reply, err := handler.serve(ctx, c, request.frame)

@@ -24,8 +24,10 @@ type socket struct {
 	readAhead bool // Much more is known to be coming. Only the reading goroutine uses these two.
 	in        *bufio.Reader
 
-	mu  sync.Mutex // TLS may write an alert while it reads.
-	out *bufio.Writer
+	mu    sync.Mutex // TLS may write an alert while it reads.
+	out   *bufio.Writer
+	held  []byte // Encrypted in haste, and not taken by the kernel. It leaves first.
+	hasty bool
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -48,10 +50,51 @@ func (s *socket) Read(b []byte) (int, error) {
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.out == nil {
-		return s.Conn.Write(b)
+	if s.out != nil {
+		return s.out.Write(b)
 	}
-	return s.out.Write(b)
+	return uncorked{s}.Write(b)
+}
+
+// uncorked is the socket beneath its cork. It needs s.mu.
+type uncorked struct{ s *socket }
+
+func (w uncorked) Write(b []byte) (int, error) {
+	s := w.s
+	if s.hasty {
+		sent := 0
+		if len(s.held) == 0 {
+			sent = s.Conn.(hastyWriter).WriteAtOnce(b)
+		}
+		s.held = append(s.held, b[sent:]...)
+		return len(b), nil
+	}
+	if err := s.sendHeld(); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(b)
+}
+
+// setHasty starts or ends a spell in which no write waits, and reports whether bytes are held.
+func (s *socket) setHasty(hasty bool) (holds bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hasty = hasty
+	return len(s.held) > 0
+}
+
+func (s *socket) sendHeld() (err error) {
+	if len(s.held) > 0 {
+		_, err = s.Conn.Write(s.held)
+		s.held = nil
+	}
+	return err
+}
+
+func (s *socket) finishHaste() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sendHeld()
 }
 
 // cork gathers writes until uncork.
@@ -59,7 +102,7 @@ func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.out = burstWriters.Get().(*bufio.Writer)
-	s.out.Reset(s.Conn)
+	s.out.Reset(uncorked{s})
 }
 
 func (s *socket) flush() error {

@@ -28,14 +28,16 @@ type outbox struct {
 var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
 
 // Send queues a frame without blocking, or returns ErrBacklog.
-func (c *Conn) Send(frame Frame) error {
+func (c *Conn) Send(frame Frame) error { return c.send(frame, c.enqueuePacket) }
+
+func (c *Conn) send(frame Frame, put func(packet)) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
 	}
 	if c.Backlog() >= MaxBacklog {
 		return ErrBacklog
 	}
-	c.enqueue(frame)
+	put(packet{frame: frame})
 	return nil
 }
 
@@ -55,7 +57,7 @@ func (c *Conn) sendMessage(ctx context.Context, h header, m message) error {
 	}
 	p, err := pack(h, m)
 	if err == nil {
-		c.enqueuePacket(p)
+		c.sendPromptly(p)
 	}
 	return err
 }
@@ -108,8 +110,10 @@ func (o *outbox) add(p packet) (idle bool) {
 	return idle
 }
 
-func (c *Conn) write() {
-	for packets, bytes := c.out.next(0); packets != nil; packets, bytes = c.out.next(bytes) {
+func (c *Conn) write() { c.writeAfter(0) }
+
+func (c *Conn) writeAfter(written int) {
+	for packets, bytes := c.out.next(written); packets != nil; packets, bytes = c.out.next(bytes) {
 		if err := c.writeBurst(packets, bytes); err != nil {
 			c.fail(err)
 		}

@@ -82,13 +82,15 @@ type smallPut struct {
 }
 
 func (p *peer) storeSmall(ctx context.Context, blocks []*wire.StampedBlock) ([]wire.CopyState, error) {
-	put := &smallPut{ctx: ctx, blocks: blocks, done: make(chan error, 1)}
 	p.mu.Lock()
-	p.queue = append(p.queue, put)
 	if p.senders < smallCalls {
 		p.senders++
-		go p.sendSmall()
+		p.mu.Unlock()
+		defer p.handOver()
+		return store(ctx, p.small, blocks)
 	}
+	put := &smallPut{ctx: ctx, blocks: blocks, done: make(chan error, 1)}
+	p.queue = append(p.queue, put)
 	p.mu.Unlock()
 	select {
 	case err := <-put.done:
@@ -98,6 +100,17 @@ func (p *peer) storeSmall(ctx context.Context, blocks []*wire.StampedBlock) ([]w
 		defer p.mu.Unlock()
 		put.blocks = nil // The queue may not move for a while.
 		return nil, ctx.Err()
+	}
+}
+
+// handOver ends a caller's turn as a sender.
+func (p *peer) handOver() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.queue) == 0 {
+		p.senders--
+	} else {
+		go p.sendSmall()
 	}
 }
 

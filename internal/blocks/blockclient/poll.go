@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/blocks/placement"
+	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
 
@@ -135,6 +136,7 @@ func (c *Client) start(p *poll, q *question, answers chan<- *question, over <-ch
 	var ctx context.Context
 	ctx, q.cancel = context.WithTimeout(c.life, callTimeout)
 	go func() {
+		stack.Reserve()
 		defer q.cancel()
 		if q.states, q.err = p.ask(ctx, q.to, q.ballots); q.err != nil {
 			q.to.failed.start(failedFor)

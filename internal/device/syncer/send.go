@@ -9,6 +9,7 @@ import (
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
+	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
 
@@ -21,6 +22,7 @@ func (s *Syncer) sendCommits(run *session) {
 			return
 		}
 		run.workers.Go(func() {
+			stack.Reserve()
 			var reply *wire.CommitReply
 			_ = s.problems.attempt(run.ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
 				reply, err = s.commit(ctx, request)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"vouch/internal/rpc"
+	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
 
@@ -41,6 +42,14 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 		return nil, rpc.Errorf(rpc.Invalid, "a commit of %d ops is over the limit of %d", len(commit.Ops), wire.MaxCommitOps)
 	}
 	g := c.group(wire.ShardOf(commit.Folder))
+	if g.batcher.takeSlot() {
+		defer func() { <-g.batcher.slots }()
+		reply, err := call(ctx, c, g.id, quick, wire.MetaCommit, &wire.CommitBatch{Shard: g.id, Commits: []*wire.ShardCommit{commit}})
+		if err != nil {
+			return nil, err
+		}
+		return reply.Replies[0], nil
+	}
 	b, position := c.join(g, commit)
 	select {
 	case <-b.done:
@@ -51,6 +60,19 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 	case <-ctx.Done():
 		g.batcher.leave(b)
 		return nil, g.giveUp(ctx, nil)
+	}
+}
+
+// takeSlot lets a commit leave alone, unless another is under way and more may follow.
+func (q *batcher) takeSlot() bool {
+	if len(q.slots) > 0 {
+		return false
+	}
+	select {
+	case q.slots <- struct{}{}:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -80,6 +102,7 @@ func (q *batcher) leave(b *batch) {
 }
 
 func (c *Client) send(ctx context.Context, g *group, b *batch) {
+	stack.Reserve()
 	defer b.abandon()
 	select {
 	case g.batcher.slots <- struct{}{}:
