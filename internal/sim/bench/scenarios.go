@@ -132,6 +132,15 @@ func manyFiles(ctx context.Context, s *system, size int) ([]Figure, error) {
 	for i := range saves {
 		saves[i] = save{name: fmt.Sprintf("dir%d/file%d", i/100, i), content: fresh(size)}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The other device is watched meanwhile, or reading 10,000 files back would be a fifth of the figure.
+	var arrived time.Time
+	var readers errgroup.Group
+	readers.Go(func() (err error) {
+		arrived, err = allArrived(ctx, saves, s.folders[1:])
+		return err
+	})
 	began := time.Now()
 	for i, saved := range saves {
 		if i%100 == 0 {
@@ -144,7 +153,7 @@ func manyFiles(ctx context.Context, s *system, size int) ([]Figure, error) {
 		}
 	}
 	written := time.Since(began)
-	arrived, err := allArrived(ctx, saves, s.folders[1:])
+	err := readers.Wait()
 	return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
 }
 
