@@ -73,8 +73,10 @@ func (c *directConn) Read(b []byte) (int, error) {
 }
 
 func (c *directConn) Write(b []byte) (written int, err error) {
-	for n := 0; written < len(b) && err == nil; written += n {
+	for written < len(b) && err == nil {
+		var n int
 		n, err = c.out.move("write", c.raw.Write, b[written:])
+		written += n
 	}
 	return written, err
 }
