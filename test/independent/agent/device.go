@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"vouch/test/independent/content"
 	"vouch/test/independent/record"
 	"vouch/test/independent/story"
 )
@@ -30,6 +28,8 @@ type device struct {
 	busy sync.Map
 	// disks counts the disks and power cuts so far. No program outlives one.
 	disks atomic.Int32
+	// pending is a fault that goes on after its slot.
+	pending sync.WaitGroup
 }
 
 func (d *device) play(ctx context.Context, booted func()) error {
@@ -52,6 +52,7 @@ func (d *device) play(ctx context.Context, booted func()) error {
 		return d.fail(ctx, s.dice)
 	})
 	users.Wait()
+	d.pending.Wait()
 	if err != nil {
 		return err
 	}
@@ -88,6 +89,10 @@ func (d *device) startDevice(ctx context.Context) error {
 	if err := d.process.start(); err != nil {
 		return err
 	}
+	return d.awaitMount(ctx)
+}
+
+func (d *device) awaitMount(ctx context.Context) error {
 	return eventually(ctx, "the mount", func() error {
 		if _, err := os.Stat(d.folder()); err != nil {
 			return err
@@ -120,108 +125,4 @@ func (d *device) discardHeld(ctx context.Context, family string) error {
 		}
 	}
 	return err
-}
-
-func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
-	kinds := []record.FaultKind{record.Kill, record.Kill, record.Kill, record.Pause, record.CutOff, record.CutOff,
-		record.OldIndex, record.NoIndex, record.RotIndex, record.OldDisk, record.EmptyDisk, record.FullDisk}
-	if d.layout.Lab {
-		kinds = append(kinds, record.PowerCut, record.PowerCut, record.PowerCut, record.Partition, record.Partition)
-	}
-	kind := pick(dice, kinds...)
-	if (kind == record.OldIndex || kind == record.OldDisk) && !exists(backup(d.node.State)) {
-		kind = record.Kill
-	}
-	lasts := time.Second + upTo(dice, 4*time.Second)
-	cutOff := func(then func() error) error {
-		vouched := d.do(ctx, "wait", "--timeout", "1s") == nil
-		return d.during(d.fault(record.CutOff), func() error {
-			err := d.do(ctx, "pause")
-			if vouched {
-				d.workOnRot(ctx, dice)
-			}
-			sleep(ctx, lasts)
-			return errors.Join(err, then())
-		})
-	}
-	restart := func() error {
-		return d.during(d.fault(kind), func() error { return d.restart(ctx, dice, kind) })
-	}
-	switch {
-	case kind == record.Pause:
-		return d.during(d.fault(kind), func() error { return d.process.pause(lasts) })
-	case kind == record.Partition:
-		return d.partition(ctx, dice, lasts)
-	case kind == record.FullDisk:
-		return d.fillDisk(ctx, dice, lasts)
-	case kind == record.CutOff:
-		return cutOff(func() error { return d.do(ctx, "resume") })
-	case dice.IntN(2) == 0:
-		// Offline first, so that the crash finds saves that exist nowhere else.
-		return cutOff(restart)
-	}
-	return restart()
-}
-
-func (d *device) restart(ctx context.Context, dice *rand.Rand, kind record.FaultKind) error {
-	state, index := d.node.State, filepath.Join(d.node.State, "index")
-	if kind == record.OldDisk || kind == record.EmptyDisk {
-		// The last chance to see what this disk had set aside.
-		if err := d.quarantine(ctx); err != nil {
-			return err
-		}
-	}
-	var err error
-	if kind == record.PowerCut {
-		err = d.cutPower()
-	}
-	d.process.stop(syscall.SIGKILL)
-	d.mounted.Lock()
-	defer d.mounted.Unlock()
-	if kind == record.OldDisk || kind == record.EmptyDisk || kind == record.PowerCut {
-		d.disks.Add(1)
-	}
-	switch kind {
-	case record.PowerCut:
-		err = errors.Join(err, d.remount())
-	case record.Kill:
-		err = copyOver(state, backup(state))
-	case record.OldIndex:
-		err = copyOver(filepath.Join(backup(state), "index"), index)
-	case record.NoIndex:
-		err = os.RemoveAll(index)
-	case record.RotIndex:
-		err = rot(dice, index)
-	case record.OldDisk:
-		err = copyOver(backup(state), state)
-	case record.EmptyDisk:
-		for _, dir := range []string{"files", "store", "index", "drafts"} {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(state, dir)))
-		}
-	}
-	return errors.Join(err, d.flush(), d.startDevice(ctx))
-}
-
-// damage flips a bit beneath the mount, or plants a file there. A failure only
-// means that the client got there first.
-func (d *device) damage(dice *rand.Rand) {
-	d.mounted.RLock()
-	defer d.mounted.RUnlock()
-	if dice.IntN(8) > 0 {
-		d.rotFile(dice, d.anyName(dice))
-		return
-	}
-	name, data := d.newName("stray"), make([]byte, 100*content.CellSize)
-	content.Fill(data, rand.Uint64(), 0)
-	_ = d.during(&record.Fault{Kind: record.Stray, Path: name}, func() error {
-		_ = os.WriteFile(filepath.Join(d.plainFolder(), name), data, 0o644)
-		return nil
-	})
-}
-
-func (d *device) rotFile(dice *rand.Rand, name string) {
-	_ = d.during(&record.Fault{Kind: record.Rot, Path: name}, func() error {
-		_ = flipBit(dice, filepath.Join(d.plainFolder(), name))
-		return nil
-	})
 }

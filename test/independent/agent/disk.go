@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -75,8 +74,8 @@ func copyOver(from, to string) error {
 // flush keeps a later power cut from undoing what a fault did to the disk.
 func (a *agent) flush() error { return system("sync", "-f", a.layout.Data) }
 
-// fillDisk takes all the room on the node's disk, or nearly all, for a while.
-func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+// fillDisk takes all the room on the node's disk, or nearly all, for as long as meanwhile takes.
+func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, meanwhile func() error) error {
 	name := filepath.Join(a.layout.Data, ballast)
 	return a.during(a.fault(record.FullDisk), func() error {
 		file, err := os.Create(name)
@@ -91,8 +90,7 @@ func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, lasts time.Durati
 		}
 		end, err := file.Seek(0, io.SeekEnd)
 		err = errors.Join(err, file.Truncate(max(0, end-pick[int64](dice, 0, 0, 64<<10, 2<<20))), file.Close())
-		sleep(ctx, lasts)
-		return errors.Join(err, os.Remove(name), a.flush(), a.awaitReady(ctx))
+		return errors.Join(err, meanwhile(), os.Remove(name), a.flush(), a.awaitReady(ctx))
 	})
 }
 

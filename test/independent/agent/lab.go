@@ -61,6 +61,10 @@ func (a *agent) partition(ctx context.Context, dice *rand.Rand, lasts time.Durat
 		func(node Node) bool { return node.Role != role },
 		func(Node) bool { return dice.IntN(2) == 0 })
 	peers := slices.DeleteFunc(a.layout.Nodes(), func(node Node) bool { return node.Name == a.node.Name || spared(node) })
+	return a.cutLinks(ctx, direction, peers, lasts)
+}
+
+func (a *agent) cutLinks(ctx context.Context, direction string, peers []Node, lasts time.Duration) error {
 	fault := a.fault(record.Partition)
 	fault.Detail = direction
 	var cut, heal []string

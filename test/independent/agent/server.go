@@ -62,7 +62,7 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		case record.Partition:
 			return a.partition(ctx, dice, time.Second+lasts)
 		case record.FullDisk:
-			return a.fillDisk(ctx, dice, time.Second+lasts)
+			return a.fillDisk(ctx, dice, func() error { sleep(ctx, time.Second+lasts); return nil })
 		}
 		return a.during(a.fault(kind), func() error { return a.failServer(ctx, dice, kind, lasts) })
 	})
@@ -119,7 +119,27 @@ func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.Fau
 		err = errors.Join(os.RemoveAll(backup(dir)), os.Rename(dir, backup(dir)), os.Mkdir(dir, 0o700))
 	}
 	sleep(ctx, lasts)
-	return errors.Join(err, a.flush(), a.startServer(ctx))
+	if err = errors.Join(err, a.flush()); dice.IntN(3) == 0 {
+		err = errors.Join(err, a.falseStart(ctx, dice))
+	}
+	return errors.Join(err, a.startServer(ctx))
+}
+
+// falseStart starts the node, and kills it or cuts its power while it recovers.
+func (a *agent) falseStart(ctx context.Context, dice *rand.Rand) error {
+	if err := a.process.start(); err != nil {
+		return err
+	}
+	sleep(ctx, upTo(dice, pick(dice, 150*time.Millisecond, 600*time.Millisecond)))
+	if !a.layout.Lab || dice.IntN(2) == 0 {
+		a.process.stop(syscall.SIGKILL)
+		return nil
+	}
+	return a.during(a.fault(record.PowerCut), func() error {
+		err := a.cutPower()
+		a.process.stop(syscall.SIGKILL)
+		return errors.Join(err, a.remount())
+	})
 }
 
 func (a *agent) startServer(ctx context.Context) error {
