@@ -197,6 +197,10 @@ func (c *checker) deletedUnder(e *event) bool {
 // so that no good copy may exist. The rule for wait bounds how long that lasts.
 func (c *checker) rottedUnsent(e *event, name string) bool {
 	wait := c.lastWait(e.Node, e.Start)
+	// An old disk brings back what was unsent then.
+	if c.struck(e.Node, []record.FaultKind{record.OldDisk}, wait, e.End) {
+		wait = time.Time{}
+	}
 	return slices.ContainsFunc(c.family[record.Family(name)], func(save *event) bool {
 		return save.Node == e.Node && save.overlaps(wait, e.End) && c.rotted(e.Node, name, save.Start, e.End)
 	})
