@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"encoding/gob"
 	"time"
 
 	"vouch/internal/device/files"
@@ -20,7 +21,7 @@ const (
 	CallStayPaused local.Call[local.None, local.None]        = "stay paused"
 	CallUsage      local.Call[string, files.Usage]           = "usage"
 	CallLimits     local.Call[Limits, Limits]                = "limits"
-	CallLog        local.Call[LogRequest, []Version]         = "log"
+	CallLog        local.Call[LogRequest, local.None]        = "log pages" // Its output is a gob stream of []Version.
 	CallCat        local.Call[RevisionRequest, local.None]   = "cat"
 	CallRestore    local.Call[RevisionRequest, local.None]   = "restore"
 	CallPlanRewind local.Call[RewindRequest, Plan]           = "plan rewind"
@@ -49,8 +50,9 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallLimits, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)
 	})
-	query(d, mux, CallLog, func(ctx context.Context, request LogRequest, s *local.Stream) ([]Version, error) {
-		return d.Log(ctx, request, s.Progress)
+	order(d, mux, CallLog, func(ctx context.Context, request LogRequest, s *local.Stream) error {
+		pages := gob.NewEncoder(s)
+		return d.Log(ctx, request, func(page []Version) { _ = pages.Encode(page) }, s.Progress) // A hang-up cancels the call.
 	})
 	query(d, mux, CallPlanRewind, func(ctx context.Context, request RewindRequest, _ *local.Stream) (Plan, error) {
 		return d.PlanRewind(ctx, request)
@@ -61,7 +63,9 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallScrub, func(ctx context.Context, _ local.None, s *local.Stream) (files.ScrubReport, error) {
 		return d.core.Scrub(ctx, s.Progress)
 	})
-	query(d, mux, CallEvict, func(_ context.Context, path string, _ *local.Stream) (int64, error) { return d.core.Evict(path) })
+	query(d, mux, CallEvict, func(_ context.Context, path string, s *local.Stream) (int64, error) {
+		return d.core.Evict(path, s.Progress)
+	})
 	query(d, mux, CallUsage, func(_ context.Context, path string, _ *local.Stream) (files.Usage, error) { return d.core.Usage(path) })
 	query(d, mux, CallProbe, func(ctx context.Context, _ local.None, _ *local.Stream) (time.Duration, error) {
 		return d.syncer.Probe(ctx)

@@ -189,7 +189,7 @@ func (d *Device) PlanRewind(ctx context.Context, request RewindRequest) (Plan, e
 	}
 	steps, err := d.syncer.Rewind(ctx, question)
 	if _, absent := d.core.Inspect(request.Path); err == nil && len(steps) == 0 && absent != nil {
-		_, err = d.Log(ctx, LogRequest{Path: request.Path}, nil) // A mistyped path must not pass for one with nothing to undo.
+		err = d.Log(ctx, LogRequest{Path: request.Path}, func([]Version) {}, nil) // A mistyped path must not pass for one with nothing to undo.
 	}
 	plan := Plan{Folder: at.folder}
 	for _, step := range steps {

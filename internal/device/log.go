@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"vouch/internal/device/files"
 	"vouch/internal/link"
 	"vouch/internal/wire"
@@ -31,11 +33,11 @@ type LogRequest struct {
 	Last int // If above zero, only this many of the newest.
 }
 
-// Log returns revisions, oldest first.
-func (d *Device) Log(ctx context.Context, request LogRequest, progress files.Progress) ([]Version, error) {
+// Log offers revisions, oldest first, a page at a time.
+func (d *Device) Log(ctx context.Context, request LogRequest, use func([]Version), progress files.Progress) error {
 	at, err := d.locate(request.Path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	question := &wire.HistoryRequest{Folder: at.folder, Path: at.rest}
 	info, inspectErr := d.core.Inspect(request.Path)
@@ -47,20 +49,25 @@ func (d *Device) Log(ctx context.Context, request LogRequest, progress files.Pro
 	}
 	log := logBuilder{at: at, info: info, latest: map[uint64]standing{}}
 	err = d.syncer.HistoryPages(ctx, question, func(page *wire.HistoryReply) {
-		log.add(page)
+		if log.add(page); request.Last > 0 {
+			log.versions = log.versions[max(0, len(log.versions)-request.Last):]
+		} else {
+			use(log.versions)
+			log.versions = log.versions[:0]
+		}
 		if seq := page.Revisions[len(page.Revisions)-1].Seq; progress != nil {
 			progress(int64(seq), int64(max(seq, at.learned)))
 		}
 	})
 	switch {
 	case link.IsNotFound(err) && inspectErr == nil:
-		return nil, nil // It is here, but has not been sent.
+		return nil // It is here, but has not been sent.
 	case err != nil:
-		return nil, fmt.Errorf("%s: %w", request.Path, err)
-	case request.Last > 0:
-		return log.versions[max(0, len(log.versions)-request.Last):], nil
+		return fmt.Errorf("%s: %w", request.Path, err)
+	case len(log.versions) > 0:
+		use(log.versions)
 	}
-	return log.versions, nil
+	return nil
 }
 
 type logBuilder struct {
@@ -73,13 +80,13 @@ type logBuilder struct {
 
 // standing is enough of a revision to say what the next one changed.
 type standing struct {
-	content, name string
+	content, name uint64 // Hashed, so that a million of them are cheap to keep.
 	directory     uint64
 	deleted       bool
 }
 
 func standingOf(r *wire.Revision) standing {
-	return standing{string(r.ContentId), string(r.Place.Name), r.Place.Directory, r.Deleted}
+	return standing{xxh3.Hash(r.ContentId), xxh3.Hash(r.Place.Name), r.Place.Directory, r.Deleted}
 }
 
 func (b *logBuilder) add(page *wire.HistoryReply) {

@@ -3,6 +3,7 @@ package apps
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -116,6 +117,19 @@ func TestConflictsAreListedAndResolved(t *testing.T) {
 	require.Equal(t, []string{"base\n", "a\n", "b\n"}, versions(b, "y.txt"))
 }
 
+func TestAConflictBetweenAFileAndADirectoryIsResolved(t *testing.T) {
+	bed, a, b := pair(t)
+	offline(b)
+	sh(t, a, "echo file > x")
+	sh(t, b, "mkdir x; echo inside > x/f")
+	online(a, b)
+	bed.Sync()
+	a.Run("conflicts", "resolve", a.Path("x"), "--keep", "original").Fails(1, "with files in it")
+	a.Run("conflicts", "resolve", a.Path("x"), "--keep", "copy").OK()
+	requireUntroubled(t, bed)
+	require.Equal(t, map[string]string{"x/f": "inside\n"}, contents(t, b))
+}
+
 func TestQuarantineNeverRestoresAFragmentOverItsFile(t *testing.T) {
 	bed, a, _ := pair(t)
 	content := strings.Repeat(random(4<<20), 17)
@@ -175,6 +189,27 @@ func TestFilesOnDemand(t *testing.T) {
 	b.Run("unpin", b.Path("reel1")).OK()
 	b.Run("evict", b.Path(".")).OK()
 	require.Zero(t, count(b).Stored)
+}
+
+func TestPlayingAFileLargerThanTheBudgetEvictsNothingElse(t *testing.T) {
+	bed, a, b := pair(t)
+	const size = 200 << 20
+	b.Run("limit", "--disk", "8MiB").OK()
+	film := random(size)
+	a.Write("notes", "kept")
+	a.Write("film", film)
+	bed.Sync()
+	received, player, frames := count(b).Received, open(t, b, "film", os.O_RDONLY), make([]byte, 4<<20)
+	for offset := 0; offset < size; offset += len(frames) {
+		_, err := io.ReadFull(player, frames)
+		require.NoError(t, err)
+		require.True(t, film[offset:][:len(frames)] == string(frames))
+		require.FileExists(t, b.Stored("notes"))
+		time.Sleep(150 * time.Millisecond)
+	}
+	require.NoError(t, player.Close())
+	require.Less(t, count(b).Received-received, size*3/2, "evictions threw its read-ahead away")
+	eventually(t, "the budget holds", func() bool { return count(b).Stored <= 8<<20 })
 }
 
 func TestAReadOnDemandFailsRatherThanHangs(t *testing.T) {

@@ -2,6 +2,8 @@
 package cliutil
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,10 +11,10 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
-	"text/tabwriter"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -82,19 +84,77 @@ func PrintJSON(w io.Writer, value any) error {
 
 // PrintList writes items as a JSON array, or as a table of row's cells.
 func PrintList[T any](w io.Writer, asJSON bool, items []T, headings []string, row func(T) []string) error {
-	if asJSON {
-		return PrintJSON(w, append([]T{}, items...))
+	list := NewList(w, asJSON, headings, row)
+	return errors.Join(list.Add(items), list.End())
+}
+
+// List is PrintList for items that come a page at a time. Each page is printed at once.
+type List[T any] struct {
+	out      *bufio.Writer
+	asJSON   bool
+	headings []string
+	row      func(T) []string
+	widths   []int // They only grow, so that pages line up.
+	begun    bool
+}
+
+// NewList prints nothing yet.
+func NewList[T any](w io.Writer, asJSON bool, headings []string, row func(T) []string) *List[T] {
+	return &List[T]{out: bufio.NewWriterSize(w, 64<<10), asJSON: asJSON, headings: headings, row: row, widths: make([]int, len(headings))}
+}
+
+// Add prints a page.
+func (l *List[T]) Add(items []T) error {
+	if !l.asJSON {
+		l.addRows(items)
+	} else if len(items) > 0 {
+		var page bytes.Buffer
+		if err := PrintJSON(&page, items); err != nil {
+			return err
+		}
+		if l.begun {
+			page.Bytes()[0] = ','
+		}
+		_, _ = l.out.Write(bytes.TrimSuffix(page.Bytes(), []byte("\n]\n"))) // Flush reports a failure.
+		l.begun = true
 	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, strings.Join(headings, "\t"))
+	return l.out.Flush()
+}
+
+func (l *List[T]) addRows(items []T) {
+	var rows [][]string
+	if !l.begun {
+		rows, l.begun = append(rows, slices.Clone(l.headings)), true
+	}
 	for _, item := range items {
-		cells := row(item)
+		rows = append(rows, l.row(item))
+	}
+	for _, cells := range rows {
 		for i, cell := range cells {
 			cells[i] = Text(cell)
+			l.widths[i] = max(l.widths[i], utf8.RuneCountInString(cells[i]))
 		}
-		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
-	return table.Flush()
+	for _, cells := range rows {
+		last := len(cells) - 1
+		for i, cell := range cells[:last] {
+			fmt.Fprintf(l.out, "%-*s", l.widths[i]+2, cell)
+		}
+		fmt.Fprintln(l.out, cells[last])
+	}
+}
+
+// End completes the list.
+func (l *List[T]) End() error {
+	switch {
+	case !l.asJSON:
+		l.addRows(nil)
+	case l.begun:
+		fmt.Fprintln(l.out, "\n]")
+	default:
+		fmt.Fprintln(l.out, "[]")
+	}
+	return l.out.Flush()
 }
 
 // Text quotes a name if a terminal would otherwise act on it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,21 +37,22 @@ func Commands() []*cobra.Command {
 
 // ask makes a call on a device, showing progress if it takes a while.
 func ask[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request) (Reply, error) {
-	return askCounting(cmd, state, call, request, formatBytes)
+	return askInto(cmd, cmd.OutOrStdout(), state, call, request, formatBytes)
 }
 
-func askCounting[Request, Reply any](cmd *cobra.Command, state string, call local.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
+// askInto is ask with a choice of where the output goes, and of what progress counts.
+func askInto[Request, Reply any](cmd *cobra.Command, output io.Writer, state string, call local.Call[Request, Reply], request Request, unit func(int64) string) (Reply, error) {
 	var latest atomic.Pointer[[2]int64]
 	var pace pace
 	began := time.Now()
 	defer showEvery(cmd.Context(), cmd.ErrOrStderr(), func(context.Context) string {
-		if progress := latest.Load(); progress != nil {
+		if progress := latest.Load(); progress != nil && progress[0] < progress[1] {
 			return pace.describe(progress[0], progress[1], unit)
 		}
 		return fmt.Sprintf("working, for %s so far", time.Since(began).Round(time.Second))
 	})()
 	reply, err := call.Do(cmd.Context(), state, request, local.Watcher{
-		Output:   cmd.OutOrStdout(),
+		Output:   output,
 		Progress: func(done, total int64) { latest.Store(&[2]int64{done, total}) },
 	})
 	return reply, explain(state, err)

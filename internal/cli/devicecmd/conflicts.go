@@ -1,9 +1,11 @@
 package devicecmd
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -82,9 +84,26 @@ func resolveConflict(at target, conflict files.Conflict, keepCopy bool) error {
 	switch {
 	case conflict.Original == "":
 		return fmt.Errorf("the original of %s is gone: rename or remove the copy", conflict.Path)
-	case keepCopy:
-		return os.Rename(at.mounted(conflict.Path), at.mounted(conflict.Original))
-	default:
-		return os.Remove(at.mounted(conflict.Path))
+	case !keepCopy:
+		return removeSide(at, conflict.Path)
+	case isDirectory(at.mounted(conflict.Path)) || isDirectory(at.mounted(conflict.Original)):
+		if err := removeSide(at, conflict.Original); err != nil {
+			return err
+		}
 	}
+	return os.Rename(at.mounted(conflict.Path), at.mounted(conflict.Original))
+}
+
+// removeSide leaves a tree to a person, since it may hold ignored files, which have no history.
+func removeSide(at target, path string) error {
+	err := os.Remove(at.mounted(path))
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		return fmt.Errorf("%s is a directory with files in it: move them out or remove them first", path)
+	}
+	return err
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir()
 }

@@ -2,8 +2,11 @@ package devicecmd
 
 import (
 	"bufio"
+	"cmp"
+	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,20 +33,45 @@ func logCommand() *cobra.Command {
 	asJSON := cliutil.JSONFlag(cmd)
 	last := cmd.Flags().Uint32P("last", "n", 0, "list only this `many` of the newest")
 	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
-		versions, err := askCounting(cmd, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: int(*last)}, humanize.Comma)
-		if err != nil {
-			return err
-		}
+		yieldTerminal(cmd)
 		headings := []string{"REVISION", "TIME", "DEVICE", "SIZE", "CHANGE", "PATH"}
-		return cliutil.PrintList(cmd.OutOrStdout(), *asJSON, versions, headings, func(v device.Version) []string {
+		list := cliutil.NewList(cmd.OutOrStdout(), *asJSON, headings, func(v device.Version) []string {
 			if v.Coming {
 				v.Change += " (coming)"
 			}
 			return []string{v.Revision[:shortID], formatTime(v.Time), v.Device, humanize.IBytes(v.Size), v.Change, v.Path}
 		})
+		if err := readLog(cmd, at, int(*last), list.Add); err != nil {
+			return err
+		}
+		return list.End()
 	})
 	return cmd
 }
+
+// readLog uses each page as it comes, since a folder may have millions of revisions.
+func readLog(cmd *cobra.Command, at target, last int, use func([]device.Version) error) error {
+	pages, sink := io.Pipe()
+	defer pages.Close()
+	go func() {
+		_, err := askInto(cmd, sink, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: last}, humanize.Comma)
+		sink.CloseWithError(cmp.Or(err, errEndOfLog))
+	}()
+	for decoder := gob.NewDecoder(pages); ; {
+		var page []device.Version
+		err := decoder.Decode(&page)
+		if errors.Is(err, errEndOfLog) {
+			return nil
+		} else if err == nil {
+			err = use(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+var errEndOfLog = errors.New("the log has ended")
 
 func revisionFlag(cmd *cobra.Command) *string {
 	id := cmd.Flags().StringP("revision", "r", "", "the revision's `id` from vouch log, or its first digits")
@@ -60,11 +88,12 @@ func revisionFlag(cmd *cobra.Command) *string {
 // completeRevisions offers the newest first.
 func completeRevisions(cmd *cobra.Command, args []string, _ string) (ids []cobra.Completion, _ cobra.ShellCompDirective) {
 	_ = eachPath(func(cmd *cobra.Command, at target) error {
-		versions, err := ask(cmd, at.state, device.CallLog, device.LogRequest{Path: at.path, Last: 50})
-		for _, v := range slices.Backward(versions) {
-			ids = append(ids, cobra.CompletionWithDesc(v.Revision[:shortID], fmt.Sprint(formatTime(v.Time), ", ", v.Change, " by ", cliutil.Text(v.Device))))
-		}
-		return err
+		return readLog(cmd, at, 50, func(versions []device.Version) error {
+			for _, v := range slices.Backward(versions) {
+				ids = append(ids, cobra.CompletionWithDesc(v.Revision[:shortID], fmt.Sprint(formatTime(v.Time), ", ", v.Change, " by ", cliutil.Text(v.Device))))
+			}
+			return nil
+		})
 	})(cmd, args)
 	return ids, cobra.ShellCompDirectiveNoFileComp | cobra.ShellCompDirectiveKeepOrder
 }
@@ -79,6 +108,7 @@ func catCommand() *cobra.Command {
 	revision := revisionFlag(cmd)
 	_ = cmd.MarkFlagRequired("revision")
 	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
+		yieldTerminal(cmd)
 		_, err := ask(cmd, at.state, device.CallCat, device.RevisionRequest{Path: at.path, Revision: *revision})
 		return err
 	})
@@ -87,12 +117,17 @@ func catCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore PATH [--revision ID]",
+		Use:   "restore PATH... [--revision ID]",
 		Short: "Bring back a revision, or a deleted file or tree",
 		Long: `Save an earlier revision's content as a new revision. Without --revision,
 bring back a deleted file or directory as it was just before the deletion.`,
 		Example: "  vouch restore cover.psd --revision 3f9c01ab\n  vouch restore ~/Vouch/shared/deleted-project",
-		Args:    cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("revision") {
+				return cobra.ExactArgs(1)(cmd, args)
+			}
+			return cobra.MinimumNArgs(1)(cmd, args)
+		},
 	}
 	revision := revisionFlag(cmd)
 	cmd.RunE = eachPath(func(cmd *cobra.Command, at target) error {
@@ -181,7 +216,7 @@ func confirm(cmd *cobra.Command, question string) bool {
 }
 
 func applyPlan(cmd *cobra.Command, at target, plan device.Plan) error {
-	overtaken, err := askCounting(cmd, at.state, device.CallRewind, plan, humanize.Comma)
+	overtaken, err := askInto(cmd, io.Discard, at.state, device.CallRewind, plan, humanize.Comma)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"vouch/internal/clock"
@@ -23,6 +24,13 @@ const (
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// yieldTerminal keeps progress from garbling output that is streaming to the screen.
+func yieldTerminal(cmd *cobra.Command) {
+	if isTerminal(cmd.OutOrStdout()) {
+		cmd.SetErr(io.Discard)
+	}
 }
 
 // liveLine is one line that a terminal redraws in place.

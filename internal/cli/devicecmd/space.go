@@ -3,6 +3,7 @@ package devicecmd
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"strings"
 
@@ -43,7 +44,7 @@ func evictCommand() *cobra.Command {
 		Example: "  vouch evict ~/Vouch/film",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: eachTree(func(cmd *cobra.Command, at target) error {
-			freed, err := ask(cmd, at.state, device.CallEvict, at.path)
+			freed, err := askInto(cmd, io.Discard, at.state, device.CallEvict, at.path, humanize.Comma)
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: freed %s\n", cliutil.Text(at.mounted(at.path)), formatBytes(freed))
 			}

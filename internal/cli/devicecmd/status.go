@@ -88,7 +88,22 @@ func watchStatus(cmd *cobra.Command, state string, asJSON bool) error {
 }
 
 // traffic describes a series of statuses, with the rates between them.
-type traffic struct{ up, down pace }
+type traffic struct {
+	up, down          pace
+	toSend, toReceive countdown
+}
+
+// countdown smooths what is left, which the device reports in whole blocks, by what has moved since.
+type countdown struct{ reported, moved, left int64 }
+
+func (c *countdown) update(reported, moved int64) int64 {
+	left := c.left + max(0, reported-c.reported) - (moved - c.moved)
+	if c.reported == 0 || left <= 0 || left > reported {
+		left = reported
+	}
+	*c = countdown{reported, moved, left}
+	return left
+}
 
 func (t *traffic) describe(s device.Status) string {
 	now := time.Now()
@@ -99,6 +114,7 @@ func (t *traffic) describe(s device.Status) string {
 			*rate = 0
 		}
 	}
+	s.UploadBytes, s.DownloadBytes = t.toSend.update(s.UploadBytes, s.Sent), t.toReceive.update(s.DownloadBytes, s.Received)
 	var parts []string
 	if !s.Connected {
 		parts = append(parts, connection(s))
@@ -113,6 +129,11 @@ func (t *traffic) describe(s device.Status) string {
 		return "up to date"
 	}
 	return strings.Join(parts, "; ")
+}
+
+// waiting describes a device that is known not to be in sync.
+func (t *traffic) waiting(s device.Status) string {
+	return strings.Replace(t.describe(s), "up to date", "waiting for the servers or for a repair", 1)
 }
 
 func connection(s device.Status) string {
@@ -202,8 +223,7 @@ revision acknowledged so far can be read here, and repairs are done.`,
 			return fmt.Errorf("not in sync after %s: %w", *timeout, err)
 		}
 		printProblems(cmd.ErrOrStderr(), status.Problems)
-		return fmt.Errorf("not in sync after %s: %s", *timeout,
-			strings.Replace(new(traffic).describe(status), "up to date", "waiting for the servers or for a repair", 1))
+		return fmt.Errorf("not in sync after %s: %s", *timeout, new(traffic).waiting(status))
 	}
 	return cmd
 }
@@ -226,7 +246,7 @@ func showTraffic(ctx context.Context, cmd *cobra.Command, state string) (stop fu
 		if err != nil {
 			return "waiting for the device to start"
 		}
-		return traffic.describe(status)
+		return traffic.waiting(status)
 	})
 }
 

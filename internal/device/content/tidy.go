@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -183,16 +185,20 @@ func (s *Store) forget(chores []chore) error {
 	return nil
 }
 
+// sweepers overlap the waits for the disk that freeing a file costs.
+const sweepers = 8
+
 // sweep deletes the kept blocks that no version needs, and those doomed bodies that have none.
 func (s *Store) sweep(doomed map[*body]bool) error {
 	s.mu.Lock()
 	bodies := slices.SortedFunc(maps.Keys(s.swept), func(a, b *body) int { return cmp.Compare(a.id, b.id) })
 	s.mu.Unlock()
-	var failures []error
+	var group errgroup.Group
+	group.SetLimit(sweepers)
 	for _, b := range bodies {
-		failures = append(failures, s.sweepBody(b, doomed[b]))
+		group.Go(func() error { return s.sweepBody(b, doomed[b]) })
 	}
-	return errors.Join(failures...)
+	return group.Wait()
 }
 
 func (s *Store) sweepBody(b *body, doomed bool) error {

@@ -118,6 +118,10 @@ func findXattr(xattrs []*wire.Xattr, name string) (int, bool) {
 
 // GetXattr returns an extended attribute. The caller must not change it.
 func (c *Core) GetXattr(number Node, name string) ([]byte, error) {
+	// Told this, ls stops asking each file for its ACL and its security label.
+	if !strings.HasPrefix(name, "user.") {
+		return nil, syscall.ENOTSUP
+	}
 	xattrs, err := c.xattrs(number)
 	if err != nil {
 		return nil, err

@@ -66,6 +66,8 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 	if downloading {
 		defer s.fetched.Add(int64(size))
 		request.Base = s.likelyBase(hash)
+	} else {
+		c.noteStreamed(size)
 	}
 	block, err := c.cfg.Remote.Block(ctx, request)
 	if err == nil && block.Patch != nil && request.Base != nil {

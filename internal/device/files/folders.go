@@ -235,11 +235,7 @@ func (c *Core) readRules(f *folder) ([]byte, error) {
 
 // reviewIgnored publishes what new rules no longer ignore.
 func (c *Core) reviewIgnored(f *folder) {
-	c.eachEntry(f, func(e *file) {
-		if e.Ignored {
-			c.revisit(e)
-		}
-	})
+	c.eachEntryThat(f, entry.IsIgnored, c.revisit)
 }
 
 // review runs a long walk in the background, and has Wait wait for it.

@@ -44,7 +44,7 @@ func hammer(m *member, random *rand.Rand) {
 			_ = m.Discard("shared/" + target)
 		case 10:
 			m.Status()
-			_, _ = m.Evict("shared/" + target)
+			_, _ = m.Evict("shared/"+target, nil)
 		case 11:
 			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
 		default:

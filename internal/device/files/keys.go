@@ -109,17 +109,25 @@ const chunk = 256
 
 // eachEntry visits a folder's entries, a chunk to each transaction. The core must not be locked.
 func (c *Core) eachEntry(f *folder, visit func(e *file)) {
+	c.eachEntryThat(f, func([]byte) bool { return true }, visit)
+}
+
+// eachEntryThat is eachEntry, but does not decode those that pick declines.
+func (c *Core) eachEntryThat(f *folder, pick func(encoded []byte) bool, visit func(e *file)) {
 	prefix := entryTable.in(f)
 	for start, more := prefix, true; more; {
 		c.locked(func() {
 			var ids []uint64
 			more = false
-			for key := range c.index.From(prefix, start) {
-				if more = len(ids) == chunk; more {
+			seen := 0
+			for key, value := range c.index.From(prefix, start) {
+				if more = len(ids) == chunk || seen == 16*chunk; more {
 					start = slices.Clone(key)
 					break
 				}
-				ids = append(ids, lastPart(key))
+				if seen++; pick(value) {
+					ids = append(ids, lastPart(key))
+				}
 			}
 			for _, id := range ids {
 				if e := c.get(key{f, id}); e != nil {

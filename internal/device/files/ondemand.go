@@ -126,18 +126,33 @@ func (c *Core) Unpin(path string) error {
 	return nil
 }
 
-// Evict frees a file or a tree, apart from what is unsaved or pinned, and keeps it on demand.
-func (c *Core) Evict(path string) (freed int64, err error) {
+// evictBatch files are freed at a time, each batch at the cost of syncing the disk.
+const evictBatch = 8192
+
+// Evict frees a file or a tree, apart from what is unsaved or pinned, and keeps it on demand. Progress counts files.
+func (c *Core) Evict(path string, progress Progress) (freed int64, err error) {
+	var stored []key
 	if err = c.settle(false); err == nil {
 		err = c.choose(path, entry.Keep_ON_DEMAND, func(keep entry.Keep) bool { return keep != entry.Keep_PINNED }, func(e *file) {
-			if c.evictable(e) {
-				freed += c.evict(e)
+			if c.evictable(e) && (!e.Saved.Partial || c.cachedBytes(e.Saved.Body) > 0) {
+				stored = append(stored, e.key)
 			}
 		})
 	}
-	if err == nil {
+	for done := 0; err == nil; {
+		batch := stored[done:min(done+evictBatch, len(stored))]
+		inChunks(c, batch, func(k key) {
+			if e := c.get(k); c.evictable(e) {
+				freed += c.evict(e)
+			}
+		})
 		c.measureCache()
 		err = c.settle(true)
+		if done += len(batch); done == len(stored) {
+			break
+		} else if progress != nil {
+			progress(int64(done), int64(len(stored)))
+		}
 	}
 	if err != nil {
 		return freed, fmt.Errorf("evict %s: %w", path, err)
@@ -196,6 +211,9 @@ func (c *Core) evict(e *file) int64 {
 	if old.Partial {
 		freed = c.cachedBytes(old.Body)
 	}
+	if _, measured := c.parts[e.key]; measured {
+		c.unmeasured[e.key] = struct{}{}
+	}
 	delete(c.damaged, e.key)
 	delete(c.stalled, e.key)
 	if n != nil {
@@ -214,7 +232,7 @@ func (c *Core) evict(e *file) int64 {
 		return 0
 	}
 	e.Saved = c.absent(old.Attributes, old.Content)
-	e.Saved.CtimeNs = old.CtimeNs
+	e.Saved.CtimeNs, e.Saved.Foreign = old.CtimeNs, old.Foreign
 	c.save(e)
 	return freed
 }

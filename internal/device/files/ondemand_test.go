@@ -47,10 +47,10 @@ func TestEvictKeepsWhatIsPinnedOrUnsaved(t *testing.T) {
 		b.disconnect()
 		b.write("d/edited", "only here")
 
-		freed, err := b.Evict(b.full("d"))
+		freed, err := b.Evict(b.full("d"), nil)
 		require.NoError(t, err)
 		require.EqualValues(t, megabyte, freed)
-		_, err = b.Evict(b.full("d/pinned"))
+		_, err = b.Evict(b.full("d/pinned"), nil)
 		require.ErrorContains(t, err, "unpin")
 		require.Equal(t, "only here", b.read("d/edited"))
 		require.True(t, noise(1, megabyte) == b.read("d/pinned"))
@@ -74,7 +74,7 @@ func TestEvictKeepsWhatIsPinnedOrUnsaved(t *testing.T) {
 func TestAnEditOfAFileOnDemandFetchesOnlyItsBlock(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("A"), s.join("B")
-		_, err := b.Evict(b.full(""))
+		_, err := b.Evict(b.full(""), nil)
 		require.NoError(t, err)
 		text := noise(1, 3*wire.BlockSize)
 		a.write("big", text)

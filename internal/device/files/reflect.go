@@ -168,7 +168,7 @@ func (c *Core) reflectBeneath(job chore) error {
 	var ids []uint64
 	c.locked(func() { ids = c.lastParts(nameTable.in(job.folder, job.want.id)) })
 	inChunks(c, ids, func(id uint64) {
-		if e := c.get(key{job.folder, id}); e.exists() && e.Place.Directory == job.want.id && !onDisk[string(e.Place.Name)] {
+		if e := c.get(key{job.folder, id}); e.exists() && e.Place.Directory == job.want.id && !onDisk[string(e.Place.Name)] && imageOf(id, e.Entry).id != 0 {
 			names = append(names, string(e.Place.Name))
 		}
 	})

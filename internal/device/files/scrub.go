@@ -42,6 +42,7 @@ type scrub struct {
 	*Core
 	pace    content.Pace
 	workers int
+	bodies  []content.ID // If not nil, those in the store at the start, sorted.
 	total   int64
 	report  ScrubReport // Under the core's lock.
 }
@@ -69,6 +70,9 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 	}
 	// Links come first: one of them may be all that is left of a body.
 	err := c.auditMirror()
+	if bodies, err := c.store.List(); err == nil {
+		s.bodies = slices.Sorted(slices.Values(bodies))
+	}
 	for _, f := range c.allFolders() {
 		for after, more := uint64(0), true; more && ctx.Err() == nil; {
 			after, more = s.checkSome(ctx, f, after)
@@ -129,7 +133,7 @@ func (s *scrub) check(ctx context.Context, k key) {
 		case !e.exists() || ctx.Err() != nil:
 		case !e.Saved.GetPartial():
 			version, size = s.openWhole(e), storedBytes(e.Entry)
-		case !e.folder.Rebuilding && (e.Saved.Fresh || s.cachedBytes(e.Saved.Body) > 0):
+		case !e.folder.Rebuilding && (e.Saved.Fresh || s.mayHaveParts(e)):
 			version, _ = s.openSaved(e)
 		}
 	})
@@ -155,6 +159,12 @@ func (s *scrub) check(ctx context.Context, k key) {
 			s.mended(e, version)
 		}
 	})
+}
+
+// mayHaveParts spares the disk a question about each file on demand that was never read.
+func (s *scrub) mayHaveParts(e *file) bool {
+	_, listed := slices.BinarySearch(s.bodies, content.ID(e.Saved.Body))
+	return (listed || s.bodies == nil) && s.cachedBytes(e.Saved.Body) > 0
 }
 
 // checkHeld checks a held draft. One whose own pages have rotted could never be accepted, so it is lost.

@@ -33,7 +33,7 @@ func TestAScrubRepairsWhatWasFetchedOfAFileOnDemandAndFetchesNoMore(t *testing.T
 		a, text := s.join("A"), noise(1, 3*wire.BlockSize)
 		a.write("film", text)
 		a.wait()
-		_, err := a.Evict(a.full("film"))
+		_, err := a.Evict(a.full("film"), nil)
 		require.NoError(t, err)
 		readPage := func() string {
 			f, page := a.open("film", os.O_RDONLY), make([]byte, 4096)

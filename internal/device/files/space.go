@@ -1,13 +1,9 @@
 package files
 
 import (
-	"cmp"
 	"math"
-	"slices"
-	"syscall"
 	"time"
 
-	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 )
 
@@ -16,8 +12,8 @@ const (
 	maxReserveBytes = 2 << 30
 	rebalanceDelay  = time.Second
 	starvedDelay    = time.Minute
-	minGain         = 64 << 10 // Of room, to be worth a walk over every file.
-	maxRemembered   = 1 << 16  // Files whose last use is known. The rest go by their modification time.
+	minGain         = 64 << 10
+	maxRemembered   = 1 << 16 // Files whose last use is known. The rest go by their modification time.
 )
 
 // space decides which files have their bytes on this disk.
@@ -25,7 +21,7 @@ type space struct {
 	budget        int64
 	storedBytes   int64 // Of whole files.
 	recordedBytes int64
-	cached        int64 // Of the parts that reads have fetched, as last measured.
+	evictor
 
 	reserved      map[key]int64 // For downloads under way.
 	reservedBytes int64
@@ -36,7 +32,7 @@ type space struct {
 }
 
 func newSpace(budget int64) space {
-	return space{budget: budget, tooLittle: math.MinInt64, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
+	return space{evictor: newEvictor(), budget: budget, tooLittle: math.MinInt64, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
 }
 
 func storedBytes(e *entry.Entry) int64 {
@@ -51,6 +47,9 @@ func (c *Core) recordSpace() {
 	for _, e := range c.dirty {
 		if size, ok := c.reserved[e.key]; ok && !c.needsDownload(e) && !e.Saved.GetPartial() {
 			c.release(e.key, size)
+		}
+		if _, ok := c.parts[e.key]; ok {
+			c.unmeasured[e.key] = struct{}{}
 		}
 	}
 	if c.storedBytes == c.recordedBytes {
@@ -101,6 +100,9 @@ func (c *Core) diskRoom() int64 {
 	return int64(disk.Free) - int64(min(maxReserveBytes, disk.Total/20))
 }
 
+// worthAWalk is how much more room there must be before every file is looked at again.
+func (c *Core) worthAWalk() int64 { return max(minGain, c.budget/100) }
+
 func (c *Core) room() int64 { return min(c.budgetRoom(), c.diskRoom()) }
 
 // reserve takes room for a download, if there is any.
@@ -122,6 +124,7 @@ func (c *Core) reserve(k key, size int64, askDisk bool) bool {
 func (c *Core) noteUse(e *file) {
 	if e.Saved.GetPartial() {
 		c.index.Put(cachedTable.in(e.folder, e.id), present)
+		c.unmeasured[e.key] = struct{}{}
 		c.rebalance.raise()
 	} else if c.budget <= 0 {
 		return
@@ -135,20 +138,16 @@ func (c *Core) noteUse(e *file) {
 	c.lastUse[e.key] = c.now()
 }
 
-func (c *Core) cachedBytes(body uint64) int64 {
-	info, err := c.cfg.Disk.Lstat(content.Path(content.ID(body)))
-	if err != nil {
-		return 0
-	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok && stat.Blocks > 0 {
-		return min(info.Size(), stat.Blocks*512)
-	}
-	return info.Size()
-}
-
 // spaceLoop keeps the stored bytes within the budget and the disk. It sleeps unless something presses.
 func (c *Core) spaceLoop() {
-	for c.pause(rebalanceDelay) {
+	c.locked(c.recallParts)
+	for c.ctx.Err() == nil {
+		select {
+		case <-time.After(rebalanceDelay):
+		case <-c.gushing:
+		case <-c.ctx.Done():
+			return
+		}
 		streaming := c.shrink()
 		var timer <-chan time.Time
 		if starved := c.refill(); streaming {
@@ -162,84 +161,6 @@ func (c *Core) spaceLoop() {
 		case <-c.ctx.Done():
 		}
 	}
-}
-
-// victim is a file that could be evicted.
-type victim struct {
-	key
-	lastUse int64
-}
-
-func (c *Core) victimOf(e *file) victim {
-	return victim{e.key, cmp.Or(c.lastUse[e.key], min(c.now(), e.Saved.Attributes.GetMtimeNs()))}
-}
-
-// shrink evicts what was used longest ago. Whole files go only for the budget,
-// never for the disk. It reports whether reads may be fetching more.
-func (c *Core) shrink() (streaming bool) {
-	victims, streaming := c.measureCache()
-	var excess, overBudget int64
-	c.locked(func() {
-		overBudget = -c.budgetRoom()
-		excess = max(overBudget, min(-c.diskRoom(), c.cached))
-	})
-	if excess <= 0 {
-		return streaming
-	}
-	for _, f := range c.allFolders() {
-		if overBudget > 0 {
-			c.eachEntry(f, func(e *file) {
-				if c.evictable(e) && !e.Saved.Partial {
-					victims = append(victims, c.victimOf(e))
-				}
-			})
-		}
-	}
-	slices.SortFunc(victims, func(a, b victim) int { return cmp.Compare(a.lastUse, b.lastUse) })
-	inChunks(c, victims, func(v victim) {
-		if e := c.get(v.key); excess > 0 && c.evictable(e) {
-			wasPartial := e.Saved.Partial
-			freed := c.evict(e)
-			if excess -= freed; wasPartial {
-				c.cached -= freed
-			}
-			c.noteStarved()
-			c.tooLittle = math.MinInt64
-		}
-	})
-	unsaved := false
-	c.locked(func() { unsaved = len(c.tracked) > 0 && c.connected.Load() })
-	return streaming || excess > 0 && unsaved // What is being sent can go once it has been.
-}
-
-// measureCache adds up what reads have fetched of the files kept on demand.
-func (c *Core) measureCache() (victims []victim, streaming bool) {
-	var total int64
-	for _, f := range c.allFolders() {
-		var ids []uint64
-		c.locked(func() { ids = c.lastParts(cachedTable.in(f)) })
-		inChunks(c, ids, func(id uint64) {
-			e, n, size := c.get(key{f, id}), c.byEntry[key{f, id}], int64(0)
-			open := n != nil && n.version != nil
-			if e.exists() && e.Saved.GetPartial() {
-				size, streaming = c.cachedBytes(e.Saved.Body), streaming || open
-			}
-			if size > 0 {
-				total, victims = total+size, append(victims, c.victimOf(e))
-			} else if !open {
-				c.index.Delete(cachedTable.in(f, id))
-			}
-		})
-	}
-	c.locked(func() {
-		c.cached = total
-		for k, size := range c.reserved {
-			if _, coming := c.wanted[k]; !coming {
-				c.release(k, size)
-			}
-		}
-	})
-	return victims, streaming
 }
 
 // refill downloads the files that were left on demand for lack of room, as far as
@@ -269,7 +190,7 @@ func (c *Core) refill() (starved bool) {
 			c.index.Delete(starvedTable.key())
 		}
 		if c.tooLittle = math.MinInt64; starved && !hopeful {
-			c.tooLittle = c.room() + minGain
+			c.tooLittle = c.room() + c.worthAWalk()
 		}
 	})
 	return starved
