@@ -11,18 +11,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"vouch/internal/demo"
+	"vouch/test/benchkit"
 )
 
-var (
-	files  = flag.Int("files", 10_000, "how many files the folder holds; at least 2000")
-	parent = flag.String("dir", "", "a `directory` on the disk to use")
-)
+var files = flag.Int("files", 10_000, "how many files the folder holds; at least 2000")
 
 // steps run in order, in the folder. Each fails if its answer is wrong.
 var steps = [][2]string{
@@ -52,22 +48,9 @@ var steps = [][2]string{
 	{"walk the folder", `test $(find . -type f | wc -l) = $((FILES + 1))`},
 }
 
-func main() {
-	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx)
-	if stop(); err != nil {
-		fmt.Fprintln(os.Stderr, "featurebench:", err)
-		os.Exit(1)
-	}
-}
+func main() { benchkit.Main("featurebench", run) }
 
-func run(ctx context.Context) error {
-	root, err := os.MkdirTemp(*parent, "featurebench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(root)
+func run(ctx context.Context, root string) error {
 	program := filepath.Join(root, "vouch")
 	if err := demo.Build(program, false); err != nil {
 		return err

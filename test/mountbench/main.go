@@ -11,11 +11,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -23,12 +21,12 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"vouch/internal/demo"
+	"vouch/test/benchkit"
 )
 
 var (
 	runs   = flag.Int("runs", 3, "how many times to time each piece of work")
 	only   = flag.String("only", "", "time only the work that matches this `pattern`")
-	parent = flag.String("dir", "", "a `directory` on the disk to measure")
 	paused = flag.Bool("paused", false, "keep the device offline, so that no server shares the disk with the work")
 )
 
@@ -40,26 +38,13 @@ type place struct {
 	settle  func(context.Context) error
 }
 
-func main() {
-	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := compare(ctx)
-	if stop(); err != nil {
-		fmt.Fprintln(os.Stderr, "mountbench:", err)
-		os.Exit(1)
-	}
-}
+func main() { benchkit.Main("mountbench", compare) }
 
-func compare(ctx context.Context) error {
+func compare(ctx context.Context, root string) error {
 	chosen, err := regexp.Compile(*only)
 	if err != nil {
 		return err
 	}
-	root, err := os.MkdirTemp(*parent, "mountbench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(root)
 	native := place{name: "native", dir: root + "/native", backing: root + "/native"}
 	loopback := place{name: "loopback", dir: root + "/loopback", backing: root + "/backing"}
 	inputs := root + "/inputs"

@@ -99,8 +99,8 @@ func requireFiles(t *testing.T, dev *device.Device, folder string) {
 
 // requireHistory reads each revision from the servers.
 func requireHistory(ctx context.Context, t *testing.T, dev *device.Device, path string, want []string) {
-	versions, err := dev.Log(ctx, device.LogRequest{Path: path}, nil)
-	require.NoError(t, err)
+	var versions []device.Version
+	require.NoError(t, dev.Log(ctx, device.LogRequest{Path: path}, func(page []device.Version) { versions = append(versions, page...) }, nil))
 	require.Len(t, versions, len(want), path)
 	for i, version := range versions {
 		var content strings.Builder

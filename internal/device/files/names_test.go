@@ -152,3 +152,14 @@ func TestEditDoesNotEraseACopyThatMergedIntoTheMovedFile(t *testing.T) {
 		require.Equal(t, []string{"edited", "work"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestRulesBelowTheTopAreSaidToHaveNoEffect(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.mkdir("d")
+		a.write("d/.vouchignore", "*.o")
+		require.Contains(t, a.Status().Problems[0].Message, "no effect")
+		a.rename("d/.vouchignore", ".vouchignore")
+		require.Empty(t, a.Status().Problems)
+	})
+}

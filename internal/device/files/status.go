@@ -100,7 +100,7 @@ func (c *Core) reportFolder(s *Status, f *folder) {
 	for _, id := range odd[:min(len(odd), maxProblems)] {
 		if e := c.get(key{f, id}); e.exists() && !e.Ignored {
 			if why := c.oddName(e); why != "" {
-				s.report(c.path(e), "%s. It syncs, but rename it if it must work there", why)
+				s.report(c.path(e), "%s", why)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"vouch/internal/device/ignore"
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
@@ -39,12 +40,20 @@ func (c *Core) relist(e *file) {
 	}
 }
 
-// oddName says why other systems would have trouble with an entry's name, or returns "".
+// oddName says what a person should know about an entry's name, or returns "".
 func (c *Core) oddName(e *file) string {
-	if other := c.neighbour(e.folder, e.Place); other != nil {
-		return "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
+	name := string(e.Place.Name)
+	if name == ignore.FileName && !isRulesFile(e.Place) {
+		return "it has no effect here. Put its rules in the " + ignore.FileName + " at the top of the folder"
 	}
-	return plan.Unportable(string(e.Place.Name))
+	why := plan.Unportable(name)
+	if other := c.neighbour(e.folder, e.Place); other != nil {
+		why = "Windows and macOS would take the name for its neighbour " + string(other.Place.Name)
+	}
+	if why == "" {
+		return ""
+	}
+	return why + ". It syncs, but rename it if it must work there"
 }
 
 // neighbour returns an entry whose name differs from a place's only in case or composition, or nil.
