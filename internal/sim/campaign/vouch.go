@@ -265,7 +265,7 @@ func (c *vouchClient) scrub(ctx context.Context) error {
 }
 
 func (c *vouchClient) evict() error {
-	_, err := c.core.Evict(folderName)
+	_, err := c.core.Evict(folderName, nil)
 	return err
 }
 
