@@ -62,6 +62,9 @@ Each of these was found by a test with real programs, a fleet or random changes,
 |---|---|---|
 | Any open for reading refreshes the view | vim with `backupcopy=yes` opens the file at every write, to copy it | If the process seals another file with the same bytes while that open lasts, the stale view comes back |
 | The same | LibreOffice opens the name again while saving | A process that still has the old revision open for writing stays stale for 10 s |
+| The same, for `O_RDWR` | Programs that save by opening `r+` and truncating, or that open the original before they rename over it, never conflicted | It counts at the first read, for which the kernel's pages are dropped. A patch still builds on what is there |
+| A swap is never a save | Saving by `RENAME_EXCHANGE` overwrote | It is one if a temporary file comes in |
+| A temporary file follows what the name showed when it was replaced | That could be a later local save that lost a race, whose conflict copy it then overwrote | It starts a copy of its own |
 | An open sees what the name shows | An open can land on a node that was replaced after the kernel's lookup | It records that node's revision |
 | Any rename over a file is a save, with the parent from when its source was created | `mv` of an ordinary file took a stale parent that led into a conflict copy, and overwrote it. Renaming a conflict copy over its original wrote the copy onto itself and then deleted it | Only a file created here, by that process or still unpublished or named like a temporary one, counts as a save |
 
@@ -78,6 +81,10 @@ arrived in between counted as read. Its backup, which comes first, now starts th
 Answering every open of a replaced node with ESTALE, so that the kernel looks the name up again, was also wrong.
 The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
 now stays openable for a second.
+
+One kind remains. A program that reads the new revision to back it up *outside* the folder looks just like one that
+reloads. Guessing from its other descriptors would make conflicts for scripts that read, change and write. vim and emacs
+ask before such a save.
 
 ### Views that outlive the client
 

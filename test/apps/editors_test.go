@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -78,4 +79,25 @@ func TestVimOverwritesNothingAfterTheClientLosesItsIndex(t *testing.T) {
 	copies := conflictCopies(t, b)
 	require.Len(t, copies, 1)
 	require.Equal(t, map[string]string{"changed": "6\n", copies[0]: "5\nmine\n", "unchanged": "5\nmine\n"}, contents(t, b))
+}
+
+func TestAnEditorThatSavesThroughReadWriteIsStaleUntilItReads(t *testing.T) {
+	bed, a, b := pair(t)
+	for _, name := range []string{"blind", "reloaded"} {
+		a.Write(name, "five\n")
+		bed.Sync()
+		sh(t, b, "echo six > "+name)
+		bed.Sync()
+		sh(t, a, "cat "+name) // The kernel could now answer the editor's read by itself.
+		file := open(t, a, name, os.O_RDWR)
+		if name == "reloaded" {
+			_, err := file.Read(make([]byte, 4))
+			require.NoError(t, err)
+		}
+		require.NoError(t, file.Truncate(0))
+		_, err := file.WriteAt([]byte("mine\n"), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	require.Len(t, settle(t, bed), 3)
+	require.Equal(t, "six\nmine\nmine", sh(t, b, "cat blind blind*conflict* reloaded"))
 }

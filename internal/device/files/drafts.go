@@ -122,6 +122,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 		w.resumed = appends && (w.resumed || !n.beingWritten())
 	}
 	w.failure = cmp.Or(w.failure, h.failed)
+	record = c.noteUnreadEdit(h, change) || record
 	w.noteWriter(p, h)
 	w.changes++
 	w.ctime = c.now()

@@ -17,9 +17,10 @@ type handle struct {
 	node   *node
 	opener Process
 	flags  int
-	wrote  bool   // It changed the node's current draft.
-	closed bool   // A descriptor of it was closed since.
-	killed bool   // Its process died by a signal.
+	wrote  bool // It changed the node's current draft.
+	closed bool // A descriptor of it was closed since.
+	killed bool // Its process died by a signal.
+	unread *unread
 	failed string // Why a write through it never reached a draft.
 }
 
@@ -102,7 +103,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		err = c.change(c.ctx, p, n, h, truncation(0))
 		c.mu.Lock()
 	} else if err = c.openBytes(n); err == nil && h.access() != os.O_WRONLY {
-		c.noteRead(p, n)
+		c.noteOpen(h)
 	}
 	if err != nil {
 		c.dropHandle(number)
@@ -157,6 +158,7 @@ func (c *Core) Read(ctx context.Context, number Handle, data []byte, offset int6
 		var w *work
 		var version *content.Version
 		c.locked(func() {
+			c.noteFirstRead(h)
 			if w, err = n.work, c.openBytes(n); w == nil && n.version != nil {
 				version = n.version.Retain()
 			}

@@ -54,8 +54,11 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	c.touch(newParent)
 	if mode == Exchange {
 		origin, aside := e.Place, placeIn(e.Place.Directory, fmt.Sprintf("exchange-%x", c.newID()))
-		c.births.Remove(e.inode()) // A swap is no save.
-		c.births.Remove(occupant.inode())
+		for _, side := range []*file{e, occupant} {
+			if side.Agreed != nil && !plan.Temporary(string(side.Place.Name)) {
+				c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
+			}
+		}
 		c.move(p, e, aside)
 		c.move(p, occupant, origin)
 		e = c.at(e.folder, aside)

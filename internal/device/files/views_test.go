@@ -257,3 +257,45 @@ func TestATemporaryFileDoesNotContinueAConflictCopyMadeAfterItsBirth(t *testing.
 		require.Equal(t, []string{"6", "loser", "slow"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestOpeningAFileToSaveItIsNotReadingIt(t *testing.T) {
+	cut := func(f *openFile, size int64) *openFile {
+		_, err := f.m.SetAttr(t.Context(), f.process, f.node, files.Change{Size: &size, Handle: f.handle})
+		require.NoError(f.m.t, err)
+		return f
+	}
+	for name, way := range map[string]struct {
+		save func(editor *member, f *openFile)
+		want []string
+	}{
+		"truncate and write": {func(_ *member, f *openFile) { cut(f, 0).write("mine") }, []string{"666666", "mine"}},
+		"write and truncate": {func(_ *member, f *openFile) { cut(f.write("mine"), 4) }, []string{"666666", "mine"}},
+		"write over all":     {func(_ *member, f *openFile) { f.write("mine").write(", long") }, []string{"666666", "mine, long"}},
+		"rename over":        {func(editor *member, _ *openFile) { editor.replace("doc", "mine") }, []string{"666666", "mine"}},
+		"swap": {func(editor *member, _ *openFile) {
+			editor.write("doc.tmp", "mine")
+			require.NoError(editor.t, editor.tryRename("doc.tmp", "doc", files.Exchange))
+			editor.remove("doc.tmp")
+		}, []string{"666666", "mine"}},
+		"patch": {func(_ *member, f *openFile) { f.write("mine") }, []string{"mine66"}},
+		"read first": {func(_ *member, f *openFile) {
+			text, _ := f.readAll()
+			cut(f, 0).write(text + "7")
+		}, []string{"6666667"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				editor := a.as(newEditor())
+				editor.write("doc", "5")
+				settle(a, b)
+				b.write("doc", "666666")
+				settle(b, a)
+				f := editor.open("doc", os.O_RDWR)
+				way.save(editor, f)
+				f.close()
+				require.Equal(t, way.want, contents(requireSame(a, b)))
+			})
+		})
+	}
+}
