@@ -96,6 +96,19 @@ func TestEachBreachIsPinnedOnItsPromise(t *testing.T) {
 	}
 }
 
+func TestAnEmptySaveIsExcusedOnlyByALaterSaveOfTheSameFile(t *testing.T) {
+	superseded := func(next Save) bool {
+		return (&inquiry{folder: &Folder{
+			Log:   []Revision{{File: 2, Name: "old"}, {File: 2, Name: "new"}, {File: 3, Name: "other"}},
+			Saves: []Save{{Kind: workload.Replace, Name: "old", Content: empty}, next},
+		}}).supersededEmpty(0)
+	}
+	require.True(t, superseded(Save{Kind: workload.Replace, Name: "new", Base: empty}))
+	require.False(t, superseded(Save{Kind: workload.Replace, Name: "new", Base: 7}), "the emptying was lost")
+	require.False(t, superseded(Save{Kind: workload.Replace, Name: "other", Base: empty}))
+	require.False(t, superseded(Save{Kind: workload.Replace, Name: "new", Base: empty, Device: 1}))
+}
+
 func TestAnAbsentMemberIsNeitherLateNorLast(t *testing.T) {
 	h, f := goodHistory()
 	f.Sightings[11].At = at(30_000)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,7 +26,20 @@ var empty = DigestOf(nil)
 func (q *inquiry) supersededEmpty(i int) bool {
 	save := &q.folder.Saves[i]
 	return !save.light() && save.Content == empty && slices.ContainsFunc(q.folder.Saves[i+1:], func(next Save) bool {
-		return next.Device == save.Device && (next.Name == save.Name || next.From == save.Name)
+		// Another device may have moved the file meanwhile. The next save then found it empty under its new name.
+		followed := func() bool {
+			return (next.Base == empty || !next.Kind.Writes()) && q.movedTo(save.Name, cmp.Or(next.From, next.Name))
+		}
+		return next.Device == save.Device && (next.Name == save.Name || next.From == save.Name || followed())
+	})
+}
+
+// movedTo reports whether the log has a file under one name, and later under the other.
+func (q *inquiry) movedTo(from, to string) bool {
+	had := map[uint64]bool{}
+	return slices.ContainsFunc(q.folder.Log, func(r Revision) bool {
+		had[r.File] = had[r.File] || r.Name == from
+		return had[r.File] && r.Name == to
 	})
 }
 
