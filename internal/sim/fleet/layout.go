@@ -75,8 +75,12 @@ func OnOneMachine(w workload.Workload, metas, blocks, gateways int) (Layout, err
 func OnHosts(w workload.Workload, hosts Hosts, firstPort int) Layout {
 	used := map[string]int{}
 	address := func(host string) string {
-		used[host] += 2 // A server's HTTP port follows its own.
-		return net.JoinHostPort(host, strconv.Itoa(firstPort+used[host]-2))
+		machine := host
+		if net.ParseIP(host).IsLoopback() { // Such hosts share one machine's ports.
+			machine = Loopback
+		}
+		used[machine] += 2 // A server's HTTP port follows its own.
+		return net.JoinHostPort(host, strconv.Itoa(firstPort+used[machine]-2))
 	}
 	layout := Layout{Workload: w, Loads: slices.Concat(hosts.Load, hosts.FullLoad), FullLoads: len(hosts.FullLoad)}
 	for i, list := range [][]string{hosts.Meta, hosts.Block, hosts.Gateway} {

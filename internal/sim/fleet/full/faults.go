@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/sim/workload"
@@ -52,6 +53,9 @@ func (p *process) tear() error {
 		return err
 	}
 	names, err := a.list()
+	if errors.Is(err, syscall.EIO) {
+		return nil // It is offline with an index that it cannot trust, so no application has a file open.
+	}
 	for i, pick := range p.rand.Perm(len(names))[:min(len(names), tornFiles)] {
 		if attr, err := a.core.Lookup(a.folder, names[pick]); err != nil || attr.Size == 0 {
 			continue // It has just been moved, or has nothing to tear.
