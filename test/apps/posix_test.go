@@ -85,7 +85,16 @@ func TestSparseFilesStaySparse(t *testing.T) {
 		var stat unix.Stat_t
 		require.NoError(t, unix.Stat(d.Stored("disk.img"), &stat))
 		require.Less(t, stat.Blocks*512, int64(16<<20), d.Name)
+		// Copies that are taken out stay sparse too, on demand or not.
+		d.Run("evict", d.Path("disk.img")).OK()
+		require.Equal(t, "1", sh(t, d, `cp disk.img $OUTSIDE/copy; tar -cSf $OUTSIDE/tar disk.img; tar -C $OUTSIDE -xf $OUTSIDE/tar
+			cmp disk.img $OUTSIDE/copy; cmp disk.img $OUTSIDE/disk.img; echo $(($(du -sm $OUTSIDE | cut -f1) < 32))`))
 	}
+	require.Equal(t, "X", sh(t, a, `truncate -s 12M mapped; /usr/bin/python3 -c "
+import mmap, os, subprocess
+with open('mapped', 'r+b') as f, mmap.mmap(f.fileno(), 0) as m:
+    m[5 << 20] = 88
+    subprocess.run(['cp', 'mapped', os.environ['OUTSIDE']], check=True)"; tr -d '\0' < $OUTSIDE/mapped`))
 }
 
 func TestExtendedAttributesSync(t *testing.T) {

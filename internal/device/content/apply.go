@@ -85,7 +85,7 @@ func (v *Version) prepare(b *body) error {
 		for block := range blockCount(reader) {
 			hash, length := reader.BlockHash(block), reader.BlockLength(block)
 			_, kept := b.kept[hash]
-			if kept || hasBlock(v.content, block, hash) || isHole(reader, block) ||
+			if kept || hasBlock(v.content, block, hash) || IsHole(reader, block) ||
 				blockStart(block)+int64(length) <= v.state.Current.Intact {
 				continue
 			}
@@ -277,7 +277,7 @@ func (v *Version) copyTo(file disk.File) error {
 // readUnverified needs v.mu. Its bytes go only where they will be verified, or to quarantine.
 func (v *Version) readUnverified(pages []byte, offset int64) (failure error) {
 	if v.flat {
-		if block := int(offset / blockSize); isHole(v.content, block) {
+		if block := int(offset / blockSize); IsHole(v.content, block) {
 			clear(pages)
 		} else {
 			_, failure = v.readStored(block, pages, int(offset%blockSize))

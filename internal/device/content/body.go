@@ -63,7 +63,7 @@ func (v *Version) readFlat(ctx context.Context, pages []byte, offset int64) erro
 	if v.body.partial.Load() && ctx.Err() == nil {
 		v.fetchAhead(block)
 	}
-	if isHole(v.content, block) {
+	if IsHole(v.content, block) {
 		clear(pages)
 		return nil
 	}

@@ -162,7 +162,7 @@ func (v *Version) checkBlock(ctx context.Context, block int) error {
 func (v *Version) isStored(block int) bool {
 	data, giveBack := borrow(v.content.BlockLength(block))
 	defer giveBack()
-	if isHole(v.content, block) {
+	if IsHole(v.content, block) {
 		v.readRaw(block, data, 0)
 		return isZero(data) || !v.isCurrent()
 	}

@@ -95,7 +95,7 @@ func (dl *download) block(ctx context.Context, block int) error {
 	switch {
 	case start < dl.inherited && hasBlock(dl.base.content, block, hash):
 		return nil
-	case isHole(dl.want, block):
+	case IsHole(dl.want, block):
 		return dl.PunchHole(ctx, start, blockSize)
 	}
 	var old []byte

@@ -157,7 +157,8 @@ func isZero(data []byte) bool {
 // zeroBlock names a full block of zeros, which needs no disk and no network.
 var zeroBlock = sync.OnceValue(func() wire.Hash { return wire.Sum(make([]byte, blockSize)) })
 
-func isHole(content *wire.Content, block int) bool {
+// IsHole reports whether a block is all zeros, and so takes no room.
+func IsHole(content *wire.Content, block int) bool {
 	return content.BlockLength(block) == blockSize && content.BlockHash(block) == zeroBlock()
 }
 

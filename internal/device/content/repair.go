@@ -123,7 +123,7 @@ func (s *Store) report(damage Damage) {
 }
 
 func (s *Store) fetch(ctx context.Context, name Name, content *wire.Content, block int) ([]byte, error) {
-	if isHole(content, block) {
+	if IsHole(content, block) {
 		return make([]byte, blockSize), nil
 	}
 	hash := content.BlockHash(block)

@@ -254,7 +254,7 @@ func (v *Version) saveSums(b *body, content *wire.Content) {
 	defer file.close()
 	for block := range blockCount(content) {
 		hash := content.BlockHash(block)
-		if isHole(content, block) || v.base != nil && v.base.body == b && hasBlock(v.base.content, block, hash) {
+		if IsHole(content, block) || v.base != nil && v.base.body == b && hasBlock(v.base.content, block, hash) {
 			continue
 		}
 		if sums := v.layeredSums(block); sums != nil {

@@ -236,15 +236,13 @@ func describe(kind wire.Kind, saved *entry.Stored) Attr {
 	attr := Attr{
 		Mode:  kindModes[kind] | fs.FileMode(attributes.GetMode()),
 		Size:  int64(content.GetSize()) + int64(len(content.GetLinkTarget())),
+		Holes: holesIn(content),
 		Links: 1,
 		Mtime: time.Unix(0, attributes.GetMtimeNs()),
 		Ctime: time.Unix(0, attributes.GetMtimeNs()),
 	}
 	if saved.GetCtimeNs() != 0 {
 		attr.Ctime = time.Unix(0, saved.CtimeNs)
-	}
-	if !saved.GetPartial() {
-		attr.Stored = attr.Size
 	}
 	return attr
 }
@@ -264,7 +262,6 @@ func (c *Core) attrOf(n *node) Attr {
 	case n.work != nil:
 		attr = describe(n.kind, &entry.Stored{Attributes: n.work.Attributes, CtimeNs: n.work.ctime})
 		attr.Size = n.work.draft.Size()
-		attr.Stored = attr.Size
 	case n.orphan != nil:
 		attr = describe(n.kind, n.orphan.saved)
 	default:

@@ -92,7 +92,7 @@ type Attr struct {
 	Inode        uint64 // Survives restarts, unlike Node.
 	Mode         fs.FileMode
 	Size         int64
-	Stored       int64 // Bytes on this disk: less than Size when kept on demand.
+	Holes        int64 // Bytes in whole blocks of zeros.
 	Links        uint32
 	Mtime, Ctime time.Time
 }

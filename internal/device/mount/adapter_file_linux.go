@@ -77,6 +77,13 @@ func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 		int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, in.Mode&zeroing != 0))
 }
 
+// Lseek is asked only for SEEK_DATA and SEEK_HOLE.
+func (a *adapter) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	offset, err := a.core.Seek(files.Node(in.NodeId), int64(in.Offset), in.Whence == unix.SEEK_HOLE)
+	out.Offset = uint64(offset)
+	return status(err)
+}
+
 func (a *adapter) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return status(a.core.Sync(files.Handle(in.Fh)))
 }

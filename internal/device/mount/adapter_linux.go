@@ -73,8 +73,8 @@ func (a *adapter) attr(attr files.Attr) fuse.Attr {
 		Mode:  typeBits(attr.Mode) | uint32(attr.Mode.Perm()),
 		Nlink: attr.Links,
 		Owner: a.owner,
-		// Not what is stored here: tar takes a file with no blocks for one big hole.
-		Blocks:  uint64(attr.Size+511) / 512,
+		// Not what is stored here: tar takes a file with no blocks for one big hole, without looking.
+		Blocks:  uint64(max(attr.Size-attr.Holes, min(attr.Size, 1))+511) / 512,
 		Blksize: preferredWrite,
 	}
 	out.SetTimes(&attr.Mtime, &attr.Mtime, &attr.Ctime)
