@@ -160,7 +160,9 @@ func (c *Core) shrink() (again bool) {
 		})
 	}
 	c.oldest = slices.DeleteFunc(c.oldest, func(v victim) bool { return passed[v.key] })
-	streaming = c.measureCache() || streaming
+	if streaming = c.measureCache() || streaming; overDisk > 0 {
+		_ = c.settle(true) // Saves need the room now. Status reports a failure.
+	}
 	unsaved := false
 	c.locked(func() { unsaved = len(c.tracked) > 0 && c.connected.Load() })
 	return streaming || excess > 0 && (unsaved || !current) // What is being sent can go once it has been.
