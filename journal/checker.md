@@ -33,3 +33,13 @@ Each change was reviewed by the author of the client's core.
 ## The fault disk
 
 It writes through to the wrapped file system and keeps an undo log, so a power cut is a matter of taking changes back. Keeping writes in memory until a sync would have been simpler, but then real files would not show what a program had written, and tests damage those files from outside. Removed files wait in a hidden directory. That inflated link counts, by which the client tells files apart, so the disk subtracts them.
+
+## Random workloads
+
+Workloads drawn at random from every key and event, with files of 0 and 1 bytes, on two cores, found two faults in the
+rig and none in the product.
+
+- An empty save that its device superseded was excused only under the same name. Another device had renamed the file in
+  between. The excuse now follows a rename in the log, if the next write read the file empty. Someone who did not write
+  that change reviewed it.
+- A power cut crashed the simulated application if the device was offline with a stale index, and so could list nothing.

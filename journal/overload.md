@@ -1,0 +1,70 @@
+# What a gateway does past its capacity
+
+## The problem
+
+Offered more than it could carry, a fleet did not slow down: it stopped. On separate machines it fell into a storm of
+reconnections ([fleet.md](fleet.md)), and the scale-out runs at 2× and 4× never drained. The stall reproduces on four
+cores: 10,000 saves/s for 10 s took 92 s to drain, with updates up to 69 s late.
+
+## The stall was the simulator
+
+A light device waited for its own save to show in the log by polling every 2 ms, once for each save. Past capacity
+there are tens of thousands of those, so the load process spent itself on timers and stopped reading its sockets. It
+now waits on a condition. The earlier guess, that refusals cost the gateway real work, was wrong: that run had 149 refusals.
+
+| Four shared cores, 10,000 saves/s for 10 s | Commits/s | Drained after | Promise 4 |
+|---|---|---|---|
+| Before | 1,226 | 81 s | Broken on 6,000 subscriptions |
+| With the wait, and the three changes below | 3,246 | 31 s | Kept |
+
+The four changes went in together, so their shares were not measured.
+
+## Commits wait in line
+
+| Option | Verdict |
+|---|---|
+| Work on up to 2,048 commits at once and refuse the rest (as it was) | The 2,048 compete with heartbeats and updates for the processors and the network, so devices take the gateway for dead. A refused commit comes back with all its content |
+| A ticket: after a refusal the device waits for a turn with an empty request | Not built. It needs a new call, and still wastes the first send |
+| A limit on whole commits | Not built. One shard's election would fill it and hold up the other shards |
+| **A window on the storing of content, and a line before it** | Chosen. A waiting commit costs only memory. Storing shares the processors and the network with delivery, so when either is full the window turns more slowly, and that limits everything downstream |
+
+The window is 8 MiB, or 128 small commits, which allows 2,500 commits/s for each gateway even if a block server's fsync
+takes 50 ms. A refusal now names half the line's wait as the time to retry.
+
+Catch-up used to be refused once half the commit slots were taken. A device that had moved then heard nothing for as
+long as the overload lasted. It has only 32 slots anyway, so it now just waits for one.
+
+## A late commit is a poor reason to move
+
+A device whose commit was late sent an empty request, and moved if that was 100 ms slow. Under a general overload that
+holds for every device, and the new gateway had 800 ms to greet it. Now a gateway with a line refuses the empty request,
+which means "stay", and otherwise the new gateway's whole greeting must be less late than the empty request was. The
+cost: a gateway that is overloaded alone, say by a noisy neighbour, keeps its devices until it also falls silent.
+
+## Small saves and a large file
+
+A 1 GiB file to 500 members raised small saves' p99 from 80 ms to 1.6 s. On a loopback capped at 2.8 Gbit/s with a deep
+queue, 45 members fetching 128 MiB gave the same picture with idle processors. So the queue was in the network: each of
+90 connections kept its own share of packets waiting.
+
+| Option | Small saves, p50 and p99 | The large file |
+|---|---|---|
+| Nothing | 560 and 1,041 ms | 19.5 s |
+| Each connection pauses between chunks while the kernel's round trip is 15 ms above its best | 52 and 703 ms: a crowd fills the queue before any of it has noticed | 21.3 s |
+| **The same, and a new connection starts slowly if over 32 long frames are in progress** | 42 and 200 ms | 20.6 s |
+| The same with a shallow queue, which drops packets | 58 and 283 ms | 20.4 s |
+
+One run each, on a busy machine. Not built: a limit on transfers at once, which slow devices would hog; a configured
+rate, which nobody would set right; a yielding congestion control in the kernel, which is seldom loaded. A flow that
+yields can starve, so the pauses are bounded to leave a process about 1 Gbit/s. A device on a thin uplink is therefore not helped.
+
+## Processor time
+
+At a quarter of peak on one machine, a commit with its 11 deliveries costs about 3.2 ms in gateways and 3.5 ms in light
+devices. The profile is flat: socket writes 30%, encryption 9%, beats 10%, garbage collection 8%.
+
+- Go wakes its monitor thread for system calls, and that thread took 8% of a gateway. The sockets never block, so they are now
+  read and written with raw calls, and it has left the profile. With a higher `GOGC` in the load processes, the machine went
+  from 84% to 72% busy and p99 from 4.3 s to 266 ms in one pair of runs. In two more pairs, at loads that saturate it, there was no gain.
+- Longer gaps between beats were worked out and dropped. Keeping the 2.4 s failover, they would save about 3% of all processor
+  time and leave a late beat only 500 ms before a device moves.
