@@ -111,7 +111,9 @@ func (c *campaign) play(ctx context.Context, seed uint64) {
 	}
 	e, err := newEpisode(seed, start, sizesFor(seed))
 	defer e.halt()
-	e.dawdles = seed%2 == 1
+	if e.dawdles = seed%2 == 1; seed%8 == 2 {
+		e.linger = tidyTime
+	}
 	for err == nil && e.rounds < roundsPerEpisode && len(e.violations) == 0 && ctx.Err() == nil {
 		r, f := e.newRound(), c.faults[e.random.IntN(len(c.faults))]
 		r.tell("%s", f.name)

@@ -33,7 +33,7 @@ func atEveryCrashPoint(t *testing.T, name string, size int, losses []faultdisk.L
 					e, err := newEpisode(uint64(points), startVouch, []int{size})
 					defer e.halt()
 					require.NoError(t, err)
-					e.linger = 3 * time.Second
+					e.linger = tidyTime
 					time.Sleep(e.linger)
 					e.medium.SetLoss(loss)
 					r := e.newRound()

@@ -25,6 +25,9 @@ const patience = time.Minute
 // dawdle is long enough for a client to sync the state that a save is in halfway.
 const dawdle = 70 * time.Millisecond
 
+// tidyTime is long enough for an idle client to free what it no longer needs.
+const tidyTime = 3 * time.Second
+
 // episode is the life of one device: round after round of a fault, some work, and a check.
 type episode struct {
 	seed      uint64

@@ -470,6 +470,7 @@ func (r *round) failingDisk() error {
 	if !offline {
 		r.waitWhilePowered(time.Second, r.client.wait)
 	}
+	time.Sleep(r.linger)
 	heal()
 	return r.maybeCut()
 }
