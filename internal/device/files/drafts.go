@@ -52,20 +52,21 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 	case tooLarge && change.data == nil: // Refusing a size loses nothing; refusing a write spoils the save.
 		return syscall.EFBIG
 	}
-	n.writing.RLock()
-	defer n.writing.RUnlock()
 	var w *work
 	err := c.withRoom(func() (err error) {
+		n.writing.RLock()
+		defer n.writing.RUnlock()
 		c.mu.Lock()
-		defer c.unlock()
 		w, err = c.workFor(n, p, h, change)
-		return err
+		c.unlock()
+		switch {
+		case err != nil:
+			return err
+		case tooLarge:
+			return syscall.EFBIG
+		}
+		return change.apply(ctx, w.draft)
 	})
-	if err == nil && tooLarge {
-		err = syscall.EFBIG
-	} else if err == nil {
-		err = c.withRoom(func() error { return change.apply(ctx, w.draft) })
-	}
 	if err != nil {
 		c.locked(func() { c.noteFailure(n, h, w, err) })
 	}

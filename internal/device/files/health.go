@@ -116,6 +116,7 @@ func (c *Core) hearDamage() {
 
 func (c *Core) noteDamaged(e *file, err error) {
 	if c.damaged[e.key] == nil {
+		c.attend.raise()
 		c.want(e.key, e.Saved.Content)
 	}
 	c.damaged[e.key] = err
@@ -269,11 +270,19 @@ func (c *Core) errandsInBackground() {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt()
+	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt()
 }
 
 // retry has another go at whatever failed.
 func (c *Core) retry() {
+	for k := range c.damaged {
+		if e := c.get(k); !e.exists() || e.Saved == nil || e.Saved.Partial {
+			delete(c.damaged, k) // Those bytes are gone.
+			c.announceChange()
+		} else if c.connected.Load() {
+			c.want(k, e.Saved.Content)
+		}
+	}
 	if c.connected.Load() {
 		for k := range c.stalled {
 			if e := c.get(k); e != nil {

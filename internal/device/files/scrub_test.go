@@ -127,3 +127,22 @@ func TestFreeingAFullDiskInHasteMakesNoStrays(t *testing.T) {
 		require.Empty(t, a.quarantined())
 	})
 }
+
+func TestDamageIsForgottenOnceTheFileIsKeptOnDemand(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		a.write("doc", "small")
+		settle(a, b)
+		a.SetBudget(1000)
+		a.flipBit("doc", 1)
+		a.online.Store(false) // It hears of revisions, but cannot fetch.
+		require.Len(t, a.scrub().Damaged, 1)
+		time.Sleep(100 * time.Millisecond)
+		b.write("doc", noise(1, megabyte))
+		time.Sleep(100 * time.Millisecond)
+		a.online.Store(true)
+		a.wait()
+		require.Empty(t, a.Status().Problems)
+		require.False(t, a.isWhole("doc"))
+	})
+}
