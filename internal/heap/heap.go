@@ -12,7 +12,7 @@ import (
 const (
 	interval = 4 * time.Second
 	// Less waste than this is not worth a collection.
-	leastWaste = 16 << 20
+	leastWaste = 2 << 20
 )
 
 // usage is the heap at one moment, in bytes.
@@ -31,7 +31,7 @@ func measure() usage {
 // since the last trim to have left garbage. Go alone would keep twice the live heap.
 func worthTrimming(trimmed, before, now usage) bool {
 	quiet := now.allocated-before.allocated < now.live/16
-	return quiet && now.allocated-trimmed.allocated > max(leastWaste, now.live/4)
+	return quiet && now.allocated-trimmed.allocated > max(leastWaste, now.live/8)
 }
 
 // TrimWhenQuiet gives memory back to the system after each busy spell, until ctx ends.

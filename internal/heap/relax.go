@@ -12,7 +12,9 @@ const (
 	busyRoom = 64 << 20
 	// busyGap is the longest time between two collections that makes a spell busy.
 	busyGap = 250 * time.Millisecond
-	calm    = 2 * time.Second
+	// A spell ends once less than calmBytes are allocated in that time.
+	calm      = 2 * time.Second
+	calmBytes = 4 << 20
 
 	usualPercent = 100
 )
@@ -57,7 +59,7 @@ func relax(ctx context.Context) {
 		case <-collected:
 		case <-checks.C:
 			now := measure()
-			if now.allocated-before.allocated < leastWaste/4 {
+			if now.allocated-before.allocated < calmBytes {
 				return
 			}
 			before = now

@@ -198,7 +198,13 @@ func (s *Store) sweep(doomed map[*body]bool) error {
 	for _, b := range bodies {
 		group.Go(func() error { return s.sweepBody(b, doomed[b]) })
 	}
-	return group.Wait()
+	err := group.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.bodies) < len(bodies) { // A map never gets smaller by itself.
+		s.bodies, s.swept = maps.Collect(maps.All(s.bodies)), maps.Collect(maps.All(s.swept))
+	}
+	return err
 }
 
 func (s *Store) sweepBody(b *body, doomed bool) error {

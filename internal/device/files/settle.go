@@ -3,7 +3,6 @@ package files
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -20,9 +19,8 @@ const (
 	settleDelay    = 50 * time.Millisecond
 	maxSettleDelay = 800 * time.Millisecond
 	// Tidying syncs the whole disk, so it waits for a lull, within limits.
-	burstVersions = 2000
-	tidyDelay     = 2 * time.Second
-	maxTidyDelay  = 10 * time.Second
+	tidyDelay    = 2 * time.Second
+	maxTidyDelay = 10 * time.Second
 )
 
 // tracked is a version that the content store's journal still holds.
@@ -49,8 +47,7 @@ type settler struct {
 	unsettled signal
 	diskError error // From the last round.
 
-	forgotten int         // Versions, since memory was last given back. Guarded by roundMu.
-	roundMu   *sync.Mutex // One round at a time. Taken before the core's lock.
+	roundMu *sync.Mutex // One round at a time. Taken before the core's lock.
 }
 
 func newSettler() settler {
@@ -336,9 +333,8 @@ func (c *Core) tidy(garbage []uint64) error {
 	c.locked(c.freeMaps)
 	var calm bool
 	c.locked(func() { calm = len(c.tracked) == 0 })
-	if c.forgotten += len(spent); calm && c.forgotten > burstVersions {
-		c.forgotten = 0
-		debug.FreeOSMemory() // An idle device would not collect the remains of a burst for minutes.
+	if calm {
+		c.index.Pack()
 	}
 	return nil
 }

@@ -30,6 +30,10 @@ const (
 	// them costs a start 20 ms a megabyte, so Check, which runs in a lull, allows fewer.
 	busyLogBytes = 2 << 20
 	calmLogBytes = 256 << 10
+
+	// Packing copies the whole table, so it waits until about a tenth has moved.
+	movedBytesPerChapter = 24 << 10
+	minMovedBytes        = 1 << 20
 )
 
 // Condition is what Open found.
@@ -157,6 +161,20 @@ func inodeOf(info fs.FileInfo) uint64 {
 		return stat.Ino
 	}
 	return 0
+}
+
+// Pack gathers the map in memory if changes have scattered it. It is for a lull.
+func (x *Index) Pack() {
+	x.guard.Lock()
+	defer x.guard.Unlock()
+	if x.table.moved < max(minMovedBytes, len(x.table.chapters)*movedBytesPerChapter) {
+		return
+	}
+	x.table.moved = 0
+	for chapter := 0; x.table.pack(chapter); chapter++ {
+		x.guard.Unlock()
+		x.guard.Lock() //nolint:staticcheck // Others get their turn in between.
+	}
 }
 
 // Get returns key's value, or nil. It is valid until the next Put or Delete.

@@ -204,3 +204,17 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestPackingChangesNothingWhileOthersWrite(t *testing.T) {
+	r := newRig(t, 1)
+	for range 5 {
+		r.changeAndSync(300)
+		var others sync.WaitGroup
+		others.Go(r.Pack)
+		others.Go(func() { _ = r.Rewrite() })
+		r.changeAndSync(50)
+		others.Wait()
+		require.True(t, maps.Equal(r.model, r.contents()))
+		r.requireSoundAfterCut()
+	}
+}

@@ -13,12 +13,18 @@ const (
 	pageBytes    = 2048
 	pagePairs    = 48
 	chapterPages = 256
+	slabBytes    = 64 << 10
 )
 
 // table is an ordered map packed into pages of pairs. It has one pointer for
 // a dozen or more pairs, so it costs little more than its bytes and the collector
 // hardly sees it.
+//
+// Pages lie end to end in slabs. One that grows moves out, and pack brings it back:
+// left among the heap's garbage, such pages would keep twice their size in memory.
 type table struct {
+	slab     []byte   // What is free of the last one.
+	moved    int      // Bytes of pages allocated outside the slabs, since the last pack.
 	chapters [][]page // In key order; no chapter or page is empty.
 	epoch    uint32
 }
@@ -33,7 +39,7 @@ type page struct {
 
 func newPage(pairs []byte, epoch uint32) page {
 	first, _, _ := readPair(pairs)
-	p := page{pairs: slices.Clone(pairs), start: startOf(first), epoch: epoch}
+	p := page{pairs: pairs, start: startOf(first), epoch: epoch}
 	for ; len(pairs) > 0; p.count++ {
 		_, _, size := readPair(pairs)
 		pairs = pairs[size:]
@@ -119,7 +125,33 @@ func (t *table) appendPage(pairs []byte) {
 		t.chapters = append(t.chapters, nil)
 	}
 	last := &t.chapters[len(t.chapters)-1]
-	*last = append(*last, newPage(pairs, t.epoch))
+	*last = append(*last, newPage(t.place(pairs), t.epoch))
+}
+
+// place copies pairs into a slab.
+func (t *table) place(pairs []byte) []byte {
+	if len(pairs) > slabBytes/16 {
+		return slices.Clone(pairs)
+	}
+	if len(pairs) > len(t.slab) {
+		t.slab = make([]byte, slabBytes)
+	}
+	placed := t.slab[:len(pairs):len(pairs)]
+	t.slab = t.slab[copy(placed, pairs):]
+	return placed
+}
+
+// pack moves a chapter's pages into new slabs, and reports whether there was such a chapter.
+func (t *table) pack(chapter int) bool {
+	if chapter >= len(t.chapters) {
+		return false
+	}
+	pages := slices.Clone(t.chapters[chapter])
+	for i := range pages {
+		pages[i].pairs, pages[i].epoch = t.place(pages[i].pairs), t.epoch
+	}
+	t.chapters[chapter] = pages
+	return true
 }
 
 // set replaces key's pair with an encoded one, or removes it if pair is empty.
@@ -139,6 +171,7 @@ func (t *table) set(key, pair []byte) bool {
 	if length := len(p.pairs) - at.size + len(pair); p.epoch != t.epoch || length > cap(p.pairs) || length < cap(p.pairs)/2 {
 		// Not append's doubling: slack here is most of an idle device's memory.
 		p.pairs, p.epoch = slices.Concat(p.pairs[:at.offset], pair, p.pairs[end:]), t.epoch
+		t.moved += length
 	} else {
 		p.pairs = slices.Replace(p.pairs, at.offset, end, pair...)
 	}
@@ -168,7 +201,7 @@ func (p *page) split() []page {
 		}
 		cut += size
 	}
-	left, right := newPage(p.pairs[:cut], p.epoch), newPage(p.pairs[cut:], p.epoch)
+	left, right := newPage(p.pairs[:cut:cut], p.epoch), newPage(p.pairs[cut:], p.epoch)
 	return append(left.split(), right.split()...)
 }
 
