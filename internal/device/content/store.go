@@ -188,6 +188,13 @@ func (s *Store) List() ([]ID, error) {
 	return ids, nil
 }
 
+// Forgotten reports whether the store has no version of a body, and no plan to remove it.
+func (s *Store) Forgotten(body ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bodies[body] == nil
+}
+
 // Inodes returns the inode number of every body, as disk.FS lists them.
 func (s *Store) Inodes() (map[ID]uint64, error) {
 	entries, err := s.cfg.Disk.List(bodiesDir)

@@ -52,14 +52,16 @@ type rebuilder struct {
 	recalled   map[contentKey]uint64   // The file that each earlier content belonged to.
 	strangers  []*finding
 	needRepair map[uint64]bool
-	owners     map[uint64]owner // By inode.
-	inodes     sync.Map         // Those that the hashing has given a body.
+	owners     map[uint64]owner        // By inode.
+	stored     map[content.ID]uint64   // The inode of every body, at the survey.
+	unused     map[uint64][]content.ID // By inode.
+	inodes     sync.Map                // Those that the hashing has given a body.
 }
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
-		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{}, owners: map[uint64]owner{},
+		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{}, owners: map[uint64]owner{}, unused: map[uint64][]content.ID{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
@@ -154,6 +156,21 @@ func (r *rebuilder) adoptPlainFiles() error {
 	return nil
 }
 
+// findUnusedBodies lists the bodies that nothing names. Most are files that the index forgot.
+func (r *rebuilder) findUnusedBodies() error {
+	if len(r.lacking) == 0 {
+		return nil
+	}
+	bodies, err := r.leftoverBodies()
+	for _, body := range bodies {
+		if inode, ok := r.stored[content.ID(body)]; ok {
+			r.unused[inode] = append(r.unused[inode], content.ID(body))
+		}
+	}
+	r.stored = nil
+	return err
+}
+
 // adoptLooseBodies finds what is still lacking among the bodies that nothing names or links.
 func (r *rebuilder) adoptLooseBodies() error {
 	sizes := map[int64]bool{}
@@ -163,20 +180,22 @@ func (r *rebuilder) adoptLooseBodies() error {
 	if len(sizes) == 0 {
 		return nil
 	}
-	loose, err := r.leftoverBodies()
-	if err != nil {
-		return err
+	var loose []content.ID
+	for inode, bodies := range r.unused {
+		if _, hashed := r.inodes.Load(inode); !hashed {
+			loose = append(loose, bodies...)
+		}
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
-			loose = append(loose, uint64(found.Version.Manifest().Body))
+			loose = append(loose, found.Version.Manifest().Body)
 		}
 	}
 	slices.Sort(loose)
 	var found []*finding
 	names := map[uint64]uint64{} // By inode: a rebuild that was cut short leaves several.
 	for _, body := range slices.Compact(loose) {
-		name := content.Path(content.ID(body))
+		name := content.Path(body)
 		if info, err := r.cfg.Disk.Lstat(name); err == nil && sizes[info.Size()] {
 			inode, links := statOf(info)
 			if names[inode]++; names[inode] == links {
@@ -208,7 +227,7 @@ func (r *rebuilder) identifyAll(all []*finding, take func(*finding)) error {
 	return nil
 }
 
-// identify hashes a file and links it as a new body, which is swept up later if nothing takes it.
+// identify hashes a file and gives it a body, which is swept up later if nothing takes it.
 func (r *rebuilder) identify(found *finding) (err error) {
 	if found.info, err = r.cfg.Disk.Lstat(found.name); isAbsence(err) {
 		return nil
@@ -223,6 +242,10 @@ func (r *rebuilder) identify(found *finding) (err error) {
 	// Two bodies on one inode would be edited as if they were apart.
 	if _, taken := r.inodes.LoadOrStore(found.inode, true); taken || r.owners[found.inode].body != 0 {
 		return r.copyFile(found.name, content.Path(found.Body))
+	}
+	if names := r.unused[found.inode]; len(names) > 0 && r.store.Forgotten(names[0]) && r.isLinkTo(found.info, uint64(names[0])) {
+		found.Body = names[0]
+		return nil
 	}
 	return r.cfg.Disk.Link(found.name, content.Path(found.Body))
 }

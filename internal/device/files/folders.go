@@ -32,6 +32,7 @@ type folder struct {
 	committing bool
 
 	rebuildRunning bool
+	postponed      map[spot]bool         // The mirror's marks, until it is rebuilt.
 	passed         map[contentKey]uint64 // While it is rebuilt: contents that the log has replaced, and their files.
 }
 
@@ -106,7 +107,7 @@ func (c *Core) saveFolder(f *folder) {
 
 func (c *Core) loadFolders() {
 	for key, value := range c.index.From(folderTable.key(), folderTable.key()) {
-		f := &folder{Folder: new(entry.Folder), vacated: map[uint64]map[string]uint64{}}
+		f := &folder{Folder: new(entry.Folder), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
 		f.slot, _ = binary.Uvarint(key[1:])
 		_ = f.UnmarshalVT(value) // It passed the index's checksum.
 		f.rules, _ = ignore.Parse(c.index.Get(rulesTable.in(f)))
@@ -148,7 +149,7 @@ func (c *Core) addFolder(id uint64, name string) {
 		c.markDeep(old)
 		c.cfg.Kernel.InvalidateName(Root, old.Name)
 	}
-	f := &folder{Folder: &entry.Folder{Id: id, Name: name}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}}
+	f := &folder{Folder: &entry.Folder{Id: id, Name: name}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
 	f.Rebuilding = c.inDoubt()
 	c.all = append(c.all, f)
 	root := c.add(f.root(), wire.Kind_DIRECTORY)

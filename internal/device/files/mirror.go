@@ -239,15 +239,14 @@ func (c *Core) takeMarks() (marked map[spot]bool, moved map[key]string) {
 	for k := range moved {
 		delete(c.shownAt, k)
 	}
-	waiting := map[spot]bool{}
 	for s, deep := range c.marked {
 		if s.folder.Rebuilding {
-			waiting[s] = deep
+			s.folder.postponed[s] = s.folder.postponed[s] || deep
 		} else {
 			marked[s] = deep
 		}
 	}
-	c.marked = waiting
+	c.marked = map[spot]bool{}
 	return marked, moved
 }
 

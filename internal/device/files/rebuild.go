@@ -157,13 +157,16 @@ func (c *Core) rebuild(f *folder) error {
 
 	c.adoptMu.Lock()
 	defer c.adoptMu.Unlock()
-	if err := inOrder(r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
+	if err := inOrder(r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
 		return err
 	}
 	c.locked(func() {
 		f.Rebuilding = false
 		c.saveFolder(f)
-		f.passed = nil
+		for s, deep := range f.postponed {
+			c.marked[s] = c.marked[s] || deep
+		}
+		f.passed, f.postponed = nil, map[spot]bool{}
 		c.mark(spot{folder: f}, false)
 		c.uploadable.raise()
 	})

@@ -91,8 +91,8 @@ func (r *rebuilder) vouchedFor(inode uint64, here *file) bool {
 
 // surveyIndex finds which inode each entry has, and which entries lack their bytes.
 func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
-	inodes, err := r.store.Inodes()
-	if err != nil {
+	var err error
+	if r.stored, err = r.store.Inodes(); err != nil {
 		return nil, err
 	}
 	expected := map[uint64]expectation{}
@@ -101,7 +101,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 			r.safe[keyOf(e.Remote.Content)] = true
 		}
 		body := imageOf(e.id, e.Entry).body
-		inode, stored := inodes[content.ID(body)]
+		inode, stored := r.stored[content.ID(body)]
 		if body != 0 && !stored { // It may be newer than the listing.
 			info, err := r.cfg.Disk.Lstat(content.Path(content.ID(body)))
 			if stored = !isAbsence(err); err == nil {
