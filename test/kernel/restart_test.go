@@ -3,13 +3,16 @@
 package kernel
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,7 +48,8 @@ func storeFiles(b *testing.B, device testbed.Device) {
 }
 
 // BenchmarkRestart kills a device that stores many files, and times its return
-// until a new save has been acknowledged. It then reports the memory of the idle process.
+// until a new save has been acknowledged. It then reports the memory of the idle process,
+// and of the same client as the package runs it, without the servers linked in.
 func BenchmarkRestart(b *testing.B) {
 	const idle = 10 * time.Second
 	bed := testbed.Start(b, 1)
@@ -69,6 +73,19 @@ func BenchmarkRestart(b *testing.B) {
 	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "resident-MiB")
 	// The rest is the program's own file, which is shared and can be dropped at any time.
 	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "private-MiB")
+
+	program := filepath.Join(b.TempDir(), "vouch-device")
+	output, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", program, "vouch/cmd/vouch-device").CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	bed.Kill("dev1")
+	client := exec.Command(program, device.Argv[1:]...)
+	require.NoError(b, client.Start())
+	defer func() { require.NoError(b, errors.Join(client.Process.Signal(syscall.SIGTERM), client.Wait())) }()
+	device.Wait()
+	device.Write("after the crash", "by the client alone")
+	device.Wait()
+	time.Sleep(idle)
+	b.ReportMetric(memoryMiB(b, client.Process.Pid, "VmRSS"), "vouch-device-resident-MiB")
 }
 
 // BenchmarkRebuild kills a device and takes its index back by 20 revisions, or away, while
