@@ -73,9 +73,9 @@ func TestDebianPackage(t *testing.T) {
 	require.Len(t, units, 3)
 	for _, unit := range units {
 		// Asking for help checks the unit's command and flags without running it.
-		arguments := strings.Fields(run(t, root, "sed", "-n", "s|^ExecStart=/usr/bin/vouch ||p", unit))
-		help := run(t, root, append(append([]string{program}, arguments...), "--help")...)
-		require.Contains(t, help, "Usage:\n  vouch "+arguments[0])
+		command := strings.Fields(run(t, root, "sed", "-n", "s|^ExecStart=|"+root+"|p", unit))
+		require.Contains(t, run(t, root, append(command, "--help")...), "Usage:\n  vouch "+command[1])
+		require.Contains(t, run(t, root, command[0], "--version"), "1.2.3")
 	}
 	requireMainJob(t, program)
 }
