@@ -43,9 +43,10 @@ type group struct {
 	barriers barriers
 	applies  []*consensus.Apply // Not yet handed to the applier.
 	applying bool
-	applyDue bool                                // Without waiting for more.
-	held     struct{ ticks, entries, bytes int } // What applies comes to.
+	applyDue bool                         // Without waiting for more.
+	held     struct{ entries, bytes int } // What applies comes to.
 	offered  *store.Import
+	ticks    uint32
 	excused  int // Ticks left in which having no leader is an ordinary election.
 }
 
@@ -118,8 +119,8 @@ func (g *group) tick(placement consensus.Placement, slowDisk bool) {
 	// peer's restart costs, but not a second tick without leadership.
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
 	g.excused = max(0, g.excused-1)
-	g.held.ticks++
-	g.applyDue = g.applyDue || g.held.ticks >= followerTicks || g.id == wire.ControlGroup || g.replica.Problem() != ""
+	g.ticks++ // Groups take turns, or a burst of applying would hold up the commits that this server leads.
+	g.applyDue = g.applyDue || (g.ticks+g.id)%followerTicks == 0 || g.id == wire.ControlGroup || g.replica.Problem() != ""
 	g.replica.Tick(placement, slowDisk)
 	g.replica.Flush()
 	if g.publish(); deposed {
@@ -263,7 +264,7 @@ func (g *group) startApplying(applied uint64) {
 			}
 		}
 		g.applies, g.applying, g.applyDue = nil, true, false
-		g.held.ticks, g.held.entries, g.held.bytes = 0, 0, 0
+		g.held.entries, g.held.bytes = 0, 0
 		g.work <- job
 	}
 	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {

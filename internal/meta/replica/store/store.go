@@ -84,8 +84,10 @@ func (s *Store) configure(logger *slog.Logger) {
 		MaxOpenFiles:                openTables,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
+		MaxManifestFileSize:         4 << 20, // A start reads all of it.
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               128 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 6 },
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
@@ -93,7 +95,7 @@ func (s *Store) configure(logger *slog.Logger) {
 		},
 	}
 	// Every lookup visits each layer of level 0, so a backlog there is cleared early.
-	s.options.Experimental.L0CompactionConcurrency = 2
+	s.options.Experimental.L0CompactionConcurrency = 3
 	s.options.Experimental.CompactionDebtConcurrency = 256 << 20
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	s.options.Levels[0].IndexBlockSize = 256 << 10 // One level of index, so one cache lookup fewer.
