@@ -212,6 +212,19 @@ func TestPlayingAFileLargerThanTheBudgetEvictsNothingElse(t *testing.T) {
 	eventually(t, "the budget holds", func() bool { return count(b).Stored <= 8<<20 })
 }
 
+func TestAFiveTerabyteFolderIsUsableWithinASmallBudget(t *testing.T) {
+	bed, a, b := pair(t)
+	b.Run("limit", "--disk", "100MiB").OK()
+	sh(t, a, "for i in 1 2 3 4 5; do echo reel $i | dd of=$i bs=1G seek=1000; truncate -s 1T $i; done")
+	bed.Sync()
+	require.Equal(t, "reel 3", sh(t, b, "dd if=3 bs=1 skip=1000G count=7 status=none"))
+	sh(t, b, "printf cut | dd of=2 bs=1 seek=1000G conv=notrunc")
+	bed.Sync()
+	require.Equal(t, "cutl 2", sh(t, a, "dd if=2 bs=1 skip=1000G count=7 status=none"))
+	require.Less(t, count(b).Received, 32<<20)
+	require.Equal(t, "1", sh(t, b, "echo $(($(du -sm "+b.State+" | cut -f1) < 300))"))
+}
+
 func TestAReadOnDemandFailsRatherThanHangs(t *testing.T) {
 	bed, a, _ := pair(t)
 	content := random(2 << 20)
