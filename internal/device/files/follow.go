@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -138,19 +139,30 @@ func (c *Core) replace(e *file) bool {
 // appear while a change to that name, which will follow the save, is on its way.
 func (c *Core) awaitsOriginal(e *file) bool {
 	original := c.get(key{e.folder, e.Remote.ConflictOf})
-	if e.isDir() || original == nil || original.Kind != wire.Kind_FILE {
+	if e.isDir() || original == nil {
 		return false
 	}
-	deleting := original.Place == nil && original.Agreed != nil ||
-		slices.ContainsFunc(c.queued[original.key], func(o *op) bool { return o.Op.Verb == wire.Op_DELETE })
-	shown := original.Alive() && original.Saved != nil &&
-		entry.SameContent(original.Saved.Content, e.Remote.Content) && !entry.SameContent(original.Saved.Content, original.Remote.Content)
-	editing := e.Remote.Device == c.cfg.Device && (original.Unsent != nil || len(c.queued[original.key]) > 0)
-	if !shown && !deleting && !editing {
-		return false
+	sources := []*file{original}
+	if place := original.Remote.GetPlace(); place != nil { // A save of a deleted file loses to whatever has its name now.
+		sources = append(sources, c.at(e.folder, place), c.leaver(e.folder, place))
 	}
-	c.block(e, original.id, false)
-	return true
+	for _, source := range sources {
+		if source != nil && source != e && source.Kind == wire.Kind_FILE && c.leadsInto(source, e.Remote) {
+			c.block(e, source.id, false)
+			return true
+		}
+	}
+	return false
+}
+
+// leadsInto reports whether a file's changes may be following a save into a conflict copy.
+func (c *Core) leadsInto(e *file, copied *wire.Revision) bool {
+	deleting := e.Place == nil && e.Agreed != nil ||
+		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_DELETE })
+	shown := e.Remote != nil && e.Agreed != nil && e.Saved != nil &&
+		entry.SameContent(e.Saved.Content, copied.Content) && !entry.SameContent(e.Saved.Content, e.Remote.Content)
+	editing := copied.Device == c.cfg.Device && e.Agreed != nil && (e.Unsent != nil || len(c.queued[e.key]) > 0)
+	return shown || deleting || editing
 }
 
 // absent describes content that reads will fetch.
@@ -357,6 +369,7 @@ func (c *Core) inherit(survivor, e *file) {
 		c.saveOp(o)
 		c.queued[survivor.key] = append(c.queued[survivor.key], o)
 	}
+	slices.SortFunc(c.queued[survivor.key], func(a, b *op) int { return cmp.Compare(a.position, b.position) })
 	delete(c.queued, e.key)
 	e.Place, e.Agreed, e.Saved = nil, nil, nil
 	c.save(e)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -121,4 +122,39 @@ func TestATreeLeavesSyncWhileAFileIsMovingUpInIt(t *testing.T) {
 			require.Equal(t, tree{".vouchignore": "ignored\n"}, b.tree())
 		})
 	}
+}
+
+func TestAConflictCopyDoesNotAppearBesideItsOwnDeletedFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "base")
+		settle(a, b)
+		b.disconnect()
+		a.remove("doc")
+		a.wait()
+		a.write("doc", "another file")
+		a.wait()
+		b.write("doc", "loser")
+		f := b.open("doc", appending).write("+") // It keeps the name from passing to the other file.
+		b.connect()
+		time.Sleep(time.Second)
+		require.Equal(t, tree{"doc": "loser+"}, b.tree(), "moving one over the other would delete both")
+		f.close()
+		require.ElementsMatch(t, []string{"another file", "loser+"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestTheOpsOfTwoDirectoriesThatMergeAllFinish(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.mkdir("d")
+		settle(a, b)
+		a.disconnect()
+		b.rename("d", "e")
+		b.wait()
+		a.mkdir("e")
+		require.NoError(t, a.tryRename("d", "e", files.Exchange))
+		a.connect()
+		requireSame(a, b)
+	})
 }
