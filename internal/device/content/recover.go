@@ -157,7 +157,7 @@ func (v *Version) verify() (bool, error) {
 	if v.state.Clean || v.state.Retired && v.state.Settled {
 		return true, nil
 	}
-	err := v.eachUnsynced(func(*lazyFile, []byte, int64) error { return nil })
+	err := v.eachUnsynced(false, func(*lazyFile, []byte, int64) error { return nil })
 	if errors.Is(err, ErrDamaged) {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"syscall"
@@ -41,7 +42,7 @@ func (d *Draft) sync(mark bool) error {
 	v.syncMu.Lock()
 	defer v.syncMu.Unlock()
 	// The bytes go first: once the entry is durable, the previous sync is no longer protected.
-	if err := v.syncSides(); err != nil {
+	if err := v.syncSides(false); err != nil {
 		return err
 	}
 	if !v.state.Clean || mark && !v.state.Marked {
@@ -112,7 +113,7 @@ func (s *Store) syncData(versions []*Version) error {
 			if v.durable.Load() {
 				return nil
 			}
-			if err := v.syncSides(); err != nil {
+			if err := v.syncSides(true); err != nil {
 				return err
 			}
 			return v.becomeDurable()
@@ -137,7 +138,7 @@ func (s *Store) syncTogether(versions []*Version) error {
 		return nil
 	}
 	failures := s.failures.Load()
-	if err := each((*Version).rewriteIfSuspect); err != nil {
+	if err := each(func(v *Version) error { return v.rewriteIfSuspect(true) }); err != nil {
 		return err
 	}
 	if err := s.syncAllSince(failures); err != nil {
@@ -172,11 +173,11 @@ func (v *Version) becomeDurable() error {
 	return nil
 }
 
-func (v *Version) syncSides() error {
+func (v *Version) syncSides(sealed bool) error {
 	if v.written == [2]bool{} {
 		return nil
 	}
-	if err := v.rewriteIfSuspect(); err != nil {
+	if err := v.rewriteIfSuspect(sealed); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -198,18 +199,19 @@ func (v *Version) syncSides() error {
 
 // rewriteIfSuspect precedes each sync. After a failed one the kernel has marked
 // pages clean that it never wrote, and only writing them again saves them.
-func (v *Version) rewriteIfSuspect() error {
+// Damage fails a draft. In a sealed version it is rot like any other, for a read or an upload to find.
+func (v *Version) rewriteIfSuspect(sealed bool) error {
 	failures := v.store.failures.Load()
 	suspect := v.suspect || v.heeded != failures
 	v.suspect, v.heeded = true, failures // Until the sync succeeds.
 	if !suspect {
 		return nil
 	}
-	return v.eachUnsynced(func(side *lazyFile, data []byte, offset int64) error { return side.write(data, offset) })
+	return v.eachUnsynced(sealed, func(side *lazyFile, data []byte, offset int64) error { return side.write(data, offset) })
 }
 
 // eachUnsynced verifies and visits the pages written since the last sync, and some that were not.
-func (v *Version) eachUnsynced(visit func(side *lazyFile, data []byte, offset int64) error) error {
+func (v *Version) eachUnsynced(evenDamaged bool, visit func(side *lazyFile, data []byte, offset int64) error) error {
 	layout := v.state.Current
 	for run := range layout.Runs(0, layout.Size) {
 		if run.Source < record.SideA || layout.SameBlock(v.state.Synced, run.Offset/blockSize) {
@@ -217,7 +219,7 @@ func (v *Version) eachUnsynced(visit func(side *lazyFile, data []byte, offset in
 		}
 		data, giveBack := borrow(int(run.End - run.Offset))
 		err := v.readSide(layout, run, data)
-		if err == nil {
+		if err == nil || evenDamaged && errors.Is(err, ErrDamaged) {
 			err = visit(v.side(run.Source), data, run.Offset)
 		}
 		giveBack()

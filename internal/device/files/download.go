@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -235,7 +236,8 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	case errors.Is(err, syscall.ENOSPC) && current && e.Place == nil:
 		// A new file that does not fit is kept on demand until it does.
 		c.install(e, t.revision, c.absent(nil, t.want))
-		c.stalled[k] = err
+		c.stalled[k], c.tooLittle = err, math.MinInt64
+		c.noteStarved() // That outlasts a restart.
 		c.attend.raise()
 		return
 	case err != nil:

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 func TestADraftThatFollowedALostSaveMakesNoConflict(t *testing.T) {
@@ -156,5 +157,65 @@ func TestTheOpsOfTwoDirectoriesThatMergeAllFinish(t *testing.T) {
 		require.NoError(t, a.tryRename("d", "e", files.Exchange))
 		a.connect()
 		requireSame(a, b)
+	})
+}
+
+func TestAnAppliedEditIsSentThoughTheJournalOfDraftsIsGone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("a"), noise(1, 400_000)
+		a.write("doc", text)
+		a.wait()
+		a.disconnect()
+		a.patchDoc(0, "edit")
+		time.Sleep(time.Minute)
+		require.NoError(t, a.disk.Destroy("drafts"))
+		a.stop()
+		a.comeBack()
+		require.Equal(t, []string{briefly(patched(text, 0, "edit"))}, s.contents())
+	})
+}
+
+func TestASaveThatRotsAfterAFailedSyncHoldsNothingUp(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.mkdir("first") // The first commit needs a sync.
+		a.wait()
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Syncs})
+		a.write("doc", "sent")
+		time.Sleep(time.Second)
+		_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: "store"})
+		require.NoError(t, err)
+		a.disk.Heal()
+		a.wait()
+		require.Equal(t, "sent", a.read("doc"))
+	})
+}
+
+func TestANewFileThatMetAFullDiskArrivesOnceThereIsRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.beforeFetch = func(wire.Hash) { a.beforeFetch = nil; a.disk.Fill(0) }
+		b.write("doc", noise(1, megabyte))
+		time.Sleep(100 * time.Millisecond)
+		a.disk.Heal()
+		a.stop()
+		a.comeBack()
+		require.True(t, a.isWhole("doc"))
+	})
+}
+
+func TestTwoDevicesThatMakeTheSameMoveKeepTheFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("from", "work")
+		a.write("to", "old")
+		settle(a, b)
+		a.rename("from", "to")
+		time.Sleep(100 * time.Millisecond) // b has the new content, and the deletion is still settling.
+		b.disconnect()
+		a.wait()
+		b.rename("from", "to")
+		b.connect()
+		require.Equal(t, tree{"to": "work"}, requireSame(a, b))
 	})
 }

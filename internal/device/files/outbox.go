@@ -157,10 +157,17 @@ func (c *Core) bytesOf(o *op) *content.Version {
 		return nil
 	case o.tracked != nil:
 		return o.tracked.version.Retain()
-	case o.Bytes.GetBody() == 0 || o.folder.Rebuilding:
+	case o.Bytes == nil || o.folder.Rebuilding:
 		return nil
 	}
+	stored := o.Bytes
+	if e := c.get(o.key()); stored.Body == 0 { // The store's journal lost it, but it may have been applied.
+		if e == nil || e.Applied() == nil || !entry.SameContent(e.Applied().Content, o.Op.Content) {
+			return nil
+		}
+		stored = e.Applied()
+	}
 	name := content.Name{Folder: o.folder.Id, File: o.Entry, Path: c.pathAt(o.folder, o.Op.Place)}
-	version, _ := c.store.Open(name, content.Manifest{Content: o.Op.Content, Body: content.ID(o.Bytes.Body), Partial: o.Bytes.Partial})
+	version, _ := c.store.Open(name, content.Manifest{Content: o.Op.Content, Body: content.ID(stored.Body), Partial: stored.Partial})
 	return version
 }

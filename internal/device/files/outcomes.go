@@ -69,6 +69,8 @@ func (c *Core) giveUp(o *op, reason string) {
 	job.then = func() {
 		if job.version != nil {
 			c.noteIncident(path, judged)
+		} else {
+			c.notify(path, "a save was lost before it could be sent. Check the file, and save it again if need be")
 		}
 		c.unwind(o)
 	}
