@@ -7,10 +7,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"vouch/internal/device/files"
@@ -28,6 +30,9 @@ type location struct {
 
 func (d *Device) locate(path string) (location, error) {
 	name, rest, _ := strings.Cut(path, "/")
+	if _, err := d.core.Inspect(name); errors.Is(err, syscall.EIO) { // The index was lost, and the folder is not back yet.
+		return location{}, err
+	}
 	for _, folder := range d.core.Subscriptions() {
 		if folder.Name == name {
 			return location{folder.Folder, name, []byte(rest), folder.Cursor.GetSeq()}, nil

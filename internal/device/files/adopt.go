@@ -74,11 +74,6 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 // settleSaves puts what the index does name into its bodies.
 func (r *rebuilder) settleSaves() error { return r.settle(false) }
 
-// lacks reports whether an entry shows a revision without having its bytes, and could take a body as it is.
-func lacks(e *file) bool {
-	return e.exists() && e.Saved.GetPartial() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0
-}
-
 func pathInFolder(fullPath string) string {
 	_, within, _ := strings.Cut(fullPath, "/")
 	return within
@@ -290,18 +285,6 @@ func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	}
 	r.changeBody(e, storedAs(found.Manifest))
 	return true
-}
-
-// changeBody puts another body under what an entry shows. Applications see no change.
-func (r *rebuilder) changeBody(e *file, stored *entry.Stored) {
-	e.Saved = e.Saved.CloneVT()
-	e.Saved.Body, e.Saved.Record, e.Saved.Partial, e.Saved.Version = stored.Body, stored.Record, stored.Partial, 0
-	r.save(e)
-	if n := r.byEntry[e.key]; n != nil && n.version != nil {
-		n.version.Close()
-		n.version = nil
-		_ = r.openBytes(n) // The next read tries again.
-	}
 }
 
 // settleStrangers decides about each plain file that holds no current revision.

@@ -131,6 +131,7 @@ type transfer struct {
 	name     content.Name
 	revision *wire.Revision // Nil to repair or fill base instead.
 	parent   []byte         // What the entry stood on at the start.
+	fill     bool           // It is for a revision that the entry shows already.
 	inline   []*wire.Block
 	sources
 }
@@ -177,6 +178,8 @@ func (c *Core) beginTransfer(k key, inline map[wire.Hash]*wire.Block) *transfer 
 		if t.base != nil {
 			t.have = e.Saved.Content
 		}
+	case inline == nil && c.fillsAnew(e):
+		t.revision, t.want, t.fill = e.Remote, e.Saved.Content, true
 	case e.exists() && e.Kind == wire.Kind_FILE && e.Saved != nil && (e.Saved.Partial || c.damaged[k] != nil):
 		if t.want = e.Saved.Content; inline != nil {
 			c.schedule(k, t.want)
@@ -228,7 +231,7 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	}
 	delete(c.wanted, k)
 	delete(c.stalled, k)
-	current := t.revision != nil && c.needsDownload(e) && bytes.Equal(e.Agreed.GetParent(), t.parent)
+	current := t.revision != nil && !t.fill && c.needsDownload(e) && bytes.Equal(e.Agreed.GetParent(), t.parent)
 	if current && (err == nil || errors.Is(err, syscall.ENOSPC)) {
 		c.admitSuccessor(e)
 	}
@@ -244,6 +247,8 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 		c.stalled[k] = err
 		c.attend.raise()
 		return
+	case t.fill:
+		c.endFill(e, version)
 	case t.revision == nil:
 		c.mended(e, t.base)
 	default:

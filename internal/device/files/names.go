@@ -2,7 +2,6 @@ package files
 
 import (
 	"io/fs"
-	"strings"
 	"syscall"
 	"time"
 
@@ -44,13 +43,7 @@ func (c *Core) Resolve(path string) (Attr, error) {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	top, _, _ := strings.Cut(strings.TrimLeft(path, "/"), "/")
-	f, err := c.knownFolder(top)
-	if err != nil {
-		return Attr{}, err
-	}
-	c.awaitNames(f)
-	e, err := c.walk(path, c.knownAt)
+	e, err := c.findKnown(path)
 	if err != nil {
 		return Attr{}, err
 	}

@@ -31,7 +31,7 @@ func (c *Core) choose(path string, keep entry.Keep, overrides func(entry.Keep) b
 	var err error
 	c.locked(func() {
 		var e *file
-		if e, err = c.find(path); err != nil {
+		if e, err = c.findKnown(path); err != nil {
 			return
 		}
 		if keep == entry.Keep_ON_DEMAND && c.keepOf(e) == entry.Keep_PINNED {
@@ -174,7 +174,7 @@ func (c *Core) Usage(path string) (usage Usage, err error) {
 	var top key
 	c.locked(func() {
 		var e *file
-		if e, err = c.find(path); err == nil {
+		if e, err = c.findKnown(path); err == nil {
 			top = e.key
 		}
 	})

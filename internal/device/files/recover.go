@@ -246,6 +246,9 @@ func (c *Core) fallBack(e *file, kept []*entry.Stored) {
 		return
 	}
 	e.Saved, e.Earlier = kept[len(kept)-1], kept[:len(kept)-1]
+	if e.Saved.Partial && c.keepOf(e) != entry.Keep_ON_DEMAND {
+		c.noteStarved() // So that it is filled again.
+	}
 	if e.Unsent != nil {
 		e.Unsent.Blocks = changedBlocks(nil, e.Saved.Content)
 	}

@@ -206,7 +206,7 @@ func (c *Core) Accept(_ context.Context, path string) error {
 	var err error
 	c.locked(func() {
 		var e *file
-		if e, err = c.find(path); err != nil {
+		if e, err = c.findKnown(path); err != nil {
 			return
 		}
 		switch {
@@ -236,7 +236,7 @@ func (c *Core) Discard(path string) error {
 	var err error
 	c.locked(func() {
 		var e *file
-		if e, err = c.find(path); err == nil && e.Draft != nil {
+		if e, err = c.findKnown(path); err == nil && e.Draft != nil {
 			n = c.nodeOf(e)
 		}
 	})

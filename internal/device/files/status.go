@@ -192,7 +192,7 @@ func (c *Core) reportFills(s *Status) {
 func (c *Core) Inspect(path string) (FileInfo, error) {
 	c.mu.Lock()
 	defer c.unlock()
-	e, err := c.find(path)
+	e, err := c.findKnown(path)
 	if err != nil {
 		name, _, _ := strings.Cut(path, "/")
 		if f := c.folderNamed(name); f != nil {

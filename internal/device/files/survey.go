@@ -127,11 +127,6 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 	return expected, nil
 }
 
-// canRefetch reports whether the servers have all that an entry holds.
-func (r *rebuilder) canRefetch(e *file) bool {
-	return e.exists() && e.InAgreement() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0 && len(r.queued[e.key]) == 0
-}
-
 // looksAsSaved is for ignored files, since no revision tells of an edit to them in
 // place. The time proves nothing: it only says whether the bytes are worth hashing.
 func (r *rebuilder) looksAsSaved(e *file) bool {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -62,6 +63,18 @@ func (c *Core) knownFolder(name string) (*folder, error) {
 		return nil, syscall.ENOENT
 	}
 	return f, nil
+}
+
+// findKnown is find for a path that a person or an application named.
+func (c *Core) findKnown(name string) (*file, error) {
+	if top, _, _ := strings.Cut(strings.TrimLeft(name, "/"), "/"); top != "" {
+		f, err := c.knownFolder(top)
+		if err != nil {
+			return nil, err
+		}
+		c.awaitNames(f)
+	}
+	return c.walk(name, c.knownAt)
 }
 
 // knownAt returns the entry that has a place, or why there is none.
