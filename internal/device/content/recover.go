@@ -103,7 +103,7 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 		r.freeze(v)
 	}
 	unwanted := state.Sealed == nil && (state.Download || broken && !v.leftAnything())
-	found := Recovered{ID: v.ID(), Name: v.name, Note: state.Label.GetNote(), Download: state.Download, Order: state.Order}
+	found := Recovered{ID: v.ID(), Name: v.name, Note: state.Label.GetNote(), Download: state.Download, Order: state.Order, Body: v.body.id}
 	switch {
 	case state.Retired || unwanted:
 		// A version that was retired may be linked, and its body is the caller's to remove.

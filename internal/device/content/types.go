@@ -86,6 +86,7 @@ type Recovered struct {
 	Version  *Version
 	Download bool
 	Order    uint64
+	Body     ID // What it was written in, or over.
 	// Draft is unfinished: all that was written if the record vouches for it,
 	// or else what it held at its last Sync. Unfinished downloads are dropped.
 	Draft  *Draft

@@ -184,6 +184,8 @@ func (r *rebuilder) adoptLooseBodies() error {
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
 			loose = append(loose, found.Version.Manifest().Body)
+		} else if found.Body != found.ID { // An unfinished edit leaves its base as it was.
+			loose = append(loose, found.Body)
 		}
 	}
 	slices.Sort(loose)

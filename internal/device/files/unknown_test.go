@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/disk"
+	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
 
@@ -253,5 +254,43 @@ func TestNoSaveFollowsALostOneThatAStaleIndexStillQueues(t *testing.T) {
 		a.as(editor).replace("notes", "after that")
 		settle(a, b)
 		require.Equal(t, []string{"a conflict copy", "after that"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestARebuildFindsTheBodyUnderAnUnfinishedEdit(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, text := s.join("A"), noise(1, megabyte)
+		a.write("big", text)
+		a.wait()
+		time.Sleep(time.Minute)
+		a.open("big", os.O_WRONLY).write("unfinished").sync()
+		a.kill()
+		require.NoError(t, a.disk.Destroy("index"))
+		require.NoError(t, a.disk.Destroy("files"))
+		a.comeBack()
+		require.True(t, text == a.read("big"))
+		require.Zero(t, a.fetched.Load())
+	})
+}
+
+func TestAPowerCutWhileAnEmptyDiskIsFilledLeavesNoFileBehind(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		a.loseIndex()
+		for _, directory := range []string{"files", "store", "drafts"} {
+			require.NoError(t, a.disk.Destroy(directory))
+		}
+		a.start()
+		a.connect()
+		for a.fetched.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, a.SyncDir(files.Root))
+		a.cutPower(faultdisk.LoseEverything)
+		a.comeBack()
+		require.Equal(t, tree{"notes": "first"}, a.plainTree())
+		require.Empty(t, a.Status().Problems)
 	})
 }
