@@ -52,6 +52,16 @@ func (b *body) needed() bool {
 	return false
 }
 
+// inUse is needed, except that a retired edit does not count for the version beneath it.
+func (b *body) inUse() bool {
+	for v := range b.versions {
+		if v.opens > 0 || v.queued() {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *body) keptPath(hash wire.Hash) string { return draftPath(b.id, hash.String()) }
 
 // carriesSums is false for a single page, which its hash checks as narrowly.

@@ -181,7 +181,7 @@ func (s *Store) List() ([]ID, error) {
 	for _, entry := range entries {
 		// A body that is known and has no version yet is a spare, or being filled by an Apply.
 		id, ok := parseID(entry.Name())
-		if b := s.bodies[id]; ok && (b == nil || len(b.versions) > 0 && !b.needed()) {
+		if b := s.bodies[id]; ok && (b == nil || len(b.versions) > 0 && !b.inUse()) {
 			ids = append(ids, id)
 		}
 	}
