@@ -118,21 +118,49 @@ The time saved is modest, because 45% of it is AES-GCM at 2 GB/s a core and 32% 
 memory matters more: 500 members fetching one block no longer make 500 copies. Kernel TLS or a record
 layer of our own would go further, and were not worth owning cryptographic plumbing.
 
+## Making the comparison fair
+
+Our benchmark had Syncthing's lone save at 170 ms, and an earlier study at 15. Its index sender (`lib/model/indexhandler.go`)
+rests for 250 ms after each message, and a device sends one for a file that it merely received, too. Saves 50 to 150 ms apart
+mostly timed that rest, so the 24× that we first printed was worthless. Saves now come 300 to 700 ms after the last arrival, from
+one device. Syncthing then takes 10.4 ms (quiet), and its p99 at 20 devices falls from 304 to 152 ms. We feared that sparse saves would
+slow Vouch as well; they do not (6.1 to 6.5 ms), because its processors have gone idle within 50 ms anyway.
+
+Two more changes apply to both products. The clock starts before the close, not after it. And the 10,000 files are read on the
+other device while they are written: reading them all afterwards took a second, which was a fifth of Vouch's figure and nothing to Syncthing's.
+
 ## A lone 16 KiB save
 
-Quiet, p50 5.4 ms from close to readable. The gateway sees 3.5 ms of it: 1.0 in a block server, 1.3 in
-the shard (0.5 of that an fsync), and the rest waking processes. The two fsyncs are in series because a
-commit may not be proposed before its blocks are safe.
+Timestamps in every process, medians of 100 saves, quiet, before the changes below:
 
-## Where it ended
+| Step | ms |
+|---|---|
+| Close, seal, read back and check, send | 0.6 |
+| Eight hops between processes, about 0.27 each, and the work in gateway and shard | 2.6 |
+| Write and fsync on the second of three block servers | 1.1 |
+| Fsync on the leader and a follower | 0.6 |
+| The receiver learns, checks, stores and tells its kernel | 0.65 |
+| The application looks again; four FUSE requests | 0.55 |
 
-The final runs are in docs/performance.md. They were on another virtual machine, where the baseline and the last
-build both took about 7 ms for a lone save, so the 5.4 ms above is no gain that can be claimed.
+The hops were the surprise. A call and its reply take 83 µs in a loop, but here each wakes an idle virtual processor with cold caches,
+and then so does every hand-off between goroutines. Growing new goroutines' stacks was 4% of all CPU.
 
-**1 GiB takes 2.0 s against a goal of about 1.35.** The write now takes 1.3 s and has outrun the pipeline, which needs
-another 0.65 s. The file is written five times to the one disk, and three copies alone take about a second there.
-Twenty puts in flight instead of eight made no difference that a busy machine could show, and was not tried on a quiet one.
+| Tried (quiet, two runs each on one machine) | p50, ms | |
+|---|---|---|
+| Before | 7.2 to 7.35 | A slower machine than the table's |
+| The caller writes a small frame itself if the connection is quiet | 6.9 | Kept |
+| And a handler's stack grows in one step | 6.1, 6.2, and 6.9 in a third run | Kept |
+| And fan-out writes in the caller too | 6.1 | No gain |
+| And timer slack of 1 µs, to shorten the scheduler's sleeps | 6.4, 6.8 | No gain |
+| And `GOMAXPROCS=1` on the servers | 5.9 | Bounds what is left in their hand-offs |
 
-**An edit in 1 GiB takes 154 ms against a goal of about 120.** In 300 MB it takes 68 ms, so about 120 ms follows the
-file's size although only 33 KiB crosses the link. That part was not traced. The suspects are the receiving kernel
-dropping the old revision's cached pages, and the work done for each of the 256 hashes.
+Only one design would save much more: put a small block in the Raft entry, so that the two fsyncs overlap (about 1.8 ms). A revision could then
+be visible while its block is on no block server, so the shard would have to keep and drain such blocks, and carry the fleet's small content. We did not build it.
+
+## An edit in a large file
+
+A 4 KiB edit in 1 GiB took 180 ms, of which the servers had 27. The receiver had the new revision after 50, and then its notice for the
+name took 114: the kernel frees a node's pages in whichever call lets go of it last, and this one holds the directory's lock. Now a notice for the
+old node goes first, from another thread, and so is the last to let go: 42 ms. Keeping the node and dropping only the changed pages would also keep
+the cache warm, but a reader could then meet new bytes with an old size. What is left follows the 4 MiB block, which is read, patched and hashed
+at the sender, the gateway and the receiver, and stored whole three times.
