@@ -65,3 +65,14 @@ func TestADraftIsSetAsideWithoutWhatWasCutFromIt(t *testing.T) {
 	require.NoError(t, err)
 	requireSame(t, overwritten(want[:3*pageSize+5], zeroPage[:], pageSize), r.quarantined()[0])
 }
+
+func TestPagesWithNoRecordReachQuarantineOnceThereIsRoom(t *testing.T) {
+	r := newRig(t, 1)
+	r.edit(r.stored(r.data(2*smallFile)), []byte("real work"), 0)
+	require.NoError(t, r.medium.Destroy(journalName))
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "quarantine"})
+	r.boot()
+	r.medium.Heal()
+	require.NoError(t, r.Tidy())
+	require.Len(t, r.quarantined(), 1)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -229,7 +230,7 @@ func (r *recovery) claimFiles() error {
 		id, ok := parseID(prefix)
 		hash, _ := hex.DecodeString(suffix)
 		name := draftPath(id, suffix)
-		// What cannot be moved or removed now is found again at the next start.
+		// What cannot be removed now is found again at the next start.
 		switch {
 		case !ok:
 		case len(hash) == wire.HashSize:
@@ -238,10 +239,19 @@ func (r *recovery) claimFiles() error {
 		case suffix == downloadSuffix || r.isEmpty(name):
 			_ = r.removeFile(name)
 		default:
-			_, _ = r.cfg.Quarantine.Move("", "the changed pages of an unfinished edit, whose record did not survive", name)
+			r.unexplained = append(r.unexplained, name)
 		}
 	}
+	r.keepUnexplained()
 	return nil
+}
+
+// keepUnexplained quarantines the sides that have no record. Those that the disk refuses stay on the list.
+func (s *Store) keepUnexplained() {
+	s.unexplained = slices.DeleteFunc(s.unexplained, func(name string) bool {
+		_, err := s.cfg.Quarantine.Move("", "the changed pages of an unfinished edit, whose record did not survive", name)
+		return err == nil || errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 func (s *Store) isLinked(body ID) bool {

@@ -38,8 +38,9 @@ type Store struct {
 	syncAllMu sync.Mutex
 	failures  atomic.Uint64 // Failed syncs of the whole disk. Each may have dropped any unsynced page.
 
-	tidyMu  sync.Mutex
-	tidyFor uint64 // The failures that every applied page has been written again for.
+	tidyMu      sync.Mutex
+	unexplained []string // Sides on their way to quarantine.
+	tidyFor     uint64   // The failures that every applied page has been written again for.
 
 	mu     sync.Mutex
 	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.

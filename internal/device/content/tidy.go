@@ -26,6 +26,7 @@ type chore struct {
 func (s *Store) Tidy() error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
+	s.keepUnexplained()
 	failures := s.failures.Load()
 	chores, doomed := s.chores()
 	if len(chores)+len(doomed) > 0 {
@@ -59,7 +60,12 @@ func (s *Store) FreeNow() {
 }
 
 // Rewrite writes the journal afresh from memory, which cures any rot in it.
-func (s *Store) Rewrite() error { return s.journal.Rewrite() }
+func (s *Store) Rewrite() error {
+	s.tidyMu.Lock()
+	defer s.tidyMu.Unlock()
+	s.keepUnexplained()
+	return s.journal.Rewrite()
+}
 
 func (s *Store) callForTidy() {
 	if s.cfg.Untidy != nil {

@@ -194,9 +194,11 @@ func TestASaveThatRotsAfterAFailedSyncHoldsNothingUp(t *testing.T) {
 func TestANewFileThatMetAFullDiskArrivesOnceThereIsRoom(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		a.beforeFetch = func(wire.Hash) { a.beforeFetch = nil; a.disk.Fill(0) }
-		b.write("doc", noise(1, megabyte))
+		a.beforeFetch = func(wire.Hash) { a.disk.Fill(0) }
+		b.write("doc", noise(1, 4*megabyte))
 		time.Sleep(100 * time.Millisecond)
+		require.False(t, a.isWhole("doc"))
+		a.beforeFetch = nil
 		a.disk.Heal()
 		a.stop()
 		a.comeBack()
