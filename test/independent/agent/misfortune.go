@@ -108,7 +108,8 @@ func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
 	case roll == 0:
 		d.disks.Add(1)
 		return errors.Join(d.falseStart(ctx, dice), d.startDevice(ctx))
-	case roll == 1:
+	case roll == 1 && exists(d.plainFolder()) && exists(filepath.Join(d.node.State, "index")):
+		// With no room to make its directories, the client would rightly refuse to start.
 		return errors.Join(d.fillDisk(ctx, dice, func() error {
 			defer sleep(ctx, time.Second)
 			return d.process.start()

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/test/independent/content"
@@ -39,7 +40,7 @@ func (e *event) String() string {
 	case e.Claim != nil:
 		return fmt.Sprintf("[%s %s: want %q, got %q %s]", head, e.Claim.What, e.Claim.Want, e.Claim.Got, e.Err)
 	case e.Command != nil:
-		return fmt.Sprintf("[%s vouch %s %s%s %s]", head, e.Command.Name, e.Command.Path, e.Command.Revision, e.Err)
+		return fmt.Sprintf("[%s vouch %s %s%s %s]", head, e.Command.Name, e.Command.Path, e.Command.Revision, e.Err[strings.LastIndexByte(e.Err, '\n')+1:])
 	}
 	return "[" + head + "]"
 }
