@@ -206,7 +206,7 @@ func (d *device) nextJob(dice *rand.Rand) Job {
 	case roll < 76:
 		job.Path = pick(dice, largeName(d.node.Name), largeName(d.node.Name), largeName("raced"))
 		if !job.inPlace() {
-			job.Bytes = someSize(dice, 10<<20, 4<<20)
+			job.Bytes = someSize(dice, pick(dice, 10<<20, 10<<20, 10<<20, 10<<20, 5<<20, 5<<20, 36<<20), 4<<20)
 		}
 	default:
 		job.Path = passingName(d.node, d.passing(dice))

@@ -1,6 +1,7 @@
 package story
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,4 +67,23 @@ func drafts(t *telling, ann, bob user) {
 	ann.vouch("accept", ann.at("open"))
 	t.sync(ann, bob)
 	t.claim("an open file can be accepted", "line", bob.read("open"))
+}
+
+// twoWriters follows "When a change leaves" in docs/syncing.md.
+func twoWriters(t *telling, ann, bob user) {
+	ann.write("file", "....")
+	t.sync(ann, bob)
+	first, second := got(os.OpenFile(ann.at("file"), os.O_RDWR, 0)), got(os.OpenFile(ann.at("file"), os.O_RDWR, 0))
+	defer second.Close()
+	got(first.WriteAt([]byte("1"), 0))
+	got(second.WriteAt([]byte("2"), 3))
+	must(errors.Join(first.Sync(), first.Close()))
+	t.claim("writers on one device see each other", "1..2", ann.read("file"))
+	t.sync(ann, bob)
+	t.claim("nothing leaves while one still writes", "....", bob.read("file"))
+	got(second.WriteAt([]byte("2"), 2))
+	must(second.Close())
+	t.sync(ann, bob)
+	t.claim("the save leaves with its last writer", "file=1.22", bob.tree(""))
+	t.claim("as one revision", 2, len(bob.log("file")))
 }

@@ -77,3 +77,21 @@ func attributes(t *telling, ann, bob user) {
 	t.sync(ann, bob)
 	t.claim("folders are apart", "script=other", bob.in(other.dir).tree(""))
 }
+
+// ignoring follows "Ignored files" in docs/using.md.
+func ignoring(t *telling, ann, _ user) {
+	guest, ann := t.guest(ann)
+	defer guest.Stop()
+	ann.write("old.o", "1")
+	t.sync(ann)
+	ann.write(".vouchignore", "b/\n*.o\n!k.o")
+	t.sync(ann, guest)
+	for _, name := range []string{"b/x", "new.o", "k.o", "old.o"} {
+		guest.write(name, "2")
+	}
+	t.sync(guest, ann)
+	t.claim("rules sync, and hold back only new files", ".vouchignore=b/\n*.o\n!k.o, file=1, k.o=2, old.o=2", ann.tree(""))
+	ann.write(".vouchignore", "b/")
+	t.sync(ann, guest, guest, ann)
+	t.claim("removing a rule publishes what it ignored", ".vouchignore=b/, file=1, k.o=2, new.o=2, old.o=2", ann.tree(""))
+}

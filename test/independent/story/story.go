@@ -35,6 +35,7 @@ type Story struct {
 var All = []Story{
 	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
+	{record.Drafts, twoWriters}, {record.Attributes, ignoring},
 }
 
 // Last writes End, once all else has arrived.

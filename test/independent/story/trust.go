@@ -52,6 +52,13 @@ func permissions(t *telling, ann, _ user) {
 	soon(func() bool { return ann.tree("") != "file=2" })
 	t.claim("until it may write again", "file=2, unsent=work", ann.tree(""))
 
+	t.admin("member", "remove", t.name, guest.Name)
+	time.Sleep(lease)
+	ann.write("file", "3")
+	t.sync(ann)
+	_, _ = guest.try("wait", "--timeout", "1s")
+	t.claim("a removed member keeps its files, and gets no more", "file=2, unsent=work", guest.tree(""))
+
 	token := t.admin("device", "add", "once-"+t.name)
 	enrol := func(dir string) error {
 		_, err := t.Run("enrol", token, "--state", filepath.Join(guest.State+dir, "state"), "--mount", filepath.Join(guest.State+dir, "mount"))
