@@ -13,9 +13,18 @@ import (
 // openFlags are the flags of open that matter to the core.
 const openFlags = unix.O_ACCMODE | os.O_APPEND | os.O_CREATE | os.O_EXCL | os.O_TRUNC
 
-// coherentDirectWrites is a protocol version from which the kernel drops cached
-// pages after a direct write, so that readers cannot be left with old bytes.
-const coherentDirectWrites = 46
+// The protocol versions from which a handle that skips the page cache is safe beside those that use it.
+const (
+	// The kernel writes out and drops cached pages before a direct write, and lets such a handle be mapped.
+	directWrites = 39
+	// It also drops them afterwards, in case a reader fetched the old bytes meanwhile.
+	coherentDirectWrites = 46
+)
+
+// directHandle marks the number of a handle that skips the page cache.
+const directHandle = 1 << 63
+
+func handleOf(number uint64) files.Handle { return files.Handle(number &^ directHandle) }
 
 func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 	// A node's content changes only through the mount, so its pages stay good.
@@ -26,7 +35,8 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 	// The core's own writes fill a page cache already. Skipping this one saves a copy.
 	// Databases read what they write, but never open with O_TRUNC.
 	fills := flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_TRUNC != 0
-	if fills && a.minorVersion.Load() >= coherentDirectWrites {
+	if fills && a.minorVersion.Load() >= directWrites {
+		out.Fh |= directHandle
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 }
@@ -47,7 +57,7 @@ func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fu
 }
 
 func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	n, err := a.core.Read(a.ctx, files.Handle(in.Fh), buffer, int64(in.Offset))
+	n, err := a.core.Read(a.ctx, handleOf(in.Fh), buffer, int64(in.Offset))
 	if err != nil {
 		return nil, status(err)
 	}
@@ -60,12 +70,21 @@ func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (ui
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		writer = a.processes.owner(in.Pid)
 	}
-	err := a.core.Write(a.ctx, writer, files.Handle(in.Fh), data[0], int64(in.Offset))
+	err := a.core.Write(a.ctx, writer, handleOf(in.Fh), data[0], int64(in.Offset))
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 && in.Fh&directHandle != 0 && a.minorVersion.Load() < coherentDirectWrites {
+		a.dropPages(in)
+	}
 	// The kernel follows a synchronous write with FSYNC only if it went through the cache.
 	if err == nil && in.Flags&unix.O_DSYNC != 0 {
-		err = a.core.Sync(files.Handle(in.Fh))
+		err = a.core.Sync(handleOf(in.Fh))
 	}
 	return in.Size, status(err)
+}
+
+// dropPages precedes the answer to a direct write, whose writer holds no page's lock.
+func (a *adapter) dropPages(in *fuse.WriteIn) {
+	pages := fuse.NotifyInvalInodeOut{Ino: in.NodeId, Off: int64(in.Offset), Length: int64(in.Size)}
+	a.send(notification(fuse.NOTIFY_INVAL_INODE, bytesOf(&pages)))
 }
 
 func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
@@ -73,7 +92,7 @@ func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.ENOTSUP
 	}
-	return status(a.core.Allocate(a.ctx, a.processes.owner(in.Pid), files.Handle(in.Fh),
+	return status(a.core.Allocate(a.ctx, a.processes.owner(in.Pid), handleOf(in.Fh),
 		int64(in.Offset), int64(in.Length), in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0, in.Mode&zeroing != 0))
 }
 
@@ -85,14 +104,14 @@ func (a *adapter) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut)
 }
 
 func (a *adapter) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return status(a.core.Sync(files.Handle(in.Fh)))
+	return status(a.core.Sync(handleOf(in.Fh)))
 }
 
 func (a *adapter) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	return status(a.core.Flush(files.Handle(in.Fh), a.processes.closer(in.Pid)))
+	return status(a.core.Flush(handleOf(in.Fh), a.processes.closer(in.Pid)))
 }
 
-func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { a.core.Release(files.Handle(in.Fh)) }
+func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { a.core.Release(handleOf(in.Fh)) }
 
 // Ioctl answers as a disk does when asked whether a file is a terminal.
 func (a *adapter) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {

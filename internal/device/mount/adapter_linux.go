@@ -34,6 +34,7 @@ type adapter struct {
 	processes *processes
 	notices   *invalidator
 	owner     fuse.Owner
+	send      func(message []byte) // To the kernel, at once.
 	// minorVersion is the kernel's version of the protocol.
 	minorVersion atomic.Uint32
 }
@@ -125,7 +126,7 @@ func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 	}
 	if size, ok := in.GetSize(); ok {
 		handle, _ := in.GetFh()
-		change.Size, change.Handle = new(int64(size)), files.Handle(handle)
+		change.Size, change.Handle = new(int64(size)), handleOf(handle)
 	}
 	if change == (files.Change{}) {
 		attr, err := a.core.GetAttr(files.Node(in.NodeId))

@@ -89,6 +89,7 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 		barriers: make(chan chan (<-chan struct{}), 64),
 		ended:    make(chan struct{}),
 	}
+	adapter.send = l.send
 	close(l.released)
 	l.workers.Go(l.read)
 	l.workers.Go(l.replaceSlowReaders)
