@@ -1,17 +1,19 @@
 package content
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
 
 const (
 	minBehindWrite = 128 << 10
 	maxBehindWrite = 1 << 20
-	behindDepth    = 4
+	behindDepth    = 8
 	// Writes are stored behind only while this much is free, so a full disk still fails the call that meets it.
 	minBehindSpace = 1 << 30
 )
@@ -27,8 +29,25 @@ type behind struct {
 	failure atomic.Pointer[error]
 }
 
+type loanKey struct{ start *byte }
+
+// WithLoan tells WriteAt that it may keep p, which spares a copy. It then
+// calls lend before it returns, and the result once it is done with p.
+func WithLoan(ctx context.Context, p []byte, lend func() (giveBack func())) context.Context {
+	return context.WithValue(ctx, loanKey{&p[0]}, lend)
+}
+
+func keepBytes(ctx context.Context, p []byte) (data []byte, giveBack func()) {
+	if lend, ok := ctx.Value(loanKey{&p[0]}).(func() func()); ok {
+		return p, lend()
+	}
+	data, giveBack = borrow(len(p))
+	copy(data, p)
+	return data, giveBack
+}
+
 // writeBehind reports whether it took the write, which it does only for a large append to a large draft.
-func (d *Draft) writeBehind(p []byte, offset int64) bool {
+func (d *Draft) writeBehind(ctx context.Context, p []byte, offset int64) bool {
 	if len(p) < minBehindWrite || len(p) > maxBehindWrite || offset < blockSize {
 		return false
 	}
@@ -42,19 +61,22 @@ func (d *Draft) writeBehind(p []byte, offset int64) bool {
 		b.slots = make(chan struct{}, behindDepth)
 	}
 	b.slots <- struct{}{}
-	data, giveBack := borrow(len(p))
-	copy(data, p)
+	data, giveBack := keepBytes(ctx, p)
 	previous, done := b.last, make(chan struct{})
 	finish := func() {
 		giveBack()
 		<-b.slots
 	}
 	if !s.spawn(d.v, func() {
+		var sums record.Sums // Taken while earlier writes are stored.
+		if offset%pageSize == 0 {
+			sums = record.SumPages(data)
+		}
 		if previous != nil {
 			<-previous
 		}
 		if b.failure.Load() == nil {
-			if err := d.writeNow(offline, data, offset); err != nil {
+			if err := d.writeNow(offline, data, sums, offset); err != nil {
 				b.failure.Store(new(fmt.Errorf("%w: an earlier write failed: %w", ErrDamaged, err)))
 			}
 		}
@@ -88,6 +110,9 @@ func (d *Draft) continues(offset int64, length int) bool {
 	}
 	return b.roomy && end <= wire.MaxFileSize
 }
+
+// Stored returns once all that was written is stored, though not durably.
+func (d *Draft) Stored() error { return d.catchUp() }
 
 // catchUp waits for the writes that are behind, and reports if one ever failed.
 func (d *Draft) catchUp() error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -332,6 +333,26 @@ func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
 		_, err := d.Seal()
 		require.ErrorIs(t, err, ErrDamaged)
 	}
+}
+
+func TestLentBytesAreStoredBeforeTheyAreGivenBack(t *testing.T) {
+	r := newRig(t, 1)
+	want := r.data(3*blockSize + 1000)
+	d, lent := r.create(want[:blockSize]), 0
+	var out sync.WaitGroup
+	for at := blockSize; at < len(want); at += 3 * minBehindWrite { // Some cross the end of a block.
+		chunk := slices.Clone(want[at:min(len(want), at+3*minBehindWrite)])
+		ctx := WithLoan(r.ctx, chunk, func() func() {
+			lent++
+			out.Add(1)
+			return func() { clear(chunk); out.Done() }
+		})
+		require.NoError(t, d.WriteAt(ctx, chunk, int64(at)))
+	}
+	out.Wait()
+	require.Positive(t, lent)
+	r.requireReads(want, d)
+	require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
 }
 
 func TestARestartDoesNotTakeABodyForWhatItHeldEarlier(t *testing.T) {

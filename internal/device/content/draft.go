@@ -192,20 +192,20 @@ func (d *Draft) changeNow(offset, end int64, edit func() error) error {
 // In the midst of a large stream, with room to spare, it may return before the
 // bytes are stored. A failure then fails every later call, and Seal with ErrDamaged.
 func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
-	if d.writeBehind(p, offset) {
+	if d.writeBehind(ctx, p, offset) {
 		return nil
 	}
 	if err := d.catchUp(); err != nil {
 		return err
 	}
-	return d.writeNow(ctx, p, offset)
+	return d.writeNow(ctx, p, nil, offset)
 }
 
-func (d *Draft) writeNow(ctx context.Context, p []byte, offset int64) error {
+func (d *Draft) writeNow(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
 	end := offset + int64(len(p))
 	return d.changeNow(offset, end, func() error {
 		sequential := offset == d.next || offset >= d.v.state.Current.Size
-		if err := d.write(ctx, p, offset); err != nil {
+		if err := d.writeSummed(ctx, p, sums, offset); err != nil {
 			return err
 		}
 		if d.next = end; sequential {
@@ -218,15 +218,20 @@ func (d *Draft) writeNow(ctx context.Context, p []byte, offset int64) error {
 }
 
 func (d *Draft) write(ctx context.Context, p []byte, offset int64) error {
+	return d.writeSummed(ctx, p, nil, offset)
+}
+
+// writeSummed takes the sums of p's pages if they are known, which they can be only if p starts a page.
+func (d *Draft) writeSummed(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
 	for len(p) > 0 {
 		n := min(len(p), int(blockSize-offset%blockSize))
 		if err := d.padLastPage(ctx, pageFloor(offset)); err != nil {
 			return err
 		}
-		if err := d.writeInBlock(ctx, p[:n], offset); err != nil {
+		if err := d.writeInBlock(ctx, p[:n], sums, offset); err != nil {
 			return err
 		}
-		p, offset = p[n:], offset+int64(n)
+		p, sums, offset = p[n:], sums[min(len(sums), n/pageSize):], offset+int64(n)
 	}
 	return nil
 }
@@ -235,17 +240,17 @@ func (d *Draft) write(ctx context.Context, p []byte, offset int64) error {
 func (d *Draft) padLastPage(ctx context.Context, size int64) error {
 	old := d.v.state.Current.Size
 	if padding := min(size, pageCeiling(old)) - old; padding > 0 {
-		return d.writeInBlock(ctx, zeroPage[:padding], old)
+		return d.writeInBlock(ctx, zeroPage[:padding], nil, old)
 	}
 	return nil
 }
 
-func (d *Draft) writeInBlock(ctx context.Context, p []byte, offset int64) error {
+func (d *Draft) writeInBlock(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
 	end := offset + int64(len(p))
 	size := max(end, d.v.state.Current.Size)
 	from, to := pageFloor(offset), min(pageCeiling(end), size)
 	if from == offset && to == end {
-		return d.store(p, offset, size)
+		return d.store(p, sums, offset, size)
 	}
 	pages, giveBack := borrow(int(to - from))
 	defer giveBack()
@@ -258,17 +263,20 @@ func (d *Draft) writeInBlock(ctx context.Context, p []byte, offset int64) error 
 		return err
 	}
 	copy(pages[len(head):], p)
-	return d.store(pages, offset, size)
+	return d.store(pages, nil, offset, size)
 }
 
 // store writes whole pages of one block, the first of which holds the byte at changed.
-func (d *Draft) store(pages []byte, changed, size int64) error {
+func (d *Draft) store(pages []byte, sums record.Sums, changed, size int64) error {
+	if sums == nil {
+		sums = record.SumPages(pages)
+	}
 	start, count := pageFloor(changed), int(record.PageCount(int64(len(pages))))
 	change := &record.Change{Size: size, Offset: changed, Pages: make([]byte, 0, 8*count)}
 	for first := 0; first < count; {
 		side, last := d.sideFor(start/pageSize+int64(first), changed), first
 		for ; last < count && d.sideFor(start/pageSize+int64(last), changed) == side; last++ {
-			change.Pages = record.AppendPage(change.Pages, side, record.PageOf(pages, last))
+			change.Pages = record.AppendPage(change.Pages, side, sums[last])
 		}
 		d.v.hasSide[side-record.SideA] = d.v.state.Overlay || side == record.SideB
 		if _, err := d.v.side(side).open(os.O_CREATE); err != nil {
@@ -336,7 +344,7 @@ func (d *Draft) shorten(ctx context.Context, size int64) error {
 	if _, err := d.read(ctx, last, pageFloor(size)); err != nil {
 		return err
 	}
-	return d.store(last, pageFloor(size), size)
+	return d.store(last, nil, pageFloor(size), size)
 }
 
 // PunchHole zeroes a range, keeping the length.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
 
@@ -50,6 +52,19 @@ func TestAnEditThroughAReplacedInodeLeavesTheFilesOwnBytesAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCloseReportsAWriteThatFailedBehindItsWriter(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		f := a.open("doc", overwrite).write(noise(1, wire.BlockSize))
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "store", Count: 1})
+		f.write(noise(2, 1<<20))
+		require.ErrorIs(t, a.Flush(f.handle, files.Closer{Process: f.process}), syscall.EIO)
+		a.Release(f.handle)
+		a.wait()
+		require.Empty(t, s.story())
+	})
 }
 
 func TestASecondEditOfACopyThatSharedItsBodyLeavesTheOriginalAlone(t *testing.T) {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"os"
 	"strings"
 
@@ -64,13 +65,12 @@ func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 
-// Writev gets its data in one piece, since the loop reads a request into one buffer.
-func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+func (a *adapter) write(ctx context.Context, in *fuse.WriteIn, data []byte) fuse.Status {
 	var writer files.Process
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		writer = a.processes.owner(in.Pid)
 	}
-	err := a.core.Write(a.ctx, writer, handleOf(in.Fh), data[0], int64(in.Offset))
+	err := a.core.Write(ctx, writer, handleOf(in.Fh), data, int64(in.Offset))
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 && in.Fh&directHandle != 0 && a.minorVersion.Load() < coherentDirectWrites {
 		a.dropPages(in)
 	}
@@ -78,7 +78,7 @@ func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (ui
 	if err == nil && in.Flags&unix.O_DSYNC != 0 {
 		err = a.core.Sync(handleOf(in.Fh))
 	}
-	return in.Size, status(err)
+	return status(err)
 }
 
 // dropPages precedes the answer to a direct write, whose writer holds no page's lock.

@@ -1,6 +1,10 @@
 package mount
 
-import "golang.org/x/sys/unix"
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	// messageBytes holds the largest request or reply, with its headers.
@@ -8,34 +12,61 @@ const (
 	spareBuffers = 16
 )
 
-// buffers lends each reader room for a request and a reply. It is mapped, not
-// allocated: most requests touch one page of it, where the heap would clear
-// all of it and count it towards the next collection.
-type buffers chan []byte
+// buffers holds the spare ones.
+type buffers chan *buffer
 
-func (b buffers) take() ([]byte, error) {
-	select {
-	case buffer := <-b:
-		return buffer, nil
-	default:
-		return unix.Mmap(-1, 0, 2*messageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	}
+// buffer is room for a request and a reply. It is mapped, not allocated: most
+// requests touch one page of it, where the heap would clear all of it and count
+// it towards the next collection.
+type buffer struct {
+	memory []byte
+	users  atomic.Int32
+	home   buffers
 }
 
-func (b buffers) giveBack(buffer []byte) {
+func (b *buffer) request() []byte { return b.memory[:messageBytes:messageBytes] }
+func (b *buffer) reply() []byte   { return b.memory[messageBytes:] }
+
+func (s buffers) take() (*buffer, error) {
+	var b *buffer
 	select {
-	case b <- buffer:
+	case b = <-s:
 	default:
-		_ = unix.Munmap(buffer)
+		memory, err := unix.Mmap(-1, 0, 2*messageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err != nil {
+			return nil, err
+		}
+		b = &buffer{memory: memory, home: s}
+	}
+	b.users.Store(1)
+	return b, nil
+}
+
+// lend lets the core keep a write's bytes after its answer.
+func (b *buffer) lend() (giveBack func()) {
+	b.users.Add(1)
+	return b.giveBack
+}
+
+func (b *buffer) isLent() bool { return b.users.Load() > 1 }
+
+func (b *buffer) giveBack() {
+	if b.users.Add(-1) > 0 {
+		return
+	}
+	select {
+	case b.home <- b:
+	default:
+		_ = unix.Munmap(b.memory)
 	}
 }
 
 // free returns the spare ones to the system.
-func (b buffers) free() {
+func (s buffers) free() {
 	for {
 		select {
-		case buffer := <-b:
-			_ = unix.Munmap(buffer)
+		case b := <-s:
+			_ = unix.Munmap(b.memory)
 		default:
 			return
 		}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/content"
 )
 
 const (
@@ -21,6 +23,9 @@ const (
 	// pollFor is how long the reader stays awake after a request. Waking it
 	// costs more than most requests do, and they come in runs.
 	pollFor = 200 * time.Microsecond
+	// A program takes longer than that to fill its next large buffer.
+	pollAfterLargeWrite = time.Millisecond
+	largeWrite          = 128 << 10
 	// patience is how long one request may keep the others waiting.
 	patience = time.Millisecond
 	// parallelRead is the size from which a read repays a thread of its own.
@@ -35,6 +40,7 @@ const (
 	opLink      = 13
 	opOpen      = 14
 	opRead      = 15
+	opWrite     = 16
 	opRelease   = 18
 	opFsync     = 20
 	opInit      = 26
@@ -64,6 +70,7 @@ type loop struct {
 	released chan struct{} // Closed once every RELEASE read so far is done.
 	releases int           // Read since the queue was last seen empty.
 	reads    uint64        // Of anything else.
+	pollFor  time.Duration // After the last request.
 	overdue  int           // Barriers that have waited through a whole round of reads.
 
 	barriers chan chan (<-chan struct{})
@@ -97,14 +104,17 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 }
 
 func (l *loop) read() {
-	buffer, err := l.buffers.take()
-	if err == nil {
-		defer l.buffers.giveBack(buffer)
-	}
+	b, err := l.buffers.take()
 	for err == nil {
-		request, reply := buffer[:messageBytes:messageBytes], buffer[messageBytes:]
-		var n int
-		if n, err = l.next(request); err == nil && !l.serve(request[:n], reply) {
+		var size int
+		size, err = l.next(b.request())
+		reading := err == nil && l.serve(b, size)
+		if reading && !b.isLent() {
+			continue
+		}
+		if b.giveBack(); reading {
+			b, err = l.buffers.take()
+		} else if err == nil {
 			return
 		}
 	}
@@ -113,8 +123,12 @@ func (l *loop) read() {
 }
 
 // serve answers one request and reports whether the caller is still the reader.
-func (l *loop) serve(request, reply []byte) bool {
-	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
+func (l *loop) serve(b *buffer, size int) bool {
+	header := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
+	l.pollFor = pollFor
+	if size >= largeWrite {
+		l.pollFor = pollAfterLargeWrite
+	}
 	var after chan struct{}
 	l.count(header)
 	switch header.Opcode {
@@ -133,14 +147,14 @@ func (l *loop) serve(request, reply []byte) bool {
 		if after = l.released; l.releases >= crowdOfReleases {
 			l.workers.Go(l.read)
 			_ = l.awaitReleases(context.Background()) // It fails only once unmounted.
-			l.answer(request, reply)
+			l.send(l.answer(b, size))
 			return false
 		}
 	}
 	if isSlow(header) {
 		l.wakeWatcher()
 		l.workers.Go(l.read)
-		l.answer(request, reply)
+		l.send(l.answer(b, size))
 		return false
 	}
 	turn := l.turn.Add(1)
@@ -148,7 +162,7 @@ func (l *loop) serve(request, reply []byte) bool {
 	if after != nil {
 		<-after
 	}
-	l.answer(request, reply)
+	l.send(l.answer(b, size))
 	return l.turn.CompareAndSwap(turn, turn+1)
 }
 
@@ -165,14 +179,39 @@ func isSlow(header *fuse.InHeader) bool {
 	return header.Opcode == opFsync || header.Opcode == opFsyncdir
 }
 
-func (l *loop) answer(request, reply []byte) {
-	if n, _ := l.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); n > 0 {
-		l.send(reply[:n])
+// answer returns the reply, which is empty for a request that takes none.
+func (l *loop) answer(b *buffer, size int) []byte {
+	request, reply := b.request()[:size], b.reply()
+	if in := (*fuse.WriteIn)(unsafe.Pointer(&request[0])); in.Opcode == opWrite {
+		return l.answerWrite(b, in, request[unsafe.Sizeof(*in):])
 	}
+	n, _ := l.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	return reply[:n]
+}
+
+// answerWrite passes go-fuse by, which has no way to lend out a request's buffer.
+func (l *loop) answerWrite(b *buffer, in *fuse.WriteIn, data []byte) []byte {
+	ctx := l.adapter.ctx
+	if len(data) >= largeWrite {
+		ctx = content.WithLoan(ctx, data, b.lend)
+	}
+	out := (*struct {
+		fuse.OutHeader
+		fuse.WriteOut
+	})(unsafe.Pointer(&b.reply()[0]))
+	out.OutHeader, out.WriteOut = fuse.OutHeader{Length: uint32(unsafe.Sizeof(*out)), Unique: in.Unique}, fuse.WriteOut{Size: in.Size}
+	if failure := l.adapter.write(ctx, in, data); failure != fuse.OK {
+		out.Length, out.Status = outHeaderSize, -int32(failure)
+	}
+	return b.reply()[:out.Length]
 }
 
 // send ignores errors: they only say that the request or the node is gone.
-func (l *loop) send(message []byte) { _, _ = unix.Write(l.device, message) }
+func (l *loop) send(message []byte) {
+	if len(message) > 0 {
+		_, _ = unix.Write(l.device, message)
+	}
+}
 
 // replaceSlowReaders ticks only while requests are coming.
 func (l *loop) replaceSlowReaders() {
@@ -224,7 +263,7 @@ func (l *loop) next(request []byte) (int, error) {
 		}
 		l.passBarriers(waiting)
 		l.overdue, l.releases = 0, 0
-		if time.Since(idleSince) < pollFor {
+		if time.Since(idleSince) < l.pollFor {
 			// Yielding lets the application run if it shares this processor.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 			continue

@@ -22,8 +22,8 @@ const (
 const slotSize = 1 + sumSize
 
 // AppendPage adds a page to Change.Pages.
-func AppendPage(pages []byte, side Source, data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(append(pages, byte(side)), Sum(data))
+func AppendPage(pages []byte, side Source, sum uint32) []byte {
+	return binary.LittleEndian.AppendUint32(append(pages, byte(side)), sum)
 }
 
 // Page returns where a page is and, if on a side, its sum. A nil layout is all zero.

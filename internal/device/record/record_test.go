@@ -13,7 +13,7 @@ import (
 
 func write(page int64, text string) *Entry {
 	size := page*PageSize + int64(len(text))
-	return &Entry{Change: &Change{Size: size, Offset: page * PageSize, Pages: AppendPage(nil, SideA, []byte(text))}}
+	return &Entry{Change: &Change{Size: size, Offset: page * PageSize, Pages: AppendPage(nil, SideA, Sum([]byte(text)))}}
 }
 
 // frames numbers the entries of one draft and returns a frame for each, its beginning first.
