@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
@@ -27,6 +28,10 @@ type behind struct {
 	roomy   bool
 	end     atomic.Int64 // Of the latest write, until it has been waited for.
 	failure atomic.Pointer[error]
+
+	gathering *gathering // The latest write, if it was small.
+	run       int        // Of small writes.
+	lastSmall time.Time
 }
 
 type loanKey struct{ start *byte }
@@ -46,28 +51,58 @@ func keepBytes(ctx context.Context, p []byte) (data []byte, giveBack func()) {
 	return data, giveBack
 }
 
-// writeBehind reports whether it took the write, which it does only for a large append to a large draft.
+// writeBehind reports whether it took the write, which it does only for a stream of appends to a large draft.
 func (d *Draft) writeBehind(ctx context.Context, p []byte, offset int64) bool {
-	if len(p) < minBehindWrite || len(p) > maxBehindWrite || offset < blockSize {
+	if len(p) == 0 || len(p) > maxBehindWrite || offset < blockSize {
 		return false
 	}
-	b, s := &d.behind, d.v.store
+	b, small := &d.behind, len(p) < minBehindWrite
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.failure.Load() != nil || !d.continues(offset, len(p)) {
+	if small && !b.streams() || b.failure.Load() != nil || !d.continues(offset, len(p)) {
 		return false
 	}
-	if b.slots == nil {
+	if gathered := small && b.gathering.add(p); !gathered && !d.storeBehind(ctx, p, offset) {
+		return false
+	}
+	b.end.Store(offset + int64(len(p)))
+	return true
+}
+
+// streams counts a small write, and reports whether it is one of many. It needs b.mu.
+func (b *behind) streams() bool {
+	now := time.Now()
+	if now.Sub(b.lastSmall) > gatherFor {
+		b.run = 0
+	}
+	b.run, b.lastSmall = b.run+1, now
+	return b.run > gatherAfter
+}
+
+// storeBehind needs b.mu. It reports false if the store has closed.
+func (d *Draft) storeBehind(ctx context.Context, p []byte, offset int64) bool {
+	b := &d.behind
+	if b.gathering.close(); b.slots == nil {
 		b.slots = make(chan struct{}, behindDepth)
 	}
 	b.slots <- struct{}{}
-	data, giveBack := keepBytes(ctx, p)
+	var g *gathering
+	var data []byte
+	var giveBack func()
+	if len(p) < minBehindWrite {
+		g, giveBack = newGathering(p)
+	} else {
+		data, giveBack = keepBytes(ctx, p)
+	}
 	previous, done := b.last, make(chan struct{})
 	finish := func() {
 		giveBack()
 		<-b.slots
 	}
-	if !s.spawn(d.v, func() {
+	if !d.v.store.spawn(d.v, func() {
+		if g != nil {
+			data = g.await()
+		}
 		var sums record.Sums // Taken while earlier writes are stored.
 		if offset%pageSize == 0 {
 			sums = record.SumPages(data)
@@ -86,8 +121,7 @@ func (d *Draft) writeBehind(ctx context.Context, p []byte, offset int64) bool {
 		finish()
 		return false
 	}
-	b.last = done
-	b.end.Store(offset + int64(len(p)))
+	b.last, b.gathering = done, g
 	return true
 }
 
@@ -115,11 +149,16 @@ func (d *Draft) continues(offset int64, length int) bool {
 func (d *Draft) Stored() error { return d.catchUp() }
 
 // catchUp waits for the writes that are behind, and reports if one ever failed.
-func (d *Draft) catchUp() error {
-	b := &d.behind
+func (d *Draft) catchUp() error { return d.behind.wait(true) }
+
+func (b *behind) wait(endsRun bool) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if endsRun {
+		b.run = 0
+	}
 	if b.last != nil {
+		b.gathering.close()
 		<-b.last
 		b.last = nil
 		b.end.Store(0)

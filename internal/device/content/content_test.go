@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -333,6 +335,41 @@ func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
 		_, err := d.Seal()
 		require.ErrorIs(t, err, ErrDamaged)
 	}
+}
+
+func TestAStreamOfMixedSizesIsStoredWholeWithoutAnyFurtherCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		want := r.data(3*blockSize + 1000)
+		d, gathered := r.create(want[:blockSize]), 0
+		for at, i := blockSize, 0; at < len(want); i++ {
+			size := []int{pageSize, 1, 9000, 700}[i%4]
+			if i%100 == 99 {
+				size = minBehindWrite + 5
+			}
+			chunk := slices.Clone(want[at:min(len(want), at+size)])
+			require.NoError(t, d.WriteAt(r.ctx, chunk, int64(at)))
+			clear(chunk)
+			at += len(chunk)
+			require.EqualValues(t, at, d.Size())
+			if d.behind.gathering != nil {
+				gathered++
+			}
+			switch i % 500 {
+			case 150:
+				r.requireReads(want[:at], d)
+			case 300:
+				require.NoError(t, d.WriteAt(r.ctx, want[at-10:at], int64(at-10)))
+			case 450:
+				time.Sleep(gatherFor)
+			}
+		}
+		require.Greater(t, gathered, 1000)
+		time.Sleep(gatherFor)
+		synctest.Wait()
+		require.EqualValues(t, len(want), d.v.state.Current.Size)
+		require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
+	})
 }
 
 func TestLentBytesAreStoredBeforeTheyAreGivenBack(t *testing.T) {

@@ -195,7 +195,7 @@ func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
 	if d.writeBehind(ctx, p, offset) {
 		return nil
 	}
-	if err := d.catchUp(); err != nil {
+	if err := d.behind.wait(false); err != nil {
 		return err
 	}
 	return d.writeNow(ctx, p, nil, offset)

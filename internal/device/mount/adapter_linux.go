@@ -118,6 +118,7 @@ func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrO
 // SetAttr accepts and drops owners and access times, so that tar and cp -a succeed.
 func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	var change files.Change
+	var writer files.Process // Finding it takes a system call, and only a change of size needs it.
 	if mode, ok := in.GetMode(); ok {
 		change.Mode = new(permissions(mode))
 	}
@@ -126,13 +127,14 @@ func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 	}
 	if size, ok := in.GetSize(); ok {
 		handle, _ := in.GetFh()
+		writer = a.processes.owner(in.Pid)
 		change.Size, change.Handle = new(int64(size)), handleOf(handle)
 	}
 	if change == (files.Change{}) {
 		attr, err := a.core.GetAttr(files.Node(in.NodeId))
 		return a.attributes(out, attr, err)
 	}
-	attr, err := a.core.SetAttr(a.ctx, a.processes.owner(in.Pid), files.Node(in.NodeId), change)
+	attr, err := a.core.SetAttr(a.ctx, writer, files.Node(in.NodeId), change)
 	return a.attributes(out, attr, err)
 }
 

@@ -126,7 +126,10 @@ func parseStat(line []byte) (threadStat, bool) {
 		afterName, flagsField, startField, exitField = 3, 9, 22, 52
 		flagExiting, signalBits                      = 0x4, 0x7f
 	)
-	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+	fields := make([][]byte, 0, 64) // On the stack: every close comes here.
+	for field := range bytes.SplitSeq(bytes.TrimSpace(line[bytes.LastIndexByte(line, ')')+1:]), []byte(" ")) {
+		fields = append(fields, field)
+	}
 	if len(fields) <= exitField-afterName {
 		return threadStat{}, false
 	}
