@@ -17,6 +17,7 @@ const (
 	day          = 24 * time.Hour
 	dataFolders  = 1000
 	dataVersions = 3
+	measurements = 3 // At each size.
 	// Each size gets a day of its own, on which every folder has this many files
 	// rewritten, so that a like amount of history falls due at each size.
 	agedFiles = 50
@@ -29,7 +30,7 @@ func dataCommand() *cobra.Command {
 	sizes := cmd.Flags().IntSlice("millions", []int{1, 10, 100}, "revisions to measure at; each has a block of its own")
 	servers := cmd.Flags().Int("servers", 1, "metadata servers")
 	rate := cmd.Flags().Int("rate", 8000, "commits a second to offer")
-	length := cmd.Flags().Duration("length", 20*time.Second, "how long to measure each size")
+	length := cmd.Flags().Duration("length", 20*time.Second, "how long each measurement lasts")
 	maxGB := cmd.Flags().Float64("max-gb", 40, "stop growing, and measure, when the data reaches this size")
 	maxLoad := cmd.Flags().Duration("max-load-time", 24*time.Hour, "likewise, when loading one size has taken this long")
 	cmd.RunE = inScratch(func(ctx context.Context, dir string) error {
@@ -125,12 +126,14 @@ func (g *growth) report(ctx context.Context, stage, rate int, length time.Durati
 	size := g.diskBytes() / int64(len(g.processes))
 	fmt.Printf("  disk     %.2f GB a server, %d bytes a revision\n", float64(size)/1e9, size/int64(g.revisions()))
 	g.traffic.even(dataFolders, g.files)
-	m, err := measure(ctx, g, g.traffic, rate, length)
-	if err != nil {
-		return err
+	for range measurements {
+		m, err := measure(ctx, g, g.traffic, rate, length)
+		if err != nil {
+			return err
+		}
+		g.extra += m.commits
+		fmt.Printf("  commits  %s\n", m)
 	}
-	g.extra += m.commits
-	fmt.Printf("  commits  %s\n", m)
 
 	start := time.Now()
 	if err := g.restart(ctx, folder.Retention+time.Duration(stage)*day+day/2); err != nil {
