@@ -97,7 +97,9 @@ func (s *Server) watchFreshness() {
 		wasBlockless = blockless
 		mustShed := s.draining.Load() || s.blockless.Load()
 		for _, sh := range s.allShards() {
-			sh.failed.Store(failed(sh.id) || failed(wire.ControlGroup))
+			if failing := failed(sh.id) || failed(wire.ControlGroup); !sh.failed.Swap(failing) && failing {
+				shed = time.Time{} // Shards fall silent a heartbeat apart, and this one's devices have not been told.
+			}
 			mustShed = mustShed || sh.failed.Load()
 		}
 		if before = now; mustShed && time.Since(shed) > shedInterval {
