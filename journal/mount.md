@@ -58,8 +58,8 @@ reachable. Measured beside us it takes 44-64 µs, and three times that speed is 
 | 4 MiB of read-ahead, where root may set it | Reads from a cached body rose from 0.85-1.2 GB/s to 1.2-1.6 (busy) |
 
 Skipping the page cache cost a data-loss bug: for such a handle the kernel sends no FSYNC after an `O_DSYNC` write, only a
-flag on the write. A power-cut test on a loop device found it. It also needs a kernel that drops cached pages after such a
-write, so it is used from protocol 7.46.
+flag on the write. A power-cut test on a loop device found it. It also needs cached pages dropped after such a
+write, which the kernel does from protocol 7.46, and the client itself from 7.39. Older kernels keep the cache.
 
 ## Against the goals
 
@@ -84,6 +84,88 @@ Two of the changes above are unproven on a quiet machine. A paused untar took 5.
 collector was relaxed, and 5.8-6.5 s after, in separate runs; on the busy one they took a create from 214-397 µs to about 110. Polling was only
 compared on the busy machine, and against our own loop asleep in `poll`. The loopback's readers sleep in `read` and do as well as
 our polling, so that is the next thing to try.
+
+## A second look at the floor
+
+The quiet machine turned out to run Linux 6.18, not 7.3. So every figure above was taken with writes still going through the
+mount's page cache, and with one more GETATTR and GETXATTR for each new file. Counting requests there would have shown it at once.
+
+A file system of 60 lines of C that answers everything from memory gives the floor. Quiet machine, ms, one run for each row
+and up to three where there is a range. "Work" is a busy wait of 10 µs in each request.
+
+| Reader | Untar 10,000 | `cat` them, cached | 64 MiB in 4 KiB | 512 MiB in 1 MiB |
+|---|---|---|---|---|
+| Native | 295-374 | 178-190 | 83-114 | 209-222, or 1,600 into memory that the host has yet to map |
+| The goal | about 1,650 | about 280 | about 260 | about 280 |
+| Sleeps in `read` | 7,339 | 1,741 | 1,054 | 175-186 |
+| Polls, as ours does | 2,076-2,259 | 628-668 | 366-370 | 147-198 |
+| The same, with work | 4,094 | 1,183 | 680 | 163-168 |
+| Polls, with huge or aligned buffers | 2,106 | 818 | 414 | 180-236 |
+| Polls; no OPEN and no extended attributes | 1,906 | 592 | 385 | 143-160 |
+| Polls; an idle-class thread keeps the program's processor awake | 2,306 | 792 | 407 | 152-155 |
+| Runs in the idle class on the program's processor | 1,355 | 641 | 283 | 146-162 |
+| Polls; an idle-class thread there sends the replies | 1,228-1,615 | 462-543 | 187-223 | 128-195 |
+| The same, with work | 2,254 | 806 | 339 | 152-153 |
+| Polls, with the write-back cache | 3,073 | 878 | 201 | not comparable: unmapped memory |
+
+So with an ordinary reader **three of the goals lie below a file system that does nothing**: the untar, small writes and cached
+small files. Idle processors here halt at once, and waking one goes through the host. Work is also dearer than it looks: 10 µs of
+it adds 18 to 19 µs to a request.
+
+Where an untar of 5.6 s went on the reader, timed around each request:
+
+| | Requests | ms |
+|---|---|---|
+| Waiting for the program to wake and ask again | | 2,190 |
+| Sending replies, mostly the wake-up's interrupt | 114,005 | 1,400 |
+| CREATE, less its reply | 10,000 | 680 |
+| RELEASE: hash, seal, queue the op | 10,000 | 590 |
+| WRITE | 13,500 | 400 |
+| FLUSH: is the writer being killed? | 10,000 | 230 |
+| LOOKUP, GETATTR, SETATTR, GETXATTR | 70,400 | 270 |
+
+Waits for locks were 0.2 s. No function in the 2.2 s of work takes over 7% of it: it is six small writes to logs, the index, and hashing.
+
+| Request | Why it stays |
+|---|---|
+| LOOKUP before CREATE | The kernel has no way to skip it |
+| Three SETATTR | They are three calls by `tar` |
+| GETXATTR before a change of owner | Declining it turns off all extended attributes |
+| GETATTR of the directory | It serves the permission check. Linux 7.3 no longer sends it |
+| FLUSH | The only moment at which a killed writer can be told from one that closed |
+| OPEN | It is how a stale editor is known. `cat` was hardly faster without it, since its FLUSH then comes back |
+
+### The relay: built, not chosen
+
+The scheduler takes a processor that runs only idle-class threads for idle, so a program woken from there stays, and nothing
+halts. The reader itself cannot be such a thread: it would starve while holding the core's lock.
+[mount-relay.patch](mount-relay.patch) adds a thread that only sends replies, outside Go's scheduler, with a second send if it starves.
+
+| Alternating, ms | Without | With |
+|---|---|---|
+| Untar | 6,469, 6,504, 5,102 | 6,396, 6,104, 11,935 |
+| 64 MiB in 4 KiB writes | 1,386, 1,142, 1,130 | 952, 1,079, 1,670 |
+| 10,000 cached files | 872, 811, 885 | 766, 767, 822 |
+
+The host was starving the machine during the last run with it. Even the other two gained a tenth where the toy gained nearly half, and we
+did not find out why; how many replies it really takes on a quiet machine is the first thing to count. That does not pay for a second
+spinning processor, a link into Go's runtime, and code that cannot run under the race detector. It remains the only lead to the untar's goal.
+
+### Streams
+
+| Change | Why |
+|---|---|
+| Direct writes from Linux 6.6 | The program was allocating and filling a second page cache. The test of readers beside a writer passes on 6.18 with and without the client's own notice, so that notice is a precaution |
+| The request's buffer is lent to the draft | The copy took 48 ms of each 512 MiB on the reader |
+| Checksums are taken before a write's turn | They were a third of the one serial step: 114 ms, beside 200 for `pwrite` and 22 for the journal |
+| The reader polls for 1 ms after a large write | It had fallen asleep before 426 of 513 |
+| Small appends are gathered for up to 2 ms | Only past 4 MiB, with 1 GiB free, after 32 in quick succession. Unlike the write-back cache it keeps the writer's identity and a full disk's error |
+
+A stream's failure shows at its next write, fsync or close. `close` had not been asking.
+
+Splicing cannot help, as far as we know the kernel: it copies a program's own pages into the pipe. Passthrough would end verified reads.
+Larger requests need a machine-wide setting. Read-ahead of 16 or 32 MiB gained little (227-255 ms for a cold 512 MiB, against 243-281 at
+4 MiB in settled runs, and native's 139-165): `dd` alone spends 212 ms in the kernel, filling the mount's page cache and copying out of it.
 
 ## The write-back cache: built, not chosen
 
