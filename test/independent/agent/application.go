@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -269,7 +270,7 @@ func readFile(name string, flags int, rest time.Duration) (*os.File, []byte, err
 	head, err := io.ReadAll(io.LimitReader(file, 4096))
 	time.Sleep(rest)
 	tail, tailErr := io.ReadAll(file)
-	data := append(head, tail...)
+	data := bytes.Join([][]byte{head, tail}, nil)
 	info, statErr := file.Stat()
 	if err = cmp.Or(err, tailErr, statErr); err == nil && info.Size() != int64(len(data)) {
 		err = fmt.Errorf("read %d bytes, and fstat says %d", len(data), info.Size())
