@@ -71,19 +71,19 @@ func drafts(t *telling, ann, bob user) {
 
 // twoWriters follows "When a change leaves" in docs/syncing.md.
 func twoWriters(t *telling, ann, bob user) {
-	ann.write("file", "....")
+	ann.write("pair", "....")
 	t.sync(ann, bob)
-	first, second := got(os.OpenFile(ann.at("file"), os.O_RDWR, 0)), got(os.OpenFile(ann.at("file"), os.O_RDWR, 0))
+	first, second := got(os.OpenFile(ann.at("pair"), os.O_RDWR, 0)), got(os.OpenFile(ann.at("pair"), os.O_RDWR, 0))
 	defer second.Close()
 	got(first.WriteAt([]byte("1"), 0))
 	got(second.WriteAt([]byte("2"), 3))
 	must(errors.Join(first.Sync(), first.Close()))
-	t.claim("writers on one device see each other", "1..2", ann.read("file"))
+	t.claim("writers on one device see each other", "1..2", ann.read("pair"))
 	t.sync(ann, bob)
-	t.claim("nothing leaves while one still writes", "....", bob.read("file"))
+	t.claim("nothing leaves while one still writes", "....", bob.read("pair"))
 	got(second.WriteAt([]byte("2"), 2))
 	must(second.Close())
 	t.sync(ann, bob)
-	t.claim("the save leaves with its last writer", "file=1.22", bob.tree(""))
-	t.claim("as one revision", 2, len(bob.log("file")))
+	t.claim("the save leaves with its last writer", "pair=1.22", bob.tree(""))
+	t.claim("as one revision", 2, len(bob.log("pair")))
 }
