@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/clock"
@@ -181,12 +182,21 @@ func (d *Device) openCore(cfg Config) (err error) {
 
 func (d *Device) startServing() error {
 	listener, err := local.Listen(d.state)
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) { // The mount must come up all the same: deleting files there makes room.
+		d.log.Warn("cannot take commands until the disk has room", "error", err)
+	} else if err != nil {
 		return fmt.Errorf("listen for commands: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
-	workers.Go(func() { local.Serve(ctx, listener, d.calls()) })
+	workers.Go(func() {
+		for err != nil && clock.Sleep(ctx, time.Second) {
+			listener, err = local.Listen(d.state)
+		}
+		if err == nil {
+			local.Serve(ctx, listener, d.calls())
+		}
+	})
 	workers.Go(func() { d.renewCertificate(ctx) })
 	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); return nil })
 	return nil

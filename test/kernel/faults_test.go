@@ -278,3 +278,17 @@ func (r *rig) fill() {
 		err = nil
 	}
 }
+
+func TestADeviceStartsOnAFullDisk(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T, r *rig) {
+		want := r.share("report", smallSize)
+		r.share("large", 4*largeSize)
+		r.Kill("dev1")
+		require.NoError(t, os.Remove(filepath.Join(r.mountedAt, "device.sock")))
+		r.fill()
+		r.Restart("dev1")
+		require.Eventually(t, func() bool { return os.Remove(r.sick.Path("large")) == nil }, testbed.Patience, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return r.sick.Run("status").Code == 0 }, testbed.Patience, 100*time.Millisecond)
+		r.requireEverywhere("report", want)
+	})
+}

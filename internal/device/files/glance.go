@@ -31,9 +31,10 @@ func (c *Core) glance() {
 		}
 		for _, f := range c.all {
 			if top := (spot{folder: f}); !f.Rebuilding && !c.failedMarks[top] && !c.marked[top] {
-				tops[f] = path.Join(filesDir, f.Name)
+				tops[f] = path.Join(filesDir, f.Name, c.sample(f))
 			}
 		}
+		c.sampled = true
 	})
 	for f, top := range tops {
 		if _, err := c.cfg.Disk.Lstat(top); isAbsence(err) {
@@ -58,6 +59,22 @@ func (c *Core) glance() {
 			}
 		})
 	}
+}
+
+// sample names, once for each start, something that should be in a folder under
+// files/. It shows one that was emptied while the client was stopped.
+func (c *Core) sample(f *folder) string {
+	if c.sampled {
+		return ""
+	}
+	e := c.anyChild(f.root())
+	if e == nil || imageOf(e.id, e.Entry).id == 0 {
+		return ""
+	}
+	if _, changing := c.marked[spotOf(f, e.Place)]; changing {
+		return ""
+	}
+	return string(e.Place.Name)
 }
 
 func (c *Core) relink(e *file, body uint64) {

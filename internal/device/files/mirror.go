@@ -44,6 +44,7 @@ type mirror struct {
 	failedMarks map[spot]bool  // Tried again now and then.
 	glances     map[key]uint64 // The bodies of files that were just opened.
 	audits      map[spot]bool  // Marked because they look wrong, not because they changed.
+	sampled     bool
 	mirrorError error
 
 	// These are guarded by roundMu.

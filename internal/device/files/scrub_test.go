@@ -146,3 +146,16 @@ func TestDamageIsForgottenOnceTheFileIsKeptOnDemand(t *testing.T) {
 		require.False(t, a.isWhole("doc"))
 	})
 }
+
+func TestAFolderEmptiedWhileStoppedIsPutBackUnasked(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("one", "1")
+		a.write("two", "2")
+		a.wait()
+		a.stop()
+		require.NoError(t, errors.Join(a.disk.Destroy("files/shared/one"), a.disk.Destroy("files/shared/two")))
+		a.comeBack()
+		require.Equal(t, tree{"one": "1", "two": "2"}, a.plainTree())
+	})
+}

@@ -283,9 +283,9 @@ func (c *Core) editHolders(t *tracked, edit func(*entry.Stored)) {
 // which would otherwise stay full for good.
 func (c *Core) freeInHaste(garbage []uint64) {
 	c.locked(func() {
-		for t := range c.spent {
+		for _, t := range c.tracked { // Applied or not: that too may be waiting for room.
 			if !t.retired && t.ops == 0 && len(t.holders) == 0 {
-				t.retired = true
+				t.retired, c.spent[t] = true, struct{}{}
 				t.version.Retire()
 			}
 		}

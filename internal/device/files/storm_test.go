@@ -76,6 +76,8 @@ func TestConcurrentCallsOnAFailingDiskEndInAgreement(t *testing.T) {
 				settle(a, b)
 			}
 		}
+		require.Empty(t, a.tree())
+		require.Empty(t, b.tree())
 		// A crash on a disk that could not write the index may leave a name under files/ until the next scrub.
 		require.Empty(t, a.scrub().Damaged)
 		require.Empty(t, requireSame(a, b))

@@ -13,7 +13,7 @@ import (
 )
 
 // maxReadFailures is how often a save's own disk may fail it before it counts as lost.
-const maxReadFailures = 3
+const maxReadFailures = 2
 
 // Upload is large blocks that must be on the servers before their commit.
 type Upload struct {
@@ -139,7 +139,8 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	if upload.refused.Load() && o.troubleSince.IsZero() {
 		o.troubleSince = time.Now()
 	}
-	if upload.unreadable.Load() && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
+	// An earlier save of the file may yet give the servers the block that mends this one.
+	if upload.unreadable.Load() && o.state == opUploading && c.queued[o.key()][0] == o && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
 		o.failures++
 	}
 	switch {

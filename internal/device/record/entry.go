@@ -43,7 +43,8 @@ func nextFrame(data []byte) (frame, rest []byte) {
 		}
 		data = data[at:]
 		end := headerSize + int64(binary.LittleEndian.Uint32(data[4:]))
-		if end <= int64(len(data)) && frameSum(data[:end]) == binary.LittleEndian.Uint32(data[8:]) {
+		// Zeros after the magic would pass for an empty frame of version zero.
+		if end > headerSize && end <= int64(len(data)) && frameSum(data[:end]) == binary.LittleEndian.Uint32(data[8:]) {
 			return data[:end], data[end:]
 		}
 		data = data[1:]

@@ -124,3 +124,12 @@ func FuzzDecodeSums(f *testing.F) {
 		}
 	})
 }
+
+func TestAFrameTornAnywhereIsATornTail(t *testing.T) {
+	all := frames(1, &Entry{Sync: true})
+	for kept := range len(all[1]) {
+		torn := make([]byte, len(all[1])) // The file grew, and the next sector was never written.
+		copy(torn, all[1][:kept])
+		require.Len(t, replay(t, all[0], torn), 1)
+	}
+}
