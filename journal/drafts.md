@@ -112,4 +112,5 @@ time at most, so we did not build it.
 ## Limits
 
 A draft holds five bytes of memory for each page written, 1.25 MiB for each GiB, until its save is acknowledged.
-Holes cost nothing.
+Holes cost nothing. We left it so: it takes 100 GB of unsent saves to cost 125 MiB, and those sums are the only
+evidence for the bytes until they are hashed.

@@ -63,17 +63,46 @@ item survives a cut. And it lets a save with no fsync vanish in any crash, as th
   result is that application's bytes on the last good revision, and the person has been told.
 - It blamed one round for rot that the round before had left in a superseded save.
 - It took a move and a create for one save however far apart they were, which a loaded machine stretched past the settling time.
-- It owed every fsynced save its own revision. Offline and on top of rot a save has no hash, so a second edit
-  joins it. That is a real limit, and the manual states it.
+  We first excused gaps over 300 ms, which a second reader rightly called weaker. Now the campaign stops the client's
+  stopwatch between the two, and nothing is excused.
 
 Another reader checked these corrections and found two wider than their reasons. Both were narrowed.
 
+One "correction" was a mistake. The checker owed every fsynced save its own revision, and we excused saves made offline on
+top of rot. The checker had been right: see [unhashed-saves.md](unhashed-saves.md).
+
+## The second pass
+
+After the first release we ran fresh seeds without pause, of the campaign and of the core's random tests, while the
+client was being changed. We also read every error path, and tried each row of the peers' table on a real mount.
+
+| Finding | Found by | Cause |
+|---|---|---|
+| An accepted file silently dropped | Campaign | A draft that a cut had rewound kept the op id under which its finished save had gone, so the servers saw a replay |
+| A client that never started again | Campaign, twice in one run after none in 450,000 faults | A frame torn just after its magic is all zeros, and the CRC of nothing is zero |
+| One file's edit "rotting" another | Campaign | A rebuild gave two entries one inode |
+| A false conflict | Campaign | A draft still named a lost op as its parent |
+| An fsynced edit gone without a word | Campaign | Rot in the journal after the edit was applied. The op now falls back on the body |
+| An fsynced save quarantined | A new fault: a failing disk during recovery | Two read errors in a row made the index count as lost |
+| Strays that were our own | Campaign, and reading | A body was freed before its last link had durably gone: on a full disk, and at a stop soon after a crash |
+| Zeros in an unsent edit | Reading | The copy to a body of its own ignored read errors |
+| A quarantined draft with bytes that it had cut off | Random test | The body was moved as it lay |
+| A file lost by a move, four ways | Random test, about one seed in 1,500 | Two names stood for one file: a conflict copy shown while changes were still following into it, or equal content merged |
+| A stack overflow | Random test | Publishing a tree that was leaving sync led back to itself |
+| `wait` that never returned, four ways | Random tests, the independent check | A lost wake-up, a queue out of order, a damage mark with no retry, rot after a failed sync |
+| No start on a full xfs disk; no room after a deletion | By hand | The socket needs an inode. Freeing waited for a lull |
+| A failed write that could be read back | The independent check | The kernel fills its cache before it asks |
+
+Three lessons. Every excuse in a checker deserves suspicion. In real time a simulated device seldom lived long enough to
+tidy, so one in eight now idles for 3 s. And the finds came from new kinds of fault and from new checks at least as
+often as from new seeds.
+
 ## Limits
 
-Each new range of 50,000 faults went on finding one to four rare cases, mostly of three faults in a row. The last two ranges, from seeds 300,000 and 400,000, found
-nothing and one needless download: seed 401,967, where a missing disk, a rotten index and a power cut in the rebuild
-follow each other. That one is not fixed, and more surely remain.
+Fresh seeds went on finding about one rare case in 50,000 faults, mostly of three faults in a row, and more surely remain.
+Two reports were the checker's own: rotten bytes that were replaced unread came back rounds later, by a power cut, and were
+rightly quarantined.
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
-links, hard links, directory renames or files on demand; the core's own random test does some of those. A seed does not fix
+links, hard links or directory renames; the core's own random tests do, with weaker checks. A seed does not fix
 how goroutines interleave, and about one failure in three needed several tries to show again.

@@ -140,7 +140,8 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 		o.troubleSince = time.Now()
 	}
 	// An earlier save of the file may yet give the servers the block that mends this one.
-	if upload.unreadable.Load() && o.state == opUploading && c.queued[o.key()][0] == o && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
+	final := upload.version == nil || o.state == opUploading && c.queued[o.key()][0] == o
+	if upload.unreadable.Load() && final && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
 		o.failures++
 	}
 	switch {
