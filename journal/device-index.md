@@ -64,12 +64,42 @@ The last column also allowed a log of half the table's size before a rewrite, ag
 
 At the limit of 2,000,000: 356 MiB, open in 1.5 s, a snapshot in 36 s.
 
-The whole client on a real mount, with 100,000 stored files, killed and started again (six runs, load 30 to 190):
-mounted in 0.07 to 0.40 s, and a new save acknowledged in 0.09 to 0.44 s. Idle, it had 25 MiB of private memory.
-Its resident size was 57 MiB, because this kernel maps all 32 MiB of the program's file, which holds the servers
-too. **By resident size that misses the goal of 40 MiB.** We did not unmap those pages to improve the figure: they are
-shared, and it would free nothing. Each file that the kernel still has cached costs about 280 bytes more, and a
-burst leaves the heap fragmented: after writing 33,000 files, private memory stayed at 72 MiB.
+## Idle memory
+
+The goal is 40 MiB resident with 100,000 files. The first figure was 51 to 57, and more after a burst. Each row is the
+whole client on a real mount, 10 to 15 s after it went idle; single runs, which differed by about 1 MiB.
+
+| MiB | Private | The program's pages | Resident |
+|---|---|---|---|
+| After a restart, at first | 25 to 32 | 23 | 48 to 55 |
+| After rebuilding a lost index, at first | 52 | 24 | 76 |
+| After a restart, with the changes below | 23 | 23 | 46 |
+| After rebuilding a lost index, with the first two | 36 | 25 | 61 |
+| After a restart, linked without the servers, before the changes | 24 | 12 | 36 |
+
+A heap profile now shows the index and next to nothing else: 16.7 MiB of pairs and 0.8 of page headers.
+
+- **Pages lie in slabs of 64 KiB,** and are copied into new ones in a lull once a tenth of the table has moved out. One
+  at a time they lost 6% to size classes, and after a burst each kept a span of garbage resident. A packing copies the
+  table, a chapter to each hold of the lock, and for a moment needs twice its room.
+- **The heap is trimmed** after an eighth of its size in garbage, or 2 MiB, where it was a quarter or 16 MiB. The next
+  save faults those pages in again.
+- **The store's maps are made anew** after a large sweep. They had kept 4.7 MiB.
+- **The package runs a client that is linked without the servers.** Go runs every linked package's initialiser: 233
+  against 125, for Pebble, Prometheus, Sentry and gogo/protobuf. They allocate little, but the kernel maps the program
+  in runs of 64 KiB or more around each page that they touch. The cost is a second program in the package.
+
+**The all-in-one `vouch` still misses the goal.** Its mapped share also depends on how the file came into the page
+cache: all 32 MiB was mapped in the benchmark, which runs a program that it has just built. What we tried or ruled out:
+
+| Option | Result |
+|---|---|
+| Drop `html/template`, whose use of reflection stops the linker from pruning methods | The program shrank from 31 to 26 MiB, and resident memory by 2.5. Not worth rewriting the console |
+| Compress the index | About 100 of its 173 bytes a file are hashes and random ids, by count. Perhaps 5 MiB, for a decompression on each access. Not built |
+| `madvise` the program's pages away after the start | They are clean, and the kernel takes them back by itself when it needs to. It would change the figure and nothing else |
+
+Each file that the kernel still has cached costs about 280 bytes more. After a burst the runtime keeps several MiB of
+its own tables, in proportion to the largest heap that it has had.
 
 ## Wrong guesses
 
