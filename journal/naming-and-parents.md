@@ -65,6 +65,7 @@ Each of these was found by a test with real programs, a fleet or random changes,
 | The same, for `O_RDWR` | Programs that save by opening `r+` and truncating, or that open the original before they rename over it, never conflicted | It counts at the first read, for which the kernel's pages are dropped. A patch still builds on what is there |
 | A swap is never a save | Saving by `RENAME_EXCHANGE` overwrote | It is one if a temporary file comes in |
 | A temporary file follows what the name showed when it was replaced | That could be a later local save that lost a race, whose conflict copy it then overwrote | It starts a copy of its own |
+| Only a replaced file outdates a temporary one | A file that was created or moved to the name during a slow save was overwritten | Any arrival counts. Where the lists of births and arrivals have overflowed, we assume the worse |
 | An open sees what the name shows | An open can land on a node that was replaced after the kernel's lookup | It records that node's revision |
 | Any rename over a file is a save, with the parent from when its source was created | `mv` of an ordinary file took a stale parent that led into a conflict copy, and overwrote it. Renaming a conflict copy over its original wrote the copy onto itself and then deleted it | Only a file created here, by that process or still unpublished or named like a temporary one, counts as a save |
 

@@ -134,6 +134,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	}
 	if c.births.Remove(e.inode()); isSave {
 		c.suspect(p, heir)
+		if born.clock != 0 && born.clock < c.forgottenUntil && heir.Saved.GetForeign() {
+			c.noteSwitch(heir.key) // It may have come meanwhile.
+		}
 	}
 	e.Place, heir.Place = nil, place
 	c.save(e)
@@ -155,5 +158,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 // and e may be the very conflict copy that a stale save would continue.
 func (c *Core) temporary(p Process, e *file) (birth, bool) {
 	born, here := c.births.Peek(e.inode())
-	return born, here && e.ConflictOf == 0 && (born.author == p || e.Agreed == nil || plan.Temporary(string(e.Place.Name)))
+	looksTemporary := e.Agreed == nil || plan.Temporary(string(e.Place.Name))
+	if !here { // Its birth may have been forgotten among many others.
+		return born, e.Kind == wire.Kind_FILE && e.ConflictOf == 0 && !e.Saved.GetForeign() && looksTemporary
+	}
+	return born, e.ConflictOf == 0 && (born.author == p || looksTemporary)
 }

@@ -24,17 +24,18 @@ const (
 // which saves over a revision it never saw makes a conflict copy. Only remote
 // revisions make a view stale: one person working alone gets no conflict.
 type views struct {
-	viewers   map[Process]*viewer
-	survivors map[*viewer]struct{} // Those that a restart left with doubted views or lost names.
-	viewFile  *viewfile.File
-	pruneAt   int
-	viewClock uint64 // Counts remote replacements, from one.
-	switches  []contentSwitch
-	promised  map[key]promisedView
-	finishing map[key]int                      // Saves whose programs may still be at work on the name.
-	restores  *simplelru.LRU[string, struct{}] // By op id.
-	departed  *simplelru.LRU[spot, departure]
-	births    *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
+	viewers        map[Process]*viewer
+	survivors      map[*viewer]struct{} // Those that a restart left with doubted views or lost names.
+	viewFile       *viewfile.File
+	pruneAt        int
+	viewClock      uint64 // Counts remote replacements, from one.
+	forgottenUntil uint64 // The switches before this are no longer listed.
+	switches       []contentSwitch
+	promised       map[key]promisedView
+	finishing      map[key]int                      // Saves whose programs may still be at work on the name.
+	restores       *simplelru.LRU[string, struct{}] // By op id.
+	departed       *simplelru.LRU[spot, departure]
+	births         *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
 }
 
 // reread is a stale view that an open has just refreshed.
@@ -196,7 +197,13 @@ func (c *Core) outdateViews(k key, from []byte) {
 			c.setView(v, k, from)
 		}
 	}
+	c.noteSwitch(k)
+}
+
+// noteSwitch says that a name shows something that no temporary file born earlier can have started from.
+func (c *Core) noteSwitch(k key) {
 	if len(c.switches) == maxSwitches {
+		c.forgottenUntil = c.switches[maxSwitches/2].clock
 		c.switches = slices.Delete(c.switches, 0, maxSwitches/2)
 	}
 	c.switches = append(c.switches, contentSwitch{k, c.viewClock})
@@ -224,6 +231,9 @@ func (c *Core) noteDeparture(e *file) {
 
 // noteArrival runs once sync has given a file a name.
 func (c *Core) noteArrival(e *file) {
+	if e.Kind == wire.Kind_FILE && e.Remote.GetDevice() != c.cfg.Device {
+		c.noteSwitch(e.key)
+	}
 	s := spotOf(e.folder, e.Place)
 	if gone, ok := c.departed.Peek(s); ok && e.Kind == wire.Kind_FILE && gone.entry != e.id {
 		for v, parent := range gone.parents {

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"strings"
@@ -298,4 +299,53 @@ func TestOpeningAFileToSaveItIsNotReadingIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATemporaryFileDoesNotReplaceAFileThatCameAfterItsBirth(t *testing.T) {
+	for name, arrive := range map[string]func(b *member){
+		"created": func(b *member) { b.write("doc", "theirs") },
+		"moved":   func(b *member) { b.rename("other", "doc") },
+		"among thousands": func(b *member) {
+			b.write("doc", "theirs")
+			b.wait()
+			for i := range 4200 {
+				b.write(fmt.Sprint("many/", i), "")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				b.write("other", "theirs")
+				b.mkdir("many")
+				settle(b, a)
+				temporary := a.open("doc.tmp", overwrite).write("slow")
+				arrive(b)
+				settle(b, a)
+				temporary.close()
+				a.rename("doc.tmp", "doc")
+				settle(a, b)
+				require.Equal(t, "theirs", b.read("doc"))
+				require.Equal(t, "slow", b.read(strings.TrimPrefix(b.Conflicts()[0].Path, "shared/")))
+			})
+		})
+	}
+}
+
+func TestAStaleSaveIsKnownAsOneAfterManyOtherFilesWereMade(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		settle(a, b)
+		b.write("doc", "6")
+		settle(b, a)
+		editor.write("doc.tmp", "mine")
+		for range 1100 {
+			a.write(".doc.swp", "")
+			a.remove(".doc.swp")
+		}
+		editor.rename("doc.tmp", "doc")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
 }
