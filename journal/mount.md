@@ -205,6 +205,8 @@ follow renames.
 
 ## Features by folder size
 
+These are the first figures. [What came of them](everyday-features.md).
+
 `go run ./test/featurebench -files N`, one run each, in seconds. A tenth of the files are in one "wide" directory. The
 machine was busy, and much more so for the large folder (load average 100 to 140).
 
