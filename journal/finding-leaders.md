@@ -49,3 +49,8 @@ is stepped around at once, and a gateway that has lost two, enough to hide a sav
 has not. Tunnelling was rejected here, because it would put all of a gateway's content through some other server.
 
 `go test ./test/network -run PartialCut -v` makes 18 such cuts, each both ways and each way alone.
+
+With three shards and six saves in flight, none took over 2.9 s. A thousand devices on sixteen shards (`test/faults/soak`)
+then showed 4.1 s for a gateway cut off from every metadata server. Shards fall silent a heartbeat apart, so its first pass
+sent away only the 78 devices of the earliest, and the other 423 waited two seconds for the next pass. A shard that fails now
+starts a pass at once, and the same run gives 1.9 s.
