@@ -76,3 +76,15 @@ func TestPagesWithNoRecordReachQuarantineOnceThereIsRoom(t *testing.T) {
 	require.NoError(t, r.Tidy())
 	require.Len(t, r.quarantined(), 1)
 }
+
+func TestAStandInIsNeverSentAsAPatch(t *testing.T) {
+	r := newRig(t, 1)
+	base := r.stored(r.data(2 * smallFile))
+	r.flip(Path(base.Manifest().Body), 3*pageSize)
+	r.offline = true
+	v := r.seal(r.edit(base, []byte("edit"), 0))
+	require.NoError(t, v.Hash(r.ctx, func(error) bool { return true }))
+	patch, err := v.Patch(r.ctx, 0)
+	require.NoError(t, err)
+	require.Nil(t, patch)
+}

@@ -32,7 +32,11 @@ func standIn(id ID, block int, mark string) wire.Hash {
 	return wire.Hash(append(binary.BigEndian.AppendUint64(hash, uint64(block)), mark...))
 }
 
-func awaited(hash wire.Hash) bool { return string(hash[wire.HashSize-len(notYetMark):]) == notYetMark }
+func markOf(hash wire.Hash) string { return string(hash[wire.HashSize-len(notYetMark):]) }
+
+func awaited(hash wire.Hash) bool { return markOf(hash) == notYetMark }
+
+func isStandIn(hash wire.Hash) bool { return awaited(hash) || markOf(hash) == neverMark }
 
 // Unhashed reports whether some block's hash is still to be found.
 func Unhashed(content *wire.Content) bool {

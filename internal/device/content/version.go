@@ -323,7 +323,7 @@ func (v *Version) Patch(ctx context.Context, block int) (*wire.Block, error) {
 		return nil, nil
 	}
 	base, start, length := v.edited(), blockStart(block), v.content.BlockLength(block)
-	if block >= blockCount(base) || IsHole(base, block) || awaited(base.BlockHash(block)) {
+	if block >= blockCount(base) || IsHole(base, block) || isStandIn(base.BlockHash(block)) || isStandIn(v.content.BlockHash(block)) {
 		return nil, nil
 	}
 	var ranges []*wire.Range

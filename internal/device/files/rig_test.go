@@ -48,8 +48,11 @@ func (s *servers) commit(device string, request *wire.CommitRequest) *wire.Commi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, block := range request.Blocks {
-		if data, err := blockcodec.Decode(block, s.blocks[wire.Hash(append(block.Patch.GetBase(), make([]byte, 32)...))]); err == nil {
+		base := s.blocks[wire.Hash(append(block.Patch.GetBase(), make([]byte, 32)...))]
+		if data, err := blockcodec.Decode(block, base); err == nil {
 			s.blocks[wire.Hash(block.Hash)] = append([]byte(nil), data...)
+		} else if block.Patch == nil || base != nil { // A gateway would refuse the whole commit.
+			s.t.Errorf("%s sent a bad block: %v", device, err)
 		}
 	}
 	reply := new(wire.CommitReply)

@@ -57,7 +57,7 @@ func (c *Core) hash(t *tracked) {
 	}
 	defer version.Close()
 	err := version.Hash(c.ctx, func(err error) bool {
-		return errors.Is(err, content.ErrDamaged) || absenceIsFinal && rpc.CodeOf(err) == rpc.NotFound
+		return absenceIsFinal && (errors.Is(err, content.ErrDamaged) || rpc.CodeOf(err) == rpc.NotFound)
 	})
 	c.locked(func() {
 		if t.unhashed = err; err == nil {
@@ -69,8 +69,13 @@ func (c *Core) hash(t *tracked) {
 // savesAhead reports whether an earlier save may yet give the servers the block that a version stands on.
 func (c *Core) savesAhead(t *tracked) bool {
 	return slices.ContainsFunc(c.all, func(f *folder) bool {
-		own := slices.IndexFunc(f.queue, func(o *op) bool { return o.tracked == t })
-		return slices.ContainsFunc(f.queue[:max(0, own)], func(o *op) bool { return o.Bytes != nil && o.state != opAnswered })
+		ahead := f.queue
+		if own := slices.IndexFunc(f.queue, func(o *op) bool { return o.tracked == t }); own >= 0 {
+			ahead = f.queue[:own]
+		} else if !slices.ContainsFunc(t.holders, func(k key) bool { return k.folder == f }) {
+			return false
+		}
+		return slices.ContainsFunc(ahead, func(o *op) bool { return o.Bytes != nil && o.state != opAnswered })
 	})
 }
 

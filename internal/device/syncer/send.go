@@ -9,6 +9,7 @@ import (
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
+	"vouch/internal/rpc"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
 )
@@ -55,7 +56,17 @@ func (s *Syncer) commit(ctx context.Context, request *wire.CommitRequest) (*wire
 	if err := s.up.pass(ctx, blockBytes(outgoing.Blocks...), true); err != nil {
 		return nil, err
 	}
-	return s.link.SendCommit(ctx, outgoing)
+	reply, err := s.link.SendCommit(ctx, outgoing)
+	if rpc.CodeOf(err) != rpc.Corrupt || len(request.Blocks) == 0 {
+		return reply, err
+	}
+	// One bad patch must not hold up a folder for good. An upload checks each block whole, and finds out which it is.
+	s.cfg.Logger.Warn("the servers refused what rode with a commit", "error", err)
+	reply = new(wire.CommitReply)
+	for _, block := range request.Blocks {
+		reply.Missing = append(reply.Missing, block.Hash...)
+	}
+	return reply, nil
 }
 
 func compressed(block *wire.Block) *wire.Block {

@@ -95,7 +95,9 @@ func (s *servers) takeFetched() int {
 
 func (s *servers) commit(device string, request *wire.CommitRequest) *wire.CommitReply {
 	for _, block := range request.Blocks {
-		_ = s.put(block) // What is refused is reported missing below.
+		if err := s.put(block); err != nil && !errors.Is(err, errNoBlock) { // That one is reported missing below.
+			return nil // A gateway refuses the whole commit.
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
