@@ -32,7 +32,9 @@ func (c *Core) publish(e *file, force bool) {
 			c.save(e)
 		}
 		if e.Ignored {
-			delete(c.due, e.key)
+			if delete(c.due, e.key); e.Alive() && len(c.queued[e.key]) == 0 {
+				c.rejoin(e)
+			}
 			return
 		}
 		if born, _ := c.births.Peek(e.inode()); born.unique {
@@ -77,6 +79,19 @@ func (c *Core) detach(e *file) {
 		c.publish(child, true)
 	}
 	c.publish(e, true)
+}
+
+// rejoin deals with an ignored entry that the servers turn out to have, as when a power
+// cut undid the rename after which it was sent. Their file must arrive all the same.
+func (c *Core) rejoin(e *file) {
+	if e.isDir() { // What is in it on the servers names this id.
+		e.Agreed = &entry.Agreed{Parent: e.Remote.Id, Place: e.Place}
+	} else {
+		c.split(e).Ignored = true
+		e.Saved, e.Earlier = nil, nil
+	}
+	e.Unsent, e.AttributesUnsent, e.Ignored = nil, false, false
+	c.save(e)
 }
 
 // dueGrain has the changes of a burst share their deadlines.

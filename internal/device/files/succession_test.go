@@ -139,6 +139,36 @@ func TestAFileCanMoveIntoTheDirectoryThatLostItsName(t *testing.T) {
 	})
 }
 
+// A power cut can take the index back to before an ignored file was renamed and sent.
+func TestAFileThatTheServersHaveArrivesThoughItsIdIsIgnoredHere(t *testing.T) {
+	for kind, want := range map[wire.Kind]tree{
+		wire.Kind_FILE:      {"ignored": "local", "sent": ""},
+		wire.Kind_DIRECTORY: {"sent": "/"},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.write(".vouchignore", "ignored\n")
+			if kind == wire.Kind_FILE {
+				a.write("ignored", "local")
+			} else {
+				a.mkdir("ignored")
+			}
+			a.wait()
+			attr, err := a.stat("ignored")
+			require.NoError(t, err)
+			s.commit("a", &wire.CommitRequest{Ops: []*wire.Op{{
+				Id: []byte(noise(1, wire.IDSize)), Verb: wire.Op_CREATE, File: attr.Inode, Kind: kind,
+				Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("sent")}, Attributes: &wire.Attributes{Mode: 0o700},
+			}}})
+			a.wait()
+			want[".vouchignore"] = "ignored\n"
+			require.Equal(t, want, a.tree())
+			require.NoError(t, a.Audit())
+			require.Len(t, s.revisions(), 2)
+		})
+	}
+}
+
 // squash has a device that is behind learn all that it missed in one update.
 // Every connected device must have caught up.
 func (s *servers) squash() {
