@@ -192,6 +192,9 @@ func (c *Core) beginTransfer(k key, inline map[wire.Hash]*wire.Block) *transfer 
 		delete(c.stalled, k)
 		delete(c.damaged, k)
 		c.announceChange()
+		if !c.needsDownload(e) {
+			c.revisit(e) // It may be waiting for a writer now.
+		}
 		return nil
 	}
 	c.wanted[k], t.name = t, c.nameOf(e)

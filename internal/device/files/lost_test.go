@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -219,5 +220,23 @@ func TestTwoDevicesThatMakeTheSameMoveKeepTheFile(t *testing.T) {
 		b.rename("from", "to")
 		b.connect()
 		require.Equal(t, tree{"to": "work"}, requireSame(a, b))
+	})
+}
+
+func TestADownloadThatAHotJournalCallsOffIsReported(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("db", databaseHeader)
+		settle(a, b)
+		a.SetConnected(false) // It learns of revisions, and downloads none.
+		b.write("db", databaseHeader+noise(1, megabyte))
+		time.Sleep(time.Second)
+		a.write("db-journal", journalHeader)
+		require.Equal(t, 1, a.Status().Incoming)
+		a.SetConnected(true)
+		time.Sleep(time.Second)
+		require.Contains(t, fmt.Sprint(a.Status().Problems), "a newer revision is waiting")
+		a.wait()
+		require.Equal(t, databaseHeader, briefly(a.read("db")))
 	})
 }

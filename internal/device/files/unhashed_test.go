@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -117,7 +118,7 @@ func TestASaveOnRotThatNobodyCanRepairIsKept(t *testing.T) {
 		time.Sleep(time.Minute)
 		a.flipBit("doc", rottenAt)
 		a.patchDoc(10, "an edit")
-		require.Contains(t, a.Status().Problems[0].Message, "cannot be sent yet")
+		require.Contains(t, fmt.Sprint(a.Status().Problems), "cannot be sent yet") // The damage itself may be listed too.
 		a.connect()
 		require.Equal(t, tree{"doc": "sent"}, requireSame(a, s.join("b")))
 		require.Contains(t, strings.Join(a.quarantined(), ""), "an edit")
