@@ -12,10 +12,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/gofrs/flock"
 
 	"vouch/internal/cluster"
 	"vouch/internal/console"
@@ -52,7 +53,7 @@ type Demo struct {
 	config      Config
 	admin       *cluster.Admin
 	stopConsole func()
-	lock        *os.File
+	lock        *flock.Flock
 	died        chan error
 }
 
@@ -78,16 +79,14 @@ func Launch(ctx context.Context, config Config) (*Demo, error) {
 	return d, nil
 }
 
-func lockDir(dir string) (*os.File, error) {
+func lockDir(dir string) (*flock.Flock, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(dir)
-	if err != nil {
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	if locked, err := lock.TryLock(); err != nil {
 		return nil, err
-	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		lock.Close()
+	} else if !locked {
 		return nil, fmt.Errorf("a demo is already running in %s", dir)
 	}
 	return lock, nil
