@@ -90,7 +90,7 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallRestore, func(ctx context.Context, r RevisionRequest, _ *local.Stream) error {
 		return d.Restore(ctx, r.Path, r.Revision)
 	})
-	order(d, mux, CallAccept, func(ctx context.Context, path string, _ *local.Stream) error { return d.core.Accept(ctx, path) })
+	order(d, mux, CallAccept, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Accept(path) })
 	order(d, mux, CallDiscard, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Discard(path) })
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
 		// Blocks count only once they are whole, and on a slow link many travel at once.

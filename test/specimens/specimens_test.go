@@ -49,7 +49,7 @@ func TestEverySpecimenOpens(t *testing.T) {
 			_, err := dev.Core().Scrub(ctx, nil)
 			require.NoError(t, err)
 			requireFiles(t, dev, folder)
-			require.NoError(t, dev.Core().Accept(ctx, demo.Folder+"/held"))
+			require.NoError(t, dev.Core().Accept(demo.Folder+"/held"))
 			require.NoError(t, dev.Wait(ctx))
 			for name, want := range map[string][]string{
 				"notes":     {"created " + firstNotes, "edited " + secondNotes, "edited " + queuedNotes},

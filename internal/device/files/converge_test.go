@@ -1,7 +1,6 @@
 package files_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -180,7 +179,7 @@ func (c *crowd) finishWriting(m *member) {
 		problems := m.Status().Problems
 		held := problems[slices.IndexFunc(problems, func(p files.Problem) bool { return strings.HasPrefix(p.Message, "held") })]
 		if c.random.IntN(2) == 0 {
-			require.NoError(c.t, m.Accept(context.Background(), held.Path))
+			require.NoError(c.t, m.Accept(held.Path))
 		} else {
 			require.NoError(c.t, m.Discard(held.Path))
 		}

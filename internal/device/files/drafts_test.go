@@ -89,7 +89,7 @@ func TestWhatReleasesAHeldFile(t *testing.T) {
 		act  func(m *member)
 		want []string
 	}{
-		"accept":         {func(m *member) { require.NoError(m.t, m.Accept(context.Background(), "shared/doc")) }, []string{"doc=half"}},
+		"accept":         {func(m *member) { require.NoError(m.t, m.Accept("shared/doc")) }, []string{"doc=half"}},
 		"a clean append": {func(m *member) { m.open("doc", appending).write(" and more").close() }, []string{"doc=half and more"}},
 		"a whole save":   {func(m *member) { m.write("doc", "whole") }, []string{"doc=whole"}},
 		"a replacement":  {func(m *member) { m.replace("doc", "whole") }, []string{"doc=whole"}},
@@ -125,7 +125,7 @@ func TestHeldFileKeepsItsBase(t *testing.T) {
 		b.write("doc", "2")
 		settle(b, a)
 		require.Equal(t, "1+", a.read("doc"))
-		require.NoError(t, a.Accept(context.Background(), "shared/doc"))
+		require.NoError(t, a.Accept("shared/doc"))
 		shown := requireSame(a, b)
 		require.Equal(t, []string{"1+", "2"}, contents(shown))
 		require.Equal(t, "2", shown["doc"])

@@ -21,7 +21,6 @@ import (
 // hammer makes calls of every kind with no regard for what they return, except
 // that what it reads must be made of what was written.
 func hammer(m *member, random *rand.Rand) {
-	ctx := context.Background()
 	name := func() string {
 		return []string{"", "", "d/", "e/", "d/e/"}[random.IntN(5)] + []string{"a", "b", "d", "e", "a-journal", "x.o"}[random.IntN(6)]
 	}
@@ -39,7 +38,7 @@ func hammer(m *member, random *rand.Rand) {
 			mode, size := fs.FileMode(0o600), int64(random.IntN(2)*100)
 			_ = m.setAttr(target, files.Change{Mode: &mode, Size: &size})
 		case 8:
-			_ = m.Accept(ctx, "shared/"+target)
+			_ = m.Accept("shared/"+target)
 		case 9:
 			_ = m.Discard("shared/" + target)
 		case 10:

@@ -24,7 +24,7 @@ func TestADraftThatFollowedALostSaveMakesNoConflict(t *testing.T) {
 		a.open("doc", overwrite).write("held").sync()
 		a.cutPower(faultdisk.LoseEverything)
 		a.comeBack()
-		require.NoError(t, a.Accept(t.Context(), a.full("doc")))
+		require.NoError(t, a.Accept(a.full("doc")))
 		require.Equal(t, tree{"doc": "held"}, requireSame(a))
 	})
 }
@@ -55,7 +55,7 @@ func TestAHeldDraftGivesWayToItsOwnFinishedSave(t *testing.T) {
 
 func TestWhatIsMadeOfAHeldDraftIsNotTakenForAReplay(t *testing.T) {
 	for want, release := range map[string]func(*member){
-		"base one":       func(a *member) { require.NoError(a.t, a.Accept(a.t.Context(), a.full("doc"))) },
+		"base one":       func(a *member) { require.NoError(a.t, a.Accept(a.full("doc"))) },
 		"base one three": func(a *member) { a.open("doc", appending).write(" three").sync().close() },
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {

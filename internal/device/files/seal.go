@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -201,7 +200,7 @@ func (c *Core) quarantineDraft(draft *content.Draft, aside *entry.Aside) {
 }
 
 // Accept publishes a held or still-open file as it stands.
-func (c *Core) Accept(_ context.Context, path string) error {
+func (c *Core) Accept(path string) error {
 	var n *node
 	var err error
 	c.locked(func() {

@@ -28,7 +28,7 @@ type client interface {
 	evict() error
 	refill(ctx context.Context) error
 	isHeld(name string) bool
-	accept(ctx context.Context, name string) error
+	accept(name string) error
 	discard(name string) error
 	// quarantined returns what was set aside since the last call.
 	quarantined() ([]setAside, error)

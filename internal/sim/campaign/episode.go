@@ -277,7 +277,7 @@ func (r *round) recover() error {
 			return err
 		}
 	}
-	if err := errors.Join(r.catchUp(), r.inspectQuarantine(), r.releaseHeld(ctx), r.catchUp()); err != nil {
+	if err := errors.Join(r.catchUp(), r.inspectQuarantine(), r.releaseHeld(), r.catchUp()); err != nil {
 		return err
 	}
 	return r.client.scrub(ctx)
@@ -303,7 +303,7 @@ func (r *round) inspectQuarantine() error {
 }
 
 // releaseHeld does what a person would: look at each held file, then keep it or not.
-func (r *round) releaseHeld(ctx context.Context) error {
+func (r *round) releaseHeld() error {
 	names, err := r.client.list()
 	for _, name := range names {
 		if !r.client.isHeld(name) {
@@ -322,7 +322,7 @@ func (r *round) releaseHeld(ctx context.Context) error {
 		r.tell("accept %s", name)
 		r.check.closing(name, data)
 		r.check.became(name, data, true)
-		err = errors.Join(err, r.client.accept(ctx, name))
+		err = errors.Join(err, r.client.accept(name))
 	}
 	_, dropErr := r.client.quarantined() // What was just discarded.
 	return errors.Join(err, dropErr)

@@ -139,17 +139,17 @@ func (c *rescanner) touch(name string) error {
 	return errors.Join(f.SetModTime(c.clock()), f.Close())
 }
 
-func (c *rescanner) unlink(name string) error             { return c.disk.Remove(path.Join(mirror, name)) }
-func (c *rescanner) connect(online bool)                  { c.online = online }
-func (c *rescanner) scrub(ctx context.Context) error      { return c.wait(ctx) }
-func (c *rescanner) evict() error                         { return nil }
-func (c *rescanner) refill(context.Context) error         { return nil }
-func (c *rescanner) isHeld(string) bool                   { return false }
-func (c *rescanner) accept(context.Context, string) error { return nil }
-func (c *rescanner) discard(string) error                 { return nil }
-func (c *rescanner) quarantined() ([]setAside, error)     { return nil, nil }
-func (c *rescanner) problems() []string                   { return nil }
-func (c *rescanner) stop() error                          { return nil }
+func (c *rescanner) unlink(name string) error         { return c.disk.Remove(path.Join(mirror, name)) }
+func (c *rescanner) connect(online bool)              { c.online = online }
+func (c *rescanner) scrub(ctx context.Context) error  { return c.wait(ctx) }
+func (c *rescanner) evict() error                     { return nil }
+func (c *rescanner) refill(context.Context) error     { return nil }
+func (c *rescanner) isHeld(string) bool               { return false }
+func (c *rescanner) accept(string) error              { return nil }
+func (c *rescanner) discard(string) error             { return nil }
+func (c *rescanner) quarantined() ([]setAside, error) { return nil, nil }
+func (c *rescanner) problems() []string               { return nil }
+func (c *rescanner) stop() error                      { return nil }
 
 type plainFile struct{ disk.File }
 

@@ -278,8 +278,8 @@ func (c *vouchClient) isHeld(name string) bool {
 	return err == nil && info.Held
 }
 
-func (c *vouchClient) accept(ctx context.Context, name string) error {
-	return c.core.Accept(ctx, full(name))
+func (c *vouchClient) accept(name string) error {
+	return c.core.Accept(full(name))
 }
 
 func (c *vouchClient) discard(name string) error { return c.core.Discard(full(name)) }
