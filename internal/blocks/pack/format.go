@@ -11,7 +11,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// A pack is named NUMBER-LANE-BOOT.v1, and holds nothing but records:
+// A pack is named NUMBER-LANE-BOOT.v1, and holds records, then perhaps zeros (padding.go):
 //
 //	0      3      4        8        12      20    60         64
 //	| VBK  | kind | length | synced | stamp | key | checksum | length bytes of data |

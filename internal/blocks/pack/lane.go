@@ -45,6 +45,7 @@ type writer struct {
 	id          packID
 	file        disk.File
 	end, synced int64
+	padding     padding
 	groups      int   // Those not finished yet.
 	failed      error // After a failed fsync, no later one proves anything.
 }
@@ -135,7 +136,9 @@ func (s *Store) append(number int, records []record) (err error) {
 		_ = w.file.Truncate(w.end) // Only to free the space: the next write covers what is left.
 		return err
 	}
-	w.end = end
+	if w.end = end; number == smallLane {
+		w.pad(s.now())
+	}
 	return nil
 }
 
@@ -218,6 +221,7 @@ func (s *Store) retire(w *writer) {
 	if w.failed != nil {
 		_ = w.file.Truncate(w.synced) // Replay rereads from the medium whatever this leaves.
 	}
+	w.unpad()
 	w.file.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
