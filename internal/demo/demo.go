@@ -14,9 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/cluster"
 	"vouch/internal/console"
