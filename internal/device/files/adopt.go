@@ -37,6 +37,7 @@ type finding struct {
 	inode uint64
 	info  fs.FileInfo
 	content.Manifest
+	judged *mystery // Once it has turned out to be no entry's.
 }
 
 // rebuilder matches one folder's files with its remote tree.
@@ -46,22 +47,23 @@ type rebuilder struct {
 	unclaimed []content.Recovered
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
 
-	plain      []*finding              // The files under files/ that the index cannot vouch for.
-	lacking    map[contentKey][]uint64 // The entries that would have to fetch each content.
-	safe       map[contentKey]bool     // Content that needs no keeping, because it is somewhere else.
-	recalled   map[contentKey]uint64   // The file that each earlier content belonged to.
-	strangers  []*finding
-	needRepair map[uint64]bool
-	owners     map[uint64]owner        // By inode.
-	stored     map[content.ID]uint64   // The inode of every body, at the survey.
-	unused     map[uint64][]content.ID // By inode.
-	inodes     sync.Map                // Those that the hashing has given a body.
+	plain       []*finding              // The files under files/ that the index cannot vouch for.
+	lacking     map[contentKey][]uint64 // The entries that would have to fetch each content.
+	unexplained map[contentKey][]*mystery
+	judged      map[content.ID]*mystery // Of the unclaimed.
+	strangers   []*finding
+	needRepair  map[uint64]bool
+	owners      map[uint64]owner        // By inode.
+	stored      map[content.ID]uint64   // The inode of every body, at the survey.
+	unused      map[uint64][]content.ID // By inode.
+	inodes      sync.Map                // Those that the hashing has given a body.
 }
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
-		lacking: map[contentKey][]uint64{}, safe: map[contentKey]bool{}, recalled: map[contentKey]uint64{}, owners: map[uint64]owner{}, unused: map[uint64][]content.ID{},
+		lacking: map[contentKey][]uint64{}, unexplained: map[contentKey][]*mystery{}, judged: map[content.ID]*mystery{},
+		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
@@ -257,7 +259,7 @@ func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 // settleStrangers decides about each plain file that holds no current revision.
 func (r *rebuilder) settleStrangers() error {
 	for _, found := range r.strangers {
-		safe, settled := r.safe[keyOf(found.Content)], false
+		safe, settled := found.judged.safe || found.judged.kept, false
 		r.locked(func() {
 			settled = r.adoptInPlace(found, r.get(key{r.folder, r.owners[found.inode].entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
 		})
@@ -292,7 +294,7 @@ func sharesBlocks(a, b *wire.Content) bool {
 func (r *rebuilder) salvage(found *finding) {
 	var version *content.Version
 	r.locked(func() {
-		for _, e := range []*file{r.localAt(found.path), r.get(key{r.folder, r.recalled[keyOf(found.Content)]})} {
+		for _, e := range []*file{r.localAt(found.path), r.get(key{r.folder, found.judged.file})} {
 			if version == nil && lacks(e) && r.keepOf(e) != entry.Keep_ON_DEMAND && sharesBlocks(found.Content, e.Saved.Content) {
 				version, _ = r.openSaved(e)
 			}

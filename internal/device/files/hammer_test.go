@@ -38,7 +38,7 @@ func hammer(m *member, random *rand.Rand) {
 			mode, size := fs.FileMode(0o600), int64(random.IntN(2)*100)
 			_ = m.setAttr(target, files.Change{Mode: &mode, Size: &size})
 		case 8:
-			_ = m.Accept("shared/"+target)
+			_ = m.Accept("shared/" + target)
 		case 9:
 			_ = m.Discard("shared/" + target)
 		case 10:

@@ -126,7 +126,7 @@ func (c *Core) attempt(running *bool, job func() error) {
 
 func (c *Core) finishRebuild() error {
 	// What is left was in flight in folders that this device no longer has.
-	if err := c.settleUnclaimed(c.unclaimedOf(nil), func(*wire.Content) bool { return false }); err != nil {
+	if err := c.settleUnclaimed(c.unclaimedOf(nil), nil); err != nil {
 		return err
 	}
 	c.refill()

@@ -1,14 +1,41 @@
 package files
 
 import (
+	"path"
+	"regexp"
 	"slices"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/plan"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
 
-// What the index cannot explain is safe if the servers once had it, and is otherwise quarantined.
+// What the index cannot explain is safe if the servers once had it, and is otherwise
+// quarantined. The same bytes in another file do not count: it may be a copy that was never sent.
+
+// mystery is a save or a plain file that the index does not explain.
+type mystery struct {
+	path      string // In its folder.
+	file      uint64 // If known.
+	temporary bool   // A rename that the journal did not keep may have given it any name.
+	safe      bool   // The servers had it.
+	kept      bool   // The save that it holds is on the servers or in quarantine.
+}
+
+// sighting is a file that some content was seen to belong to, and its name then.
+type sighting struct {
+	file uint64
+	name string
+}
+
+var conflictNote = regexp.MustCompile(` \(conflict from [^)]*\)`)
+
+// is compares last names only, since directories move. A save keeps its own in a conflict copy.
+func (m *mystery) is(seen sighting) bool {
+	return m.temporary || m.file != 0 && m.file == seen.file ||
+		conflictNote.ReplaceAllString(path.Base(m.path), "") == conflictNote.ReplaceAllString(seen.name, "")
+}
 
 // maxHistoryQuestions is how many files are asked about before the whole folder is.
 const maxHistoryQuestions = 64
@@ -21,8 +48,8 @@ func (c *Core) unclaimedOf(f *folder) (found []content.Recovered) {
 	return found
 }
 
-// settleUnclaimed quarantines the saves and drafts that the index forgot, unless their content is safe.
-func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Content) bool) error {
+// settleUnclaimed quarantines the saves and drafts that the index forgot, unless they were found to be safe.
+func (c *Core) settleUnclaimed(unclaimed []content.Recovered, judged map[content.ID]*mystery) error {
 	lost := verdict.OfFound(verdict.Found{RecordGone: true})
 	for _, found := range unclaimed {
 		var err error
@@ -33,7 +60,7 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, safe func(*wire.Co
 		case found.Draft != nil:
 			found.Draft.Discard()
 			kept = false
-		case found.Download || found.Version.Manifest().Content.Size == 0 || safe(found.Version.Manifest().Content):
+		case found.Download || found.Version.Manifest().Content.Size == 0 || judged[found.ID] != nil && judged[found.ID].safe:
 			kept = false
 		default:
 			_, err = found.Version.SetAside(string(lost) + ": the index lost this save before it was sent")
@@ -67,59 +94,74 @@ func (c *Core) notePassed(f *folder, id uint64) {
 	}
 	if e := c.get(key{f, id}); e != nil && e.Kind == wire.Kind_FILE && e.Alive() {
 		if f.passed == nil {
-			f.passed = map[contentKey]uint64{}
+			f.passed = map[contentKey]sighting{}
 		}
-		f.passed[keyOf(e.Remote.Content)] = id
+		f.passed[keyOf(e.Remote.Content)] = sighting{id, string(e.Remote.Place.Name)}
 	}
 }
 
-// recallHistory looks for what is still unexplained among the revisions that have been replaced.
+// explain notes that the servers had some content in a file.
+func (r *rebuilder) explain(k contentKey, seen sighting) {
+	left := slices.DeleteFunc(r.unexplained[k], func(m *mystery) bool {
+		if m.safe = m.is(seen); m.safe {
+			m.file = seen.file
+		}
+		return m.safe
+	})
+	if r.unexplained[k] = left; len(left) == 0 {
+		delete(r.unexplained, k)
+	}
+}
+
+func (r *rebuilder) suspect(c *wire.Content, m *mystery) *mystery {
+	r.unexplained[keyOf(c)] = append(r.unexplained[keyOf(c)], m)
+	return m
+}
+
+// recallHistory looks for what is still unexplained among the revisions, the cheapest to reach first.
 func (r *rebuilder) recallHistory() error {
-	unexplained := map[contentKey]string{}
 	for _, found := range r.unclaimed {
 		if found.Version != nil && !found.Download {
-			unexplained[keyOf(found.Version.Manifest().Content)] = pathInFolder(found.Name.Path)
+			m := &mystery{path: pathInFolder(found.Name.Path), file: found.Name.File, temporary: plan.Temporary(path.Base(found.Name.Path))}
+			r.judged[found.ID] = r.suspect(found.Version.Manifest().Content, m)
 		}
 	}
-	var paths []string
 	for _, stranger := range r.strangers {
-		unexplained[keyOf(stranger.Content)] = stranger.path
+		stranger.judged = r.suspect(stranger.Content, &mystery{path: stranger.path})
 	}
 	r.locked(func() {
-		for k := range unexplained {
-			if id, ok := r.folder.passed[k]; ok {
-				r.safe[k], r.recalled[k] = true, id
+		for k := range r.unexplained {
+			if seen, ok := r.folder.passed[k]; ok {
+				r.explain(k, seen)
 			}
 		}
 	})
-	for k, path := range unexplained {
-		if !r.safe[k] {
-			paths = append(paths, path)
+	if len(r.unexplained) > 0 {
+		r.eachEntry(r.folder, func(e *file) {
+			if e.Kind == wire.Kind_FILE && e.Alive() {
+				r.explain(keyOf(e.Remote.Content), sighting{e.id, string(e.Remote.Place.Name)})
+			}
+		})
+	}
+	var paths []string
+	for _, left := range r.unexplained {
+		for _, m := range left {
+			paths = append(paths, m.path)
 		}
 	}
 	slices.Sort(paths)
-	if paths = slices.Compact(paths); len(paths) > maxHistoryQuestions {
-		return r.recall("", unexplained)
+	if paths = slices.Compact(paths); len(paths) <= maxHistoryQuestions {
+		for _, path := range paths {
+			_ = r.recall(path) // The servers may never have heard of that path.
+		}
 	}
-	for _, path := range paths {
-		_ = r.recall(path, unexplained) // The servers may never have heard of that path.
-	}
-	if r.anyUnsafe(unexplained) {
-		return r.recall("", unexplained)
+	if len(r.unexplained) > 0 {
+		return r.recall("")
 	}
 	return nil
 }
 
-func (r *rebuilder) anyUnsafe(contents map[contentKey]string) bool {
-	for k := range contents {
-		if !r.safe[k] {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
+func (r *rebuilder) recall(path string) error {
 	request := &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(path)}
 	for {
 		reply, err := r.cfg.Remote.History(r.ctx, request)
@@ -127,9 +169,8 @@ func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
 			return err
 		}
 		for _, revision := range reply.Revisions {
-			k := keyOf(revision.Content)
-			if _, ok := sought[k]; ok && revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
-				r.safe[k], r.recalled[k] = true, revision.File
+			if revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
+				r.explain(keyOf(revision.Content), sighting{revision.File, string(revision.Place.Name)})
 			}
 			request.AfterSeq = revision.Seq
 		}
@@ -140,11 +181,13 @@ func (r *rebuilder) recall(path string, sought map[contentKey]string) error {
 }
 
 func (r *rebuilder) settleInFlight() error {
-	err := r.settleUnclaimed(r.unclaimed, func(c *wire.Content) bool { return r.safe[keyOf(c)] })
 	for _, found := range r.unclaimed {
-		if found.Version != nil && err == nil {
-			r.safe[keyOf(found.Version.Manifest().Content)] = true // One copy in quarantine is enough.
+		// One copy in quarantine is enough. What passed as a temporary file vouches for no plain one.
+		if m := r.judged[found.ID]; m != nil && (!m.safe || !m.temporary) {
+			for _, other := range r.unexplained[keyOf(found.Version.Manifest().Content)] {
+				other.kept = other.kept || other.path == m.path
+			}
 		}
 	}
-	return err
+	return r.settleUnclaimed(r.unclaimed, r.judged)
 }

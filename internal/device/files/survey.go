@@ -97,9 +97,6 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 	}
 	expected := map[uint64]expectation{}
 	r.eachEntry(r.folder, func(e *file) {
-		if e.Kind == wire.Kind_FILE && e.Alive() {
-			r.safe[keyOf(e.Remote.Content)] = true
-		}
 		body := imageOf(e.id, e.Entry).body
 		inode, stored := r.stored[content.ID(body)]
 		if body != 0 && !stored { // It may be newer than the listing.

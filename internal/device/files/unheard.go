@@ -4,7 +4,6 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/verdict"
-	"vouch/internal/wire"
 )
 
 // A sound index can still lack its last unsynced changes, to a power cut or to rot
@@ -47,5 +46,5 @@ func (c *Core) judgeUnheardOf() error {
 			return err
 		}
 	}
-	return c.settleUnclaimed(c.unclaimedOf(nil), func(*wire.Content) bool { return false })
+	return c.settleUnclaimed(c.unclaimedOf(nil), nil)
 }

@@ -294,3 +294,30 @@ func TestAPowerCutWhileAnEmptyDiskIsFilledLeavesNoFileBehind(t *testing.T) {
 		require.Empty(t, a.Status().Problems)
 	})
 }
+
+func TestAnUnsentCopyIsKeptAlthoughTheServersHaveItsBytes(t *testing.T) {
+	for _, lost := range [][]string{nil, {"drafts"}, {"files"}} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("A")
+			a.write("original", "the same bytes")
+			a.write("overwritten", "other bytes")
+			rollBack := a.backUpIndex()
+			a.disconnect()
+			a.write("copy", "the same bytes")
+			a.replace("overwritten", "the same bytes")
+			rollBack()
+			for _, directory := range lost {
+				require.NoError(t, a.disk.Destroy(directory))
+			}
+			a.comeBack()
+			require.Equal(t, tree{"original": "the same bytes", "overwritten": "other bytes"}, a.tree())
+			items, err := a.Quarantine().List()
+			require.NoError(t, err)
+			var kept []string
+			for _, item := range items {
+				kept = append(kept, item.Path)
+			}
+			require.ElementsMatch(t, []string{"shared/copy", "shared/overwritten"}, kept, "without %v", lost)
+		})
+	}
+}
