@@ -154,8 +154,40 @@ and then so does every hand-off between goroutines. Growing new goroutines' stac
 | And timer slack of 1 µs, to shorten the scheduler's sleeps | 6.4, 6.8 | No gain |
 | And `GOMAXPROCS=1` on the servers | 5.9 | Bounds what is left in their hand-offs |
 
+A second round, on another machine:
+
+| Tried | p50 in three runs, ms | The step itself, ms | |
+|---|---|---|---|
+| The kept ones above | 5.8, 5.8, 6.3 | | |
+| A quiet block server keeps zeros ahead of its records | 5.6, 5.8 | Fsync 0.83 to 0.62 | Kept |
+| And a receiver keeps one empty file ready | 5.2, 5.6, 5.7 | Storing 0.49 to 0.08 | `network-speed-standby-body.patch` |
+
+The ready file was left out because tests rightly require that an idle device holds no unused body, and the gain was within the runs' spread.
+
 Only one design would save much more: put a small block in the Raft entry, so that the two fsyncs overlap (about 1.8 ms). A revision could then
 be visible while its block is on no block server, so the shard would have to keep and drain such blocks, and carry the fleet's small content. We did not build it.
+
+## 1 GiB, again: the disk
+
+Once the mount took the file in 0.6 to 1.0 s, the total stayed near 2.0. A timeline shows the commit leaving 0.9 s after the close, with
+puts waiting on fsyncs throughout, and only 65 ms from there to readable. Four or eight plain `O_DIRECT` writers put 4 GiB on that disk in
+2.05 to 2.5 s; the best that we saw on any of these machines was 5 GiB in 1.6 s. Vouch writes five copies to it (sender, three servers, receiver), of which
+Syncthing writes two and syncs one. So the servers' three alone take 1.0 to 1.8 s, about the whole goal.
+
+Each byte is hashed six times (twice at the sender, at the gateway, on three servers) and once more at the receiver, plus twice if its gateway has to read
+the block back. It crosses TLS five or six times. That is about 25 processor-seconds, which 32 cores can spare.
+
+| Tried (quiet, two runs each; the first run on fresh memory took 3 to 6 s and is left out) | Total, s | |
+|---|---|---|
+| Before | 2.0, 2.1, 2.0 | |
+| 20 blocks in flight each way, not 8 | 1.8, 1.9 | Kept for uploads, as a window that opens only while puts are quick |
+| And 8 connections, not 4 | 1.9, 1.9 | No gain |
+| Hashing on one goroutine, not many | 2.4, 2.1 | Worse |
+| 20 in flight, and a lazier collector | 1.8, 1.9 | No gain |
+| The receiver leaves writing out for later | 1.8, 1.8; with the faster mount 1.7 to 3.3 | Unsteady, and no help where each has its own disk |
+| So does the sender | 4.6, 2.3; with the faster mount 2.1, 1.9 | No gain, and the application's fsync would pay |
+
+Putting off the third server's copy would save a fifth of the writes, but leaves a new file on two disks for longer. We did not try it.
 
 ## An edit in a large file
 

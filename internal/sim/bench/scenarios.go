@@ -28,14 +28,16 @@ type Figure struct {
 type Scenario struct {
 	Name, About   string
 	Devices, Size int
-	play          func(ctx context.Context, s *system, size int) ([]Figure, error)
+	play          play
 }
+
+type play func(ctx context.Context, s *system, size int) ([]Figure, error)
 
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{"mixed", "2,000 saves at 100 a second, then 4,000 flat out; skewed files, sizes around a median", 4, 8 << 10, mixed},
-	{"pair", "100 lone saves", 2, 16 << 10, loneSaves},
-	{"team", "100 lone saves", 20, 16 << 10, loneSaves},
+	{"pair", "50 lone saves", 2, 16 << 10, loneSaves(50)},
+	{"team", "100 lone saves", 20, 16 << 10, loneSaves(100)},
 	{"large", "one new file, from its first write", 2, 1 << 30, largeFile},
 	{"edit", "five 4 KiB edits in place", 2, 1 << 30, smallEdits},
 	{"many", "10,000 files in 100 directories, from the first write", 2, 4 << 10, manyFiles},
@@ -70,17 +72,19 @@ func (s *system) deliver(ctx context.Context, saved save, writer int) (time.Dura
 
 // loneSaves leaves each save an idle product. Syncthing rests for 250 ms after
 // telling its peers of a change, even one that it only received.
-func loneSaves(ctx context.Context, s *system, size int) ([]Figure, error) {
-	var took latencies
-	for i := range 100 {
-		time.Sleep(300*time.Millisecond + rand.N(400*time.Millisecond))
-		d, err := s.deliver(ctx, save{name: fmt.Sprint("save", i), content: fresh(size)}, 0)
-		if err != nil {
-			return nil, err
+func loneSaves(count int) play {
+	return func(ctx context.Context, s *system, size int) ([]Figure, error) {
+		var took latencies
+		for i := range count {
+			time.Sleep(300*time.Millisecond + rand.N(400*time.Millisecond))
+			d, err := s.deliver(ctx, save{name: fmt.Sprint("save", i), content: fresh(size)}, 0)
+			if err != nil {
+				return nil, err
+			}
+			took.add(d)
 		}
-		took.add(d)
+		return []Figure{{"p50_ms", took.percentile(50)}, {"p99_ms", took.percentile(99)}}, nil
 	}
-	return []Figure{{"p50_ms", took.percentile(50)}, {"p99_ms", took.percentile(99)}}, nil
 }
 
 func largeFile(ctx context.Context, s *system, size int) ([]Figure, error) {
