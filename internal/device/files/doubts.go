@@ -93,6 +93,16 @@ func (c *Core) moveViewsFromIndex() {
 	}
 }
 
+// advanceViews runs once a save from here is acknowledged. After a loss of the index, another
+// device's touch would otherwise hide that this device wrote the content.
+func (c *Core) advanceViews(k key) {
+	for _, v := range c.viewers {
+		if w := v.of(k); w != nil && !w.stale && !w.doubted {
+			c.setView(v, k, nil)
+		}
+	}
+}
+
 // noteShown runs as sync gives an entry a revision's content.
 func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && revision.Device != c.cfg.Device

@@ -137,6 +137,8 @@ func TestALostIndexMakesNoFalseConflict(t *testing.T) {
 		editor := newEditor()
 		a.as(editor).read("doc")
 		a.as(editor).read("touched")
+		save(a.as(editor), "touched", "saved before")
+		settle(a, b)
 		a.disconnect()
 		save(a.as(editor), "doc", "never sent")
 		crash(func() {
