@@ -62,6 +62,7 @@ type load struct {
 	commits     atomic.Int64
 	bytes       atomic.Int64
 	line        *line
+	returns     appointments
 	background  *semaphore.Weighted
 	fetches     *semaphore.Weighted
 }
@@ -105,7 +106,8 @@ func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), er
 	case held > int64(limits.DeviceBytes) && held > weight:
 		err = s.refuse("device_bytes", "the device is over its limit of %d bytes in flight", limits.DeviceBytes)
 	case commits > 0 && allCommits > int64(limits.Commits):
-		err = s.refuse("commits", "the gateway is at its limit of %d commits in flight", limits.Commits)
+		s.metrics.refused("commits")
+		err = overloaded(s.load.returns.next(time.Now(), limits.Commits), "the gateway is at its limit of %d commits in flight", limits.Commits)
 	// Large uploads get only half, which leaves room for small saves.
 	case allBytes > int64(limits.Bytes), bytes > smallRequest && allBytes > int64(max(bytes, limits.Bytes/2)):
 		err = s.refuse("bytes", "the gateway is at its limit of %d bytes in flight", limits.Bytes)

@@ -56,6 +56,7 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 		}
 		if !reply.Reconfirm {
 			s.cache.spendReceipts(folder, c.device, e.receipted)
+			s.load.returns.took.Store(int64(time.Since(began)))
 			s.metrics.committed(len(request.Ops), time.Since(began))
 			return &wire.CommitReply{Outcomes: reply.Outcomes}, nil
 		}

@@ -104,26 +104,32 @@ func nonEmpty(address string) []string {
 }
 
 // connect returns the first gateway to accept. A paused one never answers, so
-// a second is tried without waiting for it.
+// a second is tried without waiting for it, and those that failed are tried again meanwhile.
 func (c *Client) connect(ctx context.Context, addresses []string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	greeted, failed := make(chan *connection), make(chan error, len(addresses))
+	greeted, failed := make(chan *connection), make(chan failure, len(addresses))
 	began, err := time.Now(), errNoGateway
+	var tried []string
 	for running := 0; running > 0 || len(addresses) > 0 || ctx.Err() != nil; {
-		var hedge <-chan time.Time
+		var hedge, again <-chan time.Time
 		if len(addresses) > 0 && ctx.Err() == nil {
 			go c.greetFor(ctx, addresses[0], greeted, failed)
 			addresses, hedge = addresses[1:], time.After(c.currentPace().hedge()<<(2*running))
 			running++
 		}
+		if len(addresses) == 0 && len(tried) > 0 {
+			again = time.After(c.currentPace().hedge())
+		}
 		select {
 		case n := <-greeted:
 			return n, nil
-		case err = <-failed:
-			if running--; IsDenied(err) {
+		case f := <-failed:
+			if running, tried, err = running-1, append(tried, f.address), f.err; IsDenied(err) {
 				return nil, err
 			}
+		case <-again:
+			addresses, tried = tried, nil
 		case <-hedge:
 		case <-ctx.Done():
 			c.timeGreeting(time.Since(began), false)
@@ -133,18 +139,23 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*connection, 
 	return nil, err
 }
 
-func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *connection, failed chan<- error) {
+type failure struct {
+	address string
+	err     error
+}
+
+func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *connection, failed chan<- failure) {
 	began := time.Now()
 	conn, err := c.cfg.Dialer.Dial(ctx, address, identity.Gateway, mux)
 	if err != nil {
-		failed <- err
+		failed <- failure{address, err}
 		return
 	}
 	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1)}
 	conn.Session.Store(n)
 	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
 		conn.Close()
-		failed <- err
+		failed <- failure{address, err}
 		return
 	}
 	c.timeGreeting(time.Since(began), true)
@@ -230,7 +241,7 @@ func (b *backoff) wait(ctx context.Context, after error) {
 		b.refusals++
 		asked := rpc.AsError(after).RetryAfter
 		asked = max(asked, min(asked*time.Duration(b.refusals), longestPause))
-		pause += asked + rand.N(asked)
+		pause += asked + rand.N(min(asked, longestPause))
 	}
 	clock.Sleep(ctx, pause)
 }

@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -150,4 +151,30 @@ func TestARetryTimeIsObeyed(t *testing.T) {
 	require.NoError(t, err)
 	first := <-arrivals
 	require.GreaterOrEqual(t, (<-arrivals).Sub(first), wait)
+}
+
+func TestAGatewayThatWasDownIsTriedAgainWhileAnotherHangs(t *testing.T) {
+	trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
+	var mux rpc.Mux
+	wire.GatewayHello.Handle(&mux, func(context.Context, *rpc.Conn, *wire.HelloRequest) (*wire.Empty, error) { return nil, nil })
+	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+	var refusals, hangs atomic.Int32
+	dialer := trust.Dialer(identity.Device, "d")
+	dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
+		if address == "paused" {
+			hangs.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		if refusals.Add(1) <= 2 {
+			return nil, net.ErrClosed
+		}
+		return rpc.DialTCP(ctx, address)
+	}
+	client := link.New(link.Config{Gateways: []string{"paused", listener.Addr().String()}, Dialer: dialer, Logger: slog.New(slog.DiscardHandler)})
+	var running sync.WaitGroup
+	running.Go(func() { client.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	require.Eventually(t, func() bool { return client.Status().Connected }, time.Minute, 10*time.Millisecond)
+	require.EqualValues(t, 1, hangs.Load(), "it waited for the paused one to time out")
 }

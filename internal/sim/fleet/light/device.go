@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -250,6 +251,9 @@ func (d *Device) fetchContent(ctx context.Context, f *Folder, r *wire.Revision, 
 		} else if editedInPlace && i < len(olds) && d.Blocks.get(olds[i]) != nil {
 			want.Base = olds[i]
 		}
+		if want.Size > wire.MaxCarriedBytes {
+			defer takeLargeTurn()()
+		}
 		data, err := d.link.Fetch(ctx, want)
 		if err != nil {
 			return err
@@ -271,6 +275,17 @@ func (d *Device) fetchContent(ctx context.Context, f *Folder, r *wire.Revision, 
 		group.Go(func() error { return fetch(i) })
 	}
 	return group.Wait()
+}
+
+// largeTurns bounds the large blocks that a process's devices fetch at once. Real
+// devices have processors of their own; these would queue each other's small saves.
+var largeTurns = make(chan struct{}, max(16, 2*runtime.GOMAXPROCS(0)))
+
+func takeLargeTurn() (end func()) {
+	largeTurns <- struct{}{}
+	end = sync.OnceFunc(func() { <-largeTurns })
+	stuck := time.AfterFunc(time.Second, end) // The device may be offline.
+	return func() { stuck.Stop(); end() }
 }
 
 var errNoBase = errors.New("the base is no longer held")
