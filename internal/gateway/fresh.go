@@ -22,7 +22,9 @@ const (
 
 	freshnessCheck = 200 * time.Millisecond
 	starvedLag     = 50 * time.Millisecond
-	peerPatience   = 250 * time.Millisecond
+	// uselessChecks of total silence are more than starvation explains: the process ran between them.
+	uselessChecks = 8
+	peerPatience  = 250 * time.Millisecond
 
 	// Devices are sent away in waves, so that a brief silence costs few of them.
 	firstWave    = 200
@@ -78,18 +80,24 @@ func (s *Server) failsDevice(a *access) bool {
 func (s *Server) watchFreshness() {
 	var before []uint32
 	var wasBlockless bool
+	var useless int // Checks in a row at which it could have saved nothing.
 	var shed time.Time
 	for slept := time.Now(); clock.Sleep(s.life, freshnessCheck); slept = time.Now() {
-		if time.Since(slept) > freshnessCheck+starvedLag {
+		fresh, stale := s.freshness()
+		_, lost := s.blocks.Unreached()
+		servers := len(s.blocks.Layout().Servers)
+		if useless++; len(fresh) > 0 && servers-len(lost) >= placement.Quorum {
+			useless = 0
+		}
+		if time.Since(slept) > freshnessCheck+starvedLag && useless < uselessChecks {
 			// The silence may be this process's own. Shedding all its devices would only sink the next gateway.
 			continue
 		}
 		var now []uint32
 		var blockless bool
-		fresh, stale := s.freshness()
-		if _, lost := s.blocks.Unreached(); (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.relay.peerClients()) > 0 {
+		if (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.relay.peerClients()) > 0 {
 			peers := s.askPeers()
-			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, len(s.blocks.Layout().Servers), peers)
+			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, servers, peers)
 		}
 		// Twice in a row, because a peer may hear of a new leader a moment sooner.
 		failed := func(group uint32) bool { return slices.Contains(now, group) && slices.Contains(before, group) }
