@@ -283,9 +283,9 @@ var largeTurns = make(chan struct{}, max(16, 2*runtime.GOMAXPROCS(0)))
 
 func takeLargeTurn() (end func()) {
 	largeTurns <- struct{}{}
-	end = sync.OnceFunc(func() { <-largeTurns })
-	stuck := time.AfterFunc(time.Second, end) // The device may be offline.
-	return func() { stuck.Stop(); end() }
+	release := sync.OnceFunc(func() { <-largeTurns })
+	stuck := time.AfterFunc(time.Second, release) // The device may be offline.
+	return func() { stuck.Stop(); release() }
 }
 
 var errNoBase = errors.New("the base is no longer held")
