@@ -60,6 +60,7 @@ type checker struct {
 	owed       map[digest]string  // The saves that must arrive.
 	unfinished digests            // What applications had written on their way.
 	abandoned  digests            // The stages of saves that did not finish, or need not survive. One may equal another save.
+	unsynced   map[string]digest  // By name, saves that the fault may undo. A copy equals a healthy file.
 	pairs      [][2]string        // A file was moved, so one of these names must exist.
 	patterns   int
 	told       bool
@@ -68,7 +69,7 @@ type checker struct {
 func newChecker(files map[string]published, breach func(Breach, string, ...any)) *checker {
 	c := &checker{
 		breach: breach, may: map[string]digests{}, saves: map[digest]int{},
-		old: digests{}, owed: map[digest]string{}, unfinished: digests{}, abandoned: digests{},
+		old: digests{}, owed: map[digest]string{}, unfinished: digests{}, abandoned: digests{}, unsynced: map[string]digest{},
 	}
 	for name, head := range files {
 		c.became(name, head.data, true)
@@ -102,6 +103,8 @@ func (c *checker) closing(name string, data []byte) {
 func (c *checker) closed(name string, data []byte, synced bool) {
 	if synced {
 		c.owed[digestOf(data)] = name
+	} else if c.fragile {
+		c.unsynced[name] = digestOf(data)
 	}
 	c.became(name, data, !c.fragile || synced && !c.soleCopyHarmed)
 }
@@ -205,7 +208,8 @@ func (c *checker) setAside(item setAside, justified bool) {
 	c.told = true
 	_, owed := c.owed[digestOf(item.data)]
 	unfinished := c.abandoned[digestOf(item.data)] && (strings.HasPrefix(item.reason, "torn") || !c.old[digestOf(item.data)])
-	healthy := (owed || c.old[digestOf(item.data)]) && !unfinished
+	undone := item.data != nil && c.unsynced[strings.TrimPrefix(item.path, folderName+"/")] == digestOf(item.data)
+	healthy := (owed || c.old[digestOf(item.data)]) && !unfinished && !undone
 	if !justified || healthy && !c.soleCopyHarmed {
 		c.breach(FalseAlarm, "%s, %s: %s", item.path, describe(item.data), item.reason)
 	}
