@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -212,14 +213,17 @@ func TestTwoDevicesThatMakeTheSameMoveKeepTheFile(t *testing.T) {
 		a, b := s.join("a"), s.join("b")
 		a.write("from", "work")
 		a.write("to", "old")
+		require.NoError(t, errors.Join(a.trySymlink("work", "link"), a.trySymlink("old", "old link")))
 		settle(a, b)
 		a.rename("from", "to")
+		a.rename("link", "old link")
 		time.Sleep(100 * time.Millisecond) // b has the new content, and the deletion is still settling.
 		b.disconnect()
 		a.wait()
 		b.rename("from", "to")
+		b.rename("link", "old link")
 		b.connect()
-		require.Equal(t, tree{"to": "work"}, requireSame(a, b))
+		require.Equal(t, tree{"to": "work", "old link": "->work"}, requireSame(a, b))
 	})
 }
 

@@ -123,7 +123,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if born.unique {
 			c.births.Add(e.inode(), birth{born.clock, born.author, false})
 		}
-		if replacesEqual && e.Unsent == nil && e.Kind == wire.Kind_FILE {
+		if replacesEqual && e.Unsent == nil && !e.isDir() {
 			e.Unsent = &entry.Unsent{Op: c.newOpID()} // A deletion elsewhere beats a move, but not a write.
 		}
 		e.Place, e.Refused = place, ""
