@@ -87,6 +87,10 @@ One kind remains. A program that reads the new revision to back it up *outside* 
 reloads. Guessing from its other descriptors would make conflicts for scripts that read, change and write. vim and emacs
 ask before such a save.
 
+**Wrong guess.** We first took LibreOffice's error 0x11b for that failure. It is its own question, "changed by others, save
+anyway?", which a headless run answers with no. It comes on a plain disk too, when a file changes in the first milliseconds
+of a save. The real failure is 0xc10 at the *next* save: once in 36 lost races without the two seconds, and never in 54 with them.
+
 ### Views that outlive the client
 
 Views began in memory only, so an editor that stayed open across a restart could overwrite a revision. Next, those of
@@ -105,6 +109,7 @@ do, with the last acknowledged revision under it and a hash of its name. After a
 from that revision, and the servers, which compare contents, decide whether that is a conflict. The device's own
 revisions never do, since it showed everything before them. We record the acknowledged revision and not the queued save,
 which may be lost with the index and would then be a parent that nobody knows: a conflict for a person working alone.
+It moves on at each acknowledgment. At first it did not, and a colleague's touch on top of the editor's own save made a conflict.
 
 The first option remains as the fallback, for when the file itself is missing, rotten or was refused a write. It needs
 one bit in each entry, for whether another device wrote the content. Looking for the same kind of gap found three more:

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device"
+	"vouch/internal/device/local"
 	"vouch/internal/testbed"
 )
 
@@ -54,6 +56,44 @@ func TestLibreOfficeGoesOnSavingAfterARace(t *testing.T) {
 		texts := sh(t, b, fmt.Sprintf(`for f in %d/*.odt; do /usr/bin/python3 -m zipfile -e "$f" $OUTSIDE; cat $OUTSIDE/content.xml; done`, round))
 		require.Contains(t, texts, "colleague", "round %d", round)
 		require.Contains(t, texts, "again", "round %d", round)
+	}
+}
+
+// The device reconnects just as the save takes the name, so the winner comes while LibreOffice opens it again.
+func TestLibreOfficeGoesOnSavingAfterItLosesARace(t *testing.T) {
+	need(t, "soffice")
+	bed, a, b := pair(t)
+	editor := office(t, a, "first.odt")
+	editor.do("type first\nsave")
+	const rounds = 6
+	for round := range rounds {
+		name := fmt.Sprintf("%d/report.odt", round)
+		a.Write(name, a.Read("first.odt"))
+		bed.Sync()
+		editor.do("open " + name + "\ntype mine")
+		offline(a)
+		sh(t, b, "echo colleague > "+name)
+		b.Wait()
+		before, err := os.Stat(a.Path(name))
+		require.NoError(t, err)
+		resumed := make(chan error, 1)
+		go func() {
+			for now := before; os.SameFile(before, now) && t.Context().Err() == nil; now, _ = os.Stat(a.Path(name)) {
+				time.Sleep(200 * time.Microsecond)
+			}
+			_, err := device.CallPause.Do(t.Context(), a.State, false, local.Watcher{})
+			resumed <- err
+		}()
+		editor.do("save")
+		require.NoError(t, <-resumed)
+		a.Wait()
+		editor.do("type again\nsave")
+	}
+	editor.quit("quit")
+	require.Len(t, settle(t, bed), 1+3*rounds)
+	for round := range rounds {
+		require.Regexp(t, "(?s)^colleague.*again", sh(t, b, fmt.Sprintf(
+			`cd %d; cat report.odt; /usr/bin/python3 -m zipfile -e *conflict* $OUTSIDE; cat $OUTSIDE/content.xml`, round)))
 	}
 }
 

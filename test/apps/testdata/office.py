@@ -8,7 +8,19 @@ from pathlib import Path
 from typing import Any
 
 import uno
+import unohelper
+from com.sun.star.beans import PropertyValue
 from com.sun.star.connection import NoConnectException
+from com.sun.star.task import XInteractionHandler
+
+
+class Person(unohelper.Base, XInteractionHandler):
+    """Says "save anyway" when a file changes as its save begins. Unanswered, that fails on any disk."""
+
+    def handle(self, request: Any) -> None:
+        for choice in request.getContinuations():
+            if choice.queryInterface(uno.getTypeByName("com.sun.star.task.XInteractionApprove")):
+                choice.select()
 
 
 def connect(pipe: str) -> Any:
@@ -35,7 +47,8 @@ def obey(desktop: Any, url: str) -> None:
             document.storeAsURL(url, ())
         elif command == "open":
             document.close(True)
-            document = desktop.loadComponentFromURL(Path(text).absolute().as_uri(), "_blank", 0, ())
+            person = PropertyValue(Name="InteractionHandler", Value=Person())
+            document = desktop.loadComponentFromURL(Path(text).absolute().as_uri(), "_blank", 0, (person,))
         elif command == "echo":
             print("answered")
     document.close(True)
