@@ -88,3 +88,15 @@ func TestAStandInIsNeverSentAsAPatch(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, patch)
 }
+
+func TestADownloadOnAWholeFileIsWholeWhateverItsBodyOnceWas(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(blockSize + pageSize)
+	base := r.stored(old)
+	earlier, err := r.Open(someName, Manifest{Content: base.Manifest().Content, Body: base.Manifest().Body, Partial: true})
+	require.NoError(t, err) // As recovery finds a version from before the file was filled in.
+	earlier.Close()
+	v, err := r.Download(r.ctx, someName, r.publish(overwritten(old, []byte("edit"), blockSize)), base, nil, nil)
+	require.NoError(t, err)
+	require.False(t, v.Manifest().Partial)
+}

@@ -84,7 +84,7 @@ func (s *Store) beginOverlay(state *record.Draft, base *Version) (*Draft, error)
 	size := int64(base.content.Size)
 	state.Id, state.Current = uint64(s.NewID()), &record.Layout{Size: size, Inherited: size, Intact: size}
 	state.Overlay, state.Base, state.BaseDraft = true, base.Manifest().frozen(), uint64(base.ID())
-	state.Base.Partial = base.body.partial.Load()
+	state.Base.Partial = base.body.partial.Load() && !state.Download // A download stands only on a whole file.
 	state.Forked = base.flat && !base.body.current.EqualVT(base.content)
 	if err := s.journal.Begin(state); err != nil {
 		return nil, err
