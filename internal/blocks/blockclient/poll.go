@@ -140,6 +140,8 @@ func (c *Client) start(p *poll, q *question, answers chan<- *question, over <-ch
 		defer q.cancel()
 		if q.states, q.err = p.ask(ctx, q.to, q.ballots); q.err != nil {
 			q.to.failed.start(failedFor)
+		} else {
+			q.to.reach.doubted.Store(nil) // Any answer will do: a congested network is slow to open the probe's connection.
 		}
 		if q.claimed.Swap(true) {
 			q.to.straggles.Add(-q.weight)
