@@ -7,14 +7,24 @@ the promises. This check was written from the design and the manual alone, and t
 
 - **Content describes itself.** Each 64-byte cell holds its save's id and a function of that id and its offset. A hash
   of each intended file would have been simpler, but could not judge held drafts or quarantined items, and a failure
-  would have said "different" and not "46 cells of the killed writer in the middle of the old revision".
-- **One process for each save.** Vouch takes a save's parent from what its process read, and tells a killed writer
-  from one that closed. Goroutines can show neither. An application that meets any error kills itself, because half
-  a file that is closed normally is, by the manual, a save.
+  would have said "different" and not "46 cells of the killed writer in the middle of the old revision". A last part of
+  a cell has no room for an id, so it is padding that depends on the offset alone. Deriving it from the cell before
+  would have made every half-written edit of that cell look like damage.
+- **One process for each program.** Vouch takes a save's parent from what its process read, and tells a killed writer
+  from one that closed. Goroutines can show neither. A program that meets any error kills itself, because half
+  a file that is closed normally is, by the manual, a save. It takes its jobs from a pipe, so an editor can outlive the client.
 - **Agents share a timetable and no channel.** Each node's agent derives its slots from the seed, and asks every
-  `/ready` (and `fsck`, before harming a block server's disk) before it acts. So one machine and thirteen run the
-  same code, and a power cut kills the agent with its node. The cost is that about half of the server slots are skipped.
+  `/ready` (and `fsck`, before harming a block server's disk) before it acts. So one machine and fifteen run the
+  same code, and a real power cut kills the agent with its node. The cost is that some server slots are skipped.
   Devices learn that all have finished from files in the folder under test.
+- **On one machine, each node gets a network namespace and an ext4 image.** At first the check borrowed `vouch demo`'s
+  cluster, and power cuts and partitions needed separate machines, so they were rare. Now every run has them, and
+  full disks. The price is root. The images are in memory so that other work on the machine does not stall fsync; what a
+  power cut drops is decided by ext4's shutdown call and not by the speed of the disk. Outgoing packets are dropped with a
+  false neighbour entry, since a blackhole route would answer at once with an error, which no real partition does.
+- **Stories for exact outcomes, rules for races.** `restore`, `rewind` and equal edits repeat content, which the rules
+  take to be unique. Teaching the rules that would have loosened them, so those are scripted beside the load, with
+  the manual's answer in the record. The stories found nothing. Every finding came from the random load.
 - **Acknowledgment is bounded by evidence:** the writer's `wait`, a `log` that lists the revision, or another
   device's read. The revision's own time would let the product grade itself. The bound can be about a second late,
   so the 10 s rule is that much lenient.
@@ -23,51 +33,61 @@ the promises. This check was written from the design and the manual alone, and t
 
 ## What it found
 
-About 50 runs made 170,000 saves while the product was still changing. Every finding was on the device. None was a
-wrong byte, and none was on a server.
+Its first form made 170,000 saves in about 50 runs. All of these are fixed.
 
-| Finding | Broke | Outcome |
-|---|---|---|
-| Discarding a killed move-away save left the name absent until it was downloaded again | Order | Fixed |
-| Any process's `wait` published the gap in a move-away save. Once, a colleague's edit followed the file to the backup name and was deleted with it | One chain | Fixed |
-| A closed save vanished, with nothing in quarantine, when rot cut the end off the index | Real work | Fixed |
-| After an index rollback, a save continued a conflict copy that its program had never read | One chain | Fixed |
-| After a rollback or an empty disk, a save replaced that device's own unread revision | One chain | Fixed |
-| A move-away save on top of a losing save cut the conflict copy's chain | History follows the name | Fixed |
-| At the end of an index rebuild, a file went back one revision | Order | Fixed from the timeline, with no test of its own. It was seen in one run of thirty, and in none since |
-| During a rebuild, existing files were absent: 18 to 34% of reads then | Order | Lookups now wait for the rebuild, which left 0.3%. Open |
-| The loser of a race to create a name leaves it empty for a moment | No errors without a fault | Open |
+| Finding | Broke |
+|---|---|
+| Discarding a killed move-away save left the name absent until it was downloaded again | Order |
+| Any process's `wait` published the gap in a move-away save. Once, a colleague's edit followed the file to the backup name and was deleted with it | One chain |
+| A closed save vanished, with nothing in quarantine, when rot cut the end off the index | Real work |
+| After an index rollback, a save continued a conflict copy that its program had never read | One chain |
+| After a rollback or an empty disk, a save replaced that device's own unread revision | One chain |
+| A move-away save on top of a losing save cut the conflict copy's chain | History follows the name |
+| At the end of an index rebuild, a file went back one revision | Order |
+| During a rebuild, existing files were absent: 18 to 34% of reads then, and 0.3% after a first fix | Order |
+| The loser of a race to create a name left it empty for a moment | No errors without a fault |
 
 Most showed once in several thousand saves. They need two ordinary things at once, such as a save and somebody
 else's `wait`, which is why the commands run at random beside the load and not between its steps.
 
+The product then passed, and the check was made stricter and wider. These are fixed too.
+
+| Addition | Finding | Broke |
+|---|---|---|
+| A lost index excuses nothing | Rot and a stale index together made a connected device fetch and serve a revision 24 s old | Order |
+| Editors that stay open | An editor overwrote a colleague's revision after a crash or a lost index, about twice a run. The manual admitted it, in a note | One chain |
+| | After an index rollback, a save was chained behind a lost one and replaced an unrelated conflict copy | One chain |
+| Full disks | The bytes of a failed write stayed in the kernel's cache. Programs read them, and an append then published a file that nobody had written | No poison |
+| Drafts that stay open | A temporary file replaced a file that another device created after it, with no conflict copy | One chain |
+| Starting on a full disk | A damage mark outlived its version, and `wait` never returned again | Time, for ever |
+| | A lost save went out under its stand-in hash. The gateway refused it, and the device never synced again | Real work |
+| All servers losing power | Devices sat for 9 s in a paused gateway's handshake while the other gateway served | Time |
+| Touches | After a lost index, a colleague's touch turned an editor's save into a conflict copy | A touch is no conflict |
+| None, only more runs | An edit and a rename that arrived together showed the old bytes under the new name | Order |
+| | A save lost to rot blocked calls for 17 s, as one paused gateway held up the search for a block. The rule for `wait` came of this | Time |
+
+The wrong guess was that a passing check said much. The first form had only short-lived programs and no full
+disks or faults during recovery, and passed on a build that had most of the faults above. None of the findings was on a metadata
+or block server.
+
 ## Where the check was wrong
 
-The saved records of the real findings were judged again with the final checker, and still fail. That step is worth
-its time: the first version of the last change below also hid the first finding above.
+After each change, the saved records of real findings were judged again, and must still fail. That step is worth
+its time: one early allowance for held files also hid the first finding above.
 
 | The check assumed | But | Change |
 |---|---|---|
-| A killed writer's draft can be discarded at once, under its own name | The client learns of a mapped writer's death up to 100 ms later, and a draft whose base was replaced is held under a conflict name | The recorder retries, and discards what `status` lists. The checker is unchanged |
+| A killed writer's draft can be discarded at once, under its own name | The client learns of a mapped writer's death up to 100 ms later, and a draft whose base was replaced is held under a conflict name | The recorder retries, and discards what `status` lists |
 | A rename never fails on a healthy device | Another device may delete the name between the read and the rename | ENOENT is allowed only if the history shows that deletion, in time |
-| `wait` vouches for every file | Not for the bytes of one that is held | A wait counts for a file only if it began after the file was next read free of its draft |
-| Content in any revision is published | A backup copy can reach the servers just before its device loses its disk, and the save itself never | Only a real name, or a file still visible at the end, counts. This is stricter for promises 1 and 6 |
-| Clocks on separate machines agree within 100 ms | A revision was dated 60 ms before its save began, which left too little margin. No alarm came of it | The documented `-skew` is 250 ms. On one machine it is 0 |
-| After a `wait`, a device's own losing save has left the name | Not if the file was held during that wait, and a stale save keeps the name for two seconds | The wait before the draft counts, except that a draft never excuses an absence |
+| `wait` vouches for every file | Not for one that is held | A wait that overlaps a draft does not count for that file. The one before it does |
+| Content in any revision is published | A backup copy can reach the servers just before its device loses its disk, and the save itself never | Only a real name, or a file still visible at the end, counts |
+| Clocks on separate machines agree within 100 ms | A revision was dated 60 ms before its save began | The documented `-skew` is 250 ms. On one machine it is 0 |
+| Rot gives EIO for at most 10 s | If it struck an unsent save, no good copy may exist, and an old disk can bring that save back | EIO is allowed until a `wait` returns, but only for unsent bytes. A second reader agreed |
+| Every killed writer's bytes reach quarantine | Unsynced stores to a mapping never reach a client that dies first | Those are not demanded. A second reader agreed |
+| A client always starts | Not with no directories and no room to make them. It says so and exits | That pair of faults is not injected |
 
-Two more changes were wrong. The check first exempted a device that is rebuilding its index from the 10 s, and then
-from ENOENT. Review judged both weaker than the original rules, since the failures are real. They are now counted
-and reported as failures, though they do not fail the test.
-
-One run failed because another program on the machine took a killed gateway's port, and one was void because its
-servers were stopped before the last revisions had been fetched.
-
-## Blind spots
-
-- Programs on one device take turns on a file, so two local writers never overlap.
-- After a device gets an old or empty disk, nothing is demanded of the saves that it had not sent.
-- A writer that found no file may replace one that arrives before it starts to write.
-- Rot in an unsent save demands only some quarantined item of that file, since its bytes may be beyond recognition.
-
-A second reading found the last change to the checker weaker than it need be: it discards waits since the previous
-*read*, not since the draft began. It should start from the failed save, with a doctored record to prove it.
+Three changes were wrong the other way, and second readers said so. Two exempted a device that is rebuilding its index,
+from the 10 s and from ENOENT; they were then counted without failing a run, and are now gone. The third voided every
+wait since the previous *read* of a held file, and now starts from the failed save. Going through the other allowances in
+the same spirit removed five more: saves merging, rot in bytes that were already sent, any quarantined item standing for a
+rotten save, a new file replacing one that came later, and an fsync of the directory after every save.
