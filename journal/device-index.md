@@ -98,6 +98,11 @@ cache: all 32 MiB was mapped in the benchmark, which runs a program that it has 
 | Compress the index | About 100 of its 173 bytes a file are hashes and random ids, by count. Perhaps 5 MiB, for a decompression on each access. Not built |
 | `madvise` the program's pages away after the start | They are clean, and the kernel takes them back by itself when it needs to. It would change the figure and nothing else |
 
+The benchmark kills its device as soon as it has written the 100,000 files, with the last ten seconds or more of them
+still in the journal. Recovery costs what was in flight, so on a busy machine that took 1.3 to 2.6 s (the first release,
+in the same minutes: 2.0 to 2.5), against 0.12 to 0.17 s from idle. In a profile of a smaller case, a third was checking
+those files' links again, which only `wait` waits for. Tidying more often in a burst would bound it; that was not tried.
+
 Each file that the kernel still has cached costs about 280 bytes more. After a burst the runtime keeps several MiB of
 its own tables, in proportion to the largest heap that it has had.
 

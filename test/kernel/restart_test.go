@@ -74,6 +74,18 @@ func BenchmarkRestart(b *testing.B) {
 	// The rest is the program's own file, which is shared and can be dropped at any time.
 	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "private-MiB")
 
+	// Those crashes all met the end of the burst still in flight. This one finds the device idle.
+	bed.Kill("dev1")
+	start := time.Now()
+	bed.Restart("dev1")
+	device.Wait()
+	device.Write("after the crash", "when idle")
+	device.Wait()
+	b.ReportMetric(float64(time.Since(start).Milliseconds()), "from-idle-ms")
+	time.Sleep(idle)
+	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "from-idle-resident-MiB")
+	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "from-idle-private-MiB")
+
 	program := filepath.Join(b.TempDir(), "vouch-device")
 	output, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", program, "vouch/cmd/vouch-device").CombinedOutput()
 	require.NoError(b, err, "%s", output)

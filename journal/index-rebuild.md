@@ -1,0 +1,102 @@
+# Rebuilding a lost index without wrong answers
+
+## The problem
+
+The independent check found existing files absent on a device that was rebuilding its index: 13 of 4,385 reads, some
+while connected. A stricter version then found a read that went back 22 seconds, and a save that replaced a conflict
+copy which its program had never seen. Once, such a device was over 10 s behind.
+
+The first design had one state. A rebuilding folder fetched nothing until it had hashed the whole disk, and lookups of
+*missing* names waited for that. It failed in five ways:
+
+| Cause | Showed as |
+|---|---|
+| The wait ended with the hashing, before the files that the disk lacked were downloaded | The connected cases. In the run that reproduced it, all three absences ended within 11 ms of each other |
+| Names that the stale index had did not wait | An old revision, fetched from the servers as a "repair"; a new save queued behind an op that had been given up long before |
+| Offline, or after 30 s, a forgotten name was simply absent | The cases that the manual admitted |
+| A lookup missed, and then asked whether to wait | A miss just before the end was not tried again. Found by reading |
+| Nothing arrived during the hashing | Lateness in proportion to what is stored: hours, for terabytes |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make every call wait until the last download | Right, and ten lines. But the mount hangs for as long as the hashing takes. Not built |
+| Wait for each name, and hash or download it first | A listing still waits for a directory's worth of bytes, and it needs a table of names by their remote place. Not built |
+| Adopt by size, since reads are verified anyway | An earlier revision of the same size would be quarantined as rot. Not built |
+| **Follow the servers with every file on demand, and put the bytes under them afterwards** | Chosen |
+
+Knowing the names is cheap and having the bytes is dear, and the client already knew how to show a file without its
+bytes. So calls wait only for the catch-up. After it, adoption swaps a body under an entry, which no application can
+see. A read that gets there first tries the plain file at its path, block by block against the hash, before the network.
+
+No entry stands on an out-of-date body any more, so the code that showed an earlier revision, and the code that kept
+that from going backwards, are gone.
+
+The costs:
+
+- A file that changed while the device was down needs the servers from the catch-up until it is fetched. Before, the
+  old content stayed readable. We could not tell that content from a step back.
+- The blocks that it shares with its earlier revision are copied, where a download would have patched in place. A
+  changed block comes whole.
+- Filling a file in place takes two fsyncs, and an emptied disk of 20,000 files came back in 8 and 12 s against 3.5.
+  Small files that nobody has read now take the ordinary download path: 7.2 and 5.0 s against 6.1, on a busier machine.
+
+## Offline
+
+Failing every miss is simple and never wrong, but a save by rename begins with a miss, so nobody could work until the
+servers were back. Calling a miss absent is what failed the check. `files/` settles it: it is a second record of what
+the device last showed, and does not roll back with the index. Where the two agree, the device is merely offline.
+
+`files/` stands still during a rebuild, so a name that was answered once is noted in the index, or the person's own new
+work would disagree with the disk after a restart. What this cannot see: the last second before the crash, which
+`files/` may lack; and files on demand, so a folder with any fails its misses and listings.
+
+A new device is left as it was: its files appear as they arrive. One with an empty disk is told from it by the witness.
+
+## What a restart costs
+
+The fleet's power cut put 62 recovering devices on a machine. One restart with 2,000 files, 20 revisions forgotten and
+20 missed, made 21,600 `close` calls: four `lstat`s of six system calls each and one failing `link` for every file.
+
+| Change | Why it was there |
+|---|---|
+| Compare inode numbers from two directory listings | Each file was looked at once to vouch for it and again to audit `files/`. Now only what differs is marked |
+| Take the log's word for a revision that it has just replaced | Each out-of-date file cost a question about its history, one round trip after another |
+| Drop the marks of a stale index | The simulator's backup held 2,000 of them. A third of its restart |
+| Rewrite the index in a lull once its log passes 256 KiB | Replay was an eighth of the time |
+| Keep a body's old name; hold a rebuilding folder's marks apart | With no index, a link and an unlink for each file (28%), and a copy of all marks in every round (16%) |
+
+`go test ./test/kernel -run '^$' -bench Rebuild -files N`, on a real mount. Three alternate runs each of the first release
+and of this design, on a shared 32-core machine at a load of 70 to 220, so the processor times mean most.
+
+| Files, index | Processor, before | After | Current, before | After | In sync, before | After |
+|---|---|---|---|---|---|---|
+| 2,000, stale | 219 to 232 ms | 87 to 110 | 133 to 283 ms | 54 to 98 | 219 to 379 ms | 97 to 187 |
+| 2,000, lost | 387 to 402 ms | 246 to 258 | 359 to 487 ms | 79 to 299 | 507 to 939 ms | 219 to 793 |
+| 100,000, stale | 7.1 to 8.2 s | 1.4 to 1.7 | 2.2 to 3.7 s | 0.7 to 1.7 | 5.1 to 7.0 s | 1.6 to 3.4 |
+| 100,000, lost | 22 to 24 s | 17 to 20 | 9.9 to 16 s | 3.3 to 7.9 | 15 to 25 s | 11 to 22 |
+
+The fleet's simulated device, whose index is backed up with all its files in flight, went from about 340 ms to 200 with
+the third change alone. With no index, the time to be current is the snapshot, so it grows with the number of files and
+not with their size. By extrapolation a million would outlast the 30 s that calls wait, and they would then fail with EIO until it is in.
+
+What is left at 2,000 files is flat. A plain crash costs 55 to 70 ms on the same machine, in starting the process,
+the handshake and the mount. The rest is four passes that decode every entry, and writing the index anew.
+
+## Found on the way
+
+- A body that was filled on demand had its bytes synced but not its name. Its link under `files/` could outlive it and
+  be quarantined as a stray. Rebuilds made an old fault common.
+- Two bodies could get one inode: an entry's own file was vouched for by path, so under another name it was free for
+  the taking. Owners are now found by inode, first.
+- Found by a random fleet workload: an unsent copy vanished without a word, because its bytes were on the servers. Content
+  is now safe only in the same file or under the same name. A forgotten save that equals an earlier revision of its own
+  file still counts as sent, and an unsent rename or empty file is undone without notice.
+- Two reports of a healthy file in quarantine were the checker's. Rotten bytes had been replaced unread, and a power
+  cut brought their link back.
+
+## Wrong guesses
+
+- That the connected absences were a race. There was one, but they were plain order: the gate opened too soon.
+- That the cost was hashing. A stale index hashed almost nothing; it was the `lstat`s.
