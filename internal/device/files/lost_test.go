@@ -244,3 +244,17 @@ func TestADownloadThatAHotJournalCallsOffIsReported(t *testing.T) {
 		require.Equal(t, databaseHeader, briefly(a.read("db")))
 	})
 }
+
+func TestTheStoredBytesStayRightWhenRecoveryFindsNone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.disconnect()
+		a.write("doc", "never synced")
+		require.NoError(t, a.SyncDir(files.Root))
+		a.cutPower(faultdisk.LoseEverything)
+		a.start()
+		a.stop()
+		a.start()
+		require.NoError(t, a.Audit())
+	})
+}

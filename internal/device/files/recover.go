@@ -31,6 +31,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.mu.Lock()
 	c.loadFolders()
 	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
+	c.recordedBytes = c.storedBytes
 	c.doubt(condition, len(recovered) > 0)
 	for _, f := range c.all {
 		c.saveFolder(f)
