@@ -18,7 +18,7 @@ import (
 const (
 	quietRate = 1000 // Calls a second, below which nothing waits.
 	busyRate  = 2500
-	busyPause = 5 * time.Millisecond
+	busyPause = 10 * time.Millisecond
 	// rateMemory is how quickly the measured rate forgets.
 	rateMemory = 250 * time.Millisecond
 	// A round that has reached either is worth leaving at once.
