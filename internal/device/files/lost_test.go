@@ -258,3 +258,24 @@ func TestTheStoredBytesStayRightWhenRecoveryFindsNone(t *testing.T) {
 		require.NoError(t, a.Audit())
 	})
 }
+
+func TestASaveWhoseRenameWasUndoneIsKnownAsSentByARebuild(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "old")
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.open("doc.tmp", overwrite).write("new").sync().close()
+		synced, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.rename("doc.tmp", "doc")
+		require.NoError(t, a.disk.Restore(synced)) // It holds all that was synced, as after a power cut.
+		a.stop()
+		a.comeBack()
+		require.Equal(t, tree{"doc": "old", "doc.tmp": "new"}, a.tree())
+		a.kill()
+		a.loseIndex()
+		a.comeBack()
+		require.Empty(t, a.quarantined())
+	})
+}

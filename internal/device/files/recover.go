@@ -183,7 +183,11 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		}
 		switch {
 		case c.claimVersion(r, stored.Version):
-			c.tracked[stored.Version].holders = append(c.tracked[stored.Version].holders, e.key)
+			t, named := c.tracked[stored.Version], r.found[stored.Version].Name.File
+			// The crash may have undone a rename, and a rebuild would look for this save under the wrong name.
+			if t.holders = append(t.holders, e.key); stored == e.Saved && e.Place != nil && named != 0 && named != e.id {
+				_ = t.version.SetNote(c.nameOf(e), nil)
+			}
 		case stored.Fresh:
 			c.noteGone(r, e, stored.Version)
 			continue
