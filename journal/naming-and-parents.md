@@ -179,3 +179,11 @@ An edit through an inode that sync has replaced is an overlay on the body of ano
 edit take a body of its own, and had no test. Writing the test showed that the borrowed body was then deleted as
 garbage: a body with one user has no row in the table of shared ones, so the borrower was counted as its only user.
 Any overlay now counts its body's existing user, and the ordinary rule for shared bodies does the rest, also after a crash.
+
+## A touch is not authorship
+
+When nothing says what a program read, it may replace this device's content but not another's. "This device's" was first
+taken from the revision's author. The independent check found the hole in one run of sixteen: an offline touch, committed
+after a colleague's edit, is a revision by this device that holds the colleague's bytes. With the file of views lost, an
+editor's save then replaced them silently. Only a revision that itself wrote the content counts now. The price is a needless
+conflict copy for one person's moved file when the index and the views are lost together.

@@ -351,3 +351,44 @@ func TestAStaleSaveIsKnownAsOneAfterManyOtherFilesWereMade(t *testing.T) {
 		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestOwnTouchDoesNotMakeAnothersContentOwn(t *testing.T) {
+	mode := fs.FileMode(0o600)
+	for name, touch := range map[string]func(a *member){
+		"touched":  func(a *member) { require.NoError(a.t, a.setAttr("doc", files.Change{Mode: &mode})) },
+		"and back": func(a *member) { a.rename("doc", "away"); time.Sleep(time.Minute); a.rename("away", "doc") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterEachMishap(t, func(t *testing.T, a, b *member, crash func(func()), save func(*member, string, string)) {
+				editor := newEditor()
+				a.as(editor).read("doc")
+				a.disconnect()
+				b.write("doc", "6")
+				b.wait()
+				touch(a)
+				time.Sleep(time.Minute)
+				crash(func() {})
+				settle(a, b)
+				save(a.as(editor), "doc", "mine")
+				require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+			})
+		})
+	}
+}
+
+func TestOnePersonsTouchesMakeNoConflict(t *testing.T) {
+	afterEachMishap(t, func(t *testing.T, a, _ *member, crash func(func()), save func(*member, string, string)) {
+		if strings.Contains(t.Name(), "index_and_views") {
+			return // Then nothing says who wrote the content, or what was read.
+		}
+		editor := newEditor()
+		for _, mode := range []fs.FileMode{0o600, 0o640} {
+			a.as(editor).read("doc")
+			require.NoError(t, a.setAttr("doc", files.Change{Mode: &mode}))
+			a.wait()
+		}
+		crash(func() {})
+		save(a.as(editor), "doc", "5")
+		require.Equal(t, tree{"doc": "5"}, requireSame(a))
+	})
+}
