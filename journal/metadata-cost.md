@@ -1,8 +1,8 @@
 # What a commit costs the metadata servers
 
-**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: met against etcd 3.4,
-at 0.42 to 0.45 of its CPU at 8,000 commits a second, for 6 ms more at the median. Missed against etcd 3.7:** about
-0.6, from separate runs. The final figures are under [Pacing](#pacing); the table below is from before it.
+**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: met, narrowly: 0.44 to 0.50 of
+etcd 3.7's at 8,000 commits a second, for 5.5 ms more than etcd at the median.** The final figures are under [Rounds](#rounds).
+The sections before it are how the first release got to 0.62.
 
 **Method.** `go run ./test/metabench cost --length 5s --etcd PATH`, with `GOMAXPROCS=8`, on an otherwise idle
 32-core AMD EPYC virtual machine. Three server processes on loopback and one disk; CPU is their user plus
@@ -42,22 +42,15 @@ and fsyncs. That is why the cost more than halves under load, and why the storag
 
 **Pebble's settings.** A wider index block, more compactions and a lower threshold for level 0 made no clear
 difference at 3 million revisions. The cache was raised to 1 GiB because at 100 million the filters and indexes
-alone would overflow 256 MiB; that is an estimate.
+alone would overflow 256 MiB. That was [the wrong cure](metadata-growth.md).
 
 **Not tried.** Writing block references blind, one key for each block and file, would save a lookup for each
 new block and turn every presence check into a scan. Sending followers the leader's writes instead of the ops
 would save them all their lookups, but the leader would have to decide commits on top of uncommitted ones.
 
-## As history grows
+## Large folders
 
-`docs/sizing.md` has the table, taken before scouting was added. The goal was flat figures to 100 million
-revisions, and it is **not shown**. Loading ran at 38,000 revisions a second on a shared machine and was stopped
-at 55 million. There the server, confined to six cores at a load average over 100, got 1.5 cores and fell
-behind, so its latency says little. CPU for each commit had risen by half since 1 million, and resident memory
-to 2.9 GiB, well past the 1 GiB cache. The cause of that memory was not found. It was read straight after the
-bulk load, in a build with cgo, where Pebble allocates through the C library; the product is built without.
-
-`go run ./test/metabench features`, once, on the same shared machine with `GOMAXPROCS=6`:
+`go run ./test/metabench features`, once, on a shared machine with `GOMAXPROCS=6`:
 
 | In a folder of 1,000,000 files | Time |
 |---|---|
@@ -71,8 +64,8 @@ A snapshot is one random lookup for each file. A directory's history reads the f
 
 ## Pacing
 
-A round of proposals costs every server a fsync, packets and wake-ups, however few commands it carries. So a busy
-server spaces its rounds out: not at all below 1,000 log entries a second, rising to the full pause at 5,000, and
+A round of proposals costs every server a fsync, packets and wake-ups, however few commands it carries. So in the first release a busy
+server spaced its rounds out: not at all below 1,000 log entries a second, rising to the full pause at 5,000, and
 never after a round that was already large. Between rounds, commands wait in a channel that nobody is watching, so
 they wake no thread. Followers also apply in batches, once a tick; that costs no save anything, and all rows have it.
 
@@ -80,9 +73,9 @@ The same command and kind of machine, at 8,000 commits a second offered, alterna
 
 | | CPU for each commit, µs | Of etcd's in that round | p50, ms | p99, ms |
 |---|---|---|---|---|
-| No pause (`metadata-cost-no-pacing.patch` comes close) | 720, 684, 707 | 0.78, 0.69, 0.69 | 2.7, 2.6, 2.7 | 9.4, 8.5, 8.8 |
+| No pause | 720, 684, 707 | 0.78, 0.69, 0.69 | 2.7, 2.6, 2.7 | 9.4, 8.5, 8.8 |
 | Up to 6 ms | 511, 491, 479 | 0.55, 0.50, 0.47 | 6.5, 6.4, 6.3 | 13.9, 13.4, 13.2 |
-| Up to 10 ms (**kept**) | 403, 412, 458 | 0.44, 0.42, 0.45 | 9.0, 9.0, 9.3 | 18.5, 18.1, 19.1 |
+| Up to 10 ms (released) | 403, 412, 458 | 0.44, 0.42, 0.45 | 9.0, 9.0, 9.3 | 18.5, 18.1, 19.1 |
 | etcd 3.4.16 | 926, 988, 1,026 | | 8.2, 10.0, 11.4 | 27.3, 25.1, 28.0 |
 
 A first attempt, at 3 ms, was left out because it slowed every save at peak and still missed the goal. The kept one
@@ -94,3 +87,41 @@ limit on those clients, not on the server, whose CPU for each commit fell too. O
 of over 100 on 32 cores), both builds fell behind at times. In three alternating runs the p99 was 0.4, 1.3 and 1.9 s
 without the pause and 1.5, 1.2 and 1.0 s with it; but the p50 was 14, 14 and 42 ms against 1,170, 19 and 510, and earlier
 runs leant the same way. We did not find out whether that is pacing or noise.
+
+## Rounds
+
+Against etcd 3.7 that was still 0.62. The profile had no peak: inserting into Pebble's memtable 14%, scouting 20%, allocation 12%,
+system calls 11%. Much of it was paid once for each commit although a round already held several for the same shard.
+
+- **One command for each shard in a round.** Pacing moved from the Raft loop to `meta/rounds.go`, where commits are still
+  commits. They share a log entry, one scouting iterator and one goroutine's stack. The first caller sends the round off, so
+  a lone commit gains no hand-off, and a lone caller never waits however fast it calls. Scouting fell to 8%.
+- **Changes gather in a map,** and reach Pebble once each and in order, without an indexed batch.
+- **Followers apply twice a second,** not ten times, so hot keys are written once. At first every shard did so on the same tick.
+  That burst took the p99 to 19 ms at a 5 ms pause; taking turns brought it to 12.
+- **Level 0 is compacted half as often.**
+
+`GOMAXPROCS=8 go run ./test/metabench cost --length 8s --rates 8000 --etcd PATH`, on an idle 32-core AMD EPYC virtual machine,
+three alternating rounds. The changes were measured together, and not one by one.
+
+| | CPU for each commit, µs | Of etcd 3.7.4's in that round | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Before | 399, 417, 396 | 0.61, 0.65, 0.60 | 9.1, 9.3, 9.2 | 18.7, 18.6, 18.6 |
+| Up to 5 ms (`metadata-cost-short-pause.patch`) | 372, 379, 363 | 0.56, 0.59, 0.55 | 5.7, 5.9, 5.7 | 11.7, 11.8, 11.4 |
+| Up to 10 ms (**kept**) | 312, 321, 291 | 0.47, 0.50, 0.44 | 8.7, 8.8, 8.5 | 17.9, 18.0, 17.4 |
+| etcd 3.7.4 | 659, 645, 657 | | 3.4, 3.0, 3.2 | 9.1, 8.1, 8.2 |
+| etcd 3.4.16 | 1,044, 969, 1,007 | | 12.2, 9.2, 10.5 | 85.7, 26.9, 43.7 |
+
+We wanted both the goal and the shorter pause, and could have one. Three milliseconds in a budget of 500 cannot be noticed, so
+the goal won. The pause does begin later than it did: at 1,000 calls a second to one server, where it was about 330, and it is
+whole at 2,500. So more servers for the same load also means less waiting.
+
+| Tried, on a busy machine | Result |
+|---|---|
+| Asking for huge pages under the heap | 2 to 4%, with under a third of the heap getting them. Not worth a raw system call |
+| An eight-way cache of values, in place of the direct-mapped one | No clear change. The misses are files that have not been saved lately |
+| A 12 MiB memtable; starting rounds on the wall clock, so that servers' fsyncs coincide | Lost in the noise |
+
+**Wrong guess.** Sorted keys were meant to make the memtable cheap, but Pebble's skip list starts again from the top whenever the
+next key is not adjacent, so inserting is still about a tenth. **Not tried:** counting blocks with a merge operator, which saves
+one lookup in three but changes the stored format; and sending a round at once to only one follower.

@@ -6,7 +6,7 @@ and one round trip, and a disk that may fill, hang or rot without anyone restart
 **Shape.** One goroutine owns every group's Raft state, and never waits for the disk or the network. One writes
 all groups' logs with one fsync. Each group has one that applies. A turn of the loop sends each peer one frame.
 Proposals wait while a write is in flight, as their fsync would have to, and a busy host also
-[spaces its rounds out](metadata-cost.md#pacing). A leader does
+[spaces its rounds out](metadata-cost.md#rounds). A leader does
 not announce each commit: the next entries do, or the next tick, which saves half the messages.
 
 A group's state is a key range in the same Pebble as the logs. So a snapshot is a streamed copy of the range,
