@@ -1,0 +1,31 @@
+# Metadata as history grows
+
+**Problem.** Commit latency, memory and restart time should stay flat from 1 to 100 million revisions. The first release got to
+55 million, where it held 2.9 GiB and fell behind, and loading more took too long to try. [docs/sizing.md](../docs/sizing.md) has
+today's figures.
+
+**Memory.** Nothing leaked. The block cache was 1 GiB and filled as the data grew. Without cgo it lives on Go's heap, which the
+collector lets double. It had been raised to 1 GiB so that every table's filter and index would fit, and those grow with the data:
+about 3% of it, by arithmetic. Both are read whole, hundreds of kilobytes for one lookup, so any cache only moves the cliff.
+
+| Option | Verdict |
+|---|---|
+| A cache that grows with the data | Not flat, and 30 GB for a terabyte |
+| Small tables everywhere, so that a missed filter is cheap, as the block index has | Tens of thousands of files on a full server. Reasoned, not measured |
+| **No filters in the last two levels, and their indexes in 4 KiB blocks** | Chosen, with a cache of 256 MiB. A lookup reads about two small blocks in each of those levels whatever the size. Pebble never consulted the last level's filters anyway |
+
+The price is CPU: once the data outgrows the cache, a commit costs about half as much again, and then stays near there. The upper
+levels keep their filters, which by arithmetic outgrow the cache at about 250 GB on one server.
+
+**Loading** is still real commits through the real server, 768 ops at a time. Two thirds of its CPU went on scouting, which
+opened every table of level 0 again for each key. Taking a command's keys in order with one iterator, and compacting a backlog
+in level 0 sooner, cut that to a fifth. The benchmark also fills each folder in one run, not a thousand files at a time, so less
+is rewritten. Loading went from 38,000 revisions a second to 80,000 or more, on a busy machine both times.
+
+**Restart** is Pebble replaying and flushing its memtables, 0.5 to 1.7 s by how full they were, and 0.4 s for the gate and an
+election. One restart at 100 million took 5.1 s. We suspected the manifest, which could grow to 128 MiB and is read whole, and
+capped it at 4 MiB; later ones took no longer than at 1 million. The machine was also overloaded for the slow one, so the cause is not proven.
+
+**What went wrong.** The first run to 100 million, at a low priority on an overloaded machine, kept up its rate with a median of
+0.8 s, which said nothing about the server. A run on an idle machine was stopped by our own time limit before it got there: 32 cores
+loaded no faster than 8, and we did not find out why.
