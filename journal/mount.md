@@ -61,7 +61,7 @@ Skipping the page cache cost a data-loss bug: for such a handle the kernel sends
 flag on the write. A power-cut test on a loop device found it. It also needs cached pages dropped after such a
 write, which the kernel does from protocol 7.46, and the client itself from 7.39. Older kernels keep the cache.
 
-## Against the goals
+## Against the goals, at the first release
 
 `go run ./test/mountbench -runs 1`, three times on a quiet machine that also runs the servers. Milliseconds, range of the three.
 "Paused" is `-paused`, from three runs between those.
@@ -162,6 +162,17 @@ spinning processor, a link into Go's runtime, and code that cannot run under the
 | Small appends are gathered for up to 2 ms | Only past 4 MiB, with 1 GiB free, after 32 in quick succession. Unlike the write-back cache it keeps the writer's identity and a full disk's error |
 
 A stream's failure shows at its next write, fsync or close. `close` had not been asking.
+
+What they gave, alternating with the first release, is in [the manual](../docs/performance.md#in-the-mount).
+
+- **Large writes** went from 900-1,030 ms to 579-724. Offline they take 318-400, or 55% of native, against a floor of 150-200 and a
+  `pwrite` of 200 that one file cannot spread over threads. The rest comes with three block servers on the same machine; we did not
+  separate their share of memory bandwidth from that of the disk.
+- **Gathering is unproven.** Small writes took 1,130-1,386 ms just before it and 805-1,011 after, but in separate runs, and the first
+  release took 852-1,177 beside the latter. We expected about 450, since almost no work is left before the answer. So a round trip
+  through our loop costs about 50 µs where the toy's costs 23, and that gap is unexplained. It may be the relay's gap too.
+  If it cannot be closed, gathering should go: it lets a killed client lose a stream's last writes.
+- **Cold reads** are unchanged, at about the 212 ms that `dd` itself spends.
 
 Splicing cannot help, as far as we know the kernel: it copies a program's own pages into the pipe. Passthrough would end verified reads.
 Larger requests need a machine-wide setting. Read-ahead of 16 or 32 MiB gained little (227-255 ms for a cold 512 MiB, against 243-281 at
