@@ -100,3 +100,18 @@ func TestADownloadOnAWholeFileIsWholeWhateverItsBodyOnceWas(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, v.Manifest().Partial)
 }
+
+func TestABodyThatWasReclaimedIsNotRemoved(t *testing.T) {
+	r := newRig(t, 1)
+	want := r.data(100)
+	id := r.create(want).ID()
+	require.NoError(t, r.medium.Destroy(journalName))
+	r.boot()
+	r.Remove(id) // As recovery does with a download whose seal was lost.
+	v, err := r.Reclaim(someName, id, contentOf(want))
+	require.NoError(t, err)
+	v.Retire()
+	v.Close()
+	require.NoError(t, r.Tidy())
+	requireSame(t, want, r.file(Path(id)))
+}

@@ -292,6 +292,7 @@ func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) 
 		return nil, err
 	}
 	v := s.layeredVersion(state, nil).Retain()
+	v.body.doomed.Store(false) // Recovery may have taken it for a download that never finished.
 	s.freeze(v)
 	return v, nil
 }
