@@ -82,9 +82,11 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, kind record.Fault
 		err = errors.Join(err, d.remount())
 	case record.Kill:
 		err = copyOver(state, backup(state))
-		// By docs/integrity.md, losing either of these costs nothing.
-		if lost := pick(dice, "", "", "", "files", "views"); lost != "" {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(state, lost)))
+		switch pick(dice, "", "", "", "files", "views") {
+		case "files":
+			err = errors.Join(err, os.RemoveAll(filepath.Join(state, "files")))
+		case "views":
+			err = errors.Join(err, d.during(d.fault(record.NoViews), func() error { return os.RemoveAll(filepath.Join(state, "views")) }))
 		}
 	case record.OldIndex:
 		err = copyOver(filepath.Join(backup(state), "index"), index)

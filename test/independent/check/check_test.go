@@ -232,6 +232,16 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.save("dev2", 51, 5, second, later).Err = "no such file or directory"
 		}},
 		{"a power cut hides an fsynced save", OwnSaves, func(s *story) { crashAfterSave(record.PowerCut, true)(s); s.read("dev2", 52, second) }},
+		{"a deletion outlasts a wait before a draft", InOrder, func(s *story) {
+			s.save("dev2", 20, 6, loser, content.Absent).Save.Pattern = record.Delete
+			s.wait("dev2", 21)
+			s.read("dev2", 31, content.Absent)
+		}},
+		{"lost views excuse a program that read later", OwnSaves, func(s *story) {
+			s.fault("dev2", 48, record.NoViews)
+			s.save("dev2", 50, 5, second, later).Save.Opened = at(49)
+			s.read("dev2", 52, second)
+		}},
 		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},
 		{"a read is eleven seconds behind", TenSeconds, func(s *story) { s.saveLater(); s.read("dev2", 62, second) }},
 		{"wait returns early", AfterWait, func(s *story) { s.wait("dev2", 6); s.read("dev2", 7, first) }},

@@ -46,12 +46,7 @@ func (c *checker) checkReads() {
 			return position
 		}
 		wait := c.lastWaitOutside(e.Node, e.Start, drafts[place{e.Node, record.Family(e.Read.Path)}])
-		unsettled := wait
-		if e.Read.Shape == content.Absent {
-			// A draft never excuses an absence.
-			unsettled = c.lastWait(e.Node, e.Start)
-		}
-		if c.ownUnsettled(e, unsettled) {
+		if c.ownUnsettled(e, wait) {
 			continue
 		}
 
@@ -91,7 +86,9 @@ func (c *checker) checkOwnSave(read *event) {
 		if !e.Save.Fsync {
 			takes = crashes
 		}
-		if e.Save.Base != content.Absent && e.Save.Result != content.Absent &&
+		// By docs/syncing.md, a program that outlives STATE/views makes a conflict copy.
+		forgotten := c.struck(e.Node, []record.FaultKind{record.NoViews}, e.Save.Opened, e.End)
+		if e.Save.Base != content.Absent && e.Save.Result != content.Absent && !forgotten &&
 			!c.struck(e.Node, takes, e.Start, read.End) && !c.rotted(e.Node, e.Save.Path, c.firstUnsent(e), c.settled(e.Node, e.End)) {
 			c.demand(OwnSaves, read.Read.Shape != e.Save.Base, "%v shows what %v replaced", read, e)
 		}
@@ -210,8 +207,12 @@ func (c *checker) rottedUnsent(e *event, name string) bool {
 // yet be merged, lost to a fault or turned into a conflict copy.
 func (c *checker) ownUnsettled(e *event, wait time.Time) bool {
 	// A disk from the past brings back what was unsettled then.
+	anyWait := c.lastWait(e.Node, e.Start)
 	if c.struck(e.Node, oldFiles, wait, e.End) {
 		wait = time.Time{}
+	}
+	if c.struck(e.Node, oldFiles, anyWait, e.End) {
+		anyWait = time.Time{}
 	}
 	return slices.ContainsFunc(c.family[record.Family(e.Read.Path)], func(save *event) bool {
 		if save.Node != e.Node || !save.overlaps(wait, e.End) {
@@ -219,7 +220,8 @@ func (c *checker) ownUnsettled(e *event, wait time.Time) bool {
 		}
 		return save.Save.Result == e.Read.Shape ||
 			save.Save.Pattern == record.Rename && save.Save.Base == e.Read.Shape && e.Read.Path != save.Save.Path ||
-			save.Save.Pattern == record.MoveAway && !save.succeeded() && e.Read.Shape == content.Absent
+			// A draft does not prolong the gap of a move-away save that failed.
+			save.Save.Pattern == record.MoveAway && !save.succeeded() && e.Read.Shape == content.Absent && save.overlaps(anyWait, e.End)
 	})
 }
 
