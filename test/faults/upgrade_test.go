@@ -19,7 +19,7 @@ func TestARollingUpgradeFailsNoSave(t *testing.T) {
 			t.Parallel()
 			bed, upgrade := testbed.StartFrom(t, *from, 2)
 			upgrade()
-			if gatewaysFirst { // And one device before any server. The other stays as it was.
+			if gatewaysFirst { // And one device before any server. The other goes last.
 				bed.Shutdown("dev1")
 				bed.Restart("dev1")
 				slices.Reverse(bed.Servers)
@@ -30,6 +30,12 @@ func TestARollingUpgradeFailsNoSave(t *testing.T) {
 				l.revive(server.Name)
 				l.survives("%s upgraded", server.Name)
 				l.RunAdmin("gc").OK()
+			}
+			l.stop()
+			l.Sync()
+			for _, device := range l.Devices { // The new `vouch log` needs a new client.
+				l.Shutdown(device.Name)
+				l.Restart(device.Name)
 			}
 			l.finish()
 		})
