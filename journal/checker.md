@@ -36,9 +36,12 @@ It writes through to the wrapped file system and keeps an undo log, so a power c
 
 ## Random workloads
 
-Workloads drawn at random from every key and event, with files of 0 and 1 bytes, on two cores, found two faults in the
-rig and none in the product.
+Workloads drawn at random from every key and event, with files of 0 and 1 bytes, on two cores, found one fault in the
+product and two in the rig, in 280 runs.
 
+- After an index rollback, an unsent new file whose bytes equalled some other file's revision was removed instead of
+  quarantined. Files of one byte made that common; an offline copy is the real case. Bytes now count as safe only in the same
+  file or under the same name.
 - An empty save that its device superseded was excused only under the same name. Another device had renamed the file in
   between. The excuse now follows a rename in the log, if the next write read the file empty. Someone who did not write
   that change reviewed it.

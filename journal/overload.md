@@ -29,7 +29,11 @@ The four changes went in together, so their shares were not measured.
 | **A window on the storing of content, and a line before it** | Chosen. A waiting commit costs only memory. Storing shares the processors and the network with delivery, so when either is full the window turns more slowly, and that limits everything downstream |
 
 The window is 8 MiB, or 128 small commits, which allows 2,500 commits/s for each gateway even if a block server's fsync
-takes 50 ms. A refusal now names half the line's wait as the time to retry.
+takes 50 ms. A refusal first named half the line's wait as the time to retry. That was wrong whenever the metadata servers
+were the limit, because there is then no line. Offered three times its capacity, one cluster made 680,000 refusals of 470,000
+saves, and fell from 6,256 to 2,748 commits/s. Each refusal now names a later time than the last, so that commits return at
+twice the rate of service. On separate machines, offered twice its capacity, a cluster then stayed at 11,500 to 12,200
+commits/s. That is another set-up, and no like-for-like proof.
 
 Catch-up used to be refused once half the commit slots were taken. A device that had moved then heard nothing for as
 long as the overload lasted. It has only 32 slots anyway, so it now just waits for one.
@@ -40,6 +44,14 @@ A device whose commit was late sent an empty request, and moved if that was 100 
 holds for every device, and the new gateway had 800 ms to greet it. Now a gateway with a line refuses the empty request,
 which means "stay", and otherwise the new gateway's whole greeting must be less late than the empty request was. The
 cost: a gateway that is overloaded alone, say by a noisy neighbour, keeps its devices until it also falls silent.
+That happened in the 4× scale-out run, where saves on one starved gateway took up to 47 s. Sending devices from a gateway
+with a line to one without is the next step, and is not built.
+
+## Two faults that others' runs showed
+
+- A device that found one gateway down and another paused waited 10 s for the paused one, though the first was back in a
+  second. Failed gateways are now tried again meanwhile.
+- The search for a lost block asked the other gateways in turn, so a paused one held it up. They are now asked at once.
 
 ## Small saves and a large file
 
