@@ -1,6 +1,6 @@
 # Running the fleet on separate machines
 
-The plan was about 470 cores, sized from a first small run. Only 144 could be had, so the stated sizes were out of reach. [docs/fleet.md](../docs/fleet.md) has the current figures; this is how they came about. Every figure is a single run on shared virtual machines, with a 20 ms round trip.
+The plan was about 470 cores, sized from a first small run. At first only 144 could be had, and later 249. [docs/fleet.md](../docs/fleet.md) has the current figures; this is how they came about. Every figure is a single run on shared virtual machines, with a 20 ms round trip.
 
 | Run | Result | What followed |
 |---|---|---|
@@ -31,14 +31,39 @@ The overwrite: with its index rolled back, a device showed an old revision to an
 
 The lower priority was a change to the rig, and did not stop the load generator from running late. Full devices need machines apart from the light ones before this scenario can say anything about other devices' latency.
 
+## Full size, on 249 cores
+
+[overload.md](overload.md) has the work that came first. It showed: none of these runs fell into a storm.
+
+| Run | Result | What followed |
+|---|---|---|
+| 24 gateways, 20 load machines | A bug in the simulator, minutes old, ended it after 25 s. By then three gateways had each sent 5,000 devices away as "cut off from the block servers" | The probe that judged this had to open a connection through a congested tunnel. Any answer from a block server now clears the doubt. Seven machines became gateways |
+| 31 gateways, 20 load processes | A load process ran out of its 12 GB after 110 s | No leak showed in a heap profile: machines on busy hosts had fallen behind. The mix made 87,000 deliveries/s of 57 kB, and was brought to 82,700 of 53 kB, still above the stated size |
+| 29 gateways, 23 load processes | One load machine fell behind again, and the run was stopped | A third of its time went on the first touch of fresh pages, which these machines make costly. So a backlog grows the heap, and that grows the backlog. Two slow machines were left out |
+| 28 gateways, 4 metadata servers | Five minutes at 8,019 commits/s, nothing lost, latency missed | |
+| Half | Every promise kept, p99 690 ms | |
+| Power cut of 3,000, on machines of their own | Others kept their p99, where it had risen to 7.9 s. The last was in sync after 19.8 s | The lowest priority for restarted devices is gone: it starved them |
+
+A gateway's machine spent 0.7 cores on the gateway and 1.1 on the tunnel.
+
 ## Open
 
-- **Scale-out.** Offering 2.5 times capacity to gateways confined to one core was a poor way to find capacity. At 1× the gateway committed about 1,400 a second while saves kept coming, and more once they stopped, which suggests that refusals cost it real work. At 2× and 4× nothing finished in time and no profile was kept. Six metadata servers are not the cause by themselves: on one machine, with two threads for each process, the 2× layout carried the 1× load and passed. Next: raise the rate in steps from below.
-- **The large file** fills each machine's tunnel, and small saves queue behind it. Whether the queue is in the gateway or the network was not separated.
-- Full peak needs about four times these machines, or a cheaper network.
+- **Where the tail comes from.** At half, a commit took 17 ms at the gateway and its push 2 ms, yet p99 was 690 ms, with machines
+  55% busy. At full size the median grew from 0.1 s to 2 s over the run. Suspects, none tested:
+  - The load processes. Their heaps grow with the history, each collection stalls thousands of devices, and fresh pages are costly.
+  - Light devices that lack a patch's base. Gateways read 0.8 blocks for each commit from the block servers, 152 GB in all, and
+    hedged 857,000 times. Real devices would mostly hold the base. Content that missed its ride would look the same.
+  - One device asking for more than 512 blocks at once was refused 80,000 times, and each refusal waits 250 ms or more.
+- **Relays** are, by arithmetic, two fifths of a gateway's bytes at 28 gateways, and grow with their number. Sending a folder's members to
+  the same few gateways would cut that. It is one suspect for scale-out's 2.1×; uneven machines are another.
+- **A gateway that is overloaded alone** keeps its devices.
+- **A recovering device's updates** can be late when 430 restart on 8 cores. Whether any of that remains with a machine each is not known.
+- Burst, failure and the large file have not been run on separate machines since the first release.
 
 ## Wrong guesses
 
 - That bytes would be the limit, and block servers' disks the thing to size for.
 - That `fsck` could close every run. It needs minutes at this size, so a large run looks each block up on two servers instead.
+- That packets were the tunnel's cost. Since pings became beats, a machine has seemed to top out near 350 MB/s whatever the traffic, by arithmetic from two runs.
+- That a plan needs no reading. It had put a full device in a folder with 490 saves a second, which a dry run would have shown.
 - That runs could be chained with a timeout on each machine. One slow clean-up put the machines out of step and cost three runs.
