@@ -92,7 +92,8 @@ func TestARunSpansMachines(t *testing.T) {
 	require.NoError(t, err)
 	// Two names for loopback stand for two machines, so one must take all the ports.
 	kit, here := filepath.Join(dir, "kit"), "127.0.0.1"
-	output, err := exec.Command(binary, "prepare", write(t, dir, "w.toml", small(2, "")), "--dir", kit, "--port", strings.TrimPrefix(spare[0], here+":"),
+	workload := write(t, dir, "w.toml", small(2, `{ at = "1s", kind = "large_file", bytes = 9000000 }`))
+	output, err := exec.Command(binary, "prepare", workload, "--dir", kit, "--round-trip", "20ms", "--port", strings.TrimPrefix(spare[0], here+":"),
 		"--meta", here, "--block", here+","+here, "--gateway", here, "--load", here, "--full-load", "localhost").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	other := exec.CommandContext(t.Context(), binary, "machine", kit, "localhost", "--dir", t.TempDir())
@@ -101,6 +102,7 @@ func TestARunSpansMachines(t *testing.T) {
 	require.NoError(t, other.Wait())
 	require.Zero(t, code, r.Violations)
 	require.Len(t, r.Machines, 2)
+	require.Greater(t, r.SaveToLast.P50, report.Milliseconds(20), "a save needs a round trip")
 	require.InEpsilon(t, 5*r.CommitsPerS, r.DeliveriesPerS, 0.001)
 }
 
