@@ -260,14 +260,25 @@ func TestTheStoredBytesStayRightWhenRecoveryFindsNone(t *testing.T) {
 }
 
 func TestASaveWhoseRenameWasUndoneIsKnownAsSentByARebuild(t *testing.T) {
+	t.Run("the index has the save", func(t *testing.T) { testUndoneRename(t, true) })
+	t.Run("the index has its draft", func(t *testing.T) { testUndoneRename(t, false) })
+}
+
+func testUndoneRename(t *testing.T, sealed bool) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		a.write("doc", "old")
 		time.Sleep(time.Minute)
 		a.disconnect()
-		a.open("doc.tmp", overwrite).write("new").sync().close()
+		f := a.open("doc.tmp", overwrite).write("new").sync()
+		if sealed {
+			f.close()
+		}
 		synced, err := a.disk.Snapshot("index")
 		require.NoError(t, err)
+		if !sealed {
+			f.close()
+		}
 		a.rename("doc.tmp", "doc")
 		require.NoError(t, a.disk.Restore(synced)) // It holds all that was synced, as after a power cut.
 		a.stop()

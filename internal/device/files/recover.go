@@ -295,6 +295,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.
 		case found.Version != nil:
+			_ = found.Version.SetNote(c.nameOf(c.entryOf(n)), nil) // The crash may have undone a rename.
 			c.finishSave(n, found.Version)
 			c.letGo(n)
 		case found.Broken:

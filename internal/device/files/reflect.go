@@ -60,12 +60,10 @@ func (c *Core) reflectFile(job chore) error {
 	if isAbsence(bodyErr) {
 		return c.rescueBody(job, body)
 	}
-	if !errors.Is(err, fs.ErrExist) || bodyErr != nil {
+	// Whatever the link's error, an old one may be there, and must go before its body does.
+	shown, shownErr := c.cfg.Disk.Lstat(job.path)
+	if bodyErr != nil || shownErr != nil {
 		return c.healParent(job, errors.Join(err, bodyErr))
-	}
-	shown, err := c.cfg.Disk.Lstat(job.path)
-	if err != nil {
-		return err
 	}
 	shownInode, _ := statOf(shown)
 	if storedInode, _ := statOf(stored); shownInode != storedInode {

@@ -159,3 +159,17 @@ func TestAFolderEmptiedWhileStoppedIsPutBackUnasked(t *testing.T) {
 		require.Equal(t, tree{"one": "1", "two": "2"}, a.plainTree())
 	})
 }
+
+func TestALinkThatCannotBeMadeLeavesNoOldOneToBecomeAStray(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("doc", "old")
+		time.Sleep(time.Minute)
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "files"})
+		a.write("doc", "new")
+		time.Sleep(time.Minute)
+		a.disk.Heal()
+		a.scrub()
+		require.Empty(t, a.quarantined())
+	})
+}
