@@ -44,6 +44,7 @@ type episode struct {
 	rounds    int
 	judged    int // How much of the log has been checked.
 	neverSent digests
+	rotten    [][]byte // Stored files as they were before rot struck them.
 	backups   []*faultdisk.Snapshot
 	dawdles   bool          // Applications sometimes pause between calls.
 	linger    time.Duration // How long a client that has caught up is left to tidy before a power cut.
@@ -289,7 +290,7 @@ func (r *round) inspectQuarantine() error {
 	for _, item := range items {
 		// Work that an earlier round lost may be set aside once more, since each round empties the quarantine.
 		if d := digestOf(item.data); !r.neverSent[d] {
-			r.check.setAside(item, r.mayQuarantine)
+			r.check.setAside(item, r.mayQuarantine || r.isOldRot(item.data))
 			r.neverSent[d] = true
 		} else {
 			r.check.told = true
@@ -300,6 +301,23 @@ func (r *round) inspectQuarantine() error {
 		r.breach(Silent, "the damaged bytes are not in quarantine")
 	}
 	return err
+}
+
+// isOldRot reports whether data is a file that rotted in an earlier round, and was replaced unread.
+// A power cut or a rebuild can bring it back.
+func (e *episode) isOldRot(data []byte) bool {
+	if slices.ContainsFunc(e.servers.since(0), func(p published) bool { return bytes.Equal(p.data, data) }) {
+		return false
+	}
+	return slices.ContainsFunc(e.rotten, func(good []byte) bool {
+		damaged := 0
+		for at := 0; len(good) == len(data) && at < len(good); at += pageSize {
+			if end := min(at+pageSize, len(good)); !bytes.Equal(good[at:end], data[at:end]) {
+				damaged++
+			}
+		}
+		return damaged == 1
+	})
 }
 
 // releaseHeld does what a person would: look at each held file, then keep it or not.

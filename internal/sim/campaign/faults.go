@@ -168,7 +168,7 @@ func (r *round) damage(name string, cached bool) (faultdisk.Damage, error) {
 
 // rotStored damages a file that the servers hold.
 func (r *round) rotStored(name string, cached bool) error {
-	r.mayQuarantine, r.hiddenRot = true, cached
+	r.mayQuarantine, r.hiddenRot, r.rotten = true, cached, append(r.rotten, r.files[name])
 	if err := r.medium.Settle(); err != nil {
 		return err
 	}

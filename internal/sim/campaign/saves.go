@@ -7,6 +7,8 @@ import (
 	"os"
 	"path"
 	"slices"
+
+	"vouch/internal/wire"
 )
 
 const (
@@ -142,6 +144,10 @@ func (w *writer) write(p []byte, offset int, mapped bool) {
 	next := make([]byte, max(len(w.data), offset+len(p)))
 	copy(next, w.data)
 	copy(next[offset:], p)
+	for end := (offset/wire.BlockSize + 1) * wire.BlockSize; end < offset+len(p); end += wire.BlockSize {
+		part := slices.Concat(next[:end], w.data[min(end, len(w.data)):])
+		w.check.unfinished[digestOf(part)] = true // A write is not atomic across blocks.
+	}
 	w.do(next, func() error { return w.file.write(p, int64(offset), mapped) })
 }
 
