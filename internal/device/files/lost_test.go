@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -288,5 +289,27 @@ func testUndoneRename(t *testing.T, sealed bool) {
 		a.loseIndex()
 		a.comeBack()
 		require.Empty(t, a.quarantined())
+	})
+}
+
+func TestAWaitCoversAFillThatFailed(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "bytes")
+		a.wait()
+		a.loseIndex()
+		require.NoError(t, errors.Join(a.disk.Destroy("files"), a.disk.Destroy("store"), a.disk.Destroy("drafts")))
+		blocks := s.blocks
+		s.blocks = map[wire.Hash][]byte{}
+		a.start()
+		a.connect()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.ErrorIs(t, a.Wait(ctx), context.DeadlineExceeded)
+		s.mu.Lock()
+		s.blocks = blocks
+		s.mu.Unlock()
+		a.wait()
+		require.True(t, a.isWhole("doc"))
 	})
 }

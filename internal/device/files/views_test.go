@@ -392,3 +392,35 @@ func TestOnePersonsTouchesMakeNoConflict(t *testing.T) {
 		require.Equal(t, tree{"doc": "5"}, requireSame(a))
 	})
 }
+
+// Here the touch is still in the stale index's queue, and is committed during the rebuild.
+func TestATouchThatOutlivesARottenIndexDoesNotMakeAnothersContentOwn(t *testing.T) {
+	for way, save := range map[string]func(*member, string, string){"in place": (*member).write, "by rename": (*member).replace} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, editor, mode := s.join("a"), s.join("b"), newEditor(), fs.FileMode(0o600)
+				a.write("doc", "4")
+				settle(a, b)
+				a.disconnect()
+				a.as(editor).read("doc")
+				b.write("doc", "6")
+				b.wait()
+				require.NoError(t, a.setAttr("doc", files.Change{Mode: &mode}))
+				time.Sleep(time.Minute)
+				good, err := a.fs.Lstat("index/main")
+				require.NoError(t, err)
+				a.mkdir("forgotten")
+				time.Sleep(time.Minute)
+				a.kill()
+				for _, name := range []string{"index/main", "index/spare"} {
+					_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.FlipBit, Name: name, Offset: good.Size() + 20})
+					require.NoError(t, err)
+				}
+				a.comeBack()
+				require.Equal(t, []string{"doc=4", "doc=6", "doc=6"}, s.story(), "the touch was sent, and what followed it was lost")
+				save(a.as(editor), "doc", "mine")
+				require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+			})
+		})
+	}
+}

@@ -140,13 +140,24 @@ func (c *Core) reached(heads map[*folder]uint64) bool {
 			return false
 		}
 	}
-	// What is left is files that are being filled in.
+	// What is left is files that are being filled in, or that will be tried again.
 	for k := range c.wanted {
-		if _, behind := c.incoming[k]; !behind && k.folder.Member && c.damaged[k] == nil && !errors.Is(c.stalled[k], syscall.ENOSPC) {
+		if c.filling(k) {
+			return false
+		}
+	}
+	for k := range c.stalled {
+		if c.filling(k) {
 			return false
 		}
 	}
 	return true
+}
+
+// filling reports whether a transfer is for bytes that a file should have here, and that there is room for.
+func (c *Core) filling(k key) bool {
+	_, behind := c.incoming[k]
+	return !behind && k.folder.Member && c.damaged[k] == nil && !errors.Is(c.stalled[k], syscall.ENOSPC)
 }
 
 // excused reports whether an entry that is behind waits, in the end, for a person.
