@@ -100,3 +100,14 @@ the handshake and the mount. The rest is four passes that decode every entry, an
 
 - That the connected absences were a race. There was one, but they were plain order: the gate opened too soon.
 - That the cost was hashing. A stale index hashed almost nothing; it was the `lstat`s.
+
+## Open: an old revision while a stale op is stuck
+
+In one run of about 45, the independent check read a 27-second-old revision, one second after a start with a rolled-back
+index on a full disk. The bytes were a save that the stale index still had queued, and that had long been committed and
+replaced. Nothing was lost: saves on top of it became a conflict copy. It has not been reproduced.
+
+The likely cause is in `catchUp`. It waits only for ops that are ready or have no bytes, so names become known while an op that
+has a body is still uploading, failing or waiting behind one that is. An entry with a queued op does not follow the remote
+tree, and so shows the stale index's save. The fix to try is to keep just those names unknown until their ops from before the
+start are answered. Waiting for the whole queue would hold up the folder behind any large upload.
