@@ -54,3 +54,10 @@ With three shards and six saves in flight, none took over 2.9 s. A thousand devi
 then showed 4.1 s for a gateway cut off from every metadata server. Shards fall silent a heartbeat apart, so its first pass
 sent away only the 78 devices of the earliest, and the other 423 waited two seconds for the next pass. A shard that fails now
 starts a pass at once, and the same run gives 1.9 s.
+
+Under the race detector on a saturated machine, one cut of a gateway from its block servers once stalled for over 24 s. A gateway
+ignores any check that ran late, so that its own starvation does not make it shed; starved for good, it never would. Eight late
+checks in a row with nothing reachable now count. We could not reproduce the stall, so that cause is inferred.
+
+On separate machines the cut that had taken 12.5 s took 0.6 s. That run did not repeat the first release's slow disks (1.0 s for a
+metadata server capped at 20 operations a second, 0.4 s for a block server); the one-machine suite still has them.
