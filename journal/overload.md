@@ -70,6 +70,10 @@ One run each, on a busy machine. Not built: a limit on transfers at once, which 
 rate, which nobody would set right; a yielding congestion control in the kernel, which is seldom loaded. A flow that
 yields can starve, so the pauses are bounded to leave a process about 1 Gbit/s. A device on a thin uplink is therefore not helped.
 
+The full gibibyte on one 32-core machine then broke promise 4, with small saves' p99 at 14 s. One load process held all
+4,900 light devices and a thousand 4 MiB fetches, and began its own saves up to 11 s late. A load process now bounds its large
+fetches. After that 256 MiB kept every promise, but the gibibyte has not been run again, and the bound also eases the gateways' job.
+
 ## Processor time
 
 At a quarter of peak on one machine, a commit with its 11 deliveries costs about 3.2 ms in gateways and 3.5 ms in light
