@@ -99,9 +99,18 @@ often as from new seeds.
 
 ## Limits
 
-Fresh seeds went on finding about one rare case in 50,000 faults, mostly of three faults in a row, and more surely remain.
-Two reports were the checker's own: rotten bytes that were replaced unread came back rounds later, by a power cut, and were
-rightly quarantined.
+About 640,000 faults on fresh seeds ran during the second pass. Then came five runs of 60,000, each on new seeds and
+each after the fixes for the one before. None found poison or loss:
+
+| Seeds from | Reports |
+|---|---|
+| 5,000,000 | One needless quarantine: a body marked for removal as an unfinished download, then reclaimed by its hash. Fixed |
+| 6,000,000 | Two needless quarantines, fixed. Two that we judge the checker's: a held draft that ended at a block boundary within one write (inferred, not reproduced), and rot that was replaced unread and came back rounds later. It now knows both |
+| 7,000,000 | None |
+| 8,000,000 | One needless quarantine: a scrub dropped from the cache pages that a failed `syncfs` had left unwritten. [A fix](fault-campaign-failed-sync.patch) came too late for the final checks |
+| 9,000,000, with that fix | One needless quarantine. From its story alone, it is one more way for a save to keep the name of a rename that a cut undid |
+
+So the rate of finds has not fallen to zero, and more surely remain.
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
 links, hard links or directory renames; the core's own random tests do, with weaker checks. A seed does not fix
