@@ -115,3 +115,14 @@ func TestABodyThatWasReclaimedIsNotRemoved(t *testing.T) {
 	require.NoError(t, r.Tidy())
 	requireSame(t, want, r.file(Path(id)))
 }
+
+func TestACheckDoesNotDropPagesThatAFailedSyncLeftUnwritten(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(2 * smallFile)
+	v := r.seal(r.edit(r.stored(old), []byte("real work"), 0))
+	r.apply(v)
+	r.failOnce(r.Tidy)
+	r.offline = true
+	require.NoError(t, v.Check(r.ctx, nil))
+	r.requireReads(overwritten(old, []byte("real work"), 0), v)
+}

@@ -71,7 +71,7 @@ func (v *Version) dropCache() (err error) {
 	defer v.mu.RUnlock()
 	v.syncMu.Lock()
 	defer v.syncMu.Unlock()
-	if !v.durable.Load() && v.written != [2]bool{} {
+	if !v.durable.Load() && v.written != [2]bool{} || v.mayBeUnwritten() {
 		return nil // After a failed sync the cache may hold the only copy.
 	}
 	files := []*lazyFile{v.body.file}
@@ -84,6 +84,18 @@ func (v *Version) dropCache() (err error) {
 		}
 	}
 	return err
+}
+
+// mayBeUnwritten reports whether a failed sync may have dropped an edit of v's body, which Tidy has yet to write again.
+func (v *Version) mayBeUnwritten() bool {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	for other := range v.body.versions {
+		if other.unsettled {
+			return v.store.failures.Load() > 0
+		}
+	}
+	return false
 }
 
 // checkLayered checks a draft, or a version that is not applied yet, and then what it reads through.
