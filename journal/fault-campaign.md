@@ -107,8 +107,9 @@ each after the fixes for the one before. None found poison or loss:
 | 5,000,000 | One needless quarantine: a body marked for removal as an unfinished download, then reclaimed by its hash. Fixed |
 | 6,000,000 | Two needless quarantines, fixed. Two that we judge the checker's: a held draft that ended at a block boundary within one write (inferred, not reproduced), and rot that was replaced unread and came back rounds later. It now knows both |
 | 7,000,000 | None |
-| 8,000,000 | One needless quarantine: a scrub dropped from the cache pages that a failed `syncfs` had left unwritten. [A fix](fault-campaign-failed-sync.patch) came too late for the final checks |
+| 8,000,000 | One needless quarantine: a scrub dropped from the cache pages that a failed `syncfs` had left unwritten. Fixed |
 | 9,000,000, with that fix | One needless quarantine. From its story alone, it is one more way for a save to keep the name of a rename that a cut undid |
+| 11,000,000, 30,000 faults | Four needless quarantines on one device (seed 11001668, 12 replays of 12, with and without that fix): the index is deleted, and in the next round every disk call but the first fails during recovery. The cause has not been traced |
 
 So the rate of finds has not fallen to zero, and more surely remain.
 
