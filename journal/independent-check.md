@@ -24,7 +24,7 @@ the promises. This check was written from the design and the manual alone, and t
   false neighbour entry, since a blackhole route would answer at once with an error, which no real partition does.
 - **Stories for exact outcomes, rules for races.** `restore`, `rewind` and equal edits repeat content, which the rules
   take to be unique. Teaching the rules that would have loosened them, so those are scripted beside the load, with
-  the manual's answer in the record. The stories found nothing. Every finding came from the random load.
+  the manual's answer in the record. The stories found one fault. All others came from the random load.
 - **Acknowledgment is bounded by evidence:** the writer's `wait`, a `log` that lists the revision, or another
   device's read. The revision's own time would let the product grade itself. The bound can be about a second late,
   so the 10 s rule is that much lenient.
@@ -50,7 +50,7 @@ Its first form made 170,000 saves in about 50 runs. All of these are fixed.
 Most showed once in several thousand saves. They need two ordinary things at once, such as a save and somebody
 else's `wait`, which is why the commands run at random beside the load and not between its steps.
 
-The product then passed, and the check was made stricter and wider. These are fixed too.
+The product then passed, and the check was made stricter and wider. These are fixed too, except the last three.
 
 | Addition | Finding | Broke |
 |---|---|---|
@@ -63,12 +63,18 @@ The product then passed, and the check was made stricter and wider. These are fi
 | | A lost save went out under its stand-in hash. The gateway refused it, and the device never synced again | Real work |
 | All servers losing power | Devices sat for 9 s in a paused gateway's handshake while the other gateway served | Time |
 | Touches | After a lost index, a colleague's touch turned an editor's save into a conflict copy | A touch is no conflict |
+| | A device's own touch made a colleague's bytes count as its own, so an editor that had outlived a crash overwrote them | One chain |
 | None, only more runs | An edit and a rename that arrived together showed the old bytes under the new name | Order |
 | | A save lost to rot blocked calls for 17 s, as one paused gateway held up the search for a block. The rule for `wait` came of this | Time |
+| | `wait` returned 0 before the bytes that a rebuild had to fetch were there | `wait` |
+| | The first finding of this table came back by another road, on a device that started on a full disk. Open | Order |
+| | Saves that rotted unsent took over 10 s to be given up, while servers failed in turn. Open | Time |
+| Stories | One `restore` in 1,200 failed with "this device does not hold the block". Open | Faults cost only time |
 
 The wrong guess was that a passing check said much. The first form had only short-lived programs and no full
-disks or faults during recovery, and passed on a build that had most of the faults above. None of the findings was on a metadata
-or block server.
+disks or faults during recovery, and passed on a build that had most of the faults above. None of the findings was traced to a
+metadata or block server. New ones were still coming at about one in ten runs when the work ended, each needing two or three
+faults on one device within seconds, so more runs will find more there.
 
 ## Where the check was wrong
 
@@ -84,6 +90,8 @@ its time: one early allowance for held files also hid the first finding above.
 | Clocks on separate machines agree within 100 ms | A revision was dated 60 ms before its save began | The documented `-skew` is 250 ms. On one machine it is 0 |
 | Rot gives EIO for at most 10 s | If it struck an unsent save, no good copy may exist, and an old disk can bring that save back | EIO is allowed until a `wait` returns, but only for unsent bytes. A second reader agreed |
 | Every killed writer's bytes reach quarantine | Unsynced stores to a mapping never reach a client that dies first | Those are not demanded. A second reader agreed |
+| Losing `STATE/views` costs nothing | The manual says that running programs then make conflict copies | The loss is recorded, and excuses only a program that read before it. A second reader agreed |
+| A draft never excuses an absence | A device deleted a name, a killed writer left a draft there, and offline `discard` went back to the absence | A wait that overlaps a draft does not settle the device's own deletion. A second reader agreed |
 | A client always starts | Not with no directories and no room to make them. It says so and exits | That pair of faults is not injected |
 
 Three changes were wrong the other way, and second readers said so. Two exempted a device that is rebuilding its index,
