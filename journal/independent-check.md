@@ -73,7 +73,7 @@ The product then passed, and the check was made stricter and wider. These are fi
 
 The wrong guess was that a passing check said much. The first form had only short-lived programs and no full
 disks or faults during recovery, and passed on a build that had most of the faults above. None of the findings was traced to a
-metadata or block server. New ones were still coming at about one in ten runs when the work ended, each needing two or three
+metadata or block server. New ones were still coming at about one run in seven at the end, most needing two or three
 faults on one device within seconds, so more runs will find more there.
 
 ## Where the check was wrong
