@@ -166,6 +166,8 @@ The ready file was left out because tests rightly require that an idle device ho
 
 **The final runs did not bear these gains out:** 7.0 to 7.4 ms, against the baseline's 5.4, 5.6 and 8.8 and Syncthing's 10.2. The two rounds above
 spaced saves 80 to 140 ms apart to save time, never included the baseline, and were taken before the last hour's other changes.
+One traced run of the final code beside the baseline, with the full gaps on a nearly idle machine, gave 5.3 against 6.4 and showed no new step.
+In the final runs each `pair` followed the deletion of another run's 20,000 files, which slows ext4's next creations; we did not test whether that is the cause.
 
 Only one design would save much more: put a small block in the Raft entry, so that the two fsyncs overlap (about 1.8 ms). A revision could then
 be visible while its block is on no block server, so the shard would have to keep and drain such blocks, and carry the fleet's small content. We did not build it.
