@@ -114,7 +114,7 @@ func changeOf(before standing, r *wire.Revision) string {
 		return "created"
 	case before.deleted:
 		return "restored"
-	case before == standing{} && !bytes.Equal(r.ContentId, r.Id):
+	case before == standing{} && !r.WroteContent():
 		return "changed"
 	case before.content != now.content:
 		return "edited"

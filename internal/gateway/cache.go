@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -124,7 +123,7 @@ func (c *cache) smallContent(folder uint64, revisions []*wire.Revision, device s
 func gather(folder uint64, revisions []*wire.Revision, find func(*wire.Revision, blockKey) *wire.Block) (blocks []*wire.Block) {
 	room := maxRiderBytes
 	for _, r := range revisions {
-		if !bytes.Equal(r.ContentId, r.Id) {
+		if !r.WroteContent() {
 			continue
 		}
 		for i := range len(r.Content.GetHashes()) / wire.HashSize {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -66,7 +65,7 @@ func (w *stopwatch) consider(f *feed, revisions []*wire.Revision) {
 	}
 	for _, revision := range revisions {
 		save := binary.BigEndian.Uint64(revision.Id)
-		wrote := revision.Kind == wire.Kind_FILE && bytes.Equal(revision.ContentId, revision.Id)
+		wrote := revision.Kind == wire.Kind_FILE && revision.WroteContent()
 		if !wrote || save%order.oneIn != 0 || !w.begin() {
 			continue
 		}

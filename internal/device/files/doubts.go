@@ -106,7 +106,7 @@ func (c *Core) advanceViews(k key) {
 // noteShown runs as sync gives an entry a revision's content.
 func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	// A touch or a move from here carries whatever content the file had by then.
-	wroteHere := revision.Device == c.cfg.Device && bytes.Equal(revision.ContentId, revision.Id)
+	wroteHere := revision.Device == c.cfg.Device && revision.WroteContent()
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && !wroteHere
 	if !e.Saved.Foreign || revision.Device == "" { // The index drops the author of a revision that it has shown before.
 		return

@@ -26,7 +26,7 @@ func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.
 	case isDirectory(survivor):
 		return w.merged(survivor)
 	case w.format == 1:
-		if !bytes.Equal(survivor.Id, survivor.ContentId) {
+		if !survivor.WroteContent() {
 			w.noteCopy(survivor.File)
 		}
 		return w.merged(survivor)
