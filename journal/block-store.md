@@ -30,6 +30,17 @@ how far it had read each pack. The format is drawn in `internal/blocks/pack/form
 - **Blocks are stored uncompressed,** so that a server can check one with a hash alone. Compressible content
   therefore takes more disk than it might.
 
+## A block with one copy in reach
+
+One `restore` in 1,200 failed, just after a block server lost power. Blocks that a commit inherits are checked without a stamp,
+and that check alone did not copy from a single good copy, having no epoch to give the new ones. It called the block missing,
+and the restoring device was asked for bytes that it never had. Killing two of four servers reproduces it every time.
+
+The check now knows the epoch, and uses it only for the copies that it makes. With no copy in reach the answer is still "missing":
+"unavailable" would stop a device that holds the block until the servers were back. So a restore that is asked for a block
+fetches it like any reader, which waits for its servers and asks the members. An administrator's rewind has no device behind
+it, and calls a block lost only once every server has said so.
+
 ## Speed
 
 `go run ./test/blockbench cluster DIR` drives the demo's four block servers, on one disk, as a gateway would.

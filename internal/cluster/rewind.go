@@ -57,7 +57,7 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]
 		if err != nil {
 			return nil, err
 		}
-		if missing, err := a.Blocks.Confirm(ctx, folder, epoch, hashes); err != nil {
+		if missing, err := a.Blocks.Secure(ctx, folder, epoch, hashes); err != nil {
 			return nil, err
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))

@@ -137,7 +137,7 @@ func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, 
 		})
 	}
 	check(e.receipted, s.blocks.Present, epoch)
-	check(e.inherited, s.blocks.Present, 0)
+	check(e.inherited, s.blocks.Inherited, epoch)
 	check(e.unknown, s.blocks.Confirm, epoch)
 	baseless, storeErr := s.store(ctx, folder, epoch, e.carried, lengths)
 	if err := checks.Wait(); storeErr == nil {

@@ -30,6 +30,8 @@ type poll struct {
 	hopeless func(*ballot) bool
 	// failure is the last error from a server.
 	failure error
+	// overdue is set once the poll has run out of patience.
+	overdue bool
 }
 
 // question is one request to one server.
@@ -45,6 +47,8 @@ type question struct {
 }
 
 func (b *ballot) confirmed() bool { return b.good >= placement.Quorum }
+
+func (b *ballot) answers() int { return b.good + b.bad + b.absent }
 
 func (p *poll) decided(b *ballot) bool {
 	return b.confirmed() || p.hopeless != nil && p.hopeless(b) || b.waiting == 0 && len(b.unasked) == 0
@@ -85,6 +89,7 @@ func (c *Client) run(ctx context.Context, p *poll) error {
 					c.doubt(q.to)
 				}
 			}
+			p.overdue = true
 			width = placement.Copies + 1 // No more: when all are slow, asking more makes it worse.
 		case <-ctx.Done():
 			return ctx.Err()

@@ -1,0 +1,134 @@
+package blockclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/wire"
+)
+
+// spreadsAtOnce bounds the memory that one call's copying takes.
+const spreadsAtOnce = 4
+
+// inquiry is how to look for blocks, and what to do about them.
+type inquiry struct {
+	depth wire.ProbeRequest_Depth
+	// stamp is for the copies that are found, and epoch for those that are made
+	// from a single good one. Zero stamps none, and makes none.
+	stamp, epoch uint64
+	// likelyNew lets two servers call a block missing: new content must not cost a call to every one.
+	likelyNew bool
+}
+
+// Confirm has two servers read each block again and stamp it with epoch. It
+// returns the hashes that have to be Put. Where it meets a single good copy, it
+// makes the others itself.
+func (c *Client) Confirm(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{depth: wire.ProbeRequest_REREAD, stamp: epoch, epoch: epoch, likelyNew: true})
+}
+
+// Present is Confirm for blocks that are expected to exist. It believes the
+// servers' indexes instead of reading, and looks on every server that answers
+// before it calls a block missing. With an epoch of zero it changes nothing.
+func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{stamp: epoch, epoch: epoch})
+}
+
+// Inherited is Present for blocks that a retained revision names, and which so need no stamp.
+func (c *Client) Inherited(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
+	return c.probe(ctx, folder, hashes, inquiry{epoch: epoch})
+}
+
+// Secure is Confirm for a caller that has no bytes to Put. A block is lost only
+// if every server says so: while one might have it, the error is ErrUnavailable.
+func (c *Client) Secure(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (lost []wire.Hash, err error) {
+	missing, err := c.Confirm(ctx, folder, epoch, hashes)
+	if err != nil {
+		return nil, err
+	}
+	return c.spread(ctx, folder, epoch, missing)
+}
+
+func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, how inquiry) (missing []wire.Hash, err error) {
+	layout, each := c.Layout(), weight(nil)
+	if how.depth != wire.ProbeRequest_INDEX {
+		each = smallBatchBytes / 64 // Reading takes time, so calls are kept short.
+	}
+	p := &poll{ballots: make([]ballot, len(hashes))}
+	keys := make([]wire.BlockKey, len(hashes))
+	for i, hash := range hashes {
+		keys[i] = wire.BlockKey{Folder: folder, Hash: hash}
+		c.flights.await(ctx, keys[i])
+		p.ballots[i] = ballot{unasked: c.rank(layout.Order(placement.PartitionOf(hash)), (*peer).down), weight: each}
+	}
+	p.hopeless = func(b *ballot) bool { return how.settles(b, p.overdue) }
+	p.ask = func(ctx context.Context, to *peer, ballots []int) ([]wire.CopyState, error) {
+		request := &wire.ProbeRequest{
+			Keys: wire.JoinKeys(pick(keys, ballots)), Depth: how.depth, Stamps: slices.Repeat([]uint64{how.stamp}, len(ballots)),
+		}
+		reply, err := wire.ProbeBlocks.Do(ctx, to.small, request)
+		return reply.GetStates(), checkStates(reply, len(ballots), err)
+	}
+	if err := c.run(ctx, p); err != nil {
+		return nil, err
+	}
+	var single []wire.Hash
+	for i, b := range p.ballots {
+		switch {
+		case b.confirmed():
+		case b.answers() < placement.Quorum:
+			return nil, unavailable(p.failure)
+		case b.good == 0 || how.epoch == 0:
+			missing = append(missing, hashes[i])
+		default:
+			single = append(single, hashes[i])
+		}
+	}
+	lost, err := c.spread(ctx, folder, how.epoch, single)
+	if err != nil {
+		return nil, err
+	}
+	return append(missing, lost...), nil
+}
+
+// settles reports whether a ballot without a quorum need not hear from the other servers.
+func (how inquiry) settles(b *ballot, overdue bool) bool {
+	if b.answers() < placement.Quorum {
+		return false
+	}
+	if b.good == 0 {
+		return how.likelyNew && b.bad == 0
+	}
+	// Copying is quicker than waiting for the one server that is silent.
+	return overdue && how.epoch != 0 && b.waiting == 1 && len(b.unasked) == 0
+}
+
+// spread puts each block again, from any good copy. It returns those that have none.
+func (c *Client) spread(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (lost []wire.Hash, err error) {
+	gone := make([]bool, len(hashes))
+	var spreads errgroup.Group
+	spreads.SetLimit(spreadsAtOnce)
+	for i, hash := range hashes {
+		spreads.Go(func() error {
+			data, err := c.Get(ctx, folder, hash)
+			if err == nil {
+				return c.Put(ctx, folder, epoch, Block{Hash: hash, Data: data})
+			}
+			if gone[i] = errors.Is(err, ErrNotFound); gone[i] {
+				return nil
+			}
+			return err
+		})
+	}
+	err = spreads.Wait()
+	for i, hash := range hashes {
+		if gone[i] {
+			lost = append(lost, hash)
+		}
+	}
+	return lost, err
+}
