@@ -31,7 +31,6 @@ func (v *Version) SetAside(reason string) (quarantine.Item, error) {
 
 // SetAside durably puts what is left of the draft in quarantine, then discards it.
 func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
-	_ = d.catchUp()
 	v, s := d.v, d.v.store
 	v.mu.RLock()
 	ended, movable := d.ended, d.isItsBody()

@@ -4,12 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -311,85 +307,27 @@ func TestIdentifyFindsTheContentOfAFile(t *testing.T) {
 	}
 }
 
-func TestAStreamIsStoredInOrderAndItsFailureIsNeverSealed(t *testing.T) {
-	for _, fails := range []bool{false, true} {
+func TestAKilledClientKeepsEveryWriteThatItAnswered(t *testing.T) {
+	for _, size := range []int{pageSize, 9000, 128<<10 + 1, 1 << 20} {
 		r := newRig(t, 1)
 		want := r.data(2*blockSize + 1000)
 		d := r.create(want[:blockSize])
-		if fails {
-			r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Skip: 2, Count: 1})
+		for at := blockSize; at < len(want); at += size {
+			require.NoError(t, d.WriteAt(r.ctx, want[at:min(len(want), at+size)], int64(at)))
 		}
-		for at := blockSize; at < len(want); at += minBehindWrite + 1 {
-			chunk := slices.Clone(want[at:min(len(want), at+minBehindWrite+1)])
-			if d.WriteAt(r.ctx, chunk, int64(at)) == nil {
-				require.EqualValues(t, at+len(chunk), d.Size())
-			}
-			clear(chunk) // The caller's buffer is its own again.
-		}
-		if !fails {
-			r.requireReads(want, d)
-			require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
-			continue
-		}
-		require.ErrorIs(t, d.Sync(), syscall.EIO)
-		_, err := d.Seal()
-		require.ErrorIs(t, err, ErrDamaged)
+		r.medium.Kill()
+		r.boot()
+		require.Len(t, r.recovered, 1)
+		r.requireReads(want, r.recovered[0].Draft)
 	}
 }
 
-func TestAStreamOfMixedSizesIsStoredWholeWithoutAnyFurtherCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 1)
-		want := r.data(3*blockSize + 1000)
-		d, gathered := r.create(want[:blockSize]), 0
-		for at, i := blockSize, 0; at < len(want); i++ {
-			size := []int{pageSize, 1, 9000, 700}[i%4]
-			if i%100 == 99 {
-				size = minBehindWrite + 5
-			}
-			chunk := slices.Clone(want[at:min(len(want), at+size)])
-			require.NoError(t, d.WriteAt(r.ctx, chunk, int64(at)))
-			clear(chunk)
-			at += len(chunk)
-			require.EqualValues(t, at, d.Size())
-			if d.behind.gathering != nil {
-				gathered++
-			}
-			switch i % 500 {
-			case 150:
-				r.requireReads(want[:at], d)
-			case 300:
-				require.NoError(t, d.WriteAt(r.ctx, want[at-10:at], int64(at-10)))
-			case 450:
-				time.Sleep(gatherFor)
-			}
-		}
-		require.Greater(t, gathered, 1000)
-		time.Sleep(gatherFor)
-		synctest.Wait()
-		require.EqualValues(t, len(want), d.v.state.Current.Size)
-		require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
-	})
-}
-
-func TestLentBytesAreStoredBeforeTheyAreGivenBack(t *testing.T) {
+func TestTheWriteThatADiskRefusesIsTheOneThatFails(t *testing.T) {
 	r := newRig(t, 1)
-	want := r.data(3*blockSize + 1000)
-	d, lent := r.create(want[:blockSize]), 0
-	var out sync.WaitGroup
-	for at := blockSize; at < len(want); at += 3 * minBehindWrite { // Some cross the end of a block.
-		chunk := slices.Clone(want[at:min(len(want), at+3*minBehindWrite)])
-		ctx := WithLoan(r.ctx, chunk, func() func() {
-			lent++
-			out.Add(1)
-			return func() { clear(chunk); out.Done() }
-		})
-		require.NoError(t, d.WriteAt(ctx, chunk, int64(at)))
-	}
-	out.Wait()
-	require.Positive(t, lent)
-	r.requireReads(want, d)
-	require.True(t, contentOf(want).EqualVT(r.seal(d).Manifest().Content))
+	want := r.data(2 * blockSize)
+	d := r.create(want[:blockSize])
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Count: 1})
+	require.ErrorIs(t, d.WriteAt(r.ctx, want[blockSize:][:1<<20], blockSize), syscall.EIO)
 }
 
 func TestARestartDoesNotTakeABodyForWhatItHeldEarlier(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 type Draft struct {
 	v       *Version
 	hashing sync.WaitGroup
-	behind  behind
 	unsure  bool // The last sync may not be durable, so the one before still needs its pages.
 
 	// Under v.mu.
@@ -119,9 +118,6 @@ func (d *Draft) ID() ID { return d.v.ID() }
 
 // Size returns the draft's length.
 func (d *Draft) Size() int64 {
-	if end := d.behind.end.Load(); end > 0 {
-		return end
-	}
 	d.v.mu.RLock()
 	defer d.v.mu.RUnlock()
 	return d.v.state.Current.Size
@@ -132,9 +128,6 @@ func (d *Draft) SetNote(name Name, note []byte) error { return d.v.SetNote(name,
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
 func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	if err := d.catchUp(); err != nil {
-		return 0, err
-	}
 	v := d.v
 	v.mu.RLock()
 	if v.content != nil {
@@ -157,13 +150,6 @@ func (d *Draft) read(ctx context.Context, p []byte, offset int64) (int, error) {
 
 // change runs an edit that ends at end, if the draft can take one.
 func (d *Draft) change(offset, end int64, edit func() error) error {
-	if err := d.catchUp(); err != nil {
-		return err
-	}
-	return d.changeNow(offset, end, edit)
-}
-
-func (d *Draft) changeNow(offset, end int64, edit func() error) error {
 	switch {
 	case offset < 0 || end < offset:
 		return syscall.EINVAL
@@ -188,24 +174,11 @@ func (d *Draft) changeNow(offset, end int64, edit func() error) error {
 
 // WriteAt records and stores all of p. It first verifies the rest of any page
 // that it changes in part. After an error the range may be unreadable.
-//
-// In the midst of a large stream, with room to spare, it may return before the
-// bytes are stored. A failure then fails every later call, and Seal with ErrDamaged.
 func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
-	if d.writeBehind(ctx, p, offset) {
-		return nil
-	}
-	if err := d.behind.wait(false); err != nil {
-		return err
-	}
-	return d.writeNow(ctx, p, nil, offset)
-}
-
-func (d *Draft) writeNow(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
 	end := offset + int64(len(p))
-	return d.changeNow(offset, end, func() error {
+	return d.change(offset, end, func() error {
 		sequential := offset == d.next || offset >= d.v.state.Current.Size
-		if err := d.writeSummed(ctx, p, sums, offset); err != nil {
+		if err := d.write(ctx, p, offset); err != nil {
 			return err
 		}
 		if d.next = end; sequential {
@@ -218,20 +191,15 @@ func (d *Draft) writeNow(ctx context.Context, p []byte, sums record.Sums, offset
 }
 
 func (d *Draft) write(ctx context.Context, p []byte, offset int64) error {
-	return d.writeSummed(ctx, p, nil, offset)
-}
-
-// writeSummed takes the sums of p's pages if they are known, which they can be only if p starts a page.
-func (d *Draft) writeSummed(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
 	for len(p) > 0 {
 		n := min(len(p), int(blockSize-offset%blockSize))
 		if err := d.padLastPage(ctx, pageFloor(offset)); err != nil {
 			return err
 		}
-		if err := d.writeInBlock(ctx, p[:n], sums, offset); err != nil {
+		if err := d.writeInBlock(ctx, p[:n], offset); err != nil {
 			return err
 		}
-		p, sums, offset = p[n:], sums[min(len(sums), n/pageSize):], offset+int64(n)
+		p, offset = p[n:], offset+int64(n)
 	}
 	return nil
 }
@@ -240,17 +208,17 @@ func (d *Draft) writeSummed(ctx context.Context, p []byte, sums record.Sums, off
 func (d *Draft) padLastPage(ctx context.Context, size int64) error {
 	old := d.v.state.Current.Size
 	if padding := min(size, pageCeiling(old)) - old; padding > 0 {
-		return d.writeInBlock(ctx, zeroPage[:padding], nil, old)
+		return d.writeInBlock(ctx, zeroPage[:padding], old)
 	}
 	return nil
 }
 
-func (d *Draft) writeInBlock(ctx context.Context, p []byte, sums record.Sums, offset int64) error {
+func (d *Draft) writeInBlock(ctx context.Context, p []byte, offset int64) error {
 	end := offset + int64(len(p))
 	size := max(end, d.v.state.Current.Size)
 	from, to := pageFloor(offset), min(pageCeiling(end), size)
 	if from == offset && to == end {
-		return d.store(p, sums, offset, size)
+		return d.store(p, offset, size)
 	}
 	pages, giveBack := borrow(int(to - from))
 	defer giveBack()
@@ -263,14 +231,12 @@ func (d *Draft) writeInBlock(ctx context.Context, p []byte, sums record.Sums, of
 		return err
 	}
 	copy(pages[len(head):], p)
-	return d.store(pages, nil, offset, size)
+	return d.store(pages, offset, size)
 }
 
 // store writes whole pages of one block, the first of which holds the byte at changed.
-func (d *Draft) store(pages []byte, sums record.Sums, changed, size int64) error {
-	if sums == nil {
-		sums = record.SumPages(pages)
-	}
+func (d *Draft) store(pages []byte, changed, size int64) error {
+	sums := record.SumPages(pages)
 	start, count := pageFloor(changed), int(record.PageCount(int64(len(pages))))
 	change := &record.Change{Size: size, Offset: changed, Pages: make([]byte, 0, 8*count)}
 	for first := 0; first < count; {
@@ -344,7 +310,7 @@ func (d *Draft) shorten(ctx context.Context, size int64) error {
 	if _, err := d.read(ctx, last, pageFloor(size)); err != nil {
 		return err
 	}
-	return d.store(last, nil, pageFloor(size), size)
+	return d.store(last, pageFloor(size), size)
 }
 
 // PunchHole zeroes a range, keeping the length.
@@ -375,7 +341,6 @@ func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
 // Discard ends a draft that was not sealed. After a power cut it may be
 // recovered again, until the next Tidy.
 func (d *Draft) Discard() {
-	_ = d.catchUp()
 	v := d.v
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -21,9 +21,6 @@ func (d *Draft) Sync() error { return d.sync(false) }
 func (d *Draft) Mark() error { return d.sync(true) }
 
 func (d *Draft) sync(mark bool) error {
-	if err := d.catchUp(); err != nil {
-		return err
-	}
 	v, s := d.v, d.v.store
 	v.mu.RLock()
 	if v.content != nil {

@@ -306,10 +306,10 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	n := h.node
-	marks, draft := c.noteClose(h, closer), n.work.draft
+	marks := c.noteClose(h, closer)
 	c.unlock()
 	if !marks {
-		return asErrno(draft.Stored()) // The last chance to report a write that failed behind its writer.
+		return nil
 	}
 	n.writing.Lock()
 	defer n.writing.Unlock()

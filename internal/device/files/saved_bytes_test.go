@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -54,14 +53,13 @@ func TestAnEditThroughAReplacedInodeLeavesTheFilesOwnBytesAlone(t *testing.T) {
 	}
 }
 
-func TestCloseReportsAWriteThatFailedBehindItsWriter(t *testing.T) {
+func TestAStreamWithAFailedWriteIsNeverSent(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		f := a.open("doc", overwrite).write(noise(1, wire.BlockSize))
 		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "store", Count: 1})
-		f.write(noise(2, 1<<20))
-		require.ErrorIs(t, a.Flush(f.handle, files.Closer{Process: f.process}), syscall.EIO)
-		a.Release(f.handle)
+		require.ErrorIs(t, a.Write(t.Context(), f.process, f.handle, []byte(noise(2, 1<<20)), wire.BlockSize), syscall.EIO)
+		f.close()
 		a.wait()
 		require.Empty(t, s.story())
 	})

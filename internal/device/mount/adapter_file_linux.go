@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"os"
 	"strings"
 
@@ -65,12 +64,13 @@ func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
 }
 
-func (a *adapter) write(ctx context.Context, in *fuse.WriteIn, data []byte) fuse.Status {
+// Writev gets one piece, since the loop reads each request into one buffer.
+func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	var writer files.Process
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		writer = a.processes.owner(in.Pid)
 	}
-	err := a.core.Write(ctx, writer, handleOf(in.Fh), data, int64(in.Offset))
+	err := a.core.Write(a.ctx, writer, handleOf(in.Fh), data[0], int64(in.Offset))
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 && in.Fh&directHandle != 0 && a.minorVersion.Load() < coherentDirectWrites {
 		a.dropPages(in)
 	}
@@ -78,7 +78,7 @@ func (a *adapter) write(ctx context.Context, in *fuse.WriteIn, data []byte) fuse
 	if err == nil && in.Flags&unix.O_DSYNC != 0 {
 		err = a.core.Sync(handleOf(in.Fh))
 	}
-	return status(err)
+	return in.Size, status(err)
 }
 
 // dropPages precedes the answer to a direct write, whose writer holds no page's lock.

@@ -1,10 +1,6 @@
 package mount
 
-import (
-	"sync/atomic"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 const (
 	// messageBytes holds the largest request or reply, with its headers.
@@ -13,51 +9,30 @@ const (
 )
 
 // buffers holds the spare ones.
-type buffers chan *buffer
+type buffers chan buffer
 
 // buffer is room for a request and a reply. It is mapped, not allocated: most
 // requests touch one page of it, where the heap would clear all of it and count
 // it towards the next collection.
-type buffer struct {
-	memory []byte
-	users  atomic.Int32
-	home   buffers
-}
+type buffer []byte
 
-func (b *buffer) request() []byte { return b.memory[:messageBytes:messageBytes] }
-func (b *buffer) reply() []byte   { return b.memory[messageBytes:] }
+func (b buffer) request() []byte { return b[:messageBytes:messageBytes] }
+func (b buffer) reply() []byte   { return b[messageBytes:] }
 
-func (s buffers) take() (*buffer, error) {
-	var b *buffer
+func (s buffers) take() (buffer, error) {
 	select {
-	case b = <-s:
+	case b := <-s:
+		return b, nil
 	default:
-		memory, err := unix.Mmap(-1, 0, 2*messageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-		if err != nil {
-			return nil, err
-		}
-		b = &buffer{memory: memory, home: s}
+		return unix.Mmap(-1, 0, 2*messageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	}
-	b.users.Store(1)
-	return b, nil
 }
 
-// lend lets the core keep a write's bytes after its answer.
-func (b *buffer) lend() (giveBack func()) {
-	b.users.Add(1)
-	return b.giveBack
-}
-
-func (b *buffer) isLent() bool { return b.users.Load() > 1 }
-
-func (b *buffer) giveBack() {
-	if b.users.Add(-1) > 0 {
-		return
-	}
+func (s buffers) giveBack(b buffer) {
 	select {
-	case b.home <- b:
+	case s <- b:
 	default:
-		_ = unix.Munmap(b.memory)
+		_ = unix.Munmap(b)
 	}
 }
 
@@ -66,7 +41,7 @@ func (s buffers) free() {
 	for {
 		select {
 		case b := <-s:
-			_ = unix.Munmap(b.memory)
+			_ = unix.Munmap(b)
 		default:
 			return
 		}

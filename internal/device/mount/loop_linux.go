@@ -10,8 +10,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"vouch/internal/device/content"
 )
 
 const (
@@ -105,16 +103,12 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 
 func (l *loop) read() {
 	b, err := l.buffers.take()
+	if err == nil {
+		defer l.buffers.giveBack(b)
+	}
 	for err == nil {
 		var size int
-		size, err = l.next(b.request())
-		reading := err == nil && l.serve(b, size)
-		if reading && !b.isLent() {
-			continue
-		}
-		if b.giveBack(); reading {
-			b, err = l.buffers.take()
-		} else if err == nil {
+		if size, err = l.next(b.request()); err == nil && !l.serve(b, size) {
 			return
 		}
 	}
@@ -123,7 +117,7 @@ func (l *loop) read() {
 }
 
 // serve answers one request and reports whether the caller is still the reader.
-func (l *loop) serve(b *buffer, size int) bool {
+func (l *loop) serve(b buffer, size int) bool {
 	header := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
 	l.pollFor = pollFor
 	if size >= largeWrite {
@@ -180,30 +174,10 @@ func isSlow(header *fuse.InHeader) bool {
 }
 
 // answer returns the reply, which is empty for a request that takes none.
-func (l *loop) answer(b *buffer, size int) []byte {
+func (l *loop) answer(b buffer, size int) []byte {
 	request, reply := b.request()[:size], b.reply()
-	if in := (*fuse.WriteIn)(unsafe.Pointer(&request[0])); in.Opcode == opWrite {
-		return l.answerWrite(b, in, request[unsafe.Sizeof(*in):])
-	}
 	n, _ := l.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	return reply[:n]
-}
-
-// answerWrite passes go-fuse by, which has no way to lend out a request's buffer.
-func (l *loop) answerWrite(b *buffer, in *fuse.WriteIn, data []byte) []byte {
-	ctx := l.adapter.ctx
-	if len(data) >= largeWrite {
-		ctx = content.WithLoan(ctx, data, b.lend)
-	}
-	out := (*struct {
-		fuse.OutHeader
-		fuse.WriteOut
-	})(unsafe.Pointer(&b.reply()[0]))
-	out.OutHeader, out.WriteOut = fuse.OutHeader{Length: uint32(unsafe.Sizeof(*out)), Unique: in.Unique}, fuse.WriteOut{Size: in.Size}
-	if failure := l.adapter.write(ctx, in, data); failure != fuse.OK {
-		out.Length, out.Status = outHeaderSize, -int32(failure)
-	}
-	return b.reply()[:out.Length]
 }
 
 // send ignores errors: they only say that the request or the node is gone.
