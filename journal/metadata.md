@@ -61,7 +61,8 @@ edit, a deletion after a `chmod`, and worst, `cp -r a b; rm -r a` against `mv a 
 | The merge adds a revision with a new content id, which not even its author has seen | Chosen. The rules for unseen content already cover every chain of ops |
 
 The price is a conflict copy for an edit that races such a merge, even where its author had only one of the names.
-An empty directory can still go with the `rm -r`.
+Format 2 left directories out, so an empty one still went with the `rm -r`. In format 3 a directory that merges into one
+that may have moved gets such a revision too. Other merges of directories get none, since a team's `mkdir -p` would fill the log.
 
 We first left other merges without a revision. The devices' random test then lost a file's only copy: both devices saved
 the same bytes to one name, and each deleted what it took for a spare. Had the delete come before the second save, the file

@@ -26,8 +26,8 @@ import (
 
 // Format is the version of the commands and of the keys. A command is applied
 // by the rules of its own format, so that an old log replays to the same state.
-// Format 2 changed only how equal content merges.
-const Format = 2
+// Format 2 changed only how equal content merges, and format 3 how directories do.
+const Format = 3
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }
 

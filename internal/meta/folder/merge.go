@@ -15,26 +15,31 @@ import (
 //
 // But if a new file merges into one that was moved there, the author may know that
 // one too, under its old name, and go on to change either while counting on the other
-// to stay. Edits to such a file conflict until the merge has been seen.
+// to stay. Edits to such a file conflict until the merge has been seen. Only such a
+// merge counts as a write to a directory, and it beats a delete in the same way.
 
 // movesLookback is how many of a file's revisions are searched for a move.
 const movesLookback = 16
 
 // mergeCopy answers an op that would create what the survivor already holds.
 func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.Memo {
+	moved := func() bool { return w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved) }
 	switch {
-	case isDirectory(survivor):
+	case !w.tracksContent(survivor), isDirectory(survivor) && !moved():
 		return w.merged(survivor)
 	case w.format == 1:
 		if !survivor.WroteContent() {
 			w.noteCopy(survivor.File)
 		}
 		return w.merged(survivor)
-	case w.mayHaveMoved(survivor.File) || slices.ContainsFunc(way.living, w.mayHaveMoved):
+	case moved():
 		w.noteCopy(survivor.File)
 	}
 	return w.merge(op, survivor)
 }
+
+// tracksContent reports whether it matters that an op's author had not seen a file's content id.
+func (w *writer) tracksContent(r *wire.Revision) bool { return !isDirectory(r) || w.format >= 3 }
 
 // merge answers a save of what the survivor already holds, with a revision that
 // changes nothing but the content's id.

@@ -130,10 +130,7 @@ func TestFormatOneReplaysToTheSameState(t *testing.T) {
 			files := twoNames[name](w)
 			changes[1](w, change(w, files[0]))
 			changes[1](w, change(w, files[1]))
-			kv.Scan(w.View(), kv.Table(0), kv.Table(0xff), func(key, value []byte) bool {
-				state = append(append(state, key...), value...)
-				return true
-			})
+			state = w.appendState(state)
 		}
 	}
 	require.Equal(t, "9a84c76e6bd101e479b3034efaee4cdf4d82a5cb4c521bd49eb5250d9dd0cda5", wire.Sum(state).String())
@@ -180,4 +177,47 @@ func TestAMergedSaveBeatsADeleteAndMakesNoConflict(t *testing.T) {
 			}
 		})
 	}
+}
+
+// twoDirectories gives dev2 an empty directory under two names that the shard has as one.
+func twoDirectories(w *world) [2]held {
+	a := w.put("a")
+	sub := w.put("a/sub")
+	w.apply(w.move(a, w.place("b")))
+	b := w.queue(w.create(w.place("b")), "")
+	return [2]held{{sub, "/"}, w.queue(w.create(in(b.File, "sub")), "/")}
+}
+
+func TestRemovingOneNameOfAMergedDirectoryLeavesTheOther(t *testing.T) {
+	for name := range 2 {
+		for _, before := range []func(*world, held) held{func(_ *world, h held) held { return h }, changes[2], changes[3]} {
+			w := newWorld(t)
+			w.do("dev2", w.on(before(w, twoDirectories(w)[name]).Revision, wire.Op_DELETE), wire.Outcome_DROPPED)
+			w.do("dev2", w.on(w.log[len(w.log)-1], wire.Op_DELETE), wire.Outcome_APPLIED)
+		}
+	}
+}
+
+// The digest was taken with the release that wrote format 2.
+func TestFormatTwoReplaysToTheSameState(t *testing.T) {
+	var state []byte
+	for _, start := range []func(*world) [2]held{twoDirectories, twoNames["a copied directory meets a move"]} {
+		for _, change := range changes[2:] {
+			w := newWorld(t)
+			w.Format = 2
+			files := start(w)
+			changes[4](w, change(w, files[0]))
+			changes[4](w, change(w, files[1]))
+			state = w.appendState(state)
+		}
+	}
+	require.Equal(t, "c5968b231f27766f4b7182376366cd3a7274e1b520eaf11a4ba384290a378057", wire.Sum(state).String())
+}
+
+func (w *world) appendState(state []byte) []byte {
+	kv.Scan(w.View(), kv.Table(0), kv.Table(0xff), func(key, value []byte) bool {
+		state = append(append(state, key...), value...)
+		return true
+	})
+	return state
 }

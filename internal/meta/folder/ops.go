@@ -211,7 +211,7 @@ func (w *writer) setAttributes(op *wire.Op, s subject) *wire.Memo {
 // never saw that content, the op and the revision need separate ids: an edit
 // on top of the op conflicts, while one on top of the revision does not.
 func (w *writer) carry(op *wire.Op, s subject, next *wire.Revision) *wire.Memo {
-	if !s.stale() || isDirectory(next) {
+	if !s.stale() || !w.tracksContent(next) {
 		next.Id = op.Id
 		return w.add(s.head, next)
 	}
@@ -226,7 +226,7 @@ func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
 		return w.unchanged(s, wire.Outcome_MERGED, "")
 	case isDirectory(s.head) && !w.empty(s.file):
 		return w.unchanged(s, wire.Outcome_DROPPED, "the directory is not empty")
-	case !isDirectory(s.head) && s.stale():
+	case w.tracksContent(s.head) && s.stale():
 		return w.unchanged(s, wire.Outcome_DROPPED, "the file was edited")
 	case !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place):
 		// Whoever moved it meant to keep it, and it may now stand for a copy of itself that was merged.
