@@ -164,9 +164,11 @@ way, and for a device catching up on a deletion followed by a new file, or on a 
 | Mark each file that is ready to leave, and have the successor push it out | Stale marks can form a circle |
 | **The leaver looks along the files that each take the next one's name, and waits if the last needs bytes** | No state but a map of wanted names. Chosen |
 
-When the download ends, the whole chain moves and the new file is installed in one transaction. The search gives up
-after 256 names, since renumbering a large sequence would otherwise be quadratic. A gap that the history really has,
-and that a device learns in two updates, is shown as it happened.
+When the download ends, the whole chain moves and the new file is installed in one transaction. The search at first gave
+up after 256 names, for fear of quadratic time, and the 257th name of a longer chain was absent for the download. Now one search
+clears every file of the chain for that transaction. Testing it showed a second gap, with any length of chain: a snapshot comes in
+pages, and a file left its name before the page with its successor. Moves and removals now wait for a snapshot's end. A gap that
+the history really has, and that a device learns in two updates, is shown as it happened.
 
 A file that was edited and moved used to move first, so its new name showed bytes that it may never have had. It now
 downloads first and moves in the same transaction. If the move is blocked, the old name shows the new bytes meanwhile.

@@ -70,14 +70,14 @@ func (c *Core) take(e *file, step plan.Step) bool {
 			c.block(e, child.id, false)
 			return false
 		}
-		if c.awaitsSuccessor(e) {
+		if c.awaitsSnapshot(e) || c.awaitsSuccessor(e) {
 			return false
 		}
 		c.noteDeparture(e)
 		c.retireContent(e)
 		c.withdraw(e)
 	case plan.Move:
-		if !c.hasWay(e, e.Remote.Place) || c.awaitsSuccessor(e) {
+		if c.awaitsSnapshot(e) || !c.hasWay(e, e.Remote.Place) || c.awaitsSuccessor(e) {
 			return false
 		}
 		c.clearWay(e, e.Remote.Place)
@@ -275,6 +275,9 @@ func (c *Core) block(e *file, blocker uint64, byName bool) {
 		c.blocked[waitsFor] = map[uint64]struct{}{}
 	}
 	c.blocked[waitsFor][e.id] = struct{}{}
+	if len(c.blocked[e.key]) == 0 {
+		return // No circle, and a long chain is spared a search for each of its files.
+	}
 
 	var inTheWay uint64
 	for range len(c.incoming) {

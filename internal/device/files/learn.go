@@ -123,6 +123,7 @@ func (c *Core) LearnSnapshot(id uint64, next func(page []byte) (*wire.SnapshotRe
 		c.saveFolder(f)
 		c.cfg.Observer.Snapshotted(f.Id, cursor)
 		c.finishAnswered(f)
+		c.wakeBlocked(key{f, wholeSnapshot})
 		c.attend.raise()
 	})
 	return nil

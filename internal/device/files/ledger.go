@@ -48,8 +48,9 @@ func (e *file) inode() uint64 {
 type ledger struct {
 	loaded  map[key]*file // Outlives the transaction, as a cache.
 	dirty   []*file
-	todo    []*file // Entries that may have something to publish or follow.
-	again   []*file // To revisit once the entry in hand is off that list.
+	todo    []*file      // Entries that may have something to publish or follow.
+	again   []*file      // To revisit once the entry in hand is off that list.
+	leaving map[key]bool // Found free to leave their names, since the todo list was last empty.
 	bodies  map[uint64]bodyUses
 	pending []func() // To run once the core is unlocked.
 }
@@ -186,7 +187,7 @@ func (c *Core) drain() {
 		}
 		c.again = nil
 	}
-	c.todo = nil
+	c.todo, c.leaving = nil, nil
 }
 
 // record writes an entry to the index, and updates all that follows from it.

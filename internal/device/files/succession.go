@@ -10,9 +10,6 @@ import (
 // between. So the file that has it stays until its successor is ready, and the
 // name then changes hands within one transaction.
 
-// maxSuccession bounds the search along files that each take the next one's name.
-const maxSuccession = 256
-
 // claimOf returns the place that an entry has in the remote tree and lacks here, or nil.
 func claimOf(e *entry.Entry) *wire.Place {
 	if !e.Alive() || e.Remote.Place.EqualVT(e.Place) {
@@ -30,33 +27,56 @@ func (c *Core) noteClaim(k key, before, after *wire.Place) {
 	}
 }
 
+// wholeSnapshot stands for the end of a snapshot, among the ids that an entry can wait for.
+const wholeSnapshot = 0
+
+// awaitsSnapshot keeps an entry at its name while a later page may yet bring its successor.
+func (c *Core) awaitsSnapshot(e *file) bool {
+	if e.folder.Cursor != nil || e.folder.Rebuilding {
+		return false
+	}
+	c.block(e, wholeSnapshot, false)
+	return true
+}
+
 // awaitsSuccessor keeps an entry at its name while leaving would empty that
 // name, or the name of a file that follows it there.
 func (c *Core) awaitsSuccessor(e *file) bool {
 	if e.folder.Rebuilding { // It adopts only files that are in their places, and lookups wait for it.
 		return false
 	}
-	next := e
-	for range maxSuccession {
+	if c.leaving[e.key] {
+		return false
+	}
+	var followers []key
+	for next := e; ; {
 		id, claimed := c.claims[spotOf(e.folder, next.Place)]
-		if !claimed || id == e.id {
-			return false
+		if !claimed || id == e.id { // A file claims one name, so any circle comes back here.
+			break
 		}
 		next = c.get(key{e.folder, id})
-		switch step := c.nextStep(next); {
-		case step == plan.Move:
+		step := c.nextStep(next)
+		if step == plan.Move {
+			followers = append(followers, next.key)
 			continue
-		case step == plan.Replace && next.Kind == wire.Kind_FILE && !c.onDemand(next):
+		}
+		if step == plan.Replace && next.Kind == wire.Kind_FILE && !c.onDemand(next) {
 			// It may be waiting for the name, but now it is the other way round.
 			if behind, ok := c.incoming[next.key]; ok {
 				c.incoming[next.key] = arrival{seq: behind.seq}
 			}
 			c.again = append(c.again, next)
-		case step != plan.AwaitServers && step != plan.AwaitWriter:
-			return false
+		} else if step != plan.AwaitServers && step != plan.AwaitWriter {
+			break
 		}
 		c.block(e, id, false)
 		return true
+	}
+	for _, k := range followers { // Each would otherwise search the rest of the chain again.
+		if c.leaving == nil {
+			c.leaving = map[key]bool{}
+		}
+		c.leaving[k] = true
 	}
 	return false
 }

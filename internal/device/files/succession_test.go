@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/plan"
+	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
 
@@ -114,6 +115,92 @@ func TestANameStaysWhileItsNextFileDownloads(t *testing.T) {
 			})
 		}
 	}
+}
+
+// rotate renames each of many files to the name of the one after it, and writes a new first one.
+func (m *member) rotate(count int, first string) {
+	for i := count; i > 0; i-- {
+		m.rename(fmt.Sprint(i-1), fmt.Sprint(i))
+		m.wait()
+	}
+	m.write("0", first)
+	m.wait()
+}
+
+func TestNoNameOfALongChainIsEverAbsent(t *testing.T) {
+	const count = 700
+	theirs := noise(1, wire.MaxInlineBytes+1)
+	for name, catchUp := range map[string]func(a *member, check func()){
+		"in one update":               func(a *member, _ func()) { a.servers.squash() },
+		"in a snapshot of many pages": func(a *member, check func()) { a.servers.snapshotByRevision(a, check) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				for i := range count {
+					b.write(fmt.Sprint(i), fmt.Sprint("text ", i))
+				}
+				settle(b, a)
+				a.disconnect()
+				b.rotate(count, theirs)
+				before, release := a.tree(), s.withhold(theirs)
+				catchUp(a, func() { require.Len(t, a.list(""), count) })
+				s.squash()
+				a.connect()
+				time.Sleep(5 * time.Second)
+				synctest.Wait()
+				require.True(t, maps.Equal(before, a.tree()))
+				release()
+				settle(a, b)
+				require.Len(t, requireSame(a, b), count+1)
+			})
+		})
+	}
+}
+
+// snapshotByRevision gives a device a snapshot with one revision to a page, and calls between after each.
+func (s *servers) snapshotByRevision(m *member, between func()) {
+	var pages []*wire.SnapshotReply
+	for page := []byte(nil); len(pages) == 0 || page != nil; {
+		reply, err := folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: folderID, Page: page})
+		require.NoError(m.t, err)
+		for _, revision := range reply.Revisions {
+			pages = append(pages, &wire.SnapshotReply{Cursor: reply.Cursor, Revisions: []*wire.Revision{revision}, NextPage: []byte{1}})
+		}
+		page = reply.NextPage
+	}
+	pages[len(pages)-1].NextPage = nil
+	require.NoError(m.t, m.LearnSnapshot(folderID, func([]byte) (page *wire.SnapshotReply, _ error) {
+		between()
+		page, pages = pages[0], pages[1:]
+		return page, nil
+	}))
+}
+
+func TestAnEmptyDirectorySurvivesACopyAndRemovalThatRaceAMove(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		fill := func(m *member, top string) {
+			for _, name := range []string{"", "/empty", "/nested", "/nested/empty"} {
+				m.mkdir(top + name)
+			}
+		}
+		fill(a, "old")
+		settle(a, b)
+		b.disconnect()
+		a.rename("old", "new")
+		a.wait()
+		want := a.tree()
+		fill(b, "new")
+		b.remove("old")
+		time.Sleep(time.Second)
+		b.connect()
+		settle(b, a)
+		require.Equal(t, want, requireSame(a, b))
+		b.remove("new")
+		settle(b, a)
+		require.Empty(t, requireSame(a, b))
+	})
 }
 
 func TestAFileCanMoveIntoTheDirectoryThatLostItsName(t *testing.T) {

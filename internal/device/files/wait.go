@@ -162,7 +162,7 @@ func (c *Core) filling(k key) bool {
 
 // excused reports whether an entry that is behind waits, in the end, for a person.
 func (c *Core) excused(k key) bool {
-	for range wire.MaxDepth {
+	for range len(c.incoming) + 1 {
 		behind, ok := c.incoming[k]
 		_, settling := c.due[k]
 		switch {
