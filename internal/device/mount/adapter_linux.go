@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// cacheFor can be long because the core reports every change.
-	cacheFor = time.Hour
 	pageSize = 4096
 	// preferredWrite is st_blksize, which sizes the buffers of C's stdio.
 	preferredWrite = 128 << 10
@@ -34,6 +31,7 @@ type adapter struct {
 	processes *processes
 	notices   *invalidator
 	owner     fuse.Owner
+	names     lifetimes
 	send      func(message []byte) // To the kernel, at once.
 	// minorVersion is the kernel's version of the protocol.
 	minorVersion atomic.Uint32
@@ -41,7 +39,10 @@ type adapter struct {
 
 func newAdapter(ctx context.Context, core *files.Core, processes *processes, notices *invalidator) *adapter {
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
-	return &adapter{RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, notices: notices, owner: owner}
+	return &adapter{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, notices: notices,
+		owner: owner, names: lifetimesOn(kernelRelease()),
+	}
 }
 
 func status(err error) fuse.Status {
@@ -85,7 +86,7 @@ func (a *adapter) attr(attr files.Attr) fuse.Attr {
 func (a *adapter) entry(out *fuse.EntryOut, attr files.Attr, err error) fuse.Status {
 	if err == nil {
 		out.NodeId, out.Attr = uint64(attr.Node), a.attr(attr)
-		out.SetEntryTimeout(cacheFor)
+		out.SetEntryTimeout(a.names.present)
 		out.SetAttrTimeout(cacheFor)
 	}
 	return status(err)
@@ -102,7 +103,7 @@ func (a *adapter) attributes(out *fuse.AttrOut, attr files.Attr, err error) fuse
 func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	attr, err := a.core.Lookup(files.Node(in.NodeId), name)
 	if errors.Is(err, unix.ENOENT) {
-		out.SetEntryTimeout(cacheFor) // Node zero: the kernel may remember the absence.
+		out.SetEntryTimeout(a.names.absent) // Node zero: the kernel may remember the absence.
 		return fuse.OK
 	}
 	return a.entry(out, attr, err)

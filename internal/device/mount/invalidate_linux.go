@@ -2,10 +2,12 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/files"
 )
@@ -103,12 +105,20 @@ func (v *invalidator) sendNotices(l *loop) {
 		v.sending = v.queued
 		v.queue, v.queued, v.drained = nil, map[notice]struct{}{}, nil
 		v.mu.Unlock()
+		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
+		var nodes []notice
 		for _, n := range queue {
-			if n.long {
+			switch {
+			case n.long:
 				v.sendAside(l, n)
-			} else {
+			case n.name != "":
 				l.send(n.encode())
+			default:
+				nodes = append(nodes, n)
 			}
+		}
+		for _, n := range nodes {
+			sendForNode(l, n)
 		}
 		v.mu.Lock()
 		v.sending = nil
@@ -117,6 +127,18 @@ func (v *invalidator) sendNotices(l *loop) {
 			close(waiter)
 		}
 	}
+}
+
+// sendForNode repeats a notice that came before the kernel had taken in the node's
+// first lookup. A notice for any name in its directory waits for that.
+func sendForNode(l *loop, n notice) {
+	if _, err := unix.Write(l.device, n.encode()); !errors.Is(err, unix.ENOENT) {
+		return
+	}
+	for _, directory := range l.adapter.core.DirectoriesOf(n.node) {
+		l.send(notice{node: directory, name: "."}.encode())
+	}
+	l.send(n.encode())
 }
 
 // sendAside gives a notice a head start. The kernel frees a node's pages in

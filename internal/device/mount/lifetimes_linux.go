@@ -1,0 +1,31 @@
+package mount
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// cacheFor can be long because the core reports every change.
+const cacheFor = time.Hour
+
+// lifetimes is how long the kernel may remember that a name is there, or is not.
+type lifetimes struct{ present, absent time.Duration }
+
+// lifetimesOn allows for Linux 6.19 to 7.1, which ignore a notice about a name
+// that they hold to be absent, or are still looking up.
+func lifetimesOn(release string) lifetimes {
+	var major, minor int
+	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor)
+	if major == 6 && minor >= 19 || major == 7 && minor <= 1 {
+		return lifetimes{present: time.Second}
+	}
+	return lifetimes{present: cacheFor, absent: cacheFor}
+}
+
+func kernelRelease() string {
+	var name unix.Utsname
+	_ = unix.Uname(&name) // Cannot fail.
+	return unix.ByteSliceToString(name.Release[:])
+}
