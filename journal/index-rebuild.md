@@ -101,13 +101,37 @@ the handshake and the mount. The rest is four passes that decode every entry, an
 - That the connected absences were a race. There was one, but they were plain order: the gate opened too soon.
 - That the cost was hashing. A stale index hashed almost nothing; it was the `lstat`s.
 
-## Open: an old revision while a stale op is stuck
+## An old revision behind a stale op
 
 In one run of about 45, the independent check read a 27-second-old revision, one second after a start with a rolled-back
 index on a full disk. The bytes were a save that the stale index still had queued, and that had long been committed and
-replaced. Nothing was lost: saves on top of it became a conflict copy. It has not been reproduced.
+replaced. An entry with a queued op does not follow the remote tree, and names became known while an op with a body was
+still being uploaded. Holding back uploads reproduces it every time, for an edit, a move or a deletion made since. A device
+that had lost the right to write showed such a save for good.
 
-The likely cause is in `catchUp`. It waits only for ops that are ready or have no bytes, so names become known while an op that
-has a body is still uploading, failing or waiting behind one that is. An entry with a queued op does not follow the remote
-tree, and so shows the stale index's save. The fix to try is to keep just those names unknown until their ops from before the
-start are answered. Waiting for the whole queue would hold up the folder behind any large upload.
+| Option | Verdict |
+|---|---|
+| Wait for the whole queue | Holds up the folder behind any large upload. Not built |
+| Keep just those names unknown until their ops are answered | A real unsent save would give EIO for as long as its upload takes, and a reader's for ever. Not built |
+| **Send each op without its bytes first, and release the entries that the tree has gone past** | Chosen |
+
+The servers answer a replay from the op's id, so one round trip settles nearly all. What is left is really unsent, or cannot
+be sent: it is unhashed, behind a rotten save, or a reader's. If the file has changed on the servers since, the op would
+lose anyway. So it is given to no entry, the entry follows the tree, and the op's outcome arrives like anyone's revision.
+A touch is not such a change, or the device would show what its own last save replaced.
+
+The same reading found that `files/` was not asked about a save that the stale index held to be too new for it. On a
+full disk that state lasts, so it now applies only to saves of this run.
+
+## Who wrote it, with no index
+
+An editor may replace what its own device wrote. After a colleague's touch, the revision names the colleague, and only its
+content id leads back. Views were at first advanced at each acknowledgment, which missed a client killed before one. Now
+an op's id is 11 random bytes and 5 of a hash of those and the device's name, so the content id answers by itself. That
+also saves a write to the file of views for each save. A second slot in that file, or asking the servers, would each have
+been more code.
+
+## A disk that is empty and full
+
+The store made its two directories at the start, and failed if it could not. It now makes them before the first file that
+needs them. On xfs the lock file could not be made either, so the state directory itself is locked too.

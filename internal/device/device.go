@@ -150,11 +150,7 @@ func (d *Device) claimState(state string) (err error) {
 		return err
 	}
 	d.mountDir = d.settings.Mount
-	lock, err := lockState(d.state, d.mountDir)
-	if err == nil {
-		d.closers = append(d.closers, lock.Close)
-	}
-	return err
+	return d.lockState()
 }
 
 func (d *Device) openCore(cfg Config) (err error) {

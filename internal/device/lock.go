@@ -2,10 +2,12 @@ package device
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -20,32 +22,41 @@ const (
 	dyingTime = 5 * time.Second
 )
 
-// lockState makes this process the only device in state.
-func lockState(state, mountDir string) (*flock.Flock, error) {
+// lockState makes this process the only device in its state directory. The directory's own
+// lock needs no room. The file says who holds it, and is the one that earlier releases take.
+func (d *Device) lockState() error {
+	file := filepath.Join(d.state, lockFile)
+	for _, lock := range []*flock.Flock{flock.New(d.state, flock.SetFlag(os.O_RDONLY)), flock.New(file)} {
+		if err := d.take(lock); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		d.closers = append(d.closers, lock.Close)
+	}
+	// Only a hint for holder, so a full disk is no reason to stop.
+	_ = os.WriteFile(file, []byte(strconv.Itoa(os.Getpid())), 0o600)
+	return nil
+}
+
+func (d *Device) take(lock *flock.Flock) error {
 	ctx, cancel := context.WithTimeout(context.Background(), dyingTime)
 	defer cancel()
-	lock := flock.New(filepath.Join(state, lockFile))
 	for ctx.Err() == nil {
-		if locked, err := lock.TryLock(); err != nil {
-			return nil, err
-		} else if locked {
-			// Only a hint for holder, so a full disk is no reason to stop.
-			_ = os.WriteFile(lock.Path(), []byte(strconv.Itoa(os.Getpid())), 0o600)
-			return lock, nil
+		if locked, err := lock.TryLock(); err != nil || locked {
+			return err
 		}
-		if _, err := CallStatus.Do(ctx, state, false, local.Watcher{}); err == nil {
+		if _, err := CallStatus.Do(ctx, d.state, false, local.Watcher{}); err == nil {
 			break
 		}
-		if err := mount.FreeKilled(state, mountDir, holder(lock)); err != nil {
-			return nil, err
+		if err := mount.FreeKilled(d.state, d.mountDir, d.holder()); err != nil {
+			return err
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	return nil, fmt.Errorf("a device is already running in %s", state)
+	return fmt.Errorf("a device is already running in %s", d.state)
 }
 
-func holder(lock *flock.Flock) int {
-	text, _ := os.ReadFile(lock.Path())
+func (d *Device) holder() int {
+	text, _ := os.ReadFile(filepath.Join(d.state, lockFile))
 	pid, _ := strconv.Atoi(string(text))
 	return pid
 }

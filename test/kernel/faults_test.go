@@ -292,3 +292,19 @@ func TestADeviceStartsOnAFullDisk(t *testing.T) {
 		r.requireEverywhere("report", want)
 	})
 }
+
+func TestADeviceStartsOnADiskThatIsEmptyAndFull(t *testing.T) {
+	onEachFileSystem(t, func(t *testing.T, r *rig) {
+		want := r.share("report", smallSize)
+		r.Kill("dev1")
+		for _, name := range []string{"index", "index.witness", "store", "drafts", "files", "views", "device.lock", "device.sock"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(r.mountedAt, name)))
+		}
+		r.fill()
+		r.Restart("dev1")
+		require.Eventually(t, func() bool { _, err := os.Stat(r.sick.Path("report")); return err == nil }, testbed.Patience, 100*time.Millisecond)
+		require.NoError(t, os.Remove(filepath.Join(r.mountedAt, "filler")))
+		require.Eventually(t, func() bool { return r.sick.Run("status").Code == 0 }, testbed.Patience, 100*time.Millisecond)
+		r.requireEverywhere("report", want)
+	})
+}

@@ -31,6 +31,7 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	cfg.Disk = &withDirectories{FS: cfg.Disk}
 	s := &Store{
 		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism),
 		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{},
@@ -45,12 +46,6 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 }
 
 func (r *recovery) run() error {
-	if err := r.mkdirs(bodiesDir, draftsDir); err != nil {
-		return err
-	}
-	if err := r.cfg.Disk.SyncDir("."); err != nil {
-		return err
-	}
 	replayed, err := record.Read(r.cfg.Disk, journalName)
 	if err != nil {
 		return err

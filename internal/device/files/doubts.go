@@ -93,20 +93,10 @@ func (c *Core) moveViewsFromIndex() {
 	}
 }
 
-// advanceViews runs once a save from here is acknowledged. After a loss of the index, another
-// device's touch would otherwise hide that this device wrote the content.
-func (c *Core) advanceViews(k key) {
-	for _, v := range c.viewers {
-		if w := v.of(k); w != nil && !w.stale && !w.doubted {
-			c.setView(v, k, nil)
-		}
-	}
-}
-
 // noteShown runs as sync gives an entry a revision's content.
 func (c *Core) noteShown(e *file, revision *wire.Revision) {
-	// A touch or a move from here carries whatever content the file had by then.
-	wroteHere := revision.Device == c.cfg.Device && revision.WroteContent()
+	// A touch or a move carries whatever content the file had by then. A restore's id is not the core's.
+	wroteHere := c.isOwnOpID(revision.ContentId) || revision.Device == c.cfg.Device && revision.WroteContent()
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && !wroteHere
 	if !e.Saved.Foreign || revision.Device == "" { // The index drops the author of a revision that it has shown before.
 		return

@@ -26,6 +26,7 @@ type op struct {
 	failures     int
 	troubleSince time.Time // When the disk first refused to read its bytes.
 	uploaded     bool
+	replaces     *wire.Content // What its parent holds, if a stale index knew.
 }
 
 type opState int

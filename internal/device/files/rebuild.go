@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"vouch/internal/clock"
@@ -146,6 +145,7 @@ func (c *Core) rebuild(f *folder) error {
 	if err := c.catchUp(f); err != nil {
 		return err
 	}
+	c.releaseOvertaken(f)
 	r := c.newRebuilder(f)
 	if err := inOrder(r.settleSaves, r.survey, r.keepIgnored); err != nil {
 		return err
@@ -189,13 +189,7 @@ func inOrder(steps ...func() error) error {
 
 // catchUp waits until the stale queue has been answered as far as it can be, and the remote tree is current.
 func (c *Core) catchUp(f *folder) error {
-	// An op without bytes either was committed long ago or never will be, and that is soon known.
-	undecided := func(o *op) bool {
-		return o.tracked == nil && o.Bytes.GetBody() == 0 && (o.state == opNeedsUpload || o.state == opUploading || o.state == opFailing)
-	}
-	if err := c.until(c.ctx, func() bool {
-		return !f.Writer || !f.committing && len(readyOps(f.queue)) == 0 && !slices.ContainsFunc(f.queue, undecided)
-	}); err != nil {
+	if err := c.until(c.ctx, f.askedAll); err != nil {
 		return err
 	}
 	reply, err := c.cfg.Remote.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{f.Id}})
@@ -207,7 +201,7 @@ func (c *Core) catchUp(f *folder) error {
 	}
 	caughtUp := false
 	err = c.until(c.ctx, func() bool {
-		caughtUp = f.Cursor != nil && f.Cursor.Seq >= reply.Heads[0].GetSeq()
+		caughtUp = f.Cursor != nil && f.Cursor.Seq >= reply.Heads[0].GetSeq() && c.reviews == 0
 		return caughtUp || !f.Member
 	})
 	if err == nil && !caughtUp {

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"testing"
@@ -226,4 +227,31 @@ func TestAnEditorThatOpenedWhatAStaleIndexShowedOverwritesNothing(t *testing.T) 
 		a.wait()
 		require.ElementsMatch(t, []string{"from the first", "second" + first[6:]}, contents(a.tree()))
 	})
+}
+
+func TestAClientStartsOnADiskThatIsEmptyAndFull(t *testing.T) {
+	for _, lost := range [][]string{{"."}, {"index", "files", "store", "drafts"}, {"store"}, {"drafts"}} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("A")
+			a.write("notes", "first")
+			a.wait()
+			a.stop()
+			for _, name := range lost {
+				require.NoError(t, a.disk.Destroy(name))
+			}
+			a.disk.Fill(0)
+			a.start()
+			a.connect()
+			time.Sleep(time.Minute)
+			require.Contains(t, fmt.Sprint(a.Status().Problems), "no space left", "without %v", lost)
+
+			a.disk.Heal()
+			a.wait()
+			a.write("more", "second")
+			require.Equal(t, tree{"notes": "first", "more": "second"}, a.tree(), "without %v", lost)
+			a.wait()
+			require.Len(t, s.revisions(), 2)
+			require.Zero(t, a.Status().Quarantined)
+		})
+	}
 }

@@ -135,6 +135,11 @@ func (r *rebuilder) recallHistory() error {
 				r.explain(k, seen)
 			}
 		}
+		for _, o := range r.folder.queue { // They will reach the servers, or the quarantine.
+			if o.tracked != nil || o.Bytes.GetBody() != 0 {
+				r.explain(keyOf(o.Op.Content), sighting{o.Op.File, string(o.Op.Place.Name)})
+			}
+		}
 	})
 	if len(r.unexplained) > 0 {
 		r.eachEntry(r.folder, func(e *file) {

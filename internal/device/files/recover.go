@@ -116,6 +116,7 @@ func (c *Core) claimVersion(r *recovery, id uint64) bool {
 	}
 	r.claimed[id] = true
 	c.track(found.Version)
+	c.tracked[id].recovered = true
 	found.Version.Close()
 	return true
 }
@@ -152,8 +153,8 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		c.lastPosition = max(c.lastPosition, o.position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
 		c.claimVersion(r, o.Bytes.GetVersion())
-		if c.admit(o); f.Rebuilding && o.tracked == nil && o.state == opNeedsUpload {
-			o.state = opReady // It has probably been committed, and its file is out of date until that is known.
+		if c.admit(o); f.Rebuilding {
+			c.askFirst(o)
 		}
 	}
 }
@@ -215,12 +216,15 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 // finds their bytes, and quarantines those that the servers never got.
 func (c *Core) abandonUnsent(e *file) {
 	e.Draft = nil
-	unsent := e.Unsent != nil && !e.Ignored && e.Refused == "" && len(c.queued[e.key]) == 0
+	unsent := e.Unsent != nil && !e.Ignored && e.Refused == ""
 	if e.isDir() && e.Place != nil || !unsent && !e.Vacated() {
 		return
 	}
-	c.withdraw(e)
-	e.Earlier, e.Unsent = nil, nil
+	if e.Vacated() || len(c.queued[e.key]) == 0 { // Otherwise it follows the remote tree once its ops are answered.
+		c.withdraw(e)
+		e.Earlier = nil
+	}
+	e.Unsent = nil
 }
 
 // noteGone keeps what is left of a save that did not reach the disk whole.

@@ -138,6 +138,7 @@ type member struct {
 	sent    atomic.Int64
 
 	beforeFetch func(wire.Hash)
+	holdUploads bool
 }
 
 var lastProcess atomic.Uint32
@@ -243,6 +244,10 @@ func (m *member) connect() {
 }
 
 func (m *member) upload(ctx context.Context, upload *files.Upload) error {
+	if m.holdUploads {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	s := m.servers
 	for _, wanted := range upload.Blocks {
 		s.mu.Lock()

@@ -25,13 +25,14 @@ const (
 
 // tracked is a version that the content store's journal still holds.
 type tracked struct {
-	version  *content.Version
-	holders  []key // The entries that name it.
-	ops      int
-	overlay  bool // It came without a body of its own.
-	applied  bool
-	retired  bool
-	unhashed error // Why it still has stand-ins for hashes.
+	version   *content.Version
+	holders   []key // The entries that name it.
+	ops       int
+	overlay   bool // It came without a body of its own.
+	recovered bool // An earlier run made it.
+	applied   bool
+	retired   bool
+	unhashed  error // Why it still has stand-ins for hashes.
 }
 
 // settler makes changes durable, in an order that a power cut cannot harm:

@@ -159,7 +159,7 @@ func (c *Core) wasAnswered(f *folder, place *wire.Place) bool {
 
 func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
 	e, name := c.at(f, place), c.shownPath(spotOf(f, place))
-	if e != nil && (e.Draft != nil || e.Saved.Fresh) {
+	if e != nil && (e.Draft != nil || e.Saved.Fresh && !c.tracked[e.Saved.Version].recovered) {
 		return true // It is too new for files/.
 	}
 	if name == "" { // So is its directory, which is all known if it was made here.

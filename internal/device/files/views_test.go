@@ -153,6 +153,28 @@ func TestALostIndexMakesNoFalseConflict(t *testing.T) {
 	})
 }
 
+func TestATouchDoesNotHideASaveThatWasNeverAcknowledged(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "5")
+		settle(b, a)
+		a.as(editor).read("doc")
+		a.disconnect()
+		a.as(editor).write("doc", "6")
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		s.commit(a.name, request)
+		a.kill()
+		a.loseIndex()
+		b.wait()
+		touchDoc(b)
+		b.wait()
+		a.comeBack()
+		a.as(editor).write("doc", "7")
+		require.Equal(t, tree{"doc": "7"}, requireSame(a, b))
+	})
+}
+
 func TestAViewThatTheDiskRefusedIsNotTakenForNone(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

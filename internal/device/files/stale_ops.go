@@ -1,0 +1,73 @@
+package files
+
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
+
+// An entry with a queued op does not follow the remote tree. But what a stale index still
+// queues was mostly committed long ago, and may have been replaced since. So each such op
+// is put to the servers before its folder's names count as known, and one that they cannot
+// answer yet does not keep a newer revision from being shown.
+
+// askFirst has an op sent without its bytes. The servers either remember it or ask for them.
+func (c *Core) askFirst(o *op) {
+	if o.state != opUnhashed {
+		o.state, o.uploaded = opUploaded, true
+	}
+	if stored := c.peek(o.key()); stored != nil && bytes.Equal(stored.Remote.GetId(), o.Op.Parent) {
+		o.replaces = stored.Remote.GetContent()
+	}
+}
+
+// askedAll reports whether the queue has been answered as far as it can be without an upload.
+func (f *folder) askedAll() bool {
+	// An op without bytes either was committed long ago or never will be, and that is soon known.
+	undecided := func(o *op) bool {
+		return o.tracked == nil && o.Bytes.GetBody() == 0 && (o.state == opNeedsUpload || o.state == opUploading || o.state == opFailing)
+	}
+	return !f.Writer || !f.committing && len(readyOps(f.queue)) == 0 && !slices.ContainsFunc(f.queue, undecided)
+}
+
+// releaseOvertaken runs once the remote tree is current. It lets each file follow that tree if
+// the tree has gone past its ops. They go on by themselves, as if another device had made them.
+func (c *Core) releaseOvertaken(f *folder) {
+	var queue []*op
+	c.locked(func() { queue = slices.Clone(f.queue) })
+	inChunks(c, queue, func(o *op) {
+		e, ops := c.get(o.key()), c.queued[o.key()]
+		if e == nil || len(ops) == 0 || ops[0] != o || !c.isOvertaken(e, ops) {
+			return
+		}
+		delete(c.queued, e.key)
+		nobody := key{f, c.newID()}
+		c.queued[nobody] = ops
+		for _, o := range ops {
+			o.Entry = nobody.id
+			c.saveOp(o)
+		}
+		c.save(e)
+	})
+}
+
+func (c *Core) isOvertaken(e *file, ops []*op) bool {
+	if usedSinceStart := e.Draft != nil || !ops[len(ops)-1].saved.IsZero(); usedSinceStart || e.isDir() {
+		return false
+	}
+	if e.Remote == nil {
+		rival, claimed := c.claims[spotOf(e.folder, e.Place)]
+		return claimed && c.get(key{e.folder, rival}).Agreed == nil && len(c.queued[key{e.folder, rival}]) == 0
+	}
+	return !slices.ContainsFunc(ops, func(o *op) bool { return o.accountsFor(e.Remote) })
+}
+
+// accountsFor reports whether a revision is an op's own or its parent, or a touch or a move of either.
+func (o *op) accountsFor(revision *wire.Revision) bool {
+	holds := func(content *wire.Content) bool {
+		return content != nil && !revision.Deleted && entry.SameContent(content, revision.Content)
+	}
+	return bytes.Equal(revision.Id, o.Op.Id) || bytes.Equal(revision.Id, o.Op.Parent) || holds(o.Op.Content) || holds(o.replaces)
+}
