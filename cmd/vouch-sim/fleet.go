@@ -116,6 +116,8 @@ func prepareCommand() *cobra.Command {
 		cmd.Flags().StringSliceVar(list, name, nil, "the host of each "+name+" process")
 	}
 	cmd.Flags().StringSliceVar(&hosts.FullLoad, "full-load", nil, "hosts that take all the full devices, and no light ones")
+	cmd.Flags().StringVar(&hosts.Lead, "lead", "", "the host that gathers and checks the history (default: the first load host)")
+	near := cmd.Flags().Bool("near-gateways", false, "start devices on their own host's gateway if it has one, and add --round-trip only for those")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
 	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with `vouch-sim server KIT/NAME/server.toml`")
@@ -129,6 +131,7 @@ func prepareCommand() *cobra.Command {
 		}
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
+		layout.NearGateways = *near
 		return layout.Prepare(*dir)
 	}
 	return cmd
@@ -137,7 +140,7 @@ func prepareCommand() *cobra.Command {
 func machineCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "machine KIT HOST --dir DIR",
-		Short: "Play one host's share of a prepared run; the first load host prints the report",
+		Short: "Play one host's share of a prepared run; the leading host prints the report",
 		Args:  cobra.ExactArgs(2),
 	}
 	dir, asJSON := dirFlag(cmd), cliutil.JSONFlag(cmd)
@@ -180,7 +183,7 @@ func judge(cmd *cobra.Command, kit *fleet.Kit, dir string, asJSON bool) error {
 	if err != nil {
 		return err
 	}
-	r := report.Build(kit.Plan, records, kit.OwnServers)
+	r := report.Build(kit.Plan, records, kit.OwnServers, kit)
 	writeJSON, show := func(w io.Writer) error { return cliutil.PrintJSON(w, r) }, r.WriteText
 	if asJSON {
 		show = writeJSON

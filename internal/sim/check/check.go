@@ -65,9 +65,12 @@ type Timing struct {
 	Committed Time          // Never if it was not.
 	Lag       time.Duration // How late the application began.
 	ToLast    time.Duration // Until it was readable on the last connected member.
-	Kind      workload.Kind
-	Size      int64
-	Members   int32
+	// Writing, Committing and Pushing follow Lag. The last member spent the rest of ToLast getting the content.
+	Writing, Committing, Pushing time.Duration
+	Author, Last                 int32 // Devices.
+	Kind                         workload.Kind
+	Size                         int64
+	Folder, Members              int32
 	// Deliveries counts the other members that it reached.
 	Deliveries int32
 	// Queued means that its own device was away. ToLast runs from its return.
@@ -172,11 +175,12 @@ type inquiry struct {
 // entry is what has been worked out about one revision.
 type entry struct {
 	*Revision
-	previous, next *entry // In its file's chain.
-	save           *Save
-	committed      Time // The earliest moment at which anyone knew of it.
-	last           Time // When the last connected member could read it.
-	deliveries     int32
+	previous, next         *entry // In its file's chain.
+	save                   *Save
+	committed              Time // The earliest moment at which anyone knew of it.
+	last                   Time // When the last connected member could read it.
+	lastLearned            Time // When that member heard of it.
+	lastMember, deliveries int32
 }
 
 // wrote reports whether the revision changed what its file holds.
@@ -213,6 +217,7 @@ func (q *inquiry) timeSaves() {
 		timing := Timing{
 			Due: save.Due, Committed: Never, Lag: save.Started.Sub(save.Due), ToLast: Infinite,
 			Kind: save.Kind, Size: save.Size, Members: int32(len(q.folder.Members)), Full: !save.light(), Racing: save.Race != 0,
+			Folder: int32(q.number), Author: save.Device, Last: save.Device, Writing: save.Finished.Sub(save.Started),
 		}
 		if q.landed[i] != unmatched {
 			e, from := &q.entries[q.landed[i]], save.Due
@@ -223,6 +228,7 @@ func (q *inquiry) timeSaves() {
 			}
 			if timing.Committed, timing.Deliveries = e.committed, e.deliveries; e.last != Never {
 				timing.ToLast = max(e.last.Sub(from), 0)
+				timing.Last, timing.Committing, timing.Pushing = e.lastMember, e.committed.Sub(save.Finished), e.lastLearned.Sub(e.committed)
 			}
 		}
 		if timing.ToLast == Infinite {

@@ -17,7 +17,8 @@ func (q *inquiry) checkDeliveries() {
 		byDevice[device] = append(byDevice[device], int32(i))
 	}
 	for i := range q.entries {
-		q.entries[i].last = q.entries[i].committed
+		e := &q.entries[i]
+		e.last, e.lastLearned, e.lastMember = e.committed, e.committed, e.Device
 	}
 	learned, readable := make([]Time, len(q.entries)), make([]Time, len(q.entries))
 	for _, device := range q.folder.Members {
@@ -99,8 +100,8 @@ func (q *inquiry) checkMember(device int32, learned, readable []Time) {
 			continue
 		}
 		e.deliveries++
-		if !slices.ContainsFunc(outages, func(o Outage) bool { return o.overlaps(e.committed, readable[i]) }) {
-			e.last = max(e.last, readable[i])
+		if readable[i] >= e.last && !slices.ContainsFunc(outages, func(o Outage) bool { return o.overlaps(e.committed, readable[i]) }) {
+			e.last, e.lastLearned, e.lastMember = readable[i], learned[i], device
 		}
 	}
 	if missed > 0 {

@@ -19,7 +19,7 @@ import (
 
 const fsckTimeout = 20 * time.Second
 
-// The first load machine is also the administrator. On the others these do nothing.
+// The leading machine is also the administrator. On the others these do nothing.
 
 // createFolders returns the ids of the plan's folders, as JSON.
 func (m *machine) createFolders(ctx context.Context) ([]byte, error) {

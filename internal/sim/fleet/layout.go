@@ -7,6 +7,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"vouch/internal/cluster"
 	"vouch/internal/config"
@@ -37,20 +39,27 @@ type Layout struct {
 	Version  int               `toml:"version"`
 	Workload workload.Workload `toml:"workload"`
 	Cluster  cluster.Plan      `toml:"cluster"`
-	// Loads names the machine of each load process. The first hosts the rendezvous.
+	// Loads names the machine of each load process.
 	Loads      []string `toml:"loads"`
 	Rendezvous string   `toml:"rendezvous"`
 	// FullLoads is how many of Loads, at its end, hold the full devices and no others. With none, all hold both kinds.
 	FullLoads int `toml:"full_loads"`
 	// RoundTrip is added, in software, between each device and its gateway.
 	RoundTrip config.Duration `toml:"round_trip"`
+	// NearGateways starts each device on a gateway of its own machine, if that has one. It may then
+	// move as any other. RoundTrip is added only for those devices: the rest have a real network to cross.
+	NearGateways bool `toml:"near_gateways"`
 	// OwnServers leaves starting the servers, and harming them, to someone else.
 	// Updates may then be late without breaking a promise, but must all arrive.
 	OwnServers bool `toml:"own_servers"`
 }
 
 // Hosts lists a machine for each server of each role, and for each load process.
-type Hosts struct{ Meta, Block, Gateway, Load, FullLoad []string }
+type Hosts struct {
+	Meta, Block, Gateway, Load, FullLoad []string
+	// Lead hosts the rendezvous and checks the history. By default that is the first of Load.
+	Lead string
+}
 
 // ProcessesFor returns how many gateways, and load processes, a fleet needs on one machine.
 func ProcessesFor(devices int) int { return (devices + devicesPerProcess - 1) / devicesPerProcess }
@@ -68,7 +77,8 @@ func OnOneMachine(w workload.Workload, metas, blocks, gateways int) (Layout, err
 	spare = slices.DeleteFunc(spare, func(address string) bool {
 		return slices.ContainsFunc(plan.Servers, func(s cluster.ServerPlan) bool { return s.Address == address || s.HTTP == address })
 	})
-	return Layout{Workload: w, Cluster: plan, Loads: slices.Repeat([]string{Loopback}, ProcessesFor(w.Devices)), Rendezvous: spare[0]}, nil
+	// Starting processes stalls their parent, so full devices get one that holds no light ones.
+	return Layout{Workload: w, Cluster: plan, Loads: slices.Repeat([]string{Loopback}, ProcessesFor(w.Devices)+1), FullLoads: 1, Rendezvous: spare[0]}, nil
 }
 
 // OnHosts lays a run out on the given machines, each using ports from firstPort up.
@@ -93,7 +103,7 @@ func OnHosts(w workload.Workload, hosts Hosts, firstPort int) Layout {
 			})
 		}
 	}
-	layout.Rendezvous = address(hosts.Load[0])
+	layout.Rendezvous = address(cmp.Or(hosts.Lead, hosts.Load[0]))
 	return layout
 }
 
@@ -151,17 +161,48 @@ func (k *Kit) loadOf(device int) int {
 
 func (l Layout) lightLoads() int { return len(l.Loads) - l.FullLoads }
 
-func hostOf(server cluster.ServerPlan) string {
-	host, _, _ := net.SplitHostPort(server.Address) // Prepare checked it.
+// PlaceOf says where a device runs.
+func (k *Kit) PlaceOf(device int) string {
+	return map[bool]string{true: "full", false: "light"}[k.Plan.IsFull(device)] + " devices on " + k.Loads[k.loadOf(device)]
+}
+
+// IsFar reports whether a device lacks the gateway on its own machine that others start on.
+func (k *Kit) IsFar(device int) bool {
+	return k.NearGateways && len(k.gateways(k.Loads[k.loadOf(device)])) == 0
+}
+
+// gateways lists the addresses of a host's gateways, or of all if host is empty.
+func (l Layout) gateways(host string) (addresses []string) {
+	for _, server := range l.Cluster.Servers {
+		if server.Role == identity.Gateway && (host == "" || hostOf(server.Address) == host) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
+// route returns the gateways that a host's devices know at first, and the delay to add on the way.
+func (l Layout) route(host string) (gateways []string, roundTrip time.Duration) {
+	switch near := l.gateways(host); {
+	case !l.NearGateways:
+		return l.gateways(""), l.RoundTrip.Duration
+	case len(near) > 0:
+		return near, l.RoundTrip.Duration
+	}
+	return l.gateways(""), 0
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address) // Prepare checked it.
 	return host
 }
 
 // Machines lists the machines that must each run a Machine.
 func (l Layout) Machines() []string {
-	machines := slices.Clone(l.Loads)
+	machines := append(slices.Clone(l.Loads), hostOf(l.Rendezvous))
 	for _, server := range l.Cluster.Servers {
 		if !l.OwnServers {
-			machines = append(machines, hostOf(server))
+			machines = append(machines, hostOf(server.Address))
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(machines)))

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -36,7 +37,6 @@ const (
 	drainTimeout = time.Minute
 
 	changeBatch   = 2000
-	baseBytes     = 512 << 20
 	readBackBytes = 64 << 20 // For each load process. fsck sees to the rest.
 	// Thousands of devices share one heap, and each collection scans all their stacks.
 	loadGCPercent = 200
@@ -61,6 +61,7 @@ type load struct {
 	dir     string
 	folders []*light.Folder
 	blocks  light.Blocks
+	gauge   light.Gauge
 	devices map[int]simulated
 	keeper  light.Keeper
 }
@@ -68,7 +69,7 @@ type load struct {
 // RunLoad is a load process. Its full devices live in dir.
 func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
 	debug.SetGCPercent(loadGCPercent)
-	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}, blocks: light.Blocks{Limit: baseBytes}}
+	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}}
 	l.meter.watch("light devices", loadParty(index), os.Getpid())
 	return l.takePart(ctx, loadParty(index), l.run)
 }
@@ -132,6 +133,9 @@ func (l *load) setUp(run, fleetCtx context.Context) error {
 	if err := l.everyFolder(ctx, l.fill); err != nil {
 		return fmt.Errorf("fill folders: %w", err)
 	}
+	if err := inParallel(ctx, runtime.GOMAXPROCS(0), l.folders, l.holdPreload); err != nil {
+		return err
+	}
 	if err := l.reach(run, phaseFilled); err != nil {
 		return err
 	}
@@ -141,7 +145,30 @@ func (l *load) setUp(run, fleetCtx context.Context) error {
 	if err := l.backUpIndexes(); err != nil {
 		return err
 	}
+	warmHeap()
 	return l.awaitStart(run)
+}
+
+// holdPreload gives light devices the files that their folder starts with.
+func (l *load) holdPreload(f *light.Folder, _ context.Context) error {
+	if slices.ContainsFunc(l.Plan.Shares[f.Number].Members, func(device int) bool { return l.owns(device) && !l.Plan.IsFull(device) }) {
+		for _, save := range l.Plan.Preload(f.Number) {
+			for i := range save.Content.Blocks() {
+				l.blocks.Hold(save.Content.Block(i))
+			}
+		}
+	}
+	return nil
+}
+
+// warmHeap uses the heap's room to grow before the clock starts. A virtual
+// machine's first touch of a page is slow enough to show in the figures.
+func warmHeap() {
+	runtime.GC()
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, int(heap.NextGC-min(heap.HeapAlloc, heap.NextGC))))
+	runtime.GC()
 }
 
 func (l *load) fill(ctx context.Context, f *light.Folder) error {
@@ -190,10 +217,7 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		return err
 	}
 	defer admin.Close()
-	var gateways []string
-	for _, server := range l.servers(identity.Gateway) {
-		gateways = append(gateways, server.Address)
-	}
+	gateways, roundTrip := l.route(l.Loads[l.index])
 	foldersOf := map[int][]*light.Folder{}
 	for number, share := range l.Plan.Shares {
 		for _, member := range share.Members {
@@ -213,7 +237,7 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		for _, f := range folders {
 			memberships = append(memberships, &wire.Membership{Folder: workload.FolderName(f.Number), Device: name, Permission: wire.Permission_WRITE})
 		}
-		return light.Config{Dialer: rpc.Dialer{Credentials: credentials}, Gateways: gateways, Folders: folders, Blocks: &l.blocks, Recorder: &l.recorder}, nil
+		return light.Config{Dialer: rpc.Dialer{Credentials: credentials}, Gateways: gateways, Folders: folders, Blocks: &l.blocks, Gauge: &l.gauge, Recorder: &l.recorder}, nil
 	}
 	for number := range l.Plan.Devices {
 		if !l.owns(number) {
@@ -223,8 +247,8 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		if err != nil {
 			return err
 		}
-		cfg.Number, cfg.Dialer.Network = number, distance.Network(l.RoundTrip.Duration)
-		l.devices[number] = l.newDevice(fleetCtx, cfg)
+		cfg.Number, cfg.Dialer.Network = number, distance.Network(roundTrip)
+		l.devices[number] = l.newDevice(fleetCtx, cfg, roundTrip)
 	}
 	keeper, err := issue(fmt.Sprint("keeper", l.index), l.keptFolders())
 	if err != nil {
@@ -247,7 +271,7 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 	return nil
 }
 
-func (l *load) newDevice(ctx context.Context, cfg light.Config) simulated {
+func (l *load) newDevice(ctx context.Context, cfg light.Config, roundTrip time.Duration) simulated {
 	if !l.Plan.IsFull(cfg.Number) {
 		return light.New(ctx, cfg)
 	}
@@ -258,7 +282,7 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config) simulated {
 	return full.New(full.Config{
 		Setup: full.Setup{
 			Number: cfg.Number, Seed: uint64(l.Plan.Seed), Dir: filepath.Join(l.dir, name),
-			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: l.RoundTrip.Duration,
+			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: roundTrip,
 		},
 		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, OnCrash: l.crashed,
 		OnStart: func(pid int) { l.meter.watch("full devices", name, pid) },

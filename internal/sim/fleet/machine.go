@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// RecordsDir, in the first load machine's directory, gets every part's record.
+	// RecordsDir, in the leading machine's directory, gets every part's record.
 	RecordsDir   = "records"
 	readyTimeout = 3 * time.Minute
 )
@@ -37,11 +37,11 @@ type machine struct {
 	part
 	host, dir string
 	servers   []*server
-	admin     *cluster.Admin // Only on the first load machine.
+	admin     *cluster.Admin // Only on the leading machine.
 }
 
 // RunMachine plays one machine's share of a run, keeping its data in dir. When
-// it returns on the first load machine, dir holds the records of them all.
+// it returns on the leading machine, dir holds the records of them all.
 func RunMachine(ctx context.Context, kit *Kit, host, dir string, progress io.Writer) error {
 	if !slices.Contains(kit.Machines(), host) {
 		return fmt.Errorf("the kit has nothing for %s: its machines are %s", host, strings.Join(kit.Machines(), ", "))
@@ -52,7 +52,7 @@ func RunMachine(ctx context.Context, kit *Kit, host, dir string, progress io.Wri
 		fmt.Fprintf(progress, "%6.1fs  %s\n", time.Since(began).Seconds(), strings.ReplaceAll(phase, "-", " "))
 	}
 	if kit.Leads(host) {
-		stop, err := m.hostRendezvous()
+		stop, err := m.hostRendezvous(&bulletin{out: progress, pulses: map[int][]report.Pulse{}})
 		if err != nil {
 			return err
 		}
@@ -69,9 +69,9 @@ func RunMachine(ctx context.Context, kit *Kit, host, dir string, progress io.Wri
 }
 
 // Leads reports whether a machine hosts the rendezvous and gathers the records.
-func (l Layout) Leads(host string) bool { return host == l.Loads[0] }
+func (l Layout) Leads(host string) bool { return host == hostOf(l.Rendezvous) }
 
-func (m *machine) hostRendezvous() (stop func(), err error) {
+func (m *machine) hostRendezvous(news *bulletin) (stop func(), err error) {
 	records := filepath.Join(m.dir, RecordsDir)
 	if err := os.MkdirAll(records, 0o700); err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (m *machine) hostRendezvous() (stop func(), err error) {
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		rendezvous.Serve(ctx, listener, m.admin.Dialer.Credentials, m.parties(), records)
+		rendezvous.Serve(ctx, listener, m.admin.Dialer.Credentials, m.parties(), records, news.hear)
 	}()
 	return func() { cancel(); <-served; m.admin.Close() }, nil
 }
@@ -158,7 +158,7 @@ func (m *machine) run(ctx context.Context) error {
 func (m *machine) startServers() error {
 	for _, role := range workload.Roles {
 		for number, plan := range m.Layout.servers(role) {
-			if m.OwnServers || hostOf(plan) != m.host {
+			if m.OwnServers || hostOf(plan.Address) != m.host {
 				continue
 			}
 			s := &server{ServerPlan: plan, machine: m, home: filepath.Join(m.dir, plan.Name), events: map[workload.EventKind]int{}}
@@ -191,6 +191,7 @@ func (m *machine) awaitServers(ctx context.Context) error {
 func (m *machine) play(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { m.measure(ctx); return nil })
+	group.Go(func() error { m.beat(ctx, m.host, new(odometer).advance); return nil })
 	group.Go(func() error { m.countWork(ctx); return nil })
 	group.Go(func() error { m.collect(ctx); return nil })
 	for _, s := range m.servers {
@@ -202,10 +203,10 @@ func (m *machine) play(ctx context.Context) error {
 // countWork records how busy the machine was, and how far its servers' counters rose.
 func (m *machine) countWork(ctx context.Context) {
 	m.sleepUntil(ctx, 0)
-	busy, total := machineTime()
+	odometer := readOdometer()
 	before := m.scrape(ctx)
 	m.sleepUntil(ctx, m.Plan.Duration.Duration)
-	laterBusy, laterTotal := machineTime()
+	busy := odometer.advance().Busy
 	counters := map[string]float64{}
 	for key, value := range m.scrape(ctx) {
 		if value >= before[key] { // Otherwise the server restarted, and counts from zero.
@@ -217,6 +218,9 @@ func (m *machine) countWork(ctx context.Context) {
 	for _, s := range m.servers {
 		roles = append(roles, string(s.Role))
 	}
+	if m.Leads(m.host) && !slices.Contains(m.Loads, m.host) {
+		roles = append(roles, "lead")
+	}
 	if slices.Contains(m.Loads[:m.lightLoads()], m.host) {
 		roles = append(roles, "load")
 	}
@@ -225,7 +229,7 @@ func (m *machine) countWork(ctx context.Context) {
 	}
 	m.note(func(r *report.Record) {
 		r.Counters = counters
-		r.Machine = &report.Machine{Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: (laterBusy - busy) / max(laterTotal-total, 1e-9)}
+		r.Machine = &report.Machine{Host: m.host, Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: busy}
 	})
 }
 
@@ -249,4 +253,4 @@ func (m *machine) scrape(ctx context.Context) map[counterKey]float64 {
 	return counters
 }
 
-var counterLine = regexp.MustCompile(`(?m)^(vouch_\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)$`)
+var counterLine = regexp.MustCompile(`(?m)^(vouch_\w+_(?:total|sum|count|bucket)(?:\{.*\})?) (\S+)$`)

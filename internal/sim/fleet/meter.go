@@ -68,15 +68,3 @@ func (m *meter) usage() (usage []report.Usage) {
 	}
 	return usage
 }
-
-// machineTime returns the seconds that this machine's cores have spent busy, and in all.
-func machineTime() (busy, total float64) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0
-	}
-	stat, _ := proc.Stat() // Zeros read as "unknown".
-	t := stat.CPUTotal
-	busy = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
-	return busy, busy + t.Idle + t.Iowait
-}

@@ -44,7 +44,8 @@ type Latency struct {
 	Max   Milliseconds `json:"max"`
 }
 
-func summarize(durations []time.Duration) Latency {
+// Summarize sorts durations, and sums them up.
+func Summarize(durations []time.Duration) Latency {
 	if len(durations) == 0 {
 		return Latency{}
 	}
@@ -63,7 +64,7 @@ func toLast(timings []check.Timing, matches func(*check.Timing) bool) Latency {
 			durations = append(durations, timings[i].ToLast)
 		}
 	}
-	return summarize(durations)
+	return Summarize(durations)
 }
 
 // Group is the save-to-last of one class of saves.
@@ -80,7 +81,7 @@ func groupBy[K cmp.Ordered](timings []check.Timing, key func(*check.Timing) K, n
 	}
 	groups := []Group{}
 	for _, class := range slices.Sorted(maps.Keys(classes)) {
-		groups = append(groups, Group{name(class), summarize(classes[class])})
+		groups = append(groups, Group{name(class), Summarize(classes[class])})
 	}
 	return groups
 }

@@ -21,6 +21,7 @@ type Record struct {
 	History *check.History
 	Usage   []Usage
 	Machine *Machine
+	Pulses  []Pulse
 	// Counters says how far the servers' own counters rose during the run.
 	Counters    map[string]float64
 	Faults      int
@@ -47,9 +48,9 @@ type Usage struct {
 
 // Machine is how busy one machine was during the run, from 0 to 1.
 type Machine struct {
-	Roles string
-	Cores int
-	Busy  float64
+	Host, Roles string
+	Cores       int
+	Busy        float64
 }
 
 // ReadRecords reads every record in a directory.

@@ -16,6 +16,7 @@ type Report struct {
 	Devices struct {
 		Full  int `json:"full"`
 		Light int `json:"light"`
+		Far   int `json:"far,omitzero"`
 	} `json:"devices"`
 	Folders        int     `json:"folders"`
 	Seconds        float64 `json:"duration_s"`
@@ -31,6 +32,8 @@ type Report struct {
 	SmallFiles   []Group      `json:"small_files_by_folder_size"`
 	ByKind       []Group      `json:"by_kind"`
 	ByAuthor     []Group      `json:"by_author"`
+	ByDistance   []Group      `json:"small_files_by_distance,omitempty"`
+	Stages       []Stages     `json:"small_files_by_stage"`
 	Queued       Latency      `json:"queued_while_away_ms"`
 	Lag          Latency      `json:"generator_lag_ms"`
 	ClockError   Milliseconds `json:"clock_error_ms"`
@@ -49,11 +52,13 @@ type Report struct {
 	Blocks         *Blocks  `json:"blocks"`
 	Violations     []string `json:"violations"`
 
-	Events   []Event            `json:"events"`
-	Roles    []Role             `json:"roles"`
-	Machines []Machines         `json:"machines"`
-	Counters map[string]float64 `json:"server_counters"`
-	Timeline []Moment           `json:"timeline"`
+	Events         []Event                       `json:"events"`
+	Roles          []Role                        `json:"roles"`
+	Machines       []Machines                    `json:"machines"`
+	Counters       map[string]float64            `json:"server_counters"`
+	CountersByHost map[string]map[string]float64 `json:"server_counters_by_host"`
+	Timeline       []Moment                      `json:"timeline"`
+	Pulses         []Pulse                       `json:"pulses"`
 }
 
 // Races sums up the rounds of race events.
@@ -109,10 +114,17 @@ type Moment struct {
 // aftermath is how long after an event its effects are still put down to it.
 const aftermath = 10 * time.Second
 
+// Layout is what a report must know of where a run's devices were.
+type Layout interface {
+	PlaceOf(device int) string
+	// IsFar holds for a device whose machine has no gateway, in a run that started others on their own machine's.
+	IsFar(device int) bool
+}
+
 // Build checks the records of a run. With lateAllowed, faults unknown to the
 // plan may have delayed any update until the run's end.
-func Build(plan *workload.Plan, records []*Record, lateAllowed bool) *Report {
-	r, start := &Report{Counters: map[string]float64{}}, records[0].Start
+func Build(plan *workload.Plan, records []*Record, lateAllowed bool, layout Layout) *Report {
+	r, start := &Report{Counters: map[string]float64{}, CountersByHost: map[string]map[string]float64{}}, records[0].Start
 	history := &check.History{Partitions: partitions(plan, start)}
 	if lateAllowed {
 		history.Partitions = append(history.Partitions, check.Span{From: start, To: start.Add(plan.Duration.Duration)})
@@ -121,11 +133,13 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool) *Report {
 	for _, record := range records {
 		if record.Machine != nil {
 			record.History.ClockError = 0 // Its clock times faults, but no save.
+			r.CountersByHost[record.Machine.Host] = record.Counters
 		}
 		history.Merge(record.History)
 		record.History = nil // A large run cannot afford two copies.
 		r.FaultsInjected, r.Collections = r.FaultsInjected+record.Faults, r.Collections+record.Collections
 		r.Blocks, crashes = cmp.Or(r.Blocks, record.Blocks), append(crashes, record.Crashes...)
+		r.Pulses = append(r.Pulses, record.Pulses...)
 		for name, value := range record.Counters {
 			r.Counters[name] += value
 		}
@@ -144,6 +158,8 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool) *Report {
 	r.Queued = toLast(result.Timings, func(t *check.Timing) bool { return t.Queued })
 	live := keep(result.Timings, func(t *check.Timing) bool { return !t.Queued || t.ToLast == check.Infinite })
 	r.addLatencies(live)
+	r.addStages(live, layout)
+	r.addDistances(live, plan, layout)
 	r.addTimeline(live, start)
 	r.addRaces(result.Races, live)
 	for _, hit := range plan.Hits {
@@ -200,7 +216,7 @@ func (r *Report) addLatencies(timings []check.Timing) {
 	for i := range timings {
 		lags[i] = timings[i].Lag
 	}
-	r.Lag = summarize(lags)
+	r.Lag = Summarize(lags)
 }
 
 func (r *Report) addTimeline(timings []check.Timing, start check.Time) {
@@ -210,7 +226,7 @@ func (r *Report) addTimeline(timings []check.Timing, start check.Time) {
 		seconds[second] = append(seconds[second], t.ToLast)
 	}
 	for second := range seconds {
-		r.Timeline[second].Second, r.Timeline[second].Latency = second, summarize(seconds[second])
+		r.Timeline[second].Second, r.Timeline[second].Latency = second, Summarize(seconds[second])
 	}
 }
 
@@ -246,7 +262,7 @@ func describe(hit workload.Hit, start check.Time, timings []check.Timing, outage
 			recoveries = append(recoveries, outage.Recovered.Sub(outage.To))
 		}
 	}
-	event.Recovery = summarize(recoveries)
+	event.Recovery = Summarize(recoveries)
 	return event
 }
 

@@ -24,7 +24,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, group := range slices.Concat(r.ByFolderSize, r.ByFileSize, r.ByKind, r.ByAuthor) {
 		row("  "+group.Name, group.Latency)
 	}
-	for _, group := range r.SmallFiles {
+	for _, group := range slices.Concat(r.SmallFiles, r.ByDistance) {
 		row("up to 1 MiB, "+group.Name, group.Latency)
 	}
 	for _, event := range r.Events {
@@ -43,6 +43,11 @@ func (r *Report) WriteText(out io.Writer) error {
 		row("made while away, from the return", r.Queued)
 	}
 	row("of which, starting late", r.Lag)
+
+	line("\nSmall saves, mean ms\tsaves\tstarting\twriting\tcommitting\tpushing\tfetching")
+	for _, s := range r.Stages {
+		line("%s\t%d\t%s\t%s\t%s\t%s\t%s", s.Name, s.Count, s.Starting, s.Writing, s.Committing, s.Pushing, s.Fetching)
+	}
 
 	line("\nRole\tprocesses\tcores\tbusiest\tµs/commit\tmemory at the end\tpeak memory")
 	for _, role := range r.Roles {

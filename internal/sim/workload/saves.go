@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -99,13 +100,13 @@ type traffic struct {
 	rng            *rand.Rand
 	sizes, kinds   lottery
 	folders, files zipf
-	alive          map[int][]int // By folder: file numbers, busiest first.
+	alive          map[int][]string // By folder: names, busiest first.
 	nextFile       int
 }
 
 func (p *Plan) newTraffic() *traffic {
 	return &traffic{
-		Plan: p, rng: p.stream(streamSaves, 0), alive: map[int][]int{}, nextFile: p.Folders.Files,
+		Plan: p, rng: p.stream(streamSaves, 0), alive: map[int][]string{}, nextFile: p.Folders.Files,
 		sizes:   newLottery(p.Saves.sizeWeights()),
 		kinds:   newLottery(weightsOf(Kinds, func(k Kind) float64 { return p.Saves.Kinds[k] })),
 		folders: zipf{exponent: p.Folders.Skew},
@@ -150,27 +151,38 @@ func (t *traffic) draw(due time.Duration) (Save, bool) {
 	save := Save{Due: due, Device: device, Folder: folder, Kind: Kinds[t.kinds.draw(t.rng)], Content: t.drawContent(t.rng, t.sizes)}
 	alive, known := t.alive[folder]
 	if !known {
-		alive = t.rng.Perm(t.Folders.Files)
+		for _, file := range t.rng.Perm(t.Folders.Files) {
+			alive = append(alive, fileName(file))
+		}
 	}
 	fresh := t.nextFile
 	t.nextFile++
 	if len(alive) == 0 || save.Kind == Create {
-		save.Kind, save.Name, t.alive[folder] = Create, fileName(fresh), append(alive, fresh)
+		save.Kind, save.Name, t.alive[folder] = Create, fileName(fresh), append(alive, fileName(fresh))
 		return save, true
 	}
 	rank := t.files.draw(t.rng, len(alive))
-	save.Name = fileName(alive[rank])
+	save.Name = alive[rank]
 	switch save.Kind {
 	case Rename:
-		save.NewName, alive[rank] = fileName(fresh), fresh
+		save.NewName = fmt.Sprintf("%s-%d.dat", Stem(save.Name), fresh)
+		alive[rank] = save.NewName
 	case Copy:
-		save.NewName, alive = fileName(fresh), append(alive, fresh)
+		save.NewName, alive = fileName(fresh), append(alive, fileName(fresh))
 	case Delete:
 		alive[rank] = alive[len(alive)-1]
 		alive = alive[:len(alive)-1]
 	}
 	t.alive[folder] = alive
 	return save, true
+}
+
+// Stem returns the start of a name, which a file keeps through renames and shares with its conflict copies.
+func Stem(name string) string {
+	if end := strings.IndexAny(name, ".- "); end >= 0 {
+		return name[:end]
+	}
+	return name
 }
 
 func (t *traffic) author(folder int, due time.Duration) (int, bool) {

@@ -103,3 +103,19 @@ func TestOnlyTextCompresses(t *testing.T) {
 		require.InDelta(t, ratio, float64(len(encoder.EncodeAll(data, nil)))/100_001, 0.07)
 	}
 }
+
+func TestAnOutlineRemakesAnEditedBlock(t *testing.T) {
+	for _, size := range []int64{1, 7, 1024, 1027, 8192, 100_001} {
+		block := Content{Size: size, Seed: uint64(size), Text: size%2 == 0}.Block(0)
+		for seed := range uint64(6) {
+			require.Equal(t, block, OutlineOf(block).Block(), "%d bytes after %d edits", size, seed)
+			save := Save{Kind: Patch, Content: Content{Seed: seed * 77, Text: seed%2 == 0}}
+			if size%EditBytes == 0 && seed > 2 {
+				save.Kind = Append
+			}
+			offset, data := save.Edit(int64(len(block)))
+			block = slices.Concat(block[:offset], data, block[min(int(offset)+len(data), len(block)):])
+		}
+	}
+	require.Less(t, OutlineOf(Content{Size: 1 << 30}.Block(9)).Bytes(), 100)
+}

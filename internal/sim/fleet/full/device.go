@@ -38,7 +38,6 @@ type Config struct {
 type Device struct {
 	Config
 	oldIndex *faultdisk.Snapshot
-	stale    bool // The index is to be rolled back before the next life.
 	// How many events keep it switched off, and offline.
 	dark, offline int
 
@@ -166,7 +165,6 @@ func (d *Device) onDisk(act func(*faultdisk.Disk) error) error {
 
 // Suffer begins an event.
 func (d *Device) Suffer(kind workload.EventKind) {
-	d.stale = d.stale || kind == workload.StaleIndex
 	if kind == workload.Offline {
 		d.offline++
 	}
@@ -188,21 +186,24 @@ func (d *Device) Recover(kind workload.EventKind) {
 	if !switchesOff(kind) {
 		return
 	}
-	<-d.current().Exited
-	if d.dark--; d.dark == 0 {
-		if err := d.restart(); err != nil {
-			d.OnCrash(fmt.Errorf("restart device %d: %w", d.Number, err))
-		}
+	if err := d.switchOn(kind); err != nil {
+		d.OnCrash(fmt.Errorf("restart device %d: %w", d.Number, err))
 	}
 }
 
-func (d *Device) restart() error {
-	if d.stale {
+// switchOn ends one reason for being off. An index is rolled back as early as
+// may be, since that is the workload's work and no part of recovery.
+func (d *Device) switchOn(kind workload.EventKind) error {
+	<-d.current().Exited
+	if d.dark--; kind == workload.StaleIndex {
 		if err := d.onDisk(func(state *faultdisk.Disk) error { return state.Restore(d.oldIndex) }); err != nil {
 			return err
 		}
 	}
-	if d.stale = false; d.offline > 0 {
+	if d.dark > 0 {
+		return nil
+	}
+	if d.offline > 0 {
 		d.give(order{Suffer: workload.Offline})
 	}
 	return d.spawn()

@@ -35,6 +35,7 @@ const (
 	rewindBy       = 400 * 24 * time.Hour
 	// Files up to this size are read as they arrive. The rest are read at the end.
 	spotCheckBytes = 16 << 20
+	mostSpotChecks = 256
 	tornFiles      = 2
 )
 
@@ -50,7 +51,7 @@ type Setup struct {
 	RoundTrip time.Duration
 }
 
-// order is one instruction to the process. They are carried out in order.
+// order is one instruction to the process. Saves may overlap each other, but nothing else.
 type order struct {
 	Save    workload.Save
 	Due     check.Time
@@ -76,15 +77,18 @@ type note struct {
 // process is one life of a device.
 type process struct {
 	Setup
-	ctx       context.Context
-	rand      *rand.Rand
-	disk      *faultdisk.Disk
-	client    *device.Device
-	recorder  check.Recorder
-	processes processes
-	skew      atomic.Int64
-	arrivals  chan arrival
-	racers    map[string]*app
+	ctx        context.Context
+	rand       *rand.Rand
+	disk       *faultdisk.Disk
+	client     *device.Device
+	recorder   check.Recorder
+	processes  processes
+	skew       atomic.Int64
+	arrivals   chan arrival
+	spotChecks atomic.Int32 // Those that have yet to end.
+	desk       *desk
+	racers     sync.Map // Applications that have read a file and will save it, by its name.
+	fail       context.CancelCauseFunc
 
 	sending sync.Mutex
 	notes   *gob.Encoder
@@ -98,7 +102,9 @@ type arrival struct {
 // Main is a device's process. It ends with its input, or with a power cut.
 func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)) // Hundreds of these share a machine.
-	p := &process{ctx: ctx, notes: gob.NewEncoder(out), arrivals: make(chan arrival, 256), racers: map[string]*app{}}
+	failed, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer fail(nil)
+	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, mostSpotChecks), desk: newDesk()}
 	decoder := gob.NewDecoder(in)
 	if err := decoder.Decode(&p.Setup); err != nil {
 		return err
@@ -107,6 +113,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	defer p.send(0)
+	defer p.desk.clear()
 	orders := make(chan order)
 	go func() {
 		defer close(orders)
@@ -124,7 +131,12 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 				return err
 			}
 		case a := <-p.arrivals:
-			p.spotCheck(a)
+			if p.spotChecks.Load() < mostSpotChecks {
+				p.spotChecks.Add(1)
+				p.desk.run(a.folder, a.name, a.name, func() { p.spotCheck(a); p.spotChecks.Add(-1) })
+			}
+		case <-failed.Done():
+			return context.Cause(failed)
 		case <-reports:
 			p.send(0)
 		}
@@ -155,7 +167,9 @@ func (p *process) boot() error {
 func (p *process) send(receipt int) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	_ = p.notes.Encode(note{p.recorder.Take(), receipt}) // Without a parent, the input ends too.
+	if history := p.recorder.Take(); receipt != 0 || len(history.Folders)+len(history.Kept) > 0 {
+		_ = p.notes.Encode(note{history, receipt}) // Without a parent, the input ends too.
+	}
 }
 
 func (p *process) saw(folder uint64, step check.Step, seq uint64, print uint32) {
@@ -187,7 +201,15 @@ func (p *process) Shown(folder uint64, r *wire.Revision) {
 }
 
 func (p *process) obey(o order) (over bool, err error) {
-	switch {
+	if o.Save.Kind != "" {
+		p.desk.run(o.Save.Folder, o.Save.Name, o.Save.Target(), func() {
+			if err := p.save(o.Save, o.Due); err != nil {
+				p.fail(err)
+			}
+		})
+		return false, nil
+	}
+	switch p.desk.clear(); {
 	case o.Ask == askSync:
 		go p.sync(o.Receipt)
 	case o.Ask == askInspect:
@@ -195,10 +217,8 @@ func (p *process) obey(o order) (over bool, err error) {
 		return false, p.inspect()
 	case o.Resume:
 		p.client.Resume()
-	case o.Suffer != "":
-		return p.suffer(o.Suffer)
 	default:
-		return false, p.save(o.Save, o.Due)
+		return p.suffer(o.Suffer)
 	}
 	return false, nil
 }
@@ -221,14 +241,16 @@ func tempName(save workload.Save) string {
 }
 
 func (p *process) save(save workload.Save, due check.Time) (err error) {
-	a, started := p.racers[save.Name], p.recorder.Now()
-	if delete(p.racers, save.Name); a == nil {
+	racer, _ := p.racers.LoadAndDelete(save.Name)
+	a, _ := racer.(*app)
+	started := p.recorder.Now()
+	if a == nil {
 		if a, err = p.launch(save.Folder); err != nil {
 			return err
 		}
 	}
 	if save.Kind == workload.Open {
-		p.racers[save.Name] = a
+		p.racers.Store(save.Name, a)
 		a.base, _ = a.read(save.Name) // If this fails, the save reads again.
 		return nil
 	}

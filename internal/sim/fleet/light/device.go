@@ -4,7 +4,6 @@
 package light
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -36,6 +35,7 @@ type Config struct {
 	Gateways []string
 	Folders  []*Folder
 	Blocks   *Blocks
+	Gauge    *Gauge
 	Recorder *check.Recorder
 }
 
@@ -76,7 +76,7 @@ func New(ctx context.Context, cfg Config) *Device {
 	for _, folder := range cfg.Folders {
 		d.members[folder.ID] = &membership{Folder: folder, downloads: map[uint64]*download{}}
 	}
-	d.link = link.New(link.Config{Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: "light", OnUpdate: d.receive, Logger: slog.New(slog.DiscardHandler)})
+	d.link = link.New(link.Config{Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: "light", OnUpdate: d.receive, OnStatus: d.Gauge.connected, Logger: slog.New(slog.DiscardHandler)})
 	return d
 }
 
@@ -153,7 +153,7 @@ func (d *Device) receive(update *wire.Update) {
 	}
 	for _, r := range update.Revisions {
 		m.learn(r)
-		had := m.file(r.File, r.Seq-1).GetContent()
+		had := m.content(r.File, r.Seq-1)
 		d.mu.Lock()
 		m.cursor = r.Seq
 		underway := m.downloads[r.File]
@@ -169,8 +169,9 @@ func (d *Device) receive(update *wire.Update) {
 			d.saw(m, check.Delivered, r)
 		case underway != nil:
 			d.saw(m, check.Learned, r)
-		case d.unpack(m, r, update.Blocks):
+		case d.unpack(m, r, had, update.Blocks):
 			d.saw(m, check.Delivered, r)
+			d.Gauge.arrived(r, d.Recorder.Now(), false)
 		default:
 			d.saw(m, check.Learned, r)
 			go d.download(m, r.File, had)
@@ -179,18 +180,42 @@ func (d *Device) receive(update *wire.Update) {
 }
 
 // unpack completes a download on the spot if the whole file came with its update.
-func (d *Device) unpack(m *membership, r *wire.Revision, carried []*wire.Block) bool {
+func (d *Device) unpack(m *membership, r *wire.Revision, had *wire.Content, carried []*wire.Block) bool {
 	if len(r.Content.GetHashes()) != wire.HashSize {
 		return false
 	}
-	block := blockcodec.Find(carried, r.Content.BlockHash(0))
-	if block == nil || block.Patch != nil && d.Blocks.get(wire.Hash(block.Patch.Base)) == nil || d.fetchContent(d.ctx, m.Folder, r, nil, carried) != nil {
+	block, base := blockcodec.Find(carried, r.Content.BlockHash(0)), []byte(nil)
+	if block == nil {
+		return false
+	} else if block.Patch != nil {
+		if base = d.base(had, wire.Hash(block.Patch.Base)); base == nil {
+			return false
+		}
+	}
+	data, err := blockcodec.Decode(block, base)
+	if err != nil {
 		return false
 	}
+	d.inspect(m.Folder, r, r.Content.BlockHash(0), data)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(m.downloads, r.File)
 	return true
+}
+
+// base returns a block of what a file held, or nil. A real device has no older one.
+func (d *Device) base(had *wire.Content, hash wire.Hash) []byte {
+	if !slices.Contains(wire.SplitHashes(had.GetHashes()), hash) {
+		return nil
+	}
+	return d.Blocks.remake(hash)
+}
+
+// inspect checks a block again, since the code that checked it is among the things on trial.
+func (d *Device) inspect(f *Folder, r *wire.Revision, hash wire.Hash, data []byte) {
+	if !d.Blocks.matches(hash, data) {
+		d.Recorder.Read(f.Number, check.Read{Device: int32(d.Number), Name: string(r.Place.Name)})
+	}
 }
 
 // download fetches a file's latest content, skipping any that is superseded meanwhile.
@@ -205,6 +230,7 @@ func (d *Device) download(m *membership, file uint64, had *wire.Content) {
 			continue
 		}
 		d.saw(m, check.Shown, r)
+		d.Gauge.arrived(r, d.Recorder.Now(), true)
 		d.mu.Lock()
 		if had, job.since, done = r.Content, r.Seq+1, job.latest == r; done {
 			delete(m.downloads, file)
@@ -227,7 +253,7 @@ func (d *Device) startOver(m *membership) {
 		cursor, err := d.link.Snapshot(d.ctx, m.ID, func(page []*wire.Revision) (err error) {
 			for _, r := range page {
 				m.learn(r)
-				err = errors.Join(err, d.fetchContent(d.ctx, m.Folder, r, m.file(r.File, m.cursor).GetContent(), nil))
+				err = errors.Join(err, d.fetchContent(d.ctx, m.Folder, r, m.content(r.File, m.cursor), nil))
 			}
 			return err
 		})
@@ -244,27 +270,27 @@ func (d *Device) startOver(m *membership) {
 func (d *Device) fetchContent(ctx context.Context, f *Folder, r *wire.Revision, had *wire.Content, carried []*wire.Block) error {
 	hashes, olds := wire.SplitHashes(r.Content.GetHashes()), wire.SplitHashes(had.GetHashes())
 	editedInPlace := len(olds) > 1 && slices.ContainsFunc(hashes, func(h wire.Hash) bool { return h == olds[0] || h == olds[1] })
+	readBase := func(hash wire.Hash) ([]byte, error) {
+		if data := d.base(had, hash); data != nil {
+			return data, nil
+		}
+		return nil, errNoBase
+	}
 	fetch := func(i int) error {
-		want := link.Want{Folder: f.ID, Hash: hashes[i], Size: r.Content.BlockLength(i), Carried: carried, ReadBase: d.readBase}
+		want := link.Want{Folder: f.ID, Hash: hashes[i], Size: r.Content.BlockLength(i), Carried: carried, ReadBase: readBase}
 		if i < len(olds) && olds[i] == hashes[i] {
 			return nil
-		} else if editedInPlace && i < len(olds) && d.Blocks.get(olds[i]) != nil {
+		} else if editedInPlace && i < len(olds) {
 			want.Base = olds[i]
 		}
 		if want.Size > wire.MaxCarriedBytes {
 			defer takeLargeTurn()()
 		}
 		data, err := d.link.Fetch(ctx, want)
-		if err != nil {
-			return err
+		if err == nil {
+			d.inspect(f, r, hashes[i], data)
 		}
-		// The link has checked the hash, but the link is among the things on trial.
-		if !bytes.Equal(data, d.Blocks.get(hashes[i])) && wire.Sum(data) != hashes[i] {
-			d.Recorder.Read(f.Number, check.Read{Device: int32(d.Number), Name: string(r.Place.Name)})
-		} else if r.Content.Size <= heldBytes {
-			d.Blocks.put(hashes[i], data)
-		}
-		return nil
+		return err
 	}
 	if len(hashes) == 1 {
 		return fetch(0)
@@ -288,14 +314,7 @@ func takeLargeTurn() (end func()) {
 	return func() { stuck.Stop(); release() }
 }
 
-var errNoBase = errors.New("the base is no longer held")
-
-func (d *Device) readBase(hash wire.Hash) ([]byte, error) {
-	if data := d.Blocks.get(hash); data != nil {
-		return data, nil
-	}
-	return nil, errNoBase
-}
+var errNoBase = errors.New("the base is not held")
 
 // await returns once a condition, tested with the device locked, holds.
 // It must not poll: in an overload there are as many waiters as saves.

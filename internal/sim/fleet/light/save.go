@@ -45,13 +45,6 @@ type file struct {
 	content *wire.Content
 }
 
-func fileOf(r *wire.Revision) *file {
-	if r == nil {
-		return nil
-	}
-	return &file{id: r.File, parent: r.Id, content: r.Content}
-}
-
 // Save makes a save that was due at the given time. It does not wait.
 func (d *Device) Save(save workload.Save, due check.Time) {
 	m := d.members[d.Folders[slices.IndexFunc(d.Folders, func(f *Folder) bool { return f.Number == save.Folder })].ID]
@@ -63,7 +56,7 @@ func (d *Device) Save(save workload.Save, due check.Time) {
 	}
 	l := d.lanes[key]
 	if save.Kind == workload.Open {
-		l.opened = fileOf(m.named(save.Name, m.cursor))
+		l.opened = m.named(save.Name, m.cursor)
 		return
 	}
 	l.waiting, l.opened = append(l.waiting, queued{Save: save, record: check.Save{Due: due, Started: now, Finished: now}, opened: l.opened}), nil
@@ -134,7 +127,7 @@ func (b *batch) lookup(name string) *file {
 	if f, changed := b.names[name]; changed {
 		return f
 	}
-	return fileOf(b.folder.named(name, b.cursor))
+	return b.folder.named(name, b.cursor)
 }
 
 func (b *batch) add(ctx context.Context, q *queued) {
@@ -182,9 +175,8 @@ func (b *batch) add(ctx context.Context, q *queued) {
 }
 
 func (b *batch) hold(data []byte) wire.Hash {
-	hash := wire.Sum(data)
+	hash := b.Blocks.Hold(data)
 	b.fresh[hash] = func() []byte { return data }
-	b.Blocks.put(hash, data)
 	return hash
 }
 
@@ -194,7 +186,7 @@ func (b *batch) generate(recipe workload.Content) *wire.Content {
 		if recipe.Size <= heldBytes {
 			hashes[i] = b.hold(recipe.Block(i))
 		} else {
-			hashes[i] = wire.Sum(recipe.Block(i))
+			hashes[i] = b.Blocks.Hold(recipe.Block(i))
 			b.fresh[hashes[i]] = func() []byte { return recipe.Block(i) }
 		}
 	}
@@ -232,7 +224,7 @@ func (b *batch) block(ctx context.Context, hash wire.Hash, size int) ([]byte, er
 	if remake := b.fresh[hash]; remake != nil {
 		return remake(), nil
 	}
-	if data := b.Blocks.get(hash); data != nil {
+	if data := b.Blocks.remake(hash); data != nil {
 		return data, nil
 	}
 	return b.link.Fetch(ctx, link.Want{Folder: b.folder.ID, Hash: hash, Size: size})

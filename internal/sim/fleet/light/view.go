@@ -1,6 +1,7 @@
 package light
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -15,86 +16,72 @@ type Folder struct {
 	ID     uint64
 
 	mu     sync.RWMutex
-	chains map[uint64][]*wire.Revision
+	chains map[uint64][]version
 	names  map[string][]uint64 // Every file that has had each name.
 
 	firstLook sync.Mutex
 	start     *wire.Cursor
 }
 
-func bySeq(r *wire.Revision, seq uint64) int { return cmp.Compare(r.Seq, seq) }
+// version is what must be remembered of a revision. A process keeps hundreds of
+// thousands, and the collector visits them all.
+type version struct {
+	seq, size uint64
+	id        wire.ID
+	hashes    []byte
+	name      string // Empty once it is deleted.
+}
+
+func bySeq(v version, seq uint64) int { return cmp.Compare(v.seq, seq) }
+
+func (v *version) content() *wire.Content {
+	if v == nil || v.name == "" {
+		return nil
+	}
+	return &wire.Content{Size: v.size, Hashes: v.hashes}
+}
 
 func (f *Folder) learn(r *wire.Revision) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.chains == nil {
-		f.chains, f.names = map[uint64][]*wire.Revision{}, map[string][]uint64{}
+		f.chains, f.names = map[uint64][]version{}, map[string][]uint64{}
 	}
 	at, known := slices.BinarySearchFunc(f.chains[r.File], r.Seq, bySeq)
 	if known {
 		return
 	}
-	// A clone does not keep alive the frame that it came in.
-	f.chains[r.File] = slices.Insert(f.chains[r.File], at, r.CloneVT())
-	if name := string(r.Place.Name); !slices.Contains(f.names[name], r.File) {
-		f.names[name] = append(f.names[name], r.File)
+	v := version{seq: r.Seq, size: r.Content.GetSize(), id: wire.ID(r.Id), hashes: bytes.Clone(r.Content.GetHashes())}
+	if !r.Deleted {
+		if v.name = string(r.Place.Name); !slices.Contains(f.names[v.name], r.File) {
+			f.names[v.name] = append(f.names[v.name], r.File)
+		}
 	}
+	f.chains[r.File] = slices.Insert(f.chains[r.File], at, v)
 }
 
-// file returns a file's last revision up to seq, or nil.
-func (f *Folder) file(id, seq uint64) *wire.Revision {
+// content returns what a file held at seq, or nil.
+func (f *Folder) content(id, seq uint64) *wire.Content {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.fileLocked(id, seq)
+	return f.versionAt(id, seq).content()
 }
 
-func (f *Folder) fileLocked(id, seq uint64) *wire.Revision {
+func (f *Folder) versionAt(id, seq uint64) *version {
 	if after, _ := slices.BinarySearchFunc(f.chains[id], seq+1, bySeq); after > 0 {
-		return f.chains[id][after-1]
+		return &f.chains[id][after-1]
 	}
 	return nil
 }
 
 // named returns the file that has a name at seq, or nil.
-func (f *Folder) named(name string, seq uint64) *wire.Revision {
+func (f *Folder) named(name string, seq uint64) *file {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	for _, id := range slices.Backward(f.names[name]) {
-		if r := f.fileLocked(id, seq); r != nil && !r.Deleted && string(r.Place.Name) == name {
-			return r
+		if v := f.versionAt(id, seq); v != nil && v.name == name {
+			return &file{id: id, parent: bytes.Clone(v.id[:]), content: v.content()}
 		}
 	}
 	return nil
-}
-
-// Blocks stands in for the light devices' disks, for one purpose: it holds
-// recent blocks for patches to apply to. It never spares a device a download.
-type Blocks struct {
-	// Limit is the most bytes to hold.
-	Limit int
-
-	mu         sync.Mutex
-	young, old map[wire.Hash][]byte
-	youngBytes int
-}
-
-func (b *Blocks) get(hash wire.Hash) []byte {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if data := b.young[hash]; data != nil {
-		return data
-	}
-	return b.old[hash]
-}
-
-func (b *Blocks) put(hash wire.Hash, data []byte) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.young == nil || b.youngBytes > b.Limit/2 {
-		b.young, b.old, b.youngBytes = map[wire.Hash][]byte{}, b.young, 0
-	}
-	if b.young[hash] == nil {
-		b.young[hash] = data
-		b.youngBytes += len(data)
-	}
 }

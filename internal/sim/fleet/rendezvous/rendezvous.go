@@ -1,5 +1,5 @@
 // Package rendezvous is where the parts of a run meet before and after it: to
-// keep in step, compare clocks and hand in their records. No save goes through it.
+// keep in step, compare clocks, tell how it goes and hand in their records. No save goes through it.
 package rendezvous
 
 import (
@@ -28,6 +28,7 @@ import (
 type Host struct {
 	parties []string
 	dir     string
+	hear    func(news []byte)
 	failed  context.Context
 	fail    context.CancelCauseFunc
 
@@ -49,14 +50,14 @@ type Release struct {
 }
 
 // Serve hosts the named parties until ctx ends, and keeps their records in dir.
-// Only holders of an administrator's credentials get in.
-func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, parties []string, dir string) {
-	h := &Host{parties: parties, dir: dir, phases: map[string]*phase{}, retired: map[string]bool{}}
+// It passes their news to hear. Only holders of an administrator's credentials get in.
+func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, parties []string, dir string, hear func(news []byte)) {
+	h := &Host{parties: parties, dir: dir, hear: hear, phases: map[string]*phase{}, retired: map[string]bool{}}
 	h.failed, h.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.fail(errors.New("the run is over"))
 	mux := http.NewServeMux()
 	for step, handle := range map[string]func(party string, w http.ResponseWriter, r *http.Request) error{
-		"clock": h.clock, "attend": h.attend, "arrive": h.arrive, "record": h.record, "leave": h.leave,
+		"clock": h.clock, "attend": h.attend, "arrive": h.arrive, "tell": h.tell, "record": h.record, "leave": h.leave,
 	} {
 		mux.HandleFunc("POST /"+step+"/{party}", func(w http.ResponseWriter, r *http.Request) {
 			peer, err := identity.PeerOf(r.TLS.PeerCertificates[0])
@@ -142,6 +143,14 @@ func (h *Host) arrive(party string, w http.ResponseWriter, r *http.Request) erro
 	}
 }
 
+func (h *Host) tell(_ string, _ http.ResponseWriter, r *http.Request) error {
+	news, err := io.ReadAll(r.Body)
+	if err == nil {
+		h.hear(news)
+	}
+	return err
+}
+
 func (h *Host) record(party string, _ http.ResponseWriter, r *http.Request) error {
 	file, err := os.Create(filepath.Join(h.dir, party))
 	if err != nil {
@@ -168,7 +177,7 @@ func Join(ctx context.Context, address, name string, credentials *identity.Crede
 			break
 		}
 		if ctx.Err() != nil || time.Since(began) > patience {
-			return nil, nil, fmt.Errorf("the first load machine does not answer: %w", err)
+			return nil, nil, fmt.Errorf("the leading machine does not answer: %w", err)
 		}
 	}
 	ctx, p.cancel = context.WithCancelCause(ctx)
@@ -223,6 +232,11 @@ func (p *Party) CompareClocks(ctx context.Context) (offset, bound time.Duration,
 		}
 	}
 	return offset, bound, nil
+}
+
+// Tell passes on news that nothing depends on.
+func (p *Party) Tell(ctx context.Context, news []byte) {
+	_, _ = p.post(ctx, "tell", "", bytes.NewReader(news))
 }
 
 // HandIn stores this party's record with the host.

@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"vouch/internal/sim/report"
+)
+
+// beat records a pulse for each interval of the run, and tells the leading machine.
+// take returns what happened since it was last called.
+func (p *part) beat(ctx context.Context, host string, take func() report.Pulse) {
+	p.sleepUntil(ctx, 0)
+	take()
+	for at := report.PulseInterval; at <= p.Plan.Duration.Duration && p.sleepUntil(ctx, at); at += report.PulseInterval {
+		pulse := take()
+		pulse.Host, pulse.Second = host, int(at/time.Second)
+		p.note(func(r *report.Record) { r.Pulses = append(r.Pulses, pulse) })
+		news, _ := json.Marshal(pulse) // It has only plain fields.
+		go p.party.Tell(ctx, news)
+	}
+}
+
+// bulletin prints a line for each interval, soon after the first pulse of it is in.
+type bulletin struct {
+	out    io.Writer
+	mu     sync.Mutex
+	pulses map[int][]report.Pulse
+}
+
+func (b *bulletin) hear(news []byte) {
+	var pulse report.Pulse
+	if json.Unmarshal(news, &pulse) != nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pulses[pulse.Second] = append(b.pulses[pulse.Second], pulse); len(b.pulses[pulse.Second]) == 1 {
+		time.AfterFunc(time.Second, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			fmt.Fprintf(b.out, "  at %3d s: %s\n", pulse.Second, report.Glance(b.pulses[pulse.Second]))
+		})
+	}
+}
+
+// odometer is what a machine has done since it started. Zeros read as "unknown".
+type odometer struct {
+	busy, stolen, total float64 // Seconds, over all cores.
+	in, out             uint64  // Bytes through the busiest network card, since a tunnel's pass through two.
+}
+
+func readOdometer() (o odometer) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return o
+	}
+	stat, _ := proc.Stat()
+	t := stat.CPUTotal
+	o.busy, o.stolen = t.User+t.Nice+t.System+t.IRQ+t.SoftIRQ+t.Steal, t.Steal
+	o.total = o.busy + t.Idle + t.Iowait
+	cards, _ := proc.NetDev()
+	delete(cards, "lo")
+	for _, card := range cards {
+		o.in, o.out = max(o.in, card.RxBytes), max(o.out, card.TxBytes)
+	}
+	return o
+}
+
+// advance returns what the machine has done since the last reading.
+func (o *odometer) advance() report.Pulse {
+	before := *o
+	*o = readOdometer()
+	seconds := max(o.total-before.total, 1e-9)
+	return report.Pulse{Busy: (o.busy - before.busy) / seconds, Stolen: (o.stolen - before.stolen) / seconds, BytesIn: o.in - before.in, BytesOut: o.out - before.out}
+}
