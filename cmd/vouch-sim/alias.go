@@ -16,15 +16,19 @@ func actAsVouch() {
 	}
 }
 
-// linkAsVouch gives this program that name in dir.
-func linkAsVouch(dir string) (string, error) {
+// copyAsVouch gives this program that name in dir. A link would not do: a demo starts its nodes by its real name.
+func copyAsVouch(dir string) (string, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return "", err
 	}
-	link, err := filepath.Abs(filepath.Join(dir, "vouch"))
+	path, err := filepath.Abs(filepath.Join(dir, "vouch"))
 	if err != nil {
 		return "", err
 	}
-	return link, os.Symlink(self, link)
+	program, err := os.ReadFile(self)
+	if err != nil {
+		return "", err
+	}
+	return path, os.WriteFile(path, program, 0o700)
 }

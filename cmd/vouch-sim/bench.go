@@ -29,12 +29,14 @@ func benchCommand() *cobra.Command {
 		cmd.Long += fmt.Sprintf("\n  %-6s %2d devices, %7s: %s", s.Name, s.Devices, humanize.IBytes(uint64(s.Size)), s.About)
 	}
 	flags := cmd.Flags()
-	programs := flags.StringArray("vouch", nil, "a vouch `executable` to time (repeatable; default: this version)")
+	programs := flags.StringArray("vouch", nil, "a vouch `executable` of any version to time (repeatable; default: this version)")
 	syncthing := flags.String("syncthing", "", "also time this Syncthing 2 `executable`")
-	dir := flags.String("dir", os.TempDir(), "a `directory` on the disk to use")
+	var at bench.Setting
+	flags.StringVar(&at.Dir, "dir", os.TempDir(), "a `directory` on the disk to use")
+	flags.StringVar(&at.BlockDir, "block-dir", "", "a `directory` on another disk, for the block servers")
 	runs := flags.Int("runs", 1, "how many times to run each")
 	devices := flags.Int("devices", 0, "replace the scenario's number of devices")
-	roundTrip := flags.Duration("round-trip", 0, "add this delay to every device's links")
+	flags.DurationVar(&at.RoundTrip, "round-trip", 0, "add this delay to every device's links")
 	var size config.Size
 	flags.TextVar(&size, "size", config.Size{}, "replace the scenario's file `size`")
 	asJSON := cliutil.JSONFlag(cmd)
@@ -43,13 +45,16 @@ func benchCommand() *cobra.Command {
 		if *devices < 0 || *devices == 1 {
 			return cliutil.Usagef("--devices must be at least 2")
 		}
+		if at.Dir == "" {
+			return cliutil.Usagef("--dir must name a directory")
+		}
 		if len(*programs) == 0 {
-			scratch, err := os.MkdirTemp(*dir, "vouch-")
+			scratch, err := os.MkdirTemp(at.Dir, "vouch-")
 			if err != nil {
 				return err
 			}
 			defer os.RemoveAll(scratch)
-			program, err := linkAsVouch(scratch)
+			program, err := copyAsVouch(scratch)
 			if err != nil {
 				return err
 			}
@@ -62,7 +67,7 @@ func benchCommand() *cobra.Command {
 			scenario := bench.Scenarios[slices.Index(cmd.ValidArgs, name)]
 			scenario.Devices, scenario.Size = cmp.Or(*devices, scenario.Devices), cmp.Or(int(size.Bytes), scenario.Size)
 			for _, product := range slices.Repeat(products(*programs, *syncthing), max(*runs, 1)) {
-				figures, err := scenario.Run(cmd.Context(), product, *dir, *roundTrip)
+				figures, err := scenario.Run(cmd.Context(), product, at)
 				if err != nil {
 					return fmt.Errorf("%s on %s: %w", name, product.Name, err)
 				}

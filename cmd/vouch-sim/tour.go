@@ -22,7 +22,7 @@ func tourCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(dir)
-		program, err := linkAsVouch(dir)
+		program, err := copyAsVouch(dir)
 		if err != nil {
 			return err
 		}

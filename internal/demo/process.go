@@ -47,10 +47,12 @@ func (c *Child) Signal(signal os.Signal) { _ = c.cmd.Process.Signal(signal) }
 func (c *Child) Exited() <-chan struct{} { return c.exited }
 
 // Stop asks the child to end, even if it is paused, and waits until it has.
-func (c *Child) Stop() {
+func (c *Child) Stop() { c.stopWithin(stopTimeout) }
+
+func (c *Child) stopWithin(timeout time.Duration) {
 	c.Signal(syscall.SIGTERM)
 	c.Signal(syscall.SIGCONT)
-	defer time.AfterFunc(stopTimeout, func() { c.Signal(syscall.SIGKILL) }).Stop()
+	defer time.AfterFunc(timeout, func() { c.Signal(syscall.SIGKILL) }).Stop()
 	<-c.exited
 }
 

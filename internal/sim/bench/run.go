@@ -4,20 +4,28 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
-	"time"
 )
 
-// Run starts the product afresh below dir, plays the scenario, and removes everything again.
-func (scenario Scenario) Run(ctx context.Context, product Product, dir string, roundTrip time.Duration) ([]Figure, error) {
-	dir, err := os.MkdirTemp(dir, "vouch-bench-")
-	if err != nil {
-		return nil, err
+// Run starts the product afresh, plays the scenario, and removes everything again.
+func (scenario Scenario) Run(ctx context.Context, product Product, at Setting) ([]Figure, error) {
+	for _, dir := range []*string{&at.Dir, &at.BlockDir} {
+		if *dir == "" {
+			continue
+		}
+		own, err := os.MkdirTemp(*dir, "vouch-bench-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(own)
+		if *dir, err = filepath.Abs(own); err != nil {
+			return nil, err
+		}
 	}
-	defer os.RemoveAll(dir)
 	var s system
 	defer s.stop()
-	if err := product.start(ctx, &s, dir, scenario.Devices, roundTrip); err != nil {
+	if err := product.start(ctx, &s, at, scenario.Devices); err != nil {
 		return nil, err
 	}
 	// Each device saves once, which proves that all are connected.

@@ -40,7 +40,8 @@ var Scenarios = []Scenario{
 	{"team", "100 lone saves", 20, 16 << 10, loneSaves(100)},
 	{"large", "one new file, from its first write", 2, 1 << 30, largeFile},
 	{"edit", "five 4 KiB edits in place", 2, 1 << 30, smallEdits},
-	{"many", "10,000 files in 100 directories, from the first write", 2, 4 << 10, manyFiles},
+	{"many", "10,000 files in 100 directories, from the first write, read as they come", 2, 4 << 10, manyFiles(true)},
+	{"batch", "the same, read only after the last write", 2, 4 << 10, manyFiles(false)},
 }
 
 func fresh(size int) []byte {
@@ -131,34 +132,48 @@ func smallEdits(ctx context.Context, s *system, size int) ([]Figure, error) {
 	return []Figure{{"p50_ms", took.percentile(50)}, {"max_ms", took.percentile(100)}, {"link_kib", float64(most) / 1024}}, nil
 }
 
-func manyFiles(ctx context.Context, s *system, size int) ([]Figure, error) {
-	saves := make([]save, 10000)
-	for i := range saves {
-		saves[i] = save{name: fmt.Sprintf("dir%d/file%d", i/100, i), content: fresh(size)}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// The other device is watched meanwhile, or reading 10,000 files back would be a fifth of the figure.
-	var arrived time.Time
-	var readers errgroup.Group
-	readers.Go(func() (err error) {
-		arrived, err = allArrived(ctx, saves, s.folders[1:])
-		return err
-	})
-	began := time.Now()
-	for i, saved := range saves {
-		if i%100 == 0 {
-			if err := os.Mkdir(filepath.Join(s.folders[0], filepath.Dir(saved.name)), 0o755); err != nil {
-				return nil, err
-			}
+func manyFiles(readMeanwhile bool) play {
+	return func(ctx context.Context, s *system, size int) ([]Figure, error) {
+		saves := make([]save, 10000)
+		for i := range saves {
+			saves[i] = save{name: fmt.Sprintf("dir%d/file%d", i/100, i), content: fresh(size)}
 		}
-		if _, err := saved.write(s.folders[0]); err != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var arrived time.Time
+		var readers errgroup.Group
+		read := func() (err error) {
+			arrived, err = allArrived(ctx, saves, s.folders[1:])
+			return err
+		}
+		if readMeanwhile {
+			readers.Go(read)
+		}
+		began := time.Now()
+		if err := unpack(saves, s.folders[0]); err != nil {
 			return nil, err
 		}
+		written := time.Since(began)
+		if !readMeanwhile {
+			readers.Go(read)
+		}
+		err := readers.Wait()
+		return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
 	}
-	written := time.Since(began)
-	err := readers.Wait()
-	return []Figure{{"write_ms", milliseconds(written)}, {"total_ms", milliseconds(arrived.Sub(began))}}, err
+}
+
+func unpack(saves []save, folder string) error {
+	for i, saved := range saves {
+		if i%100 == 0 {
+			if err := os.Mkdir(filepath.Join(folder, filepath.Dir(saved.name)), 0o755); err != nil {
+				return err
+			}
+		}
+		if _, err := saved.write(folder); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // allArrived returns once every save has been read back in every folder. The

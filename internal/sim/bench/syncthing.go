@@ -39,20 +39,20 @@ type syncthingDevice struct {
 
 // Syncthing runs version 2 of that program at its fastest settings.
 func Syncthing(program string) Product {
-	return Product{"syncthing", func(ctx context.Context, s *system, dir string, count int, roundTrip time.Duration) error {
+	return Product{"syncthing", func(ctx context.Context, s *system, at Setting, count int) error {
 		addresses, err := cluster.FreeAddresses(count)
 		if err != nil {
 			return err
 		}
 		devices := make([]syncthingDevice, count)
 		for i, address := range addresses {
-			home := filepath.Join(dir, fmt.Sprint(i))
+			home := filepath.Join(at.Dir, fmt.Sprint(i))
 			devices[i] = syncthingDevice{Home: home, Folder: filepath.Join(home, "shared"), Listen: address, Address: address}
 			if err := devices[i].generate(ctx, program); err != nil {
 				return err
 			}
-			if roundTrip > 0 {
-				if devices[i].Address, err = s.delay(address, roundTrip); err != nil {
+			if at.RoundTrip > 0 {
+				if devices[i].Address, err = s.delay(address, at.RoundTrip); err != nil {
 					return err
 				}
 			}

@@ -4,10 +4,13 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"os/exec"
 	"path/filepath"
 	"time"
 
 	"vouch/internal/cluster"
+	"vouch/internal/config"
 	"vouch/internal/demo"
 	"vouch/internal/identity"
 )
@@ -15,7 +18,14 @@ import (
 // Product starts one sync product with its default durability.
 type Product struct {
 	Name  string
-	start func(ctx context.Context, s *system, dir string, devices int, roundTrip time.Duration) error
+	start func(ctx context.Context, s *system, at Setting, devices int) error
+}
+
+// Setting is where a product runs.
+type Setting struct {
+	Dir       string
+	BlockDir  string        // If set, block servers keep their data there instead.
+	RoundTrip time.Duration // Added to every device's links.
 }
 
 // system is a running product: devices that share one folder.
@@ -31,39 +41,47 @@ func (s *system) stop() {
 	}
 }
 
-// Vouch runs the demo from the given executable.
+// Vouch runs the demo of the given executable, which may be of any version.
 func Vouch(name, program string) Product {
-	return Product{name, func(ctx context.Context, s *system, dir string, devices int, roundTrip time.Duration) error {
-		if roundTrip > 0 {
-			if err := distanceGateways(s, dir, roundTrip); err != nil {
-				return err
-			}
+	return Product{name, func(ctx context.Context, s *system, at Setting, devices int) error {
+		if err := found(ctx, s, program, at); err != nil {
+			return err
 		}
-		running, err := demo.Launch(ctx, demo.Config{Program: program, Dir: dir, Devices: devices})
+		layout, stop, err := demo.LaunchOutside(ctx, demo.Config{Program: program, Dir: at.Dir, Devices: devices})
 		if err != nil {
 			return err
 		}
-		s.stops = append(s.stops, running.Stop)
-		for _, device := range running.Devices {
+		s.stops = append(s.stops, stop)
+		for _, device := range layout.Devices {
 			s.folders, s.pids = append(s.folders, filepath.Join(device.Mount, demo.Folder)), append(s.pids, device.PID)
 		}
 		return nil
 	}}
 }
 
-// distanceGateways founds a cluster whose gateways are far from devices, and
-// near to the other servers.
-func distanceGateways(s *system, dir string, roundTrip time.Duration) error {
+// found makes the demo's cluster. Its gateways are a round trip from the devices, and near to the other servers.
+func found(ctx context.Context, s *system, program string, at Setting) error {
 	plan, err := cluster.LocalPlan(3, 4, 2)
 	if err != nil {
 		return err
 	}
-	for i, server := range plan.Servers {
-		if server.Role == identity.Gateway {
-			if plan.Servers[i].Address, err = s.delay(server.Listen, roundTrip); err != nil {
+	for i := range plan.Servers {
+		server := &plan.Servers[i]
+		if server.Role == identity.Block && at.BlockDir != "" {
+			server.Data = filepath.Join(at.BlockDir, server.Name)
+		}
+		if server.Role == identity.Gateway && at.RoundTrip > 0 {
+			if server.Address, err = s.delay(server.Listen, at.RoundTrip); err != nil {
 				return err
 			}
 		}
 	}
-	return cluster.Create(dir, plan)
+	path := filepath.Join(at.Dir, "plan.toml")
+	if err := config.Save(path, plan); err != nil {
+		return err
+	}
+	if output, err := exec.CommandContext(ctx, program, "admin", "cluster", "init", path, at.Dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("make a cluster: %w: %s", err, output)
+	}
+	return nil
 }
