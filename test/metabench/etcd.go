@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	admin "vouch/internal/cluster"
 )
 
 // etcdValueBytes is about the size of one of Vouch's revisions.
@@ -29,7 +31,7 @@ type etcdCluster struct {
 }
 
 func startEtcd(ctx context.Context, program, dir string) (*etcdCluster, error) {
-	addresses, err := freeAddresses(6)
+	addresses, err := admin.FreeAddresses(6)
 	if err != nil {
 		return nil, err
 	}

@@ -27,20 +27,12 @@ func serveCommand() *cobra.Command {
 	ahead := cmd.Flags().Duration("ahead", 0, "added to the clock")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, name := args[0], args[1]
-		authority, err := identity.LoadAuthority(dir)
+		authority, founding, err := readFounding(dir)
 		if err != nil {
 			return err
 		}
 		credentials, err := authority.Issue(identity.Meta, name, time.Now())
 		if err != nil {
-			return err
-		}
-		encoded, err := os.ReadFile(filepath.Join(dir, mapFile))
-		if err != nil {
-			return err
-		}
-		founding := &wire.ClusterMap{}
-		if err := founding.UnmarshalVT(encoded); err != nil {
 			return err
 		}
 		position := slices.IndexFunc(founding.Servers, func(s *wire.Server) bool { return s.Name == name })

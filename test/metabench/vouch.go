@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	admin "vouch/internal/cluster"
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/metaclient"
@@ -36,42 +37,12 @@ type cluster struct {
 	pushed   atomic.Int64 // Revisions that the gateways have heard of.
 }
 
-func startCluster(ctx context.Context, dir string, servers, folders int) (_ *cluster, err error) {
-	addresses, err := freeAddresses(servers)
+func startCluster(ctx context.Context, dir string, servers, folders int) (*cluster, error) {
+	if err := found(dir, servers); err != nil {
+		return nil, err
+	}
+	c, err := openCluster(ctx, dir, 0)
 	if err != nil {
-		return nil, err
-	}
-	var members []*wire.Server
-	for i, address := range addresses {
-		members = append(members, &wire.Server{Name: fmt.Sprint("meta", i+1), Role: string(identity.Meta), Address: address})
-	}
-	c := &cluster{dir: dir}
-	defer func() {
-		if err != nil {
-			c.close()
-		}
-	}()
-	if c.founding, err = control.Found(members, control.DefaultShards); err != nil {
-		return nil, err
-	}
-	authority, err := identity.NewAuthority(time.Now())
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := c.founding.MarshalVT()
-	if err = errors.Join(err, authority.Save(dir), os.WriteFile(filepath.Join(dir, mapFile), encoded, 0o600)); err != nil {
-		return nil, err
-	}
-	credentials, err := authority.Issue(identity.Admin, "bench", time.Now())
-	if err != nil {
-		return nil, err
-	}
-	config := metaclient.Config{Seeds: addresses, Dialer: rpc.Dialer{Credentials: credentials}}
-	c.admin = metaclient.New(config)
-	for range gateways {
-		c.gateways = append(c.gateways, metaclient.New(config))
-	}
-	if err := c.restart(ctx, 0); err != nil {
 		return nil, err
 	}
 	change := &wire.Change{}
@@ -79,17 +50,81 @@ func startCluster(ctx context.Context, dir string, servers, folders int) (_ *clu
 		change.CreateFolders = append(change.CreateFolders, fmt.Sprint("folder", i))
 	}
 	reply, err := c.admin.Change(ctx, change)
-	for _, folder := range reply.GetFolders() {
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	for _, folder := range reply.Folders {
 		c.folders = append(c.folders, folder.Id)
 	}
-	return c, err
+	return c, nil
+}
+
+// found writes a new cluster's keys and map.
+func found(dir string, servers int) error {
+	addresses, err := admin.FreeAddresses(servers)
+	if err != nil {
+		return err
+	}
+	var members []*wire.Server
+	for i, address := range addresses {
+		members = append(members, &wire.Server{Name: fmt.Sprint("meta", i+1), Role: string(identity.Meta), Address: address})
+	}
+	founding, err := control.Found(members, control.DefaultShards)
+	if err != nil {
+		return err
+	}
+	authority, err := identity.NewAuthority(time.Now())
+	if err != nil {
+		return err
+	}
+	encoded, err := founding.MarshalVT()
+	return errors.Join(err, os.MkdirAll(dir, 0o700), authority.Save(dir), os.WriteFile(filepath.Join(dir, mapFile), encoded, 0o600))
+}
+
+// readFounding reads what found wrote.
+func readFounding(dir string) (*identity.Authority, *wire.ClusterMap, error) {
+	authority, err := identity.LoadAuthority(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err := os.ReadFile(filepath.Join(dir, mapFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	founding := &wire.ClusterMap{}
+	return authority, founding, founding.UnmarshalVT(encoded)
+}
+
+// openCluster starts the servers whose data is in dir, with their clocks so far ahead.
+func openCluster(ctx context.Context, dir string, ahead time.Duration) (*cluster, error) {
+	authority, founding, err := readFounding(dir)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := authority.Issue(identity.Admin, "bench", time.Now())
+	if err != nil {
+		return nil, err
+	}
+	config := metaclient.Config{Dialer: rpc.Dialer{Credentials: credentials}}
+	for _, server := range founding.Servers {
+		admin.KeepAddress(server.Address)
+		config.Seeds = append(config.Seeds, server.Address)
+	}
+	c := &cluster{dir: dir, founding: founding, admin: metaclient.New(config)}
+	for range gateways {
+		c.gateways = append(c.gateways, metaclient.New(config))
+	}
+	if err := c.restart(ctx, ahead); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *cluster) close() {
 	for _, client := range append(c.gateways, c.admin) {
-		if client != nil {
-			client.Close()
-		}
+		client.Close()
 	}
 	c.kill()
 }
