@@ -46,6 +46,8 @@ type Client struct {
 	hedges    prometheus.Counter
 	abandoned prometheus.Counter
 
+	smallReads, largeReads readTimes
+
 	mu    sync.Mutex
 	peers map[string]*peer // By address.
 }

@@ -159,3 +159,18 @@ func TestWithoutAMapNothingIsPromised(t *testing.T) {
 	_, err = client.Get(t.Context(), 1, block.Hash)
 	require.ErrorIs(t, err, ErrUnavailable)
 }
+
+func TestReadsThatAreAllSlowAreNotHedged(t *testing.T) {
+	var times readTimes
+	note := func(took time.Duration) {
+		for range 100 {
+			times.note(took)
+		}
+	}
+	note(time.Millisecond)
+	require.Equal(t, smallReadPatience, times.patience(smallReadPatience))
+	note(200 * time.Millisecond)
+	require.Greater(t, times.patience(smallReadPatience), 300*time.Millisecond)
+	note(time.Minute)
+	require.Equal(t, longestPatience, times.patience(smallReadPatience))
+}

@@ -10,7 +10,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// How long a read waits before it also asks the next server.
+// The least that a read waits before it also asks the next server.
 const (
 	smallReadPatience = 25 * time.Millisecond
 	largeReadPatience = 250 * time.Millisecond
@@ -35,14 +35,15 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	news := make(chan reading, 2*len(peers))
-	hedge := time.NewTimer(smallReadPatience)
+	patience := c.smallReads.patience(smallReadPatience)
+	hedge := time.NewTimer(patience)
 	defer hedge.Stop()
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
 			go c.read(ctx, peers[asked], key, news)
 			asked++
-			hedge.Reset(smallReadPatience)
+			hedge.Reset(patience)
 		}
 	}
 	for askNext(); failed < len(peers); {
@@ -50,7 +51,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 		case r := <-news:
 			switch {
 			case r.large:
-				hedge.Reset(largeReadPatience)
+				hedge.Reset(c.largeReads.patience(largeReadPatience))
 			case r.err == nil:
 				return r.data, nil
 			default:
@@ -64,6 +65,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 			c.hedges.Inc()
 			peers[asked-1].slow.start(slowFor)
 			c.doubt(peers[asked-1])
+			patience = min(2*patience, longestPatience)
 			askNext()
 		case <-ctx.Done():
 			return nil, unavailable(ctx.Err())
@@ -78,11 +80,15 @@ func hasNoGoodCopy(err error) bool {
 }
 
 func (c *Client) read(ctx context.Context, p *peer, key wire.BlockKey, news chan<- reading) {
-	raw := key.Append(nil)
+	raw, began, times := key.Append(nil), time.Now(), &c.smallReads
 	reply, err := wire.ReadBlock.Do(ctx, p.small, &wire.ReadBlockRequest{Key: raw, SmallOnly: true})
 	if reply.GetLarge() {
 		news <- reading{large: true}
+		times = &c.largeReads
 		reply, err = wire.ReadBlock.Do(ctx, p.largeLink(), &wire.ReadBlockRequest{Key: raw})
+	}
+	if err == nil {
+		times.note(time.Since(began))
 	}
 	if err == nil && wire.Sum(reply.Data) != key.Hash {
 		err = rpc.Errorf(rpc.Corrupt, "block %s changed on its way", key.Hash)
