@@ -31,7 +31,7 @@ type shard struct {
 
 	mu       sync.Mutex // Also guards the feeds and their subscriptions.
 	feeds    map[uint64]*feed
-	doubtful map[*feed]struct{} // Feeds that may have missed a commit.
+	doubtful map[*feed]struct{} // Feeds that may have missed a commit, or have ended.
 }
 
 func (s *Server) followShard(id uint32) *shard {
@@ -39,7 +39,7 @@ func (s *Server) followShard(id uint32) *shard {
 	s.workers.Go(sh.mend)
 	s.workers.Go(func() {
 		for {
-			err := s.meta.Follow(s.life, id, sh.receive)
+			err := s.meta.Follow(s.life, id, sh.folders, sh.receive)
 			if !clock.Sleep(s.life, retryPause) {
 				return
 			}
@@ -47,6 +47,13 @@ func (s *Server) followShard(id uint32) *shard {
 		}
 	})
 	return sh
+}
+
+// folders lists those with subscribers here, which are all that the leader need report.
+func (sh *shard) folders() []uint64 {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return slices.Collect(maps.Keys(sh.feeds))
 }
 
 func (sh *shard) receive(event *wire.ShardEvent) {
@@ -115,15 +122,31 @@ func (sh *shard) sweep() {
 	}
 }
 
-// readGaps costs one request for all the feeds that missed nothing.
+// sort tells the feeds that are still wanted from the folders that no longer are.
+func (sh *shard) sort(feeds []*feed) (live []*feed, wanted, unwanted []uint64) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, f := range feeds {
+		switch sh.feeds[f.folder] {
+		case f:
+			live, wanted = append(live, f), append(wanted, f.folder)
+		case nil:
+			unwanted = append(unwanted, f.folder)
+		}
+	}
+	return live, wanted, unwanted
+}
+
+// readGaps costs two requests for all the feeds that missed nothing. Their folders are
+// selected first, so that every commit is either reported or behind the head that is read.
 func (sh *shard) readGaps(feeds []*feed) error {
+	feeds, wanted, unwanted := sh.sort(feeds)
+	if err := sh.server.meta.Select(sh.id, wanted, unwanted); err != nil || len(feeds) == 0 {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(sh.server.life, workTimeout)
 	defer cancel()
-	request := &wire.HeadsRequest{}
-	for _, f := range feeds {
-		request.Folders = append(request.Folders, f.folder)
-	}
-	reply, err := sh.server.meta.Heads(ctx, request)
+	reply, err := sh.server.meta.Heads(ctx, &wire.HeadsRequest{Folders: wanted})
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func (sub *subscription) detach() {
 	sub.live, sub.wanted = false, nil
 	if f.subscribers = without(f.subscribers, sub); len(f.subscribers) == 0 {
 		delete(sh.feeds, f.folder)
+		sh.doubt(f)
 		sh.server.relay.setInterest(f.folder, false)
 	}
 }

@@ -79,7 +79,7 @@ func TestCommitsAndEventsSurviveTheLeader(t *testing.T) {
 			following, stop := context.WithCancel(c.ctx)
 			defer stop()
 			go func() {
-				_ = c.gateway.Follow(following, 1, func(event *wire.ShardEvent) {
+				_ = c.gateway.Follow(following, 1, nil, func(event *wire.ShardEvent) {
 					mu.Lock()
 					defer mu.Unlock()
 					if event.Started {

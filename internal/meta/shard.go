@@ -5,18 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
-)
-
-const (
-	heartbeatInterval = 200 * time.Millisecond
-	eventBytes        = 1 << 20
 )
 
 // shardMachine runs one shard's state machine, and tells followers what it did.
@@ -30,7 +24,7 @@ type shardMachine struct {
 	format    uint32             // The newest that has been applied.
 	applied   uint64             // A position in the log that every view shows.
 	resign    context.CancelFunc // Set while this server leads.
-	followers map[*rpc.Conn]chan error
+	followers map[*rpc.Conn]*follower
 	recent    recentActivity
 }
 
@@ -39,7 +33,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]chan error{}}
+	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m
@@ -130,28 +124,6 @@ func (m *shardMachine) scout(commits []*wire.ShardCommit) *wire.Scouting {
 	return scouting
 }
 
-// push sends one event to every follower. One that cannot take it is dropped,
-// since events are never skipped. The caller holds the lock.
-func (m *shardMachine) push(commits []*wire.FolderCommit) {
-	frame, encodeErr := wire.MetaEvent.Encode(&wire.ShardEvent{Shard: m.id, Epoch: m.epoch, Commits: commits})
-	for conn := range m.followers {
-		err := encodeErr
-		if err == nil {
-			err = conn.Send(frame)
-		}
-		if err != nil {
-			m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d dropped a follower: %v", m.id, err))
-		}
-	}
-}
-
-func (m *shardMachine) drop(conn *rpc.Conn, why error) {
-	if ended := m.followers[conn]; ended != nil {
-		ended <- why
-		delete(m.followers, conn)
-	}
-}
-
 func (m *shardMachine) Leading(leading bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -171,53 +143,4 @@ func (m *shardMachine) Leading(leading bool) {
 
 func (m *shardMachine) notLeading() error {
 	return rpc.Errorf(rpc.NotLeader, "%s does not lead shard %d", m.server.cfg.Name, m.id)
-}
-
-// heartbeat tells followers that they have every commit so far. Only a quorum
-// can say so: a deposed leader would have them serve stale folders for ever.
-func (m *shardMachine) heartbeat(term context.Context) {
-	m.mu.Lock()
-	followed := len(m.followers) != 0
-	m.mu.Unlock()
-	if !followed || m.server.host.Barrier(term, m.id) != nil {
-		return
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if term.Err() == nil {
-		m.push(nil)
-	}
-}
-
-// follow pushes events to conn until ctx ends or this server stops leading.
-func (m *shardMachine) follow(ctx context.Context, conn *rpc.Conn) error {
-	ended := make(chan error, 1)
-	if err := m.addFollower(conn, ended); err != nil {
-		return err
-	}
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.followers[conn] == ended {
-		delete(m.followers, conn)
-	}
-	return ctx.Err()
-}
-
-func (m *shardMachine) addFollower(conn *rpc.Conn, ended chan error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.resign == nil {
-		return m.notLeading()
-	}
-	m.drop(conn, rpc.Errorf(rpc.Unavailable, "shard %d is being followed again", m.id))
-	if err := wire.MetaEvent.Send(conn, &wire.ShardEvent{Shard: m.id, Epoch: m.epoch, Started: true}); err != nil {
-		return err
-	}
-	m.followers[conn] = ended
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaCommit.Handle(mux, s.commit)
 	wire.MetaFollow.Handle(mux, s.follow)
+	wire.MetaSelect.Handle(mux, s.changeSelection)
 	wire.MetaHeads.Handle(mux, s.heads)
 	wire.MetaLog.Handle(mux, folderRead(s, folder.Log))
 	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
@@ -124,12 +125,4 @@ func (s *Server) heads(ctx context.Context, _ *rpc.Conn, request *wire.HeadsRequ
 		}
 	}
 	return readShard(ctx, s, shard, func(r kv.Reader) (*wire.HeadsReply, error) { return folder.Heads(r, request) })
-}
-
-func (s *Server) follow(ctx context.Context, conn *rpc.Conn, request *wire.FollowRequest) (*wire.Empty, error) {
-	m := s.shard(request.Shard)
-	if m == nil {
-		return nil, rpc.Errorf(rpc.NotLeader, "%s does not host shard %d", s.cfg.Name, request.Shard)
-	}
-	return nil, m.follow(ctx, conn)
 }

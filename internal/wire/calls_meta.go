@@ -40,6 +40,7 @@ var (
 	MetaRewind   = rpc.NewCall[RewindRequest, RewindReply](215, "meta.rewind", metaFolderUser...)
 	MetaFollow   = rpc.NewCall[FollowRequest, Empty](216, "meta.follow", metaFolderUser...)
 	MetaEvent    = rpc.NewPush[ShardEvent](217, "meta.event", identity.Meta)
+	MetaSelect   = rpc.NewCall[SelectRequest, Empty](218, "meta.select", metaFolderUser...)
 
 	MetaEpoch        = rpc.NewCall[ShardRequest, EpochReply](220, "meta.epoch", metaAnyNode...)
 	MetaRaiseFloor   = rpc.NewCall[ShardRequest, EpochReply](221, "meta.raise-floor", metaCollector...)

@@ -278,8 +278,11 @@ func (x *LogReply) GetNeedsSnapshot() bool {
 // FollowRequest asks a shard's leader to push ShardEvents on this connection.
 // The call lasts as long as the events do.
 type FollowRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// If set, only commits to the selected folders are wanted. No two follows on a connection share a number.
+	Selection     uint64   `protobuf:"varint,2,opt,name=selection,proto3" json:"selection,omitempty"`
+	Folders       []uint64 `protobuf:"fixed64,3,rep,packed,name=folders,proto3" json:"folders,omitempty"` // Those selected at first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,22 +324,107 @@ func (x *FollowRequest) GetShard() uint32 {
 	return 0
 }
 
-// ShardEvent reports applied commits, none skipped since the last event that
-// said `started`. One without commits is a heartbeat that a quorum confirmed.
+func (x *FollowRequest) GetSelection() uint64 {
+	if x != nil {
+		return x.Selection
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetFolders() []uint64 {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+// SelectRequest changes a selection, for every commit applied after its reply.
+// It does nothing if that follow has ended.
+type SelectRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Selection     uint64                 `protobuf:"varint,2,opt,name=selection,proto3" json:"selection,omitempty"`
+	Added         []uint64               `protobuf:"fixed64,3,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Removed       []uint64               `protobuf:"fixed64,4,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SelectRequest) Reset() {
+	*x = SelectRequest{}
+	mi := &file_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SelectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SelectRequest) ProtoMessage() {}
+
+func (x *SelectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SelectRequest.ProtoReflect.Descriptor instead.
+func (*SelectRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SelectRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SelectRequest) GetSelection() uint64 {
+	if x != nil {
+		return x.Selection
+	}
+	return 0
+}
+
+func (x *SelectRequest) GetAdded() []uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *SelectRequest) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+// ShardEvent reports applied commits, none that was wanted skipped since the last
+// event that said `started`. One without commits is a heartbeat that a quorum confirmed.
 type ShardEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Commits       []*FolderCommit        `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
-	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`     // No heartbeat: events stop until the next start.
-	Started       bool                   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"` // No heartbeat: earlier commits were not reported, so read the gap.
+	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`         // No heartbeat: events stop until the next start.
+	Started       bool                   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`     // No heartbeat: earlier commits were not reported, so read the gap.
+	Selection     uint64                 `protobuf:"varint,6,opt,name=selection,proto3" json:"selection,omitempty"` // With `started`: the one in force. Zero if every commit is reported.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardEvent) Reset() {
 	*x = ShardEvent{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +436,7 @@ func (x *ShardEvent) String() string {
 func (*ShardEvent) ProtoMessage() {}
 
 func (x *ShardEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +449,7 @@ func (x *ShardEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEvent.ProtoReflect.Descriptor instead.
 func (*ShardEvent) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardEvent) GetShard() uint32 {
@@ -399,6 +487,13 @@ func (x *ShardEvent) GetStarted() bool {
 	return false
 }
 
+func (x *ShardEvent) GetSelection() uint64 {
+	if x != nil {
+		return x.Selection
+	}
+	return 0
+}
+
 type FolderCommit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -409,7 +504,7 @@ type FolderCommit struct {
 
 func (x *FolderCommit) Reset() {
 	*x = FolderCommit{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +516,7 @@ func (x *FolderCommit) String() string {
 func (*FolderCommit) ProtoMessage() {}
 
 func (x *FolderCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +529,7 @@ func (x *FolderCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderCommit.ProtoReflect.Descriptor instead.
 func (*FolderCommit) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FolderCommit) GetFolder() uint64 {
@@ -462,7 +557,7 @@ type CommitBatch struct {
 
 func (x *CommitBatch) Reset() {
 	*x = CommitBatch{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +569,7 @@ func (x *CommitBatch) String() string {
 func (*CommitBatch) ProtoMessage() {}
 
 func (x *CommitBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +582,7 @@ func (x *CommitBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatch.ProtoReflect.Descriptor instead.
 func (*CommitBatch) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitBatch) GetShard() uint32 {
@@ -513,7 +608,7 @@ type CommitBatchReply struct {
 
 func (x *CommitBatchReply) Reset() {
 	*x = CommitBatchReply{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +620,7 @@ func (x *CommitBatchReply) String() string {
 func (*CommitBatchReply) ProtoMessage() {}
 
 func (x *CommitBatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +633,7 @@ func (x *CommitBatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchReply.ProtoReflect.Descriptor instead.
 func (*CommitBatchReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitBatchReply) GetReplies() []*ShardCommitReply {
@@ -557,7 +652,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +664,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +677,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardRequest) GetShard() uint32 {
@@ -601,7 +696,7 @@ type EpochReply struct {
 
 func (x *EpochReply) Reset() {
 	*x = EpochReply{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +708,7 @@ func (x *EpochReply) String() string {
 func (*EpochReply) ProtoMessage() {}
 
 func (x *EpochReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +721,7 @@ func (x *EpochReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochReply.ProtoReflect.Descriptor instead.
 func (*EpochReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochReply) GetEpoch() uint64 {
@@ -647,7 +742,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +754,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +767,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeysRequest) GetShard() uint32 {
@@ -700,7 +795,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +807,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +820,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeysReply) GetKeys() []byte {
@@ -759,7 +854,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +866,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +879,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForgetRequest) GetShard() uint32 {
@@ -810,7 +905,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +917,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +930,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClockReply) GetTimeNs() int64 {
@@ -858,7 +953,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +965,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +978,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetaStatus) GetServer() string {
@@ -930,7 +1025,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1037,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1050,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -1025,7 +1120,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1132,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1145,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ActivityRequest) GetDevice() string {
@@ -1077,7 +1172,7 @@ type ActivityReply struct {
 
 func (x *ActivityReply) Reset() {
 	*x = ActivityReply{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1184,7 @@ func (x *ActivityReply) String() string {
 func (*ActivityReply) ProtoMessage() {}
 
 func (x *ActivityReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1197,7 @@ func (x *ActivityReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReply.ProtoReflect.Descriptor instead.
 func (*ActivityReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivityReply) GetDevices() []*Activity {
@@ -1133,7 +1228,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1240,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1253,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Activity) GetDevice() string {
@@ -1218,16 +1313,24 @@ const file_shard_proto_rawDesc = "" +
 	"\bLogReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12%\n" +
-	"\x0eneeds_snapshot\x18\x03 \x01(\bR\rneedsSnapshot\"%\n" +
+	"\x0eneeds_snapshot\x18\x03 \x01(\bR\rneedsSnapshot\"]\n" +
 	"\rFollowRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x97\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tselection\x18\x02 \x01(\x04R\tselection\x12\x18\n" +
+	"\afolders\x18\x03 \x03(\x06R\afolders\"s\n" +
+	"\rSelectRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tselection\x18\x02 \x01(\x04R\tselection\x12\x14\n" +
+	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x18\n" +
+	"\aremoved\x18\x04 \x03(\x06R\aremoved\"\xb5\x01\n" +
 	"\n" +
 	"ShardEvent\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\acommits\x18\x03 \x03(\v2\x13.vouch.FolderCommitR\acommits\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x18\n" +
-	"\astarted\x18\x05 \x01(\bR\astarted\"U\n" +
+	"\astarted\x18\x05 \x01(\bR\astarted\x12\x1c\n" +
+	"\tselection\x18\x06 \x01(\x04R\tselection\"U\n" +
 	"\fFolderCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\"Q\n" +
@@ -1295,44 +1398,45 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_shard_proto_goTypes = []any{
 	(*ShardCommit)(nil),      // 0: vouch.ShardCommit
 	(*ShardCommitReply)(nil), // 1: vouch.ShardCommitReply
 	(*LogRequest)(nil),       // 2: vouch.LogRequest
 	(*LogReply)(nil),         // 3: vouch.LogReply
 	(*FollowRequest)(nil),    // 4: vouch.FollowRequest
-	(*ShardEvent)(nil),       // 5: vouch.ShardEvent
-	(*FolderCommit)(nil),     // 6: vouch.FolderCommit
-	(*CommitBatch)(nil),      // 7: vouch.CommitBatch
-	(*CommitBatchReply)(nil), // 8: vouch.CommitBatchReply
-	(*ShardRequest)(nil),     // 9: vouch.ShardRequest
-	(*EpochReply)(nil),       // 10: vouch.EpochReply
-	(*KeysRequest)(nil),      // 11: vouch.KeysRequest
-	(*KeysReply)(nil),        // 12: vouch.KeysReply
-	(*ForgetRequest)(nil),    // 13: vouch.ForgetRequest
-	(*ClockReply)(nil),       // 14: vouch.ClockReply
-	(*MetaStatus)(nil),       // 15: vouch.MetaStatus
-	(*GroupStatus)(nil),      // 16: vouch.GroupStatus
-	(*ActivityRequest)(nil),  // 17: vouch.ActivityRequest
-	(*ActivityReply)(nil),    // 18: vouch.ActivityReply
-	(*Activity)(nil),         // 19: vouch.Activity
-	(*Op)(nil),               // 20: vouch.Op
-	(*Outcome)(nil),          // 21: vouch.Outcome
-	(*Cursor)(nil),           // 22: vouch.Cursor
-	(*Revision)(nil),         // 23: vouch.Revision
+	(*SelectRequest)(nil),    // 5: vouch.SelectRequest
+	(*ShardEvent)(nil),       // 6: vouch.ShardEvent
+	(*FolderCommit)(nil),     // 7: vouch.FolderCommit
+	(*CommitBatch)(nil),      // 8: vouch.CommitBatch
+	(*CommitBatchReply)(nil), // 9: vouch.CommitBatchReply
+	(*ShardRequest)(nil),     // 10: vouch.ShardRequest
+	(*EpochReply)(nil),       // 11: vouch.EpochReply
+	(*KeysRequest)(nil),      // 12: vouch.KeysRequest
+	(*KeysReply)(nil),        // 13: vouch.KeysReply
+	(*ForgetRequest)(nil),    // 14: vouch.ForgetRequest
+	(*ClockReply)(nil),       // 15: vouch.ClockReply
+	(*MetaStatus)(nil),       // 16: vouch.MetaStatus
+	(*GroupStatus)(nil),      // 17: vouch.GroupStatus
+	(*ActivityRequest)(nil),  // 18: vouch.ActivityRequest
+	(*ActivityReply)(nil),    // 19: vouch.ActivityReply
+	(*Activity)(nil),         // 20: vouch.Activity
+	(*Op)(nil),               // 21: vouch.Op
+	(*Outcome)(nil),          // 22: vouch.Outcome
+	(*Cursor)(nil),           // 23: vouch.Cursor
+	(*Revision)(nil),         // 24: vouch.Revision
 }
 var file_shard_proto_depIdxs = []int32{
-	20, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
-	21, // 1: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
-	22, // 2: vouch.LogRequest.after:type_name -> vouch.Cursor
-	23, // 3: vouch.LogReply.revisions:type_name -> vouch.Revision
-	6,  // 4: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
-	23, // 5: vouch.FolderCommit.revisions:type_name -> vouch.Revision
+	21, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
+	22, // 1: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
+	23, // 2: vouch.LogRequest.after:type_name -> vouch.Cursor
+	24, // 3: vouch.LogReply.revisions:type_name -> vouch.Revision
+	7,  // 4: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
+	24, // 5: vouch.FolderCommit.revisions:type_name -> vouch.Revision
 	0,  // 6: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
 	1,  // 7: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
-	16, // 8: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
-	19, // 9: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	17, // 8: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	20, // 9: vouch.ActivityReply.devices:type_name -> vouch.Activity
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1352,7 +1456,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -157,7 +157,7 @@ func (c *cluster) follow(ctx context.Context) {
 	for _, gateway := range c.gateways {
 		for _, shard := range metaclient.Shards(c.founding) {
 			go func() {
-				_ = gateway.Follow(ctx, shard, func(event *wire.ShardEvent) { // It ends with ctx.
+				_ = gateway.Follow(ctx, shard, nil, func(event *wire.ShardEvent) { // It ends with ctx.
 					for _, commit := range event.Commits {
 						c.pushed.Add(int64(len(commit.Revisions)))
 					}

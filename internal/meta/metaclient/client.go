@@ -29,6 +29,7 @@ type Client struct {
 	cfg        Config
 	mux        rpc.Mux
 	clusterMap atomic.Pointer[wire.ClusterMap]
+	selections atomic.Uint64 // Numbers the follows.
 	life       context.Context
 	end        context.CancelFunc
 

@@ -1,0 +1,138 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	eventBytes        = 1 << 20
+)
+
+// follower is one connection's follow of a shard. The shard's lock guards it.
+type follower struct {
+	selection uint64 // Zero if it wants every folder.
+	folders   map[uint64]struct{}
+	told      time.Time
+	ended     chan error
+}
+
+func (f *follower) choose(added, removed []uint64) {
+	for _, folder := range added {
+		f.folders[folder] = struct{}{}
+	}
+	for _, folder := range removed {
+		delete(f.folders, folder)
+	}
+}
+
+// appendWanted appends the commits that the follower has selected.
+func (f *follower) appendWanted(wanted, commits []*wire.FolderCommit) []*wire.FolderCommit {
+	for _, commit := range commits {
+		if _, selected := f.folders[commit.Folder]; selected || f.selection == 0 {
+			wanted = append(wanted, commit)
+		}
+	}
+	return wanted
+}
+
+// push gives each follower the commits that it wants. With none it is a heartbeat. A follower
+// that cannot take its event is dropped, since events are never skipped. The caller holds the lock.
+func (m *shardMachine) push(commits []*wire.FolderCommit) {
+	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
+	for conn, f := range m.followers {
+		event.Commits = f.appendWanted(event.Commits[:0], commits)
+		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
+		if len(event.Commits) == 0 && len(commits) > 0 && now.Sub(f.told) < 2*heartbeatInterval {
+			continue
+		}
+		f.told = now
+		frame, err := wire.MetaEvent.Encode(event)
+		if err == nil {
+			err = conn.Send(frame)
+		}
+		if err != nil {
+			m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d dropped a follower: %v", m.id, err))
+		}
+	}
+}
+
+func (m *shardMachine) drop(conn *rpc.Conn, why error) {
+	if f := m.followers[conn]; f != nil {
+		f.ended <- why
+		delete(m.followers, conn)
+	}
+}
+
+// heartbeat tells followers that they have every commit so far. Only a quorum
+// can say so: a deposed leader would have them serve stale folders for ever.
+func (m *shardMachine) heartbeat(term context.Context) {
+	m.mu.Lock()
+	followed := len(m.followers) != 0
+	m.mu.Unlock()
+	if !followed || m.server.host.Barrier(term, m.id) != nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if term.Err() == nil {
+		m.push(nil)
+	}
+}
+
+// follow pushes events to conn until ctx ends or this server stops leading.
+func (s *Server) follow(ctx context.Context, conn *rpc.Conn, request *wire.FollowRequest) (*wire.Empty, error) {
+	m := s.shard(request.Shard)
+	if m == nil {
+		return nil, rpc.Errorf(rpc.NotLeader, "%s does not host shard %d", s.cfg.Name, request.Shard)
+	}
+	f := &follower{selection: request.Selection, folders: make(map[uint64]struct{}, len(request.Folders)), ended: make(chan error, 1)}
+	f.choose(request.Folders, nil)
+	if err := m.addFollower(conn, f); err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-f.ended:
+		return nil, err
+	case <-ctx.Done():
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.followers[conn] == f {
+		delete(m.followers, conn)
+	}
+	return nil, ctx.Err()
+}
+
+func (m *shardMachine) addFollower(conn *rpc.Conn, f *follower) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.resign == nil {
+		return m.notLeading()
+	}
+	// Requests are served in any order, so an abandoned follow may come after its successor.
+	if current := m.followers[conn]; current != nil && f.selection < current.selection {
+		return rpc.Errorf(rpc.Unavailable, "shard %d has a later follow on this connection", m.id)
+	}
+	m.drop(conn, rpc.Errorf(rpc.Unavailable, "shard %d is being followed again", m.id))
+	if err := wire.MetaEvent.Send(conn, &wire.ShardEvent{Shard: m.id, Epoch: m.epoch, Started: true, Selection: f.selection}); err != nil {
+		return err
+	}
+	m.followers[conn] = f
+	return nil
+}
+
+func (s *Server) changeSelection(_ context.Context, conn *rpc.Conn, request *wire.SelectRequest) (*wire.Empty, error) {
+	if m := s.shard(request.Shard); m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if f := m.followers[conn]; f != nil && f.selection == request.Selection {
+			f.choose(request.Added, request.Removed)
+		}
+	}
+	return &wire.Empty{}, nil
+}
