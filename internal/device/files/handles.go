@@ -14,14 +14,15 @@ import (
 )
 
 type handle struct {
-	node   *node
-	opener Process
-	flags  int
-	wrote  bool // It changed the node's current draft.
-	closed bool // A descriptor of it was closed since.
-	killed bool // Its process died by a signal.
-	unread *unread
-	failed string // Why a write through it never reached a draft.
+	node    *node
+	opener  Process
+	flags   int
+	wrote   bool // It changed the node's current draft.
+	closed  bool // A descriptor of it was closed since.
+	flushed bool // One was closed at any time, so its release may be on its way.
+	killed  bool // Its process died by a signal.
+	unread  *unread
+	failed  string // Why a write through it never reached a draft.
 }
 
 func (h *handle) access() int    { return h.flags & (os.O_WRONLY | os.O_RDWR) }
@@ -301,6 +302,9 @@ func (c *Core) SyncDir(Node) error { return asErrno(c.index.Sync()) }
 func (c *Core) Flush(number Handle, closer Closer) error {
 	c.mu.Lock()
 	h := c.handles[number]
+	if h != nil {
+		h.flushed = true
+	}
 	if h == nil || h.node.work == nil || !h.writable() && !h.wrote {
 		c.mu.Unlock()
 		return nil
@@ -324,6 +328,14 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 	}
 	// Attributes and the name may have changed since the Sync.
 	return asErrno(together(w.draft.Mark, c.index.Sync))
+}
+
+// MayEndSave reports whether a program may have let go of a handle whose release would end a save.
+func (c *Core) MayEndSave(number Handle) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.handles[number]
+	return h != nil && h.flushed && h.node.work != nil && (h.wrote || h.writable())
 }
 
 // Release is the end of a handle, and seals the save that it finishes. It waits

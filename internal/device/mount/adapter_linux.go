@@ -22,8 +22,7 @@ const (
 )
 
 // adapter translates FUSE requests into calls on the core. What it leaves
-// unanswered, the kernel does itself: locks, copies, seeking for holes, and
-// opening directories.
+// unanswered, the kernel does itself: locks, copies, and opening directories.
 type adapter struct {
 	fuse.RawFileSystem
 	ctx       context.Context // Ends at unmount.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +16,9 @@ import (
 const (
 	maxTransfer   = 1 << 20
 	maxBackground = 1024
-	// crowdOfReleases, read without the queue emptying, means that the kernel may
-	// be holding more back: past maxBackground, other requests overtake them.
-	crowdOfReleases = maxBackground / 4
+	// crowd is how many RELEASEs and transfers, unanswered or read without the queue emptying,
+	// mean that the kernel may be holding more back: past maxBackground, other requests overtake them.
+	crowd = maxBackground / 4
 	// pollFor is how long the reader stays awake after a request. Waking it
 	// costs more than most requests do, and they come in runs.
 	pollFor = 200 * time.Microsecond
@@ -58,6 +59,10 @@ type loop struct {
 	protocol *fuse.ProtocolServer
 	buffers  buffers
 
+	transfers transfers
+	// unanswered counts the requests that the kernel may be counting towards maxBackground.
+	unanswered atomic.Int32
+
 	// turn is odd while the reader is answering. Whoever makes it even again
 	// is the reader, or starts one.
 	turn     atomic.Uint64
@@ -65,11 +70,11 @@ type loop struct {
 	watch    chan struct{}
 
 	// These belong to the reader.
-	released chan struct{} // Closed once every RELEASE read so far is done.
-	releases int           // Read since the queue was last seen empty.
-	reads    uint64        // Of anything else.
-	pollFor  time.Duration // After the last request.
-	overdue  int           // Barriers that have waited through a whole round of reads.
+	released   chan struct{} // Closed once every RELEASE read so far is done.
+	background int           // RELEASEs and transfers read since the queue was last seen empty.
+	reads      uint64        // Of anything but a RELEASE.
+	pollFor    time.Duration // After the last request.
+	overdue    int           // Barriers that have waited through a whole round of reads.
 
 	barriers chan chan (<-chan struct{})
 	stopping atomic.Bool
@@ -124,6 +129,16 @@ func (l *loop) serve(b buffer, size int) bool {
 		l.pollFor = pollAfterLargeWrite
 	}
 	var after chan struct{}
+	var holding []*transfer
+	t := l.transfers.begin(header)
+	if t != nil {
+		defer l.endTransfer(t)
+	}
+	if t != nil || header.Opcode == opRelease {
+		l.background++
+		l.unanswered.Add(1)
+		defer l.noteAnswered()
+	}
 	l.count(header)
 	switch header.Opcode {
 	case opInit:
@@ -138,9 +153,10 @@ func (l *loop) serve(b buffer, size int) bool {
 		defer close(l.released)
 	case opOpen, opCreate, opRename, opRename2, opUnlink, opLink, opSetattr:
 		// close returns before its RELEASE is served. These must not overtake it.
-		if after = l.released; l.releases >= crowdOfReleases {
+		after, holding = l.released, l.holdingSaves(subjectOf(header))
+		if l.background >= crowd || len(holding) > 0 {
 			l.workers.Go(l.read)
-			_ = l.awaitReleases(context.Background()) // It fails only once unmounted.
+			_ = l.awaitReleasesAfter(context.Background(), holding) // It fails only once unmounted.
 			l.send(l.answer(b, size))
 			return false
 		}
@@ -158,6 +174,37 @@ func (l *loop) serve(b buffer, size int) bool {
 	}
 	l.send(l.answer(b, size))
 	return l.turn.CompareAndSwap(turn, turn+1)
+}
+
+// subjectOf returns the file that a request concerns, unless it goes by name.
+func subjectOf(header *fuse.InHeader) uint64 {
+	if header.Opcode == opOpen || header.Opcode == opSetattr {
+		return header.NodeId
+	}
+	return anyNode
+}
+
+// holdingSaves lists the transfers that may be holding back the end of a node's save.
+func (l *loop) holdingSaves(node uint64) []*transfer {
+	return slices.DeleteFunc(l.transfers.of(node), func(t *transfer) bool { return !l.adapter.core.MayEndSave(t.handle) })
+}
+
+// endTransfer follows its answer, which has queued any RELEASE that it held back.
+func (l *loop) endTransfer(t *transfer) {
+	if !l.adapter.core.MayEndSave(t.handle) {
+		l.transfers.end(t)
+		return
+	}
+	l.workers.Go(func() {
+		_ = l.awaitReleases(context.Background())
+		l.transfers.end(t)
+	})
+}
+
+func (l *loop) noteAnswered() {
+	if l.unanswered.Add(-1) == crowd-1 {
+		l.ring() // The reader may have barriers to pass now.
+	}
 }
 
 func (l *loop) wakeWatcher() {
@@ -222,7 +269,7 @@ var errUnmounted = errors.New("unmounted")
 // next waits for a request, polling briefly before it sleeps.
 func (l *loop) next(request []byte) (int, error) {
 	for idleSince := time.Now(); !l.stopping.Load(); {
-		waiting := len(l.barriers)
+		waiting, crowded := len(l.barriers), l.unanswered.Load() >= crowd
 		n, err := unix.Read(l.device, request)
 		switch err { //nolint:errorlint // A bare errno, on the hottest path.
 		case nil:
@@ -235,8 +282,10 @@ func (l *loop) next(request []byte) (int, error) {
 		default:
 			return 0, err
 		}
-		l.passBarriers(waiting)
-		l.overdue, l.releases = 0, 0
+		if !crowded {
+			l.passBarriers(waiting)
+			l.overdue, l.background = 0, 0
+		}
 		if time.Since(idleSince) < l.pollFor {
 			// Yielding lets the application run if it shares this processor.
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
@@ -254,8 +303,9 @@ func (l *loop) next(request []byte) (int, error) {
 // adds a held-back RELEASE for each one answered, so they far outrun the rest.
 func (l *loop) count(header *fuse.InHeader) {
 	if header.Opcode == opRelease {
-		l.releases++
-	} else if l.reads++; l.reads%(4*maxBackground) == 0 {
+		return
+	}
+	if l.reads++; l.reads%(4*maxBackground) == 0 {
 		l.passBarriers(l.overdue)
 		l.overdue = len(l.barriers)
 	}
@@ -265,6 +315,25 @@ func (l *loop) passBarriers(count int) {
 	for range count {
 		<-l.barriers <- l.released
 	}
+}
+
+// awaitCloses returns once every save that was closed before the call has ended.
+func (l *loop) awaitCloses(ctx context.Context) error {
+	if err := l.awaitReleases(ctx); err != nil { // By then their transfers have been read too.
+		return err
+	}
+	return l.awaitReleasesAfter(ctx, l.holdingSaves(anyNode))
+}
+
+func (l *loop) awaitReleasesAfter(ctx context.Context, holding []*transfer) error {
+	for _, t := range holding {
+		select {
+		case <-t.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return l.awaitReleases(ctx)
 }
 
 // awaitReleases returns once every RELEASE queued before the call is done.

@@ -89,7 +89,7 @@ func declinePolling(dir string) error {
 // Settle returns once the core has heard of every file closed before the call,
 // and the kernel of every change that the core has made.
 func (m *Mount) Settle(ctx context.Context) error {
-	if err := m.loop.awaitReleases(ctx); err != nil {
+	if err := m.loop.awaitCloses(ctx); err != nil {
 		return err
 	}
 	return m.drainNotices(ctx)
@@ -104,7 +104,7 @@ func (m *Mount) Close() error {
 	var err error
 	// The invalidator may be waiting for a lock that only an answer frees.
 	m.stopNotices()
-	if m.loop.awaitReleases(context.Background()) == nil {
+	if m.loop.awaitCloses(context.Background()) == nil {
 		m.loop.stop()
 		err = detach(m.dir)
 	}
