@@ -28,14 +28,16 @@ func TestAReopenDoesNotOvertakeACloseAmongThousands(t *testing.T) {
 			readers[i], err = unix.Open(dev.Path("read"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 			require.NoError(t, err)
 		}
-		file, err := os.Create(dev.Path(name))
-		require.NoError(t, err)
-		_, err = file.WriteString("finished")
-		require.NoError(t, err)
-		for _, reader := range readers {
-			_ = unix.Close(reader)
-		}
-		require.NoError(t, file.Close())
+		withoutForks(func() {
+			file, err := os.Create(dev.Path(name))
+			require.NoError(t, err)
+			_, err = file.WriteString("finished")
+			require.NoError(t, err)
+			for _, reader := range readers {
+				_ = unix.Close(reader)
+			}
+			require.NoError(t, file.Close())
+		})
 		unfinished, err := os.Create(dev.Path(name))
 		require.NoError(t, err)
 		bed.Sync()
