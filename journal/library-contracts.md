@@ -1,9 +1,8 @@
 # Reading our code against what its libraries promise
 
 **Problem.** Our fault tests run on models of the disk and the kernel that we wrote ourselves, so they share
-our misreadings. We read the callers against etcd raft 3.7.0, Pebble 2.1.7 and go-fuse 2.12.1. The kernel's
-source was not at hand: its behaviour comes from what we knew of it and from its mailing list, and each
-suspicion was then tried on Linux 7.3.
+our misreadings. We read the callers against etcd raft 3.7.0, Pebble 2.1.7 and go-fuse 2.12.1. At first the
+kernel's behaviour came from what we knew of it and from its mailing list. Each suspicion was then tried on Linux 7.3.
 
 ## Faults found
 
@@ -23,6 +22,24 @@ All were in code whose own tests passed. None was in Raft or Pebble, where we ha
 Raising `max_background` to its limit of 65,535 would have been a shorter fix for RELEASE, but the kernel
 lowers it for a user other than root.
 
+## With the kernel's source
+
+Debian packages it, which we had overlooked. Reading `fs/fuse` of 6.12 found in ten minutes what two rounds of fault
+tests had not. The useful questions were "who else holds a reference to this handle?" and "when does this notice
+return without doing anything?".
+
+| Contract | What went wrong | Fix | Shown by |
+|---|---|---|---|
+| Read-ahead holds its handle, so RELEASE waits for its answers | A program that wrote, read and closed had its save merged with the next, and `wait` missed it, 3 times in 3 | See [mount.md](mount.md) | `TestAReopenDoesNotOvertakeACloseThatWaitsForReadAhead` |
+| A node's notice does nothing until the kernel has taken in its first lookup | A colleague's `chmod` or `touch` stayed unseen for an hour, in 3 runs of 5 with slow readers | If the kernel does not know the node, wait for its directory's lock and repeat the notice | `TestALookupThatRacesAChangeLeavesNothingStale`, 10 of 10 after |
+| A name's notice marks the listing stale only if that name is cached | Merging queued notices could put a directory's before the name's, and so before a listing in progress was cached | Names go first | Reading alone |
+| Linux 6.19 to 7.1 ignore a notice about an absent name (reverted by c12bbaf7c2d1), and do not wait for a lookup in progress | After `test -e`, a file that a colleague then made stayed absent | On those, absences are not cached, and names for 1 s | Debian's 7.0.13 under emulation: the release still said "no such file" 11 s after `wait`, and the fix read it |
+
+We had tried the last race on a toy file system and found it safe. That was true of one kernel. Caching every name for
+under 10 s everywhere would make promise 4 independent of notices, but would cost a round trip for each file in each
+`git status`. Probing the kernel at mount time would spare the late 7.1 releases, which have the revert; it needs a system
+call on our own mount, and a version check does not.
+
 ## Checked, and sound
 
 | Library | Duty | How it is met |
@@ -40,6 +57,8 @@ lowers it for a user other than root.
 | Pebble | Without a WAL only a flush is durable, and rot in the manifest passes for a torn write | A pack is removed only after a flush. Rot at 100 places in the block index's manifest lost nothing; `TestRottenManifestLosesNothing` keeps eight |
 | go-fuse | Request buffers are used again; FORGET has no reply | Attribute values and delayed writes are copied |
 | FUSE | ENOSYS turns a call off for good | Errors of the disk beneath become EIO, except those for space and descriptors |
+| FUSE | Seeking for holes does not write out mapped pages first | A file that is open for writing is all data |
+| FUSE | A half-filled listing cache is later extended | A directory's notice drops its pages, and a missing page resets the cache |
 | FUSE | A notice waits for locks that applications hold | Notices are sent by a goroutine that holds nothing |
 | fsync | After a failure, a second call proves nothing | The index and the journal are written anew, a pack is sealed, a draft's pages are written again |
 | fsync | A new name needs its directory synced | Packs, bodies, the index, quarantine and settings all do |
