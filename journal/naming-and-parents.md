@@ -175,6 +175,13 @@ downloads first and moves in the same transaction. If the move is blocked, the o
 That also ended a circle that one seed in 8,000 found: a directory waited, as a conflict copy, for the empty file that it
 had lost to, which waited to move into it.
 
+## An exchange
+
+`RENAME_EXCHANGE` is three moves, the first to a spare name. That first move was published like any other, so a save by exchange
+created and deleted a file that no program had made, and a fault between the two left it on every device. The independent check
+found it. The spare name now reaches the log only where an id has to change places, as for directories, and the three moves then
+leave in one commit.
+
 ## A body that an edit borrows
 
 An edit through an inode that sync has replaced is an overlay on the body of another entry. The first fix had such an

@@ -103,17 +103,20 @@ func readyOps(queue []*op) (ready []*op) {
 		case o.state == opAnswered:
 		case o.state != opReady && o.state != opUploaded || waiting.include(o):
 			if o.Op.Kind == wire.Kind_DIRECTORY {
-				return ready // Anything may depend on the shape of the tree.
+				return withoutHalfExchange(ready) // Anything may depend on the shape of the tree.
 			}
 			waiting.add(o)
 		default:
 			if size += o.Op.SizeVT() + inlineBytes(o); len(ready) > 0 && size > maxCommitBytes || len(ready) == wire.MaxCommitOps {
-				return ready
+				if whole := withoutHalfExchange(ready); len(whole) > 0 {
+					return whole
+				}
+				return ready // It is too large for one commit.
 			}
 			ready = append(ready, o)
 		}
 	}
-	return ready
+	return withoutHalfExchange(ready)
 }
 
 // inlineBytes is the most that an op adds to a commit.

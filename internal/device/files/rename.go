@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 
 	"vouch/internal/device/entry"
@@ -53,18 +54,42 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	c.touch(oldParent)
 	c.touch(newParent)
 	if mode == Exchange {
-		origin, aside := e.Place, placeIn(e.Place.Directory, fmt.Sprintf("exchange-%x", c.newID()))
-		for _, side := range []*file{e, occupant} {
-			if side.Agreed != nil && !plan.Temporary(string(side.Place.Name)) {
-				c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
-			}
-		}
-		c.move(p, e, aside)
-		c.move(p, occupant, origin)
-		e = c.at(e.folder, aside)
+		c.exchange(p, e, occupant)
+	} else {
+		c.move(p, e, place)
 	}
-	c.move(p, e, place)
 	return nil
+}
+
+// exchange swaps two names. Files of one kind swap their contents, since history follows
+// the name. Anything else takes three moves, which withoutHalfExchange keeps in one commit.
+func (c *Core) exchange(p Process, e, other *file) {
+	for _, side := range []*file{e, other} {
+		if side.Agreed != nil && !plan.Temporary(string(side.Place.Name)) {
+			c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
+		}
+	}
+	origin, place, aside := e.Place, other.Place, placeIn(e.Place.Directory, asideName(e.id))
+	e.Place = aside
+	c.save(e)
+	c.move(p, other, origin)
+	c.move(p, c.at(e.folder, aside), place)
+	if e.Agreed.GetPlace().EqualVT(aside) {
+		c.publish(e, true)
+	}
+}
+
+func asideName(id uint64) string { return fmt.Sprintf("exchange-%x", id) }
+
+// withoutHalfExchange ends a commit before a move aside whose sequel is not in it.
+func withoutHalfExchange(ops []*op) []*op {
+	for i, o := range ops {
+		if o.Op.Verb == wire.Op_MOVE && string(o.Op.Place.Name) == asideName(o.Entry) &&
+			!slices.ContainsFunc(ops[i+1:], func(later *op) bool { return later.Entry == o.Entry }) {
+			return ops[:i]
+		}
+	}
+	return ops
 }
 
 // movable checks that e and all beneath it would fit under a new parent.
