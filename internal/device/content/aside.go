@@ -1,10 +1,13 @@
 package content
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"time"
 
+	"vouch/internal/device/patient"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/disk"
 )
@@ -17,16 +20,47 @@ const UnreadablePatience = 10 * time.Minute
 // refuses to read some of it, that fails with ErrUnreadable until patience runs out.
 func (v *Version) SetAside(reason string) (quarantine.Item, error) {
 	defer v.Retain().Close()
-	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, func(file disk.File) error {
-		err := v.copyTo(file)
-		if errors.Is(err, ErrUnreadable) {
-			v.unreadableSince.CompareAndSwap(nil, new(time.Now()))
-			if time.Since(*v.unreadableSince.Load()) >= UnreadablePatience {
-				return nil
-			}
+	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, v.copyRemains)
+}
+
+func (v *Version) copyRemains(file disk.File) error {
+	err := v.copyTo(file)
+	if errors.Is(err, ErrUnreadable) {
+		v.unreadableSince.CompareAndSwap(nil, new(time.Now()))
+		if time.Since(*v.unreadableSince.Load()) >= UnreadablePatience {
+			return nil
+		}
+	}
+	return err
+}
+
+var errWhole = errors.New("it is whole")
+
+// SetAsideIfDamaged keeps a version that the servers have, if its bytes have changed
+// here. The copy is what is judged, since a repair may be under way.
+func (v *Version) SetAsideIfDamaged(ctx context.Context, reason string) error {
+	defer v.Retain().Close()
+	s := v.store
+	err := patient.Try(s.cfg.Disk, func() error { return v.Check(ctx, nil) })
+	if errors.Is(err, patient.ErrBad) {
+		return nil // A bad sector is nobody's work.
+	} else if !errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	_, err = s.cfg.Quarantine.Keep(v.currentName().Path, reason, func(file disk.File) error {
+		if err := v.copyRemains(file); err != nil {
+			return err
+		}
+		copied, err := manifestFrom(file, int64(v.content.Size))
+		if err == nil && bytes.Equal(copied.Content.Hashes, v.content.Hashes) {
+			return errWhole
 		}
 		return err
 	})
+	if errors.Is(err, errWhole) {
+		return nil
+	}
+	return err
 }
 
 // SetAside durably puts what is left of the draft in quarantine, then discards it.

@@ -126,3 +126,21 @@ func TestACheckDoesNotDropPagesThatAFailedSyncLeftUnwritten(t *testing.T) {
 	require.NoError(t, v.Check(r.ctx, nil))
 	r.requireReads(overwritten(old, []byte("real work"), 0), v)
 }
+
+func TestAFileRepairedMeanwhileIsNotSetAside(t *testing.T) {
+	for repaired, items := range map[bool]int{false: 1, true: 0} {
+		r := newRig(t, 1)
+		good := r.data(2 * smallFile)
+		v := r.stored(good)
+		_, err := r.medium.Damage(faultdisk.Damage{Name: Path(v.Manifest().Body)})
+		require.NoError(t, err)
+		r.offline = true
+		r.cfg.Damaged = func(Damage) {
+			if repaired {
+				require.NoError(t, v.body.file.write(good, 0))
+			}
+		}
+		require.NoError(t, v.SetAsideIfDamaged(r.ctx, "rot"))
+		require.Len(t, r.quarantined(), items)
+	}
+}

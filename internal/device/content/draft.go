@@ -123,8 +123,8 @@ func (d *Draft) Size() int64 {
 	return d.v.state.Current.Size
 }
 
-// SetNote replaces the name and note that recovery reports. Sync or Mark makes them durable.
-func (d *Draft) SetNote(name Name, note []byte) error { return d.v.SetNote(name, note) }
+// Rename replaces the name that recovery reports. Sync or Mark makes it durable.
+func (d *Draft) Rename(name Name) { d.v.Rename(name) }
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
 func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {

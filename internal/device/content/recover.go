@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -52,8 +53,10 @@ func (r *recovery) run() error {
 	}
 	var states []*record.Draft
 	for _, draft := range replayed {
-		if draft.Sealed == nil && !draft.Overlay && r.isLinked(ID(draft.Id)) {
-			continue // It was finished, and rot took the entries that said so. Its body is the caller's.
+		if finished, err := r.wasFinished(draft); err != nil {
+			return err
+		} else if finished {
+			continue // Its body is the caller's.
 		}
 		if err := r.restore(draft); err != nil {
 			return err
@@ -100,6 +103,9 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	}
 	unwanted := state.Sealed == nil && (state.Download || broken && !v.leftAnything())
 	found := Recovered{ID: v.ID(), Name: v.name, Note: state.Label.GetNote(), Download: state.Download, Order: state.Order, Body: v.body.id}
+	for _, label := range state.Former {
+		found.Former = append(found.Former, nameOf(label))
+	}
 	switch {
 	case state.Retired || unwanted:
 		// A version that was retired may be linked, and its body is the caller's to remove.
@@ -153,8 +159,10 @@ func (v *Version) verify() (bool, error) {
 	if v.state.Clean || v.state.Retired && v.state.Settled {
 		return true, nil
 	}
-	err := v.eachUnsynced(false, func(*lazyFile, []byte, int64) error { return nil })
-	if errors.Is(err, ErrDamaged) {
+	err := patient.Try(v.store.cfg.Disk, func() error {
+		return v.eachUnsynced(false, func(*lazyFile, []byte, int64) error { return nil })
+	})
+	if errors.Is(err, ErrDamaged) || errors.Is(err, patient.ErrBad) {
 		return false, nil
 	}
 	if err == nil && !v.state.Overlay {
@@ -231,7 +239,7 @@ func (r *recovery) claimFiles() error {
 		case len(hash) == wire.HashSize:
 			r.noteKept(r.body(id), wire.Hash(hash))
 		case r.versions[uint64(id)] != nil:
-		case suffix == downloadSuffix || r.isEmpty(name):
+		case suffix == downloadSuffix:
 			_ = r.removeFile(name)
 		default:
 			r.unexplained = append(r.unexplained, name)
@@ -244,35 +252,40 @@ func (r *recovery) claimFiles() error {
 // keepUnexplained quarantines the sides that have no record. Those that the disk refuses stay on the list.
 func (s *Store) keepUnexplained() {
 	s.unexplained = slices.DeleteFunc(s.unexplained, func(name string) bool {
-		_, err := s.cfg.Quarantine.Move("", "the changed pages of an unfinished edit, whose record did not survive", name)
+		info, err := s.cfg.Disk.Lstat(name)
+		if err == nil && info.Size() == 0 {
+			err = s.removeFile(name)
+		} else if err == nil {
+			_, err = s.cfg.Quarantine.Move("", "the changed pages of an unfinished edit, whose record did not survive", name)
+		}
 		return err == nil || errors.Is(err, fs.ErrNotExist)
 	})
 }
 
-func (s *Store) isLinked(body ID) bool {
-	info, err := s.cfg.Disk.Lstat(Path(body))
-	if err != nil {
-		return false
+// wasFinished reports whether rot took the entries that sealed a draft: only a finished body is ever linked.
+func (s *Store) wasFinished(draft *record.Replayed) (bool, error) {
+	if draft.Sealed != nil || draft.Overlay {
+		return false, nil
+	}
+	info, err := patient.Lstat(s.cfg.Disk, Path(ID(draft.Id)))
+	if info == nil {
+		return false, err
 	}
 	stat, ok := info.Sys().(*syscall.Stat_t)
-	return ok && stat.Nlink > 1
-}
-
-func (s *Store) isEmpty(name string) bool {
-	info, err := s.cfg.Disk.Lstat(name)
-	return err == nil && info.Size() == 0
+	return ok && stat.Nlink > 1, nil
 }
 
 // Reclaim brings back a whole version that the journal lost, if its body holds
-// the content that the caller remembers. It is durable on return.
+// the content that the caller remembers. It is durable on return. ErrDamaged means
+// that the body does not; any other error, that it is not known yet.
 func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) {
 	manifest, err := s.Identify(Path(id))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !manifest.Content.EqualVT(want) {
+		return nil, ErrDamaged
+	} else if err != nil {
 		return nil, err
 	}
-	if manifest.Body = id; !manifest.Content.EqualVT(want) {
-		return nil, ErrDamaged
-	}
+	manifest.Body = id
 	file := s.lazy(Path(id))
 	defer file.close()
 	if err := errors.Join(file.sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
@@ -283,9 +296,7 @@ func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) 
 		Id: uint64(id), Label: name.label(nil), Current: layout, Synced: layout, Clean: true,
 		Sealed: manifest.frozen(), Applied: true, Settled: true,
 	}
-	if err := s.journal.Begin(state); err != nil {
-		return nil, err
-	}
+	s.journal.Adopt(state)
 	v := s.layeredVersion(state, nil).Retain()
 	v.body.doomed.Store(false) // Recovery may have taken it for a download that never finished.
 	s.freeze(v)

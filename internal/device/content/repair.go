@@ -89,7 +89,10 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		err = cmp.Or(baseErr, err) // The servers lack the block, but that is not the last word.
 	}
 	if good == nil {
-		if failure := v.readFailure(block); failure != nil {
+		stored, failure := v.readAgain(block)
+		if stored != nil {
+			return stored, nil // The first read met a passing error.
+		} else if failure != nil {
 			err = fmt.Errorf("%w: %w", ErrUnreadable, failure)
 		}
 		err = fmt.Errorf("%q, block %d: %w", name.Path, block, err)
@@ -109,11 +112,14 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	return good, nil
 }
 
-func (v *Version) readFailure(block int) error {
+// readAgain returns a block if it is good after all, or else the disk's error, if any.
+func (v *Version) readAgain(block int) ([]byte, error) {
 	data, giveBack := borrow(v.content.BlockLength(block))
 	defer giveBack()
-	_, err := v.readStored(block, data, 0)
-	return err
+	if n, err := v.readStored(block, data, 0); err != nil || n < len(data) || wire.Sum(data) != v.content.BlockHash(block) {
+		return nil, err
+	}
+	return bytes.Clone(data), nil
 }
 
 func (s *Store) report(damage Damage) {
@@ -150,17 +156,20 @@ func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) ([]byte
 		return nil, err
 	}
 	data := make([]byte, v.content.BlockLength(block))
-	v.readRaw(block, data, 0)
+	_, unreadable := v.readStored(block, data, 0)
 	for i := range int(record.PageCount(int64(min(len(data), len(old))))) {
 		source, _ := v.state.Current.Page(blockStart(block)/pageSize + int64(i))
 		if page := record.PageOf(data, i); source == record.Base || sums != nil && record.Sum(page) != sums[i] {
 			copy(page, record.PageOf(old, i))
 		}
 	}
-	if wire.Sum(data) != hash {
-		return nil, nil
+	switch {
+	case wire.Sum(data) == hash:
+		return data, nil
+	case unreadable != nil:
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, unreadable)
 	}
-	return data, nil
+	return nil, nil
 }
 
 // mend puts a good block in place, once whatever it replaces is in quarantine.

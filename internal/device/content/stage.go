@@ -77,9 +77,7 @@ func (st *Stage) Block(hash wire.Hash, size int) ([]byte, bool) {
 // or differ. Neither it nor Block may overlap a Fetch.
 func (st *Stage) Finish(ctx context.Context, name Name, want *wire.Content, inline []*wire.Block) (*Version, error) {
 	dl, size := &download{Draft: st.draft, name: name, want: want, inline: inline}, int64(want.Size)
-	if err := dl.SetNote(name, nil); err != nil {
-		return nil, err
-	}
+	dl.Rename(name)
 	err := eachBlock(ctx, blockCount(want), downloadWorkers, func(ctx context.Context, block int) error {
 		if st.blocks[block] == (staged{want.BlockHash(block), want.BlockLength(block)}) {
 			return nil

@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -210,27 +210,28 @@ func (s *Store) Inodes() (map[ID]uint64, error) {
 
 // Identify hashes a file in the state directory, to compare with revisions that
 // the index forgot. To adopt a file that is no body yet, link it to Path(NewID()).
+// Bad sectors count as zeros, so no error but absence says anything about the file.
 func (s *Store) Identify(name string) (Manifest, error) {
-	file, err := s.cfg.Disk.OpenFile(name, os.O_RDONLY, 0)
+	file, err := patient.Open(s.cfg.Disk, name)
 	if err != nil {
 		return Manifest{}, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return Manifest{}, err
-	}
-	manifest := Manifest{Content: &wire.Content{Size: uint64(info.Size())}}
-	buffer, giveBack := borrow(int(min(blockSize, info.Size())))
+	return manifestFrom(file, file.Size())
+}
+
+func manifestFrom(file io.ReaderAt, size int64) (Manifest, error) {
+	manifest := Manifest{Content: &wire.Content{Size: uint64(size)}}
+	buffer, giveBack := borrow(int(min(blockSize, size)))
 	defer giveBack()
 	for block := range blockCount(manifest.Content) {
 		data := buffer[:manifest.Content.BlockLength(block)]
 		if n, err := file.ReadAt(data, blockStart(block)); n < len(data) {
-			return Manifest{}, fmt.Errorf("read %s: %w", name, err)
+			return Manifest{}, err
 		}
 		hash := wire.Sum(data)
 		manifest.Content.Hashes = append(manifest.Content.Hashes, hash[:]...)
-		if carriesSums(info.Size()) {
+		if carriesSums(size) {
 			manifest.Record = record.SumPages(data).Encode(hash)
 		}
 	}

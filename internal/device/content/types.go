@@ -82,6 +82,8 @@ type Recovered struct {
 	ID   ID
 	Name Name
 	Note []byte // As last set before the crash; after a power cut, at least as of the last sync.
+	// Former is the names that it had before.
+	Former []Name
 	// Version was sealed or downloaded, and its bytes reached the disk.
 	Version  *Version
 	Download bool

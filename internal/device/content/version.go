@@ -72,12 +72,12 @@ func (v *Version) currentName() Name {
 	return v.name
 }
 
-// SetNote is like Draft.SetNote; Store.Sync makes it durable. On a version from Open it only renames.
-func (v *Version) SetNote(name Name, note []byte) error {
+// Rename is like Draft.Rename; Store.Sync makes it durable. A version from Open is in no journal.
+func (v *Version) Rename(name Name) {
 	v.store.mu.Lock()
 	v.name = name
 	v.store.mu.Unlock()
-	return v.log(&record.Entry{Label: name.label(note)})
+	v.store.journal.Insist(&record.Entry{Id: uint64(v.ID()), Label: name.label(nil)})
 }
 
 func (v *Version) log(entry *record.Entry) error {

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/patient"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -160,7 +161,9 @@ func (r *rebuilder) adoptLooseBodies() error {
 	names := map[uint64]uint64{} // By inode: a rebuild that was cut short leaves several.
 	for _, body := range slices.Compact(loose) {
 		name := content.Path(body)
-		if info, err := r.cfg.Disk.Lstat(name); err == nil && sizes[info.Size()] {
+		if info, err := patient.Lstat(r.cfg.Disk, name); err != nil {
+			return err
+		} else if info != nil && sizes[info.Size()] {
 			inode, links := statOf(info)
 			if names[inode]++; names[inode] == links {
 				found = append(found, &finding{name: name, inode: inode})
@@ -198,9 +201,10 @@ func (r *rebuilder) identify(found *finding) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if found.Manifest, err = r.store.Identify(found.name); err != nil {
-		// What cannot be read is nobody's content, and goes to quarantine as it is.
-		found.Content = &wire.Content{Size: 1}
+	if found.Manifest, err = r.store.Identify(found.name); isSealedOff(err) {
+		found.Content = &wire.Content{Size: 1} // It is nobody's content, and goes to quarantine as it is.
+	} else if err != nil {
+		return err
 	}
 	found.Body = r.store.NewID()
 	// Two bodies on one inode would be edited as if they were apart.
@@ -215,7 +219,7 @@ func (r *rebuilder) identify(found *finding) (err error) {
 }
 
 func (r *rebuilder) copyFile(from, to string) error {
-	source, err := r.cfg.Disk.OpenFile(from, os.O_RDONLY, 0)
+	source, err := patient.Open(r.cfg.Disk, from)
 	if err != nil {
 		return err
 	}
@@ -224,7 +228,7 @@ func (r *rebuilder) copyFile(from, to string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, wire.MaxFileSize))
+	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, source.Size()))
 	return errors.Join(err, target.Sync(), target.Close())
 }
 

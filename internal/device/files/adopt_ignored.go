@@ -14,7 +14,7 @@ import (
 func (r *rebuilder) keepIgnored() error {
 	r.loadRules(r.folder)
 	var err error
-	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) {
+	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) || errors.Is(err, content.ErrUnreadable) {
 		return err
 	}
 	var ignored, others []*finding

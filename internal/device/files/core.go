@@ -80,7 +80,7 @@ func Open(cfg Config) (*Core, error) {
 	var recovered []content.Recovered
 	var err error
 	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID()); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Quarantine: c.quarantine, Random: c.random,
@@ -89,7 +89,9 @@ func Open(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
-	c.recover(condition, recovered)
+	if err := c.recover(condition, recovered); err != nil {
+		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
+	}
 	c.opened, c.lastOffline = time.Now(), time.Now()
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)

@@ -143,9 +143,10 @@ func (c *Core) TakeDamage() (incidents []Damage) {
 	return incidents
 }
 
-// errand is a draft or an open version on its way to quarantine.
+// errand is a draft, an open version or a bare body on its way to quarantine.
 type errand struct {
 	*entry.Aside
+	id        uint64 // Of a draft or a bare body.
 	draft     *content.Draft
 	version   *content.Version
 	ifDamaged bool   // The version is kept only if it fails a check.
@@ -155,6 +156,33 @@ type errand struct {
 func (c *Core) addErrand(job *errand) {
 	c.errands = append(c.errands, job)
 	c.attend.raise()
+}
+
+// rememberErrand adds one that outlasts a restart.
+func (c *Core) rememberErrand(job *errand) {
+	value, _ := job.MarshalVT()
+	c.index.Put(asideTable.key(job.id), value)
+	c.addErrand(job)
+}
+
+func (c *Core) run(job *errand) (err error) {
+	switch {
+	case job.draft != nil:
+		job.draft.Rename(content.Name{Path: job.Path})
+		_, err = job.draft.SetAside(job.Reason)
+	case job.id != 0:
+		if _, err = c.quarantine.Move(job.Path, job.Reason, content.Path(content.ID(job.id))); isAbsence(err) {
+			return nil // An earlier try moved it.
+		}
+	case job.ifDamaged:
+		err = job.version.SetAsideIfDamaged(withoutFetch(context.Background()), job.Reason)
+	case job.version != nil:
+		_, err = job.version.SetAside(job.Reason)
+	}
+	if err == nil && job.version != nil {
+		job.version.Close()
+	}
+	return err
 }
 
 func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
@@ -171,27 +199,13 @@ func (c *Core) runErrands() error {
 	c.locked(func() { jobs = slices.Clone(c.errands) })
 	var failure error
 	for _, job := range jobs {
-		var err error
-		switch name := (content.Name{Path: job.Path}); {
-		case job.draft != nil:
-			_ = job.draft.SetNote(name, nil)
-			_, err = job.draft.SetAside(job.Reason)
-		case job.ifDamaged && job.version.Check(withoutFetch(context.Background()), nil) == nil:
-			job.version.Close()
-		case job.version != nil:
-			if _, err = job.version.SetAside(job.Reason); err == nil {
-				job.version.Close()
-			}
-		}
-		if err != nil {
+		if err := c.run(job); err != nil {
 			failure = err
 			continue
 		}
 		c.locked(func() {
 			c.errands = slices.DeleteFunc(c.errands, func(other *errand) bool { return other == job })
-			if job.draft != nil {
-				c.index.Delete(asideTable.key(uint64(job.draft.ID())))
-			}
+			c.index.Delete(asideTable.key(job.id))
 			if job.then != nil {
 				job.then()
 			}

@@ -50,11 +50,12 @@ type mirror struct {
 	// These are guarded by roundMu.
 	mirrorKnown bool   // The last round left files/ as the index says, which a crash may not have.
 	putOff      bool   // This round skipped a name beneath a directory, so an old link may be left.
+	parking     bool   // Something may be under movingDir.
 	mirrored    []spot // Right, but not yet durably.
 }
 
 func newMirror() mirror {
-	return mirror{glances: map[key]uint64{}, audits: map[spot]bool{}, marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
+	return mirror{parking: true, glances: map[key]uint64{}, audits: map[spot]bool{}, marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
 }
 
 // image is what files/ should hold at a spot. The zero value is nothing.
@@ -168,15 +169,18 @@ func (c *Core) choreAt(s spot, deep bool) chore {
 	return job
 }
 
-// updateMirror puts the marked spots right. It reports whether every link that
-// should go has gone, without which a body's last link would look like a stray.
+// updateMirror puts the marked spots right. It reports whether none is left wrong.
 func (c *Core) updateMirror() bool {
 	var marked map[spot]bool
 	var moved map[key]string
-	c.locked(func() { marked, moved = c.takeMarks() })
+	var failedBefore bool
+	c.locked(func() {
+		marked, moved = c.takeMarks()
+		failedBefore = len(c.failedMarks) > 0
+	})
 	if len(marked) == 0 {
 		c.mirrorKnown = c.mirrorKnown || len(c.mirrored) == 0
-		return true
+		return c.clearParked() == nil && !failedBefore
 	}
 	var chores []chore
 	inChunks(c, slices.Collect(maps.Keys(marked)), func(s spot) {
@@ -201,22 +205,19 @@ func (c *Core) updateMirror() bool {
 	})
 
 	c.putOff = false
-	unlinked := true
 	var failure error
 	for _, job := range chores {
 		k := key{job.folder, job.want.id}
 		job.from, job.deep = parked[k], job.deep || !allParked
 		delete(parked, k)
 		if err := c.reflect(job); err != nil {
-			failure, unlinked = err, unlinked && !errors.Is(err, errStuck)
+			failure = err
 			c.locked(func() { c.failedMarks[job.spot] = true })
 			c.attend.raise()
 			delete(marked, job.spot)
 		}
 	}
-	for _, leftover := range parked {
-		failure = errors.Join(failure, c.clearPath(leftover, image{}))
-	}
+	failure = errors.Join(failure, c.clearParked())
 	c.mirrorKnown = failure == nil
 	c.mirrored = slices.AppendSeq(c.mirrored, maps.Keys(marked))
 	c.locked(func() {
@@ -224,7 +225,16 @@ func (c *Core) updateMirror() bool {
 			c.mirrorError = failure
 		}
 	})
-	return unlinked && !c.putOff
+	return failure == nil && !failedBefore && !c.putOff
+}
+
+// clearParked removes the directories that a crash or a failed rename left on their way.
+func (c *Core) clearParked() (err error) {
+	if c.parking {
+		err = c.clearPath(movingDir, image{})
+		c.parking = err != nil
+	}
+	return err
 }
 
 // takeMarks returns the spots to put right, and the old paths of directories that moved.
@@ -259,6 +269,7 @@ func (c *Core) park(moved map[key]string) (parked map[key]string, all bool) {
 		if moved[k] == "" {
 			continue
 		}
+		c.parking = true
 		_ = c.cfg.Disk.Mkdir(movingDir, 0o700) // If it is not there after this, the rename fails.
 		if to := fmt.Sprintf("%s/%x-%x", movingDir, k.folder.slot, k.id); c.mirrorKnown && c.cfg.Disk.Rename(moved[k], to) == nil {
 			parked[k] = to

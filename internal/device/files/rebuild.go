@@ -45,9 +45,9 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 }
 
 func (c *Core) diskIsEmpty() bool {
-	bodies, _ := c.store.List()
-	folders, _ := c.cfg.Disk.ReadDir(filesDir)
-	return len(bodies)+len(folders) == 0
+	bodies, storeErr := c.store.List()
+	folders, err := c.cfg.Disk.ReadDir(filesDir)
+	return len(bodies)+len(folders) == 0 && storeErr == nil && (err == nil || isAbsence(err))
 }
 
 func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }

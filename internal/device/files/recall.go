@@ -18,9 +18,10 @@ import (
 type mystery struct {
 	path      string // In its folder.
 	file      uint64 // If known.
-	temporary bool   // A rename that the journal did not keep may have given it any name.
-	safe      bool   // The servers had it.
-	kept      bool   // The save that it holds is on the servers or in quarantine.
+	former    []content.Name
+	temporary bool // A rename that the journal did not keep may have given it any name.
+	safe      bool // The servers had it.
+	kept      bool // The save that it holds is on the servers or in quarantine.
 }
 
 // sighting is a file that some content was seen to belong to, and its name then.
@@ -33,8 +34,11 @@ var conflictNote = regexp.MustCompile(` \(conflict from [^)]*\)`)
 
 // is compares last names only, since directories move. A save keeps its own in a conflict copy.
 func (m *mystery) is(seen sighting) bool {
-	return m.temporary || m.file != 0 && m.file == seen.file ||
-		conflictNote.ReplaceAllString(path.Base(m.path), "") == conflictNote.ReplaceAllString(seen.name, "")
+	matches := func(name content.Name) bool {
+		return name.File != 0 && name.File == seen.file ||
+			conflictNote.ReplaceAllString(path.Base(name.Path), "") == conflictNote.ReplaceAllString(seen.name, "")
+	}
+	return m.temporary || matches(content.Name{File: m.file, Path: m.path}) || slices.ContainsFunc(m.former, matches)
 }
 
 // maxHistoryQuestions is how many files are asked about before the whole folder is.
@@ -122,7 +126,7 @@ func (r *rebuilder) suspect(c *wire.Content, m *mystery) *mystery {
 func (r *rebuilder) recallHistory() error {
 	for _, found := range r.unclaimed {
 		if found.Version != nil && !found.Download {
-			m := &mystery{path: pathInFolder(found.Name.Path), file: found.Name.File, temporary: plan.Temporary(path.Base(found.Name.Path))}
+			m := &mystery{path: pathInFolder(found.Name.Path), file: found.Name.File, former: found.Former, temporary: plan.Temporary(path.Base(found.Name.Path))}
 			r.judged[found.ID] = r.suspect(found.Version.Manifest().Content, m)
 		}
 	}

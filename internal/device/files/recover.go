@@ -2,11 +2,13 @@ package files
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
+	"vouch/internal/device/patient"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -17,11 +19,12 @@ type recovery struct {
 	claimed map[uint64]bool
 	stale   bool // The index is an earlier state of one that went on.
 	drafts  map[*node]*content.Recovered
+	failure error // The disk would not say whether a save survived.
 }
 
 // recover picks up where the last run stopped. It reads only the queue and the
 // unsettled entries, so its cost follows what was in flight.
-func (c *Core) recover(condition index.Condition, recovered []content.Recovered) {
+func (c *Core) recover(condition index.Condition, recovered []content.Recovered) error {
 	r := &recovery{found: map[uint64]*content.Recovered{}, claimed: map[uint64]bool{}, drafts: map[*node]*content.Recovered{}}
 	for i := range recovered {
 		found := &recovered[i]
@@ -56,12 +59,15 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	}
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.
 	for _, k := range unsettled {
-		c.recoverEntry(r, c.get(k))
-		if len(c.dirty) > chunk {
+		if c.recoverEntry(r, c.get(k)); r.failure == nil && len(c.dirty) > chunk {
 			c.postpone()
 			c.unlock()
 			c.mu.Lock()
 		}
+	}
+	if r.failure != nil {
+		c.mu.Unlock() // The transaction is never recorded, as after a crash.
+		return r.failure
 	}
 	c.postpone()
 	c.unlock()
@@ -85,9 +91,9 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.locked(func() {
 		c.review(func() { inChunks(c, coming, func(k key) { c.revisit(c.get(k)) }) })
 	})
-	_ = c.clearPath(movingDir, image{})
 	c.unsettled.raise()
 	c.attend.raise()
+	return nil
 }
 
 func (c *Core) postpone() {
@@ -123,24 +129,28 @@ func (c *Core) claimVersion(r *recovery, id uint64) bool {
 
 // reclaimVersion looks for the bytes of a save that the content store's journal has lost.
 func (c *Core) reclaimVersion(r *recovery, name content.Name, id uint64, want *wire.Content) {
-	if id == 0 || r.found[id] != nil || r.stale {
+	if id == 0 || r.found[id] != nil || r.stale || r.failure != nil {
 		return
 	}
 	if version, err := c.store.Reclaim(name, content.ID(id), want); err == nil {
 		r.found[id] = &content.Recovered{ID: content.ID(id), Version: version}
+	} else if !errors.Is(err, content.ErrDamaged) {
+		r.failure = err
 	}
 }
 
 // keepRemains quarantines the body of a draft that nothing vouches for any more, if it has any bytes.
 func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
-	body := content.Path(content.ID(id))
-	if info, err := c.cfg.Disk.Lstat(body); err != nil || info.Size() == 0 || r.stale {
+	if r.stale || r.failure != nil || c.index.Get(asideTable.key(id)) != nil {
+		return
+	}
+	info, err := patient.Lstat(c.cfg.Disk, content.Path(content.ID(id)))
+	if r.failure = err; info == nil || info.Size() == 0 {
 		return
 	}
 	judged := verdict.OfWrite(verdict.Write{})
-	if _, err := c.quarantine.Move(c.path(e), string(judged)+": the record of what was written did not survive", body); err == nil {
-		c.noteIncident(c.path(e), judged)
-	}
+	c.noteIncident(c.path(e), judged)
+	c.rememberErrand(&errand{id: id, Aside: &entry.Aside{Path: c.path(e), Reason: string(judged) + ": the record of what was written did not survive"}})
 }
 
 // recoverQueue loads a folder's ops. One whose bytes are gone is sent all the
@@ -163,10 +173,13 @@ func (c *Core) recoverAsides(r *recovery) {
 	for _, id := range c.lastParts(asideTable.key()) {
 		aside := new(entry.Aside)
 		_ = aside.UnmarshalVT(c.index.Get(asideTable.key(id)))
-		if found := r.found[id]; found != nil && found.Draft != nil {
+		switch found := r.found[id]; {
+		case found == nil:
+			c.addErrand(&errand{Aside: aside, id: id})
+		case found.Draft != nil:
 			r.claimed[id] = true
-			c.addErrand(&errand{Aside: aside, draft: found.Draft})
-		} else {
+			c.addErrand(&errand{Aside: aside, id: id, draft: found.Draft})
+		default:
 			c.index.Delete(asideTable.key(id))
 		}
 	}
@@ -184,10 +197,10 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		}
 		switch {
 		case c.claimVersion(r, stored.Version):
-			t, named := c.tracked[stored.Version], r.found[stored.Version].Name.File
-			// The crash may have undone a rename, and a rebuild would look for this save under the wrong name.
-			if t.holders = append(t.holders, e.key); stored == e.Saved && e.Place != nil && named != 0 && named != e.id {
-				_ = t.version.SetNote(c.nameOf(e), nil)
+			t := c.tracked[stored.Version]
+			// The crash may have undone a rename here or there, and a rebuild looks for this save by its names.
+			if t.holders = append(t.holders, e.key); e.Place != nil && r.found[stored.Version].Name != c.nameOf(e) {
+				t.version.Rename(c.nameOf(e))
 			}
 		case stored.Fresh:
 			c.noteGone(r, e, stored.Version)
@@ -299,7 +312,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.
 		case found.Version != nil:
-			_ = found.Version.SetNote(c.nameOf(c.entryOf(n)), nil) // The crash may have undone a rename.
+			found.Version.Rename(c.nameOf(c.entryOf(n))) // The crash may have undone a rename.
 			c.finishSave(n, found.Version)
 			c.letGo(n)
 		case found.Broken:

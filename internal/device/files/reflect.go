@@ -1,8 +1,8 @@
 package files
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -16,8 +16,6 @@ import (
 	"vouch/internal/wire"
 )
 
-var errStuck = errors.New("cannot remove")
-
 func statOf(info fs.FileInfo) (inode, links uint64) {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
 		return stat.Ino, uint64(stat.Nlink) //nolint:unconvert // Its width differs by system.
@@ -27,6 +25,18 @@ func statOf(info fs.FileInfo) (inode, links uint64) {
 
 func isAbsence(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// isSealedOff reports whether an error from Identify will last. Any other is no evidence against the file.
+func isSealedOff(err error) bool { return isAbsence(err) || errors.Is(err, fs.ErrPermission) }
+
+// holds reports whether a plain file has the given content.
+func (c *Core) holds(name string, want *wire.Content) (bool, error) {
+	manifest, err := c.store.Identify(name)
+	if isSealedOff(err) {
+		return false, nil
+	}
+	return err == nil && entry.SameContent(manifest.Content, want), err
 }
 
 // reflect makes one spot of files/ hold what it should.
@@ -81,7 +91,9 @@ func (c *Core) reflectFile(job chore) error {
 
 // rescueBody deals with a body that has gone from the store: its link may still have the bytes.
 func (c *Core) rescueBody(job chore, body string) error {
-	if manifest, err := c.store.Identify(job.path); err == nil && entry.SameContent(manifest.Content, job.want.content) {
+	if same, err := c.holds(job.path, job.want.content); err != nil {
+		return err
+	} else if same {
 		return errors.Join(c.cfg.Disk.Link(job.path, body), c.cfg.Disk.SyncDir(path.Dir(body)))
 	}
 	c.locked(func() {
@@ -89,7 +101,22 @@ func (c *Core) rescueBody(job chore, body string) error {
 			c.noteDamaged(e, fs.ErrNotExist)
 		}
 	})
-	return nil
+	if shared, err := c.isLinked(job.path); !shared {
+		return err
+	}
+	return c.cfg.Disk.Remove(job.path) // It is an earlier save's, and must not outlive that body.
+}
+
+// isLinked reports whether a regular file has another name.
+func (c *Core) isLinked(name string) (bool, error) {
+	info, err := c.cfg.Disk.Lstat(name)
+	if isAbsence(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	_, links := statOf(info)
+	return info.Mode().IsRegular() && links > 1, nil
 }
 
 // noteRelinked counts a repair if a link that nothing here had disturbed was missing.
@@ -181,18 +208,11 @@ func (c *Core) reflectBeneath(job chore) error {
 			}
 		})
 		if child.audit = job.audit; child.path != "" && c.ctx.Err() == nil {
-			failure = cmpErr(failure, c.reflect(child))
+			failure = cmp.Or(failure, c.reflect(child))
 		}
 	}
 	c.putOff = c.putOff || c.ctx.Err() != nil
-	return cmpErr(failure, c.ctx.Err())
-}
-
-func cmpErr(first, second error) error {
-	if first == nil || errors.Is(second, errStuck) {
-		return second
-	}
-	return first
+	return cmp.Or(failure, c.ctx.Err())
 }
 
 // clearPath removes whatever is at a path. A file that is not a link to a body
@@ -202,13 +222,10 @@ func (c *Core) clearPath(name string, want image) error {
 	if isAbsence(err) {
 		return nil
 	}
-	if err == nil {
-		err = c.clearFound(name, info, want)
+	if err != nil {
+		return err
 	}
-	if err != nil && !errors.Is(err, errStuck) {
-		return fmt.Errorf("%w %s: %w", errStuck, name, err)
-	}
-	return err
+	return c.clearFound(name, info, want)
 }
 
 func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
@@ -225,7 +242,9 @@ func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
 		return c.cfg.Disk.Remove(name)
 	}
 	if want.id != 0 && uint64(info.Size()) == want.content.GetSize() {
-		if manifest, err := c.store.Identify(name); err == nil && entry.SameContent(manifest.Content, want.content) {
+		if same, err := c.holds(name, want.content); err != nil {
+			return err
+		} else if same {
 			// If a power cut brought it back after an edit, it would look like a stray.
 			return errors.Join(c.cfg.Disk.Remove(name), c.cfg.Disk.SyncDir(path.Dir(name)))
 		}

@@ -194,9 +194,7 @@ func (c *Core) retireNode(e *file) {
 // quarantineDraft copies a draft to quarantine in the background. The index
 // remembers the errand until it is done.
 func (c *Core) quarantineDraft(draft *content.Draft, aside *entry.Aside) {
-	value, _ := aside.MarshalVT()
-	c.index.Put(asideTable.key(uint64(draft.ID())), value)
-	c.addErrand(&errand{Aside: aside, draft: draft})
+	c.rememberErrand(&errand{Aside: aside, id: uint64(draft.ID()), draft: draft})
 }
 
 // Accept publishes a held or still-open file as it stands.

@@ -90,9 +90,9 @@ func (c *Core) trackVersions(e *file, old *entry.Entry) {
 	}
 	// Keep the name that quarantine would show in step with a rename.
 	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil && old.Place != nil {
-		_ = n.work.draft.SetNote(c.nameOf(e), nil)
+		n.work.draft.Rename(c.nameOf(e))
 	} else if t := c.tracked[e.Saved.GetVersion()]; t != nil && !t.retired && e.Saved.CtimeNs != 0 {
-		_ = t.version.SetNote(c.nameOf(e), nil)
+		t.version.Rename(c.nameOf(e))
 	}
 }
 
@@ -178,8 +178,11 @@ func (c *Core) settle(tidying bool) error {
 			garbage = c.lastParts(garbageTable.key())
 		}
 	})
-	if !c.updateMirror() {
-		garbage = nil
+	if !c.updateMirror() { // A link that outlived its body would look like a stray.
+		garbage = slices.DeleteFunc(garbage, func(body uint64) bool {
+			linked, err := c.isLinked(content.Path(content.ID(body)))
+			return linked || err != nil
+		})
 	}
 	if tidying {
 		if err = errors.Join(err, c.tidy(garbage)); errors.Is(err, syscall.ENOSPC) {
@@ -342,7 +345,7 @@ func (c *Core) tidy(garbage []uint64) error {
 
 func (c *Core) removeGarbage(bodies []uint64) {
 	inChunks(c, bodies, func(body uint64) {
-		if c.index.Get(garbageTable.key(body)) != nil {
+		if c.index.Get(garbageTable.key(body)) != nil && c.index.Get(asideTable.key(body)) == nil {
 			c.store.Remove(content.ID(body))
 		}
 	})

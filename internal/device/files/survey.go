@@ -96,6 +96,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 		return nil, err
 	}
 	expected := map[uint64]expectation{}
+	var failure error
 	r.eachEntry(r.folder, func(e *file) {
 		body := imageOf(e.id, e.Entry).body
 		inode, stored := r.stored[content.ID(body)]
@@ -103,6 +104,8 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 			info, err := r.cfg.Disk.Lstat(content.Path(content.ID(body)))
 			if stored = !isAbsence(err); err == nil {
 				inode, _ = statOf(info)
+			} else if stored {
+				failure = err
 			}
 		}
 		if body != 0 && (!stored || r.edited[body]) && r.canRefetch(e) {
@@ -121,7 +124,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 		}
 	})
 	r.locked(r.disownOpenBodies)
-	return expected, nil
+	return expected, failure
 }
 
 // looksAsSaved is for ignored files, since no revision tells of an edit to them in

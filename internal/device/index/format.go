@@ -2,13 +2,16 @@ package index
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/zeebo/xxh3"
 
+	"vouch/internal/device/patient"
 	"vouch/internal/disk"
 )
 
@@ -86,12 +89,34 @@ type frameReader struct {
 	in           *bufio.Reader
 	offset, size int64
 	frame        []byte
+	failure      error // The disk's, which says nothing about the frames.
+}
+
+// readFrames decodes a file, or returns the zero value if it is absent.
+func readFrames[T any](fsys disk.FS, name string, decode func(*frameReader) (T, error)) (result T, err error) {
+	file, err := patient.Open(fsys, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return result, nil
+	} else if err != nil {
+		return result, err
+	}
+	defer file.Close()
+	r := &frameReader{in: bufio.NewReaderSize(io.NewSectionReader(file, 0, file.Size()), int(min(file.Size(), 256<<10))), size: file.Size()}
+	result, err = decode(r)
+	return result, cmp.Or(r.failure, err)
+}
+
+func (r *frameReader) failed(err error) bool {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		r.failure = err
+	}
+	return err != nil
 }
 
 // next returns the payload of the next frame, valid until the next call, if it is sound.
 func (r *frameReader) next(kind byte, seed int64) ([]byte, bool) {
 	head, err := r.in.Peek(frameHeader)
-	if err != nil || head[12] != kind {
+	if r.failed(err) || head[12] != kind {
 		return nil, false
 	}
 	length := frameHeader + int64(order.Uint32(head[8:]))
@@ -99,7 +124,7 @@ func (r *frameReader) next(kind byte, seed int64) ([]byte, bool) {
 		return nil, false
 	}
 	r.frame = append(r.frame[:0], make([]byte, length)...)
-	if _, err := io.ReadFull(r.in, r.frame); err != nil || order.Uint64(r.frame) != xxh3.HashSeed(r.frame[8:], uint64(seed)) {
+	if _, err := io.ReadFull(r.in, r.frame); r.failed(err) || order.Uint64(r.frame) != xxh3.HashSeed(r.frame[8:], uint64(seed)) {
 		return nil, false
 	}
 	r.offset += length
@@ -107,12 +132,7 @@ func (r *frameReader) next(kind byte, seed int64) ([]byte, bool) {
 }
 
 // readImage returns nil unless the file holds at least a whole table.
-func readImage(file disk.File) (*image, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	r := frameReader{in: bufio.NewReaderSize(io.NewSectionReader(file, 0, info.Size()), 256<<10), size: info.Size()}
+func readImage(r *frameReader) (*image, error) {
 	header, ok := r.next(headerFrame, 0)
 	if !ok || len(header) < headerBytes {
 		return nil, nil
@@ -153,12 +173,11 @@ func encodeWitness(at stamp) []byte {
 	return appendFrame(nil, headerFrame, 0, order.AppendUint64(order.AppendUint64(order.AppendUint32(nil, formatVersion), at.lineage), at.position))
 }
 
-func readWitness(file disk.File) (stamp, bool) {
-	const size = frameHeader + 20
-	r := frameReader{in: bufio.NewReaderSize(io.NewSectionReader(file, 0, size), size), size: size}
+// readWitness returns nil unless the witness is sound.
+func readWitness(r *frameReader) (*stamp, error) {
 	payload, ok := r.next(headerFrame, 0)
-	if !ok || len(payload) != size-frameHeader {
-		return stamp{}, false
+	if !ok || len(payload) != 20 {
+		return nil, nil
 	}
-	return stamp{order.Uint64(payload[4:]), order.Uint64(payload[12:])}, true
+	return &stamp{order.Uint64(payload[4:]), order.Uint64(payload[12:])}, nil
 }

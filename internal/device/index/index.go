@@ -84,27 +84,30 @@ type copyFile struct {
 	probeAt int64
 }
 
-// Open loads the index. lineage, a random number, names a new one. It fails only
-// with ErrVersion: whatever else is wrong shows in the condition, or at Sync.
+// Open loads the index. lineage, a random number, names a new one. It fails with
+// ErrVersion, or if the disk cannot be read for now: an index taken for lost would send
+// unsent saves to quarantine. Damage shows in the condition, and a full disk at Sync.
 func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, error) {
 	x := &Index{disk: fsys, guard: guard, stamp: stamp{lineage: lineage}}
-	var seen stamp
-	witnessed := false
-	if file, err := openPatiently(fsys, witnessName); err == nil {
-		seen, witnessed = readWitness(file)
-		_ = file.Close()
+	seen, err := readFrames(fsys, witnessName, readWitness)
+	if err != nil {
+		return nil, Absent, err
 	}
-	x.preceded = witnessed
+	x.preceded = seen != nil
 	current := func(im *image) bool {
-		return !witnessed || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position
+		return seen == nil || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position
 	}
-	best, err := x.load(mainName)
-	if errors.Is(err, ErrVersion) {
+	best, err := readFrames(fsys, mainName, readImage)
+	if err != nil {
 		return nil, Absent, err
 	}
 	appendable := best != nil && best.whole && current(best)
 	if !appendable {
-		if spare, _ := x.load(spareName); spare != nil && (best == nil || spare.stamp.position > best.stamp.position) {
+		spare, err := readFrames(fsys, spareName, readImage)
+		if err != nil && !errors.Is(err, ErrVersion) {
+			return nil, Absent, err
+		}
+		if spare != nil && (best == nil || spare.stamp.position > best.stamp.position) {
 			best = spare
 		}
 	}
@@ -124,15 +127,6 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 
 // Preceded reports whether Open found a witness, which tells a lost index from a first one.
 func (x *Index) Preceded() bool { return x.preceded }
-
-func (x *Index) load(name string) (*image, error) {
-	file, err := openPatiently(x.disk, name)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return readImage(file)
-}
 
 // reopen returns nil unless the file has the image's length. The spare is only
 // written after a successful sync, so a short one also casts doubt on what the

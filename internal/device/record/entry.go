@@ -100,7 +100,7 @@ func (d *Draft) fold(entry *Entry) {
 		d.Clean = false
 	}
 	if entry.Label != nil {
-		d.Label = entry.Label
+		d.relabel(entry.Label)
 	}
 	if entry.Sealed != nil {
 		d.Sealed = entry.Sealed
@@ -119,6 +119,20 @@ func (d *Draft) fold(entry *Entry) {
 	raise(&d.Applied, entry.Apply)
 	raise(&d.Settled, entry.Settle)
 	raise(&d.Retired, entry.Retire)
+}
+
+// maxFormerLabels bounds what a file that is renamed again and again costs.
+const maxFormerLabels = 8
+
+// relabel remembers the old label. A crash can undo a rename in the index and not
+// here, or the reverse, so the last label alone would not find the save on the servers.
+func (d *Draft) relabel(label *Label) {
+	if d.Label != nil && !d.Label.EqualVT(label) && !slices.ContainsFunc(d.Former, d.Label.EqualVT) {
+		if d.Former = append(d.Former, d.Label); len(d.Former) > maxFormerLabels {
+			d.Former = slices.Delete(d.Former, maxFormerLabels/2, maxFormerLabels/2+1)
+		}
+	}
+	d.Label = label
 }
 
 // raise does not touch a flag that stays as it is, so others may be reading it.

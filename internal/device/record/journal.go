@@ -9,6 +9,7 @@ import (
 	"path"
 	"sync"
 
+	"vouch/internal/device/patient"
 	"vouch/internal/disk"
 )
 
@@ -41,19 +42,15 @@ type Journal struct {
 
 // Read replays the journal called name, which need not exist.
 func Read(fsys disk.FS, name string) ([]*Replayed, error) {
-	file, err := fsys.OpenFile(name, os.O_RDONLY, 0)
+	file, err := patient.Open(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data); err != nil {
+	data := make([]byte, file.Size())
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); err != nil {
 		return nil, err
 	}
 	return Replay(data)
@@ -81,6 +78,15 @@ func (j *Journal) Begin(draft *Draft) error {
 	}
 	j.drafts[draft.Id] = draft
 	return nil
+}
+
+// Adopt is Begin for a draft that is on the disk already, so a full one must not refuse it. See Insist.
+func (j *Journal) Adopt(draft *Draft) {
+	if j.Begin(draft) != nil {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.drafts[draft.Id], j.unwritten[draft.Id], j.unsound = draft, true, true
+	}
 }
 
 // LastOrder returns the Order of the latest draft.

@@ -258,6 +258,7 @@ type Draft struct {
 	Applied       bool                   `protobuf:"varint,15,opt,name=applied,proto3" json:"applied,omitempty"` // Copying into the body has begun, and must be finished.
 	Settled       bool                   `protobuf:"varint,16,opt,name=settled,proto3" json:"settled,omitempty"` // The body durably received every page.
 	Retired       bool                   `protobuf:"varint,17,opt,name=retired,proto3" json:"retired,omitempty"`
+	Former        []*Label               `protobuf:"bytes,18,rep,name=former,proto3" json:"former,omitempty"` // Its earlier labels, under any of which it may have been sent.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +410,13 @@ func (x *Draft) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Draft) GetFormer() []*Label {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // Change sets the size, then `holes` pages to zero and the next ones to `pages`.
@@ -644,7 +652,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\x89\x04\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xb6\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +
@@ -664,7 +672,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06forked\x18\x0e \x01(\bR\x06forked\x12\x18\n" +
 	"\aapplied\x18\x0f \x01(\bR\aapplied\x12\x18\n" +
 	"\asettled\x18\x10 \x01(\bR\asettled\x12\x18\n" +
-	"\aretired\x18\x11 \x01(\bR\aretired\"`\n" +
+	"\aretired\x18\x11 \x01(\bR\aretired\x12+\n" +
+	"\x06former\x18\x12 \x03(\v2\x13.vouch.record.LabelR\x06former\"`\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
@@ -715,16 +724,17 @@ var file_record_proto_depIdxs = []int32{
 	0,  // 3: vouch.record.Draft.current:type_name -> vouch.record.Layout
 	0,  // 4: vouch.record.Draft.synced:type_name -> vouch.record.Layout
 	2,  // 5: vouch.record.Draft.sealed:type_name -> vouch.record.Frozen
-	3,  // 6: vouch.record.Entry.whole:type_name -> vouch.record.Draft
-	4,  // 7: vouch.record.Entry.change:type_name -> vouch.record.Change
-	1,  // 8: vouch.record.Entry.label:type_name -> vouch.record.Label
-	2,  // 9: vouch.record.Entry.sealed:type_name -> vouch.record.Frozen
-	2,  // 10: vouch.record.Entry.base:type_name -> vouch.record.Frozen
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 6: vouch.record.Draft.former:type_name -> vouch.record.Label
+	3,  // 7: vouch.record.Entry.whole:type_name -> vouch.record.Draft
+	4,  // 8: vouch.record.Entry.change:type_name -> vouch.record.Change
+	1,  // 9: vouch.record.Entry.label:type_name -> vouch.record.Label
+	2,  // 10: vouch.record.Entry.sealed:type_name -> vouch.record.Frozen
+	2,  // 11: vouch.record.Entry.base:type_name -> vouch.record.Frozen
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

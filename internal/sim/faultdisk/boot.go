@@ -3,6 +3,7 @@ package faultdisk
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -76,6 +77,9 @@ func (b *boot) OpenFile(name string, flag int, perm fs.FileMode) (disk.File, err
 		h, err := openHandle(b.base, name, baseFlag, perm)
 		if err != nil {
 			return nil, err
+		}
+		if created || flag&os.O_TRUNC != 0 {
+			delete(b.bad, h.inode)
 		}
 		if created {
 			err = b.names.created(name)
@@ -210,7 +214,10 @@ func (f *file) doOrFail(call Call, act, failed func() error) error {
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(Reads, func() (err error) {
-		n, err = f.handle.ReadAt(p, offset)
+		if n, err = f.handle.ReadAt(p, offset); f.boot.bad.any(f.handle.inode, offset, offset+int64(n)) {
+			n, err = 0, pathError(f.name, syscall.EIO)
+			clear(p)
+		}
 		return err
 	})
 	return n, err
@@ -219,6 +226,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	write := func(length int) (err error) {
 		n, err = f.boot.cache.write(f.handle, p[:length], offset)
+		f.boot.bad.replace(f.handle.inode, offset, offset+int64(n))
 		return err
 	}
 	err = f.doOrFail(Writes,
@@ -228,7 +236,10 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.do(Writes, func() error { return f.boot.cache.truncate(f.handle, size) })
+	return f.do(Writes, func() error {
+		f.boot.bad.replace(f.handle.inode, size, math.MaxInt64)
+		return f.boot.cache.truncate(f.handle, size)
+	})
 }
 
 func (f *file) PunchHole(offset, length int64) error {
@@ -236,6 +247,7 @@ func (f *file) PunchHole(offset, length int64) error {
 		if err := f.boot.cache.remember(f.handle, offset, offset+length, keepSize); err != nil {
 			return err
 		}
+		f.boot.bad.replace(f.handle.inode, offset, offset+length)
 		return f.handle.PunchHole(offset, length)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"vouch/internal/disk"
@@ -21,10 +22,28 @@ const (
 	FlipBit       Rot = iota
 	ZeroPage          // A page reads as zeros.
 	MisdirectPage     // A page holds what was meant for another.
-	RotKinds          // How many kinds there are.
+	RotKinds          // How many kinds are silent.
+	BadSector         // Reads of a page fail until all of it is written again.
 )
 
-func (r Rot) String() string { return [...]string{"flipped bit", "zeroed page", "misdirected page"}[r] }
+func (r Rot) String() string {
+	return [...]string{FlipBit: "flipped bit", ZeroPage: "zeroed page", MisdirectPage: "misdirected page", BadSector: "bad sector"}[r]
+}
+
+// badSectors are the ranges that cannot be read, by inode.
+type badSectors map[uint64][]extent
+
+type extent struct{ start, end int64 }
+
+func (b badSectors) any(inode uint64, start, end int64) bool {
+	return slices.ContainsFunc(b[inode], func(bad extent) bool { return bad.start < end && start < bad.end })
+}
+
+func (b badSectors) replace(inode uint64, start, end int64) {
+	if b[inode] != nil {
+		b[inode] = slices.DeleteFunc(b[inode], func(bad extent) bool { return start <= bad.start && bad.end <= end })
+	}
+}
 
 // Anywhere lets the seed choose an offset.
 const Anywhere = -1
@@ -79,6 +98,9 @@ func (d *Disk) rot(damage Damage, info fs.FileInfo) error {
 	}
 	bad := bytes.Clone(good)
 	switch damage.Rot {
+	case BadSector:
+		d.bad[h.inode] = append(d.bad[h.inode], extent{index * PageSize, index*PageSize + length})
+		fallthrough // A power cut may take back the write that mends it.
 	case ZeroPage:
 		clear(bad)
 	case MisdirectPage:

@@ -48,6 +48,7 @@ type Disk struct {
 	cache    *cache
 	current  *boot
 	failures []*Failure
+	bad      badSectors
 	loss     Loss
 	ops      int
 	cutAt    int
@@ -62,6 +63,7 @@ func New(base disk.FS, seed uint64) *Disk {
 		rand:  rand.New(rand.NewPCG(seed, 0)),
 		names: newNames(base),
 		cache: newCache(),
+		bad:   badSectors{},
 	}
 }
 
@@ -193,6 +195,7 @@ type Failure struct {
 	Err   syscall.Errno // EIO if zero. While ENOSPC is in force, Space reports none free.
 	Skip  int           // Matching calls to let through first.
 	Count int           // Calls to fail; zero for all until Heal.
+	OneIn int           // If positive, each of those calls fails only with this chance.
 }
 
 // Fail puts a failure in force. It lasts across boots.
@@ -225,6 +228,9 @@ func (d *Disk) failure(call Call, name string) error {
 		}
 		if f.Skip > 0 {
 			f.Skip--
+			continue
+		}
+		if f.OneIn > 0 && d.rand.IntN(f.OneIn) > 0 {
 			continue
 		}
 		if f.Count--; f.Count == 0 {

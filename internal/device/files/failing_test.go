@@ -1,0 +1,172 @@
+package files_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+)
+
+// startOnFailingDisk gives the client some time on a disk that fails, and then heals it.
+// It reports whether the failure struck.
+func (m *member) startOnFailingDisk(failure faultdisk.Failure) bool {
+	before, fsys := m.disk.Injected(), m.disk.Boot()
+	m.disk.Fail(failure)
+	core, err := files.Open(files.Config{Disk: fsys, Remote: m, Processes: editors{}, Device: m.name})
+	if err == nil { // It may refuse to start.
+		m.Core, m.fs = core, fsys
+		m.connect()
+		time.Sleep(5 * time.Second)
+	}
+	if m.disk.Heal(); err != nil {
+		m.start()
+		m.connect()
+	}
+	m.wait()
+	return m.disk.Injected() > before
+}
+
+// atEveryFailingCall has the disk fail at a start's first call, then at its second, and so on.
+func atEveryFailingCall(t *testing.T, prepare func(*servers) *member, check func(*member)) {
+	for _, failure := range []faultdisk.Failure{
+		{Calls: faultdisk.Reads}, {Calls: faultdisk.Lookups}, {Calls: faultdisk.AnyCalls},
+		{Calls: faultdisk.Reads | faultdisk.Lookups, Count: 1},
+	} {
+		t.Run(fmt.Sprintf("calls %b, count %d", failure.Calls, failure.Count), func(t *testing.T) {
+			t.Parallel()
+			for struck := true; struck && !t.Failed(); failure.Skip++ {
+				inBubble(t, func(t *testing.T, s *servers) {
+					m := prepare(s)
+					defer func() {
+						if t.Failed() {
+							t.Logf("%+v", failure)
+						}
+					}()
+					struck = m.startOnFailingDisk(failure)
+					check(m)
+				})
+			}
+		})
+	}
+}
+
+func (m *member) requireNothingSetAside() {
+	m.t.Helper()
+	items, err := m.Quarantine().List()
+	require.NoError(m.t, err)
+	require.Empty(m.t, items)
+}
+
+func TestAFailingDiskIsNoEvidenceInARebuild(t *testing.T) {
+	atEveryFailingCall(t, func(s *servers) *member {
+		a := s.join("a")
+		a.write(".vouchignore", "local\n")
+		a.write("doc", "sent")
+		a.write("local", "ignored")
+		time.Sleep(time.Minute)
+		a.loseIndex()
+		return a
+	}, func(a *member) {
+		a.requireNothingSetAside()
+		require.Equal(a.t, tree{".vouchignore": "local\n", "doc": "sent", "local": "ignored"}, a.tree())
+	})
+}
+
+func killedWithUnsentSave(s *servers) *member {
+	a := s.join("a")
+	a.write("doc", "sent")
+	time.Sleep(time.Minute)
+	a.disconnect()
+	a.open("doc", overwrite).write("unsent").sync().close()
+	a.kill()
+	return a
+}
+
+func requireUnsentSaveArrived(a *member) {
+	a.requireNothingSetAside()
+	require.Equal(a.t, []string{"doc=sent", "doc=unsent"}, a.servers.story())
+}
+
+func TestAFailingDiskIsNoEvidenceInRecovery(t *testing.T) {
+	atEveryFailingCall(t, killedWithUnsentSave, requireUnsentSaveArrived)
+}
+
+func TestAFailingDiskIsNoEvidenceWithoutTheJournal(t *testing.T) {
+	atEveryFailingCall(t, func(s *servers) *member {
+		a := killedWithUnsentSave(s)
+		require.NoError(a.t, a.disk.Destroy("drafts/journal"))
+		return a
+	}, requireUnsentSaveArrived)
+}
+
+func TestAFailingDiskDoesNotHideAnOldIndex(t *testing.T) {
+	atEveryFailingCall(t, func(s *servers) *member {
+		a := s.join("a")
+		a.write("doc", "old")
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(a.t, err)
+		a.write("doc", "new")
+		time.Sleep(time.Minute)
+		a.stop()
+		require.NoError(a.t, a.disk.Restore(backup))
+		a.fetched.Store(0)
+		return a
+	}, func(a *member) {
+		a.requireNothingSetAside()
+		require.Equal(a.t, tree{"doc": "new"}, requireSame(a))
+		require.Zero(a.t, a.fetched.Load())
+	})
+}
+
+func TestABadSectorDoesNotKeepTheClientFromStarting(t *testing.T) {
+	for _, name := range []string{"drafts/journal", "index/main", "index.witness"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := killedWithUnsentSave(s)
+			_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.BadSector, Name: name})
+			require.NoError(t, err)
+			a.comeBack()
+			requireUnsentSaveArrived(a)
+		})
+	}
+}
+
+func TestRemainsReachQuarantineOnceTheDiskHasRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.open("doc", os.O_WRONLY|os.O_CREATE).write("hours of work").sync()
+		a.kill()
+		require.NoError(t, a.disk.Destroy("drafts/journal"))
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "quarantine"})
+		a.start()
+		time.Sleep(time.Minute)
+		a.stop()
+		a.disk.Heal()
+		a.comeBack()
+		items, err := a.Quarantine().List()
+		require.NoError(t, err)
+		require.Len(t, items, 1)
+		require.EqualValues(t, len("hours of work"), items[0].Size)
+	})
+}
+
+func TestASentSaveIsKnownUnderItsFormerName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		a.wait()
+		a.disconnect()
+		a.rename("doc", "kept")
+		a.open("doc", overwrite)
+		a.kill()
+		require.NoError(t, a.disk.Destroy("index"))
+		a.comeBack()
+		a.requireNothingSetAside()
+		require.Equal(t, tree{"doc": "sent"}, requireSame(a))
+	})
+}

@@ -1,0 +1,150 @@
+// Package patient tells a bad sector from a disk that is failing as a whole.
+//
+// An error is no evidence about a file: the disk may be unplugged, or the process
+// short of descriptors. It counts against the file only if it comes again and
+// again while the same disk writes and reads something else.
+package patient
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"vouch/internal/disk"
+)
+
+const (
+	attempts  = 4
+	pause     = 100 * time.Millisecond
+	pageSize  = 4096
+	probeName = "probe"
+)
+
+// ErrBad means that the disk works, and still cannot read this.
+var ErrBad = errors.New("this part of the disk is bad")
+
+// Try repeats a read that the disk fails. Unless its error wraps ErrBad or is an
+// answer, such as absence, it proves nothing: stop, and judge another time.
+func Try(fsys disk.FS, read func() error) error {
+	diskWorked := true
+	for attempt := 1; ; attempt++ {
+		err := read()
+		if !isFailure(err) {
+			return err
+		}
+		if diskWorked = diskWorked && works(fsys); attempt < attempts {
+			time.Sleep(pause)
+		} else if diskWorked {
+			return fmt.Errorf("%w: %w", ErrBad, err)
+		} else {
+			return err
+		}
+	}
+}
+
+func isFailure(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+}
+
+// works sends a byte to the medium and back. A disk with no room for it has at least answered.
+func works(fsys disk.FS) bool {
+	probe := []byte{1}
+	err := with(fsys, os.O_RDWR|os.O_CREATE, func(file disk.File) error {
+		_, err := file.WriteAt(probe, 0)
+		return errors.Join(err, file.Sync(), file.DropCache())
+	})
+	if err != nil {
+		return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	}
+	return with(fsys, os.O_RDONLY, func(file disk.File) error {
+		_, err := file.ReadAt(probe, 0)
+		return err
+	}) == nil
+}
+
+func with(fsys disk.FS, flag int, do func(disk.File) error) error {
+	file, err := fsys.OpenFile(probeName, flag, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return do(file)
+}
+
+// Lstat returns nil, and no error, for a name that is absent or whose inode is bad.
+func Lstat(fsys disk.FS, name string) (info fs.FileInfo, err error) {
+	err = Try(fsys, func() (err error) {
+		info, err = fsys.Lstat(name)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrBad) {
+		return nil, nil
+	}
+	return info, err
+}
+
+// File turns bad sectors into the rot that every reader already copes with: they
+// read as zeros. So none of its errors says anything about the file.
+type File struct {
+	disk disk.FS
+	file disk.File
+	size int64
+}
+
+// Open opens a file for reading. One whose inode is bad does not exist.
+func Open(fsys disk.FS, name string) (*File, error) {
+	f := &File{disk: fsys}
+	err := Try(fsys, func() (err error) {
+		if f.file, err = fsys.OpenFile(name, os.O_RDONLY, 0); err != nil {
+			return err
+		}
+		info, err := f.file.Stat()
+		if err != nil {
+			return errors.Join(err, f.file.Close())
+		}
+		f.size = info.Size()
+		return nil
+	})
+	switch {
+	case errors.Is(err, ErrBad):
+		return nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	case err != nil:
+		return nil, err
+	}
+	return f, nil
+}
+
+// Size is the file's size when it was opened.
+func (f *File) Size() int64 { return f.size }
+
+// Close releases the file.
+func (f *File) Close() error { return f.file.Close() }
+
+// ReadAt implements io.ReaderAt, for ranges within Size.
+func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = Try(f.disk, func() (err error) {
+		n, err = f.file.ReadAt(p, offset)
+		return err
+	})
+	if !errors.Is(err, ErrBad) {
+		return n, err
+	}
+	for n = 0; n < len(p); {
+		at := offset + int64(n)
+		page := p[n:min(len(p), n+int(pageSize-at%pageSize))]
+		if _, err := f.file.ReadAt(page, at); err != nil {
+			if !works(f.disk) {
+				return n, err
+			}
+			if _, err := f.file.ReadAt(page, at); err != nil {
+				clear(page)
+			}
+		}
+		n += len(page)
+	}
+	return n, nil
+}
