@@ -23,6 +23,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "chooses the faults and the saves")
 	duration = flag.Duration("for", 40*time.Second, "how long load and faults last")
 	pace     = flag.Duration("pace", 600*time.Millisecond, "an application's mean rest between saves")
+	often    = flag.String("often", "", "faults to prefer, such as old-index,full-disk,rot")
 )
 
 func TestEveryPromiseHoldsUnderLoadAndFaults(t *testing.T) {
@@ -39,7 +40,7 @@ func TestEveryPromiseHoldsUnderLoadAndFaults(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), *duration+8*time.Minute)
 	defer cancel()
 	audit := exec.CommandContext(ctx, filepath.Join(dir, "audit"), "local", "-vouch", filepath.Join(dir, "vouch"),
-		"-dir", filepath.Join(dir, "run"), "-seed", fmt.Sprint(*seed), "-for", duration.String(), "-pace", pace.String())
+		"-dir", filepath.Join(dir, "run"), "-seed", fmt.Sprint(*seed), "-for", duration.String(), "-pace", pace.String(), "-often", *often)
 	audit.Cancel = func() error { return audit.Process.Signal(syscall.SIGTERM) }
 	out, err = audit.CombinedOutput()
 	t.Logf("%s", out)

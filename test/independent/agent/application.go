@@ -86,7 +86,7 @@ var unfinished *os.File
 func (j Job) name() string { return filepath.Join(j.Dir, j.Path) }
 
 func (j Job) inPlace() bool {
-	return slices.Contains([]record.Pattern{record.InPlace, record.Mapped, record.Shorten, record.Append}, j.Pattern)
+	return slices.Contains([]record.Pattern{record.InPlace, record.Punch, record.Mapped, record.Shorten, record.Append}, j.Pattern)
 }
 
 // flags opens an edit in place for writing at once, so that it changes the
@@ -110,7 +110,7 @@ func (j Job) edit(base []byte) (offset int, data, result []byte) {
 	case record.Append:
 		offset = len(base)
 		size += toCell(offset)
-	case record.InPlace, record.Mapped, record.Shorten:
+	case record.InPlace, record.Punch, record.Mapped, record.Shorten:
 		size = min(size, len(base)) / content.CellSize * content.CellSize
 		offset = rand.New(rand.NewPCG(j.ID, 0)).IntN((len(base)-size)/content.CellSize+1) * content.CellSize
 		if j.Pattern == record.Shorten {
@@ -121,7 +121,17 @@ func (j Job) edit(base []byte) (offset int, data, result []byte) {
 	}
 	data = make([]byte, size)
 	content.Fill(data, j.ID, offset)
-	return offset, data, slices.Concat(base[:offset], data, base[min(offset+size, len(base)):])
+	result = slices.Concat(base[:offset], data, base[min(offset+size, len(base)):])
+	clear(result[:j.hole(offset)])
+	return offset, data, result
+}
+
+// hole is how many bytes are punched out of the file's start.
+func (j Job) hole(offset int) int {
+	if j.Pattern != record.Punch {
+		return 0
+	}
+	return offset / content.CellSize / 2 * content.CellSize
 }
 
 // toCell is how far the next cell is from offset.
@@ -142,6 +152,15 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 			return err
 		}
 		return j.syncDir(os.Rename(temporary, name))
+	case record.Swap:
+		temporary := j.scratch(name, record.TemporaryMark)
+		if err := j.create(temporary, data); err != nil {
+			return err
+		}
+		if err := unix.Renameat2(unix.AT_FDCWD, temporary, unix.AT_FDCWD, name, unix.RENAME_EXCHANGE); err != nil {
+			return err
+		}
+		return j.syncDir(os.Remove(temporary))
 	case record.MoveAway:
 		old := j.scratch(name, record.BackupMark)
 		if err := os.Rename(name, old); err != nil {
@@ -166,6 +185,11 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 		}
 		return j.finish(file)
 	}
+	if hole := j.hole(offset); hole > 0 {
+		if err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(hole)); err != nil {
+			return err
+		}
+	}
 	if _, err := file.Seek(int64(offset), io.SeekStart); err != nil {
 		return err
 	}
@@ -178,7 +202,7 @@ func (j Job) save(file *os.File, offset int, data []byte) error {
 	if _, err := file.Write(data[:toCell(offset)]); err != nil {
 		return err
 	}
-	return j.write(file, data[toCell(offset):])
+	return j.write(file, offset+toCell(offset), data[toCell(offset):])
 }
 
 // store copies into a mapping. The runtime would answer SIGBUS with an orderly exit, which is a save.
@@ -202,18 +226,29 @@ func (j Job) create(name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return j.write(file, data)
+	return j.write(file, 0, data)
 }
 
-// write uses pieces that straddle pages. Half of the killed writers stop half
-// way, and the others have written everything.
-func (j Job) write(file *os.File, data []byte) error {
+// write uses pieces that straddle pages, and one time in four goes from the last to the
+// first. Half of the killed writers stop half way, and the others have written everything.
+func (j Job) write(file *os.File, offset int, data []byte) error {
 	unfinished = file
 	if j.Killed && j.ID>>8%2 == 0 {
 		data = data[:(len(data)/content.CellSize+1)/2*content.CellSize]
 	}
-	for piece := range slices.Chunk(data, 1531*content.CellSize) {
-		if _, err := file.Write(piece); err != nil {
+	size := 1531 * content.CellSize
+	if j.ID>>32%2 == 0 && len(data) < size {
+		size = 23 * content.CellSize
+	}
+	pieces := slices.Collect(slices.Chunk(data, size))
+	for i := range pieces {
+		if j.ID>>40%4 == 0 && j.Pattern != record.Append {
+			i = len(pieces) - 1 - i
+			if _, err := file.Seek(int64(offset+i*size), io.SeekStart); err != nil {
+				return err
+			}
+		}
+		if _, err := file.Write(pieces[i]); err != nil {
 			return err
 		}
 	}

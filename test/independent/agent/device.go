@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,14 @@ import (
 )
 
 const deviceSlot = 4 * time.Second
+
+// The first devices meet no faults, so that the ten seconds always apply to them.
+const (
+	// listener only reads until the load ends. No save or wait of its own can mend an update that it missed.
+	listener = iota
+	administrator
+	spared
+)
 
 // device is the agent of a device.
 type device struct {
@@ -44,12 +53,11 @@ func (d *device) play(ctx context.Context, booted func()) error {
 	defer cancel()
 	var users sync.WaitGroup
 	d.startUsers(ctx, load, &users)
-	// The first device is spared, so that the ten seconds always apply to one.
-	err := d.slots(load, d.layout.Devices[1:], deviceSlot, func(s slot) error {
-		if !s.mine {
+	err := d.slots(load, d.layout.Devices[spared:], deviceSlot, func(s slot) error {
+		if d.number() < spared || !s.mine && d.Often == nil {
 			return nil
 		}
-		return d.fail(ctx, s.dice)
+		return d.fail(ctx, rand.New(rand.NewPCG(s.dice.Uint64(), uint64(d.number()))))
 	})
 	users.Wait()
 	d.pending.Wait()

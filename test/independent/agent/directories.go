@@ -57,18 +57,18 @@ func (d *device) rearrange(ctx context.Context, dice *rand.Rand) {
 				}
 			}
 		default:
-			d.unpack(ctx, dice, at(pick(dice, dirs...)), pick(dice, 1, 1, 1, 1, 1, 1, 1, 16))
+			d.unpack(ctx, dice, at(pick(dice, dirs...)), record.LeafPrefix, pick(dice, 1, 1, 1, 1, 1, 1, 1, 16))
 		}
 	})
 }
 
-// unpack has one program write leaves as fast as it can.
-func (d *device) unpack(ctx context.Context, dice *rand.Rand, dir string, leaves int) {
+// unpack has one program write new files as fast as it can.
+func (d *device) unpack(ctx context.Context, dice *rand.Rand, dir, prefix string, files int) {
 	p := d.launch()
 	defer p.quit()
-	for range leaves {
+	for range files {
 		job := d.newJob(dice)
-		job.Dir, job.Path, job.Pattern = dir, d.newName(record.LeafPrefix), record.Overwrite
+		job.Dir, job.Path, job.Pattern = dir, d.newName(prefix), record.Overwrite
 		job.Dawdle = 0
 		if save, err := p.do(job); err != nil {
 			d.release(ctx, dice, save)

@@ -32,7 +32,7 @@ func (d *device) editAtLeisure(ctx, load context.Context, dice *rand.Rand) {
 	for going, saves := step(Job{}), 1+dice.IntN(4); going && saves > 0; saves-- {
 		sleep(load, upTo(dice, pick(dice, time.Second, time.Second, 6*time.Second)))
 		job := d.newJob(dice)
-		job.Blind, job.Pattern = true, pick(dice, record.Overwrite, record.Replace, record.MoveAway)
+		job.Blind, job.Pattern = true, pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.Swap)
 		going = step(job)
 	}
 }

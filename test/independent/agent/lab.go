@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,28 +20,39 @@ const Interface = "uplink"
 
 func (a *agent) image() string { return a.layout.Data + ".memory/image" }
 
-// makeDisk mounts a new ext4 image. It is in memory, so that fifteen machines do not queue for one real disk.
+// makeDisk mounts a new image, ext4 or xfs. It is in memory, so that sixteen machines do not queue for one real disk.
 func (a *agent) makeDisk() error {
 	memory := a.layout.Data + ".memory"
 	if err := errors.Join(os.MkdirAll(a.layout.Data, 0o755), os.MkdirAll(memory, 0o755), unix.Mount("tmpfs", memory, "tmpfs", 0, "")); err != nil {
 		return err
 	}
+	if a.hasXFS() {
+		return errors.Join(system("mkfs.xfs", "-q", "-d", "file,size=8g,name="+a.image()), a.mountDisk())
+	}
 	return errors.Join(system("mkfs.ext4", "-q", "-m", "0", "-J", "size=16", "-E", "lazy_itable_init=1", a.image(), "8G"), a.mountDisk())
 }
 
+// hasXFS is true of every third machine, and the seed says which.
+func (a *agent) hasXFS() bool {
+	return (a.Seed+uint64(slices.IndexFunc(a.layout.Nodes(), func(node Node) bool { return node.Name == a.node.Name })))%3 == 0
+}
+
 func (a *agent) mountDisk() error {
+	if a.hasXFS() {
+		return system("mount", "-o", "loop,discard", a.image(), a.layout.Data)
+	}
 	return system("mount", "-o", "loop,discard,noinit_itable", a.image(), a.layout.Data)
 }
 
-// cutPower freezes the node and drops whatever its disk has not synced. Call remount once it is dead.
-func (a *agent) cutPower() error {
-	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+// stopDisk drops whatever the disk has not synced, and fails every call from then on.
+func (a *agent) stopDisk() error {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and XFS_IOC_GOINGDOWN
 	dir, err := os.Open(a.layout.Data)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return errors.Join(a.process.signal(syscall.SIGSTOP), unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush))
+	return unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlush)
 }
 
 func (a *agent) remount() error {
@@ -50,6 +60,17 @@ func (a *agent) remount() error {
 		return err
 	}
 	return a.mountDisk()
+}
+
+// narrow holds what this machine sends to a trickle, behind a queue of up to half a second.
+func (a *agent) narrow(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+	fault := a.fault(record.Narrow)
+	fault.Detail = pick(dice, "500kbit", "4mbit", "20mbit")
+	return a.during(fault, func() error {
+		err := system("tc", "qdisc", "add", "dev", Interface, "root", "tbf", "rate", fault.Detail, "burst", "16k", "latency", "500ms")
+		sleep(ctx, lasts)
+		return errors.Join(err, system("tc", "qdisc", "del", "dev", Interface, "root"), a.awaitReady(ctx))
+	})
 }
 
 // partition silently drops the packets between this machine and all others,

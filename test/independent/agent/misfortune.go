@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,11 +19,11 @@ import (
 func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	d.pending.Wait()
 	kinds := []record.FaultKind{record.Kill, record.Kill, record.Kill, record.Pause, record.CutOff, record.CutOff,
-		record.OldIndex, record.NoIndex, record.RotIndex, record.OldDisk, record.EmptyDisk, record.FullDisk}
+		record.OldIndex, record.NoIndex, record.RotIndex, record.OldDisk, record.EmptyDisk, record.LostPart, record.FullDisk, record.Throttle}
 	if d.layout.Lab {
-		kinds = append(kinds, record.PowerCut, record.PowerCut, record.PowerCut, record.Partition, record.Partition)
+		kinds = append(kinds, record.PowerCut, record.PowerCut, record.PowerCut, record.DeadDisk, record.Partition, record.Partition, record.Narrow)
 	}
-	kind := pick(dice, kinds...)
+	kind := d.draw(dice, kinds...)
 	if (kind == record.OldIndex || kind == record.OldDisk) && !exists(backup(d.node.State)) {
 		kind = record.Kill
 	}
@@ -38,11 +40,19 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 		})
 	}
 	restart := func() error {
-		return d.during(d.fault(kind), func() error { return d.restart(ctx, dice, kind) })
+		fault := d.fault(kind)
+		if kind == record.LostPart {
+			fault.Detail = pick(dice, "drafts", "store", "store files", "store files drafts index index.witness views")
+		}
+		return d.during(fault, func() error { return d.restart(ctx, dice, fault) })
 	}
 	switch {
 	case kind == record.Pause:
 		return d.during(d.fault(kind), func() error { return d.process.pause(lasts) })
+	case kind == record.Throttle:
+		return d.throttle(ctx, dice, lasts)
+	case kind == record.Narrow:
+		return d.narrow(ctx, dice, lasts)
 	case kind == record.Partition:
 		return d.partition(ctx, dice, lasts)
 	case kind == record.FullDisk:
@@ -56,84 +66,128 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	return restart()
 }
 
-func (d *device) restart(ctx context.Context, dice *rand.Rand, kind record.FaultKind) error {
-	state, index := d.node.State, filepath.Join(d.node.State, "index")
+func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fault) error {
+	kind, state, index := fault.Kind, d.node.State, filepath.Join(d.node.State, "index")
 	if kind == record.OldDisk || kind == record.EmptyDisk {
 		// The last chance to see what this disk had set aside.
 		if err := d.quarantine(ctx); err != nil {
 			return err
 		}
 	}
-	var err error
-	if kind == record.PowerCut {
-		err = d.cutPower()
-	}
 	if kind == record.Kill && dice.IntN(4) == 0 {
 		d.process.stop(syscall.SIGTERM)
 	}
-	d.process.stop(syscall.SIGKILL)
+	err := d.crash(ctx, dice, kind)
 	d.mounted.Lock()
 	defer d.mounted.Unlock()
-	if kind == record.OldDisk || kind == record.EmptyDisk || kind == record.PowerCut {
+	if !slices.Contains([]record.FaultKind{record.Kill, record.OldIndex, record.NoIndex, record.RotIndex}, kind) {
 		d.disks.Add(1)
 	}
+	remove := func(parts string) {
+		for part := range strings.FieldsSeq(parts) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(state, part)))
+		}
+	}
 	switch kind {
-	case record.PowerCut:
+	case record.PowerCut, record.DeadDisk:
 		err = errors.Join(err, d.remount())
 	case record.Kill:
 		err = copyOver(state, backup(state))
 		switch pick(dice, "", "", "", "files", "views") {
 		case "files":
-			err = errors.Join(err, os.RemoveAll(filepath.Join(state, "files")))
+			remove("files")
 		case "views":
 			err = errors.Join(err, d.during(d.fault(record.NoViews), func() error { return os.RemoveAll(filepath.Join(state, "views")) }))
 		}
 	case record.OldIndex:
 		err = copyOver(filepath.Join(backup(state), "index"), index)
 	case record.NoIndex:
-		err = os.RemoveAll(index)
+		remove("index")
 	case record.RotIndex:
 		err = rot(dice, index)
 	case record.OldDisk:
 		err = copyOver(backup(state), state)
 	case record.EmptyDisk:
-		for _, dir := range []string{"files", "store", "index", "drafts"} {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(state, dir)))
-		}
+		remove("files store index drafts")
+	case record.LostPart:
+		remove(fault.Detail)
+	}
+	// A disk also rots while nothing runs.
+	for range pick(dice, 0, 0, 1, 4) {
+		d.damage(dice)
 	}
 	return errors.Join(err, d.flush(), d.comeBack(ctx, dice))
 }
 
 // comeBack starts the device, half of the time under a further fault.
 func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
-	switch roll := dice.IntN(6); {
-	case roll == 0:
+	// A lasting one goes on after the restart, so that users meet a device that cannot catch up.
+	lasts := time.Second + upTo(dice, 8*time.Second)
+	switch kind := d.draw(dice, record.Kill, record.FullDisk, record.Partition, record.Throttle, "", "", "", ""); {
+	case kind == record.Kill:
 		d.disks.Add(1)
 		return errors.Join(d.falseStart(ctx, dice), d.startDevice(ctx))
-	case roll == 1 && exists(d.plainFolder()) && exists(filepath.Join(d.node.State, "index")):
-		// With no room to make its directories, the client would rightly refuse to start.
-		return errors.Join(d.fillDisk(ctx, dice, func() error {
-			defer sleep(ctx, time.Second)
-			return d.process.start()
-		}), d.awaitMount(ctx))
-	case roll == 2 && d.layout.Lab:
-		// It outlasts the restart, so that users meet a device that cannot catch up.
-		lasts := time.Second + upTo(dice, 8*time.Second)
+	case kind == record.FullDisk:
+		full := make(chan struct{})
+		d.pending.Go(func() {
+			_ = d.fillDisk(ctx, dice, func() error { close(full); sleep(ctx, lasts/2); return nil })
+		})
+		select {
+		case <-full:
+		case <-time.After(patience):
+		}
+	case kind == record.Throttle:
+		err := d.process.start()
+		d.pending.Go(func() { _ = d.throttle(ctx, dice, lasts/2) })
+		return errors.Join(err, d.awaitMount(ctx))
+	case kind == record.Partition && d.layout.Lab:
 		d.pending.Go(func() { _ = d.cutLinks(ctx, "to and from", d.layout.Servers, lasts) })
 		sleep(ctx, 300*time.Millisecond)
 	}
 	return d.startDevice(ctx)
 }
 
-// damage flips a bit beneath the mount, or plants a file there. A failure only
+// damage harms a file beneath the mount, or plants one there. A failure only
 // means that the client got there first.
 func (d *device) damage(dice *rand.Rand) {
-	d.mounted.RLock()
-	defer d.mounted.RUnlock()
-	if dice.IntN(8) > 0 {
-		d.rotFile(dice, d.anyName(dice))
-		return
+	// These two must cost nothing, so they are not recorded and excuse nothing.
+	_ = os.Chtimes(filepath.Join(d.plainFolder(), d.anyName(dice)), time.Time{}, time.Unix(dice.Int64N(2e9), 0))
+	if dice.IntN(8) == 0 {
+		_ = os.Remove(filepath.Join(d.plainFolder(), d.anyName(dice)))
 	}
+	switch roll := dice.IntN(10); {
+	case roll == 0:
+		d.plant()
+	case roll < 3:
+		d.wreck(dice)
+	default:
+		d.rotFile(dice, d.anyName(dice))
+	}
+}
+
+// wreck cuts a file short, or overwrites or extends it with zeros or with what looks like a save.
+// It takes another device's file, since the remains of an unsent one could not be recognized.
+func (d *device) wreck(dice *rand.Rand) {
+	owner := d.layout.Devices[administrator]
+	name, data := pick(dice, ownName(owner, dice.IntN(ownFiles)), largeName(owner.Name)), make([]byte, 4096)
+	at, how := dice.IntN(4)*len(data), pick(dice, "cut", "zeros", "forged")
+	if how == "forged" {
+		content.Fill(data, rand.Uint64(), at)
+	}
+	_ = d.during(&record.Fault{Kind: record.Rot, Path: name, Detail: how}, func() error {
+		if file, err := os.OpenFile(filepath.Join(d.plainFolder(), name), os.O_WRONLY, 0); err == nil {
+			defer file.Close()
+			if how == "cut" {
+				_ = file.Truncate(int64(at))
+			} else {
+				_, _ = file.WriteAt(data, int64(at))
+			}
+		}
+		return nil
+	})
+}
+
+func (d *device) plant() {
 	name, data := d.newName("stray"), make([]byte, 100*content.CellSize)
 	content.Fill(data, rand.Uint64(), 0)
 	_ = d.during(&record.Fault{Kind: record.Stray, Path: name}, func() error {

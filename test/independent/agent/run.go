@@ -20,9 +20,9 @@ import (
 type Layout struct {
 	Admin            string
 	Data             string // on each machine, the disk that can fill up and lose power
-	Servers, Devices []Node
-	Spare            Node // adds servers and retires them
-	Office           Node // plays the stories
+	Servers, Devices []Node // the first device only reads, and the second meets no fault
+	Spare            Node   // adds servers and retires them
+	Office           Node   // plays the stories
 	// Lab machines are namespaces, whose agents cut their own network and power.
 	Lab bool
 }
@@ -52,6 +52,23 @@ type Run struct {
 	Start    time.Time
 	Duration time.Duration
 	Pace     time.Duration // an application's mean rest between saves
+	// Often makes rare combinations common: these faults are preferred, and every device fails in every slot.
+	Often []record.FaultKind
+}
+
+// Drawn lists the faults that can be wanted often.
+var Drawn = []record.FaultKind{
+	record.Kill, record.Pause, record.Throttle, record.CutOff, record.Partition, record.Narrow, record.PowerCut, record.DeadDisk, record.FullDisk,
+	record.Rot, record.OldDisk, record.EmptyDisk, record.LostPart, record.OldIndex, record.NoIndex, record.RotIndex,
+}
+
+// draw picks one of kinds, and mostly one that is wanted often if there is any.
+func (r Run) draw(dice *rand.Rand, kinds ...record.FaultKind) record.FaultKind {
+	wanted := slices.DeleteFunc(slices.Clone(kinds), func(kind record.FaultKind) bool { return !slices.Contains(r.Often, kind) })
+	if len(wanted) > 0 && dice.IntN(4) > 0 {
+		return pick(dice, wanted...)
+	}
+	return pick(dice, kinds...)
 }
 
 // agent is what the agents of servers and devices share.

@@ -17,10 +17,13 @@ import (
 
 const serverSlot = 3 * time.Second
 
-// Two slots of every cycle are no single server's.
+// Some slots of every cycle are no single server's. Those that pass the assumptions
+// of the ten seconds are adjacent, so that these apply for the rest of the cycle.
 const (
 	cycle      = 20
 	sparesSlot = 6  // a block server that the spare added dies for good
+	overload   = 7  // for two slots, every gateway is throttled while the devices save in a burst
+	lastOne    = 9  // all but one of the block servers, or of the metadata servers, are paused
 	blackout   = 10 // in a lab, every server loses power
 )
 
@@ -32,20 +35,27 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 	booted()
 	err := a.slots(ctx, a.layout.Servers, serverSlot, func(s slot) error {
 		dice := s.dice
-		if s.number%cycle == blackout && a.layout.Lab {
+		switch n := s.number % cycle; {
+		case n == overload && a.node.Role == "gateway":
+			return a.throttle(ctx, dice, 2*serverSlot)
+		case n == lastOne:
+			return a.leaveOne(ctx, dice)
+		case n == blackout && a.layout.Lab:
 			return a.during(a.fault(record.PowerCut), func() error { return a.failServer(ctx, dice, record.PowerCut, 0) })
-		}
-		if !s.mine || s.number%cycle == sparesSlot {
+		case !s.mine || n == sparesSlot:
 			return nil
 		}
-		kinds := []record.FaultKind{record.Kill, record.Pause}
+		kinds := []record.FaultKind{record.Kill, record.Pause, record.Throttle}
 		if a.node.Role != "gateway" {
 			kinds = append(kinds, record.Rot, record.OldDisk, record.OldDisk, record.EmptyDisk, record.FullDisk)
 		}
 		if a.layout.Lab {
-			kinds = append(kinds, record.Partition, record.Partition, record.PowerCut)
+			kinds = append(kinds, record.Partition, record.Partition, record.Narrow, record.PowerCut)
+			if a.node.Role != "gateway" {
+				kinds = append(kinds, record.DeadDisk)
+			}
 		}
-		kind := pick(dice, kinds...)
+		kind := a.draw(dice, kinds...)
 		if kind == record.OldDisk && !exists(backup(a.node.Dir)) {
 			kind = record.Kill
 		}
@@ -61,6 +71,10 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		switch kind {
 		case record.Partition:
 			return a.partition(ctx, dice, time.Second+lasts)
+		case record.Throttle:
+			return a.throttle(ctx, dice, time.Second+lasts)
+		case record.Narrow:
+			return a.narrow(ctx, dice, time.Second+lasts)
 		case record.FullDisk:
 			return a.fillDisk(ctx, dice, func() error { sleep(ctx, time.Second+lasts); return nil })
 		}
@@ -68,6 +82,33 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 	})
 	<-ctx.Done()
 	return err
+}
+
+// leaveOne pauses this server if it is among all but one of a role, so that nothing can be acknowledged.
+func (a *agent) leaveOne(ctx context.Context, dice *rand.Rand) error {
+	role := pick(dice, "block", "block", "meta")
+	left := pick(dice, slices.DeleteFunc(slices.Clone(a.layout.Servers), func(node Node) bool { return node.Role != role })...)
+	if a.node.Role != role || a.node.Name == left.Name {
+		return nil
+	}
+	return a.during(a.fault(record.Pause), func() error {
+		err := a.process.signal(syscall.SIGSTOP)
+		// Its threads stop a moment after the signal.
+		sleep(ctx, 100*time.Millisecond)
+		_ = a.during(a.fault(record.Frozen), func() error { sleep(ctx, serverSlot*5/6); return nil })
+		return errors.Join(err, a.process.signal(syscall.SIGCONT), a.awaitReady(ctx))
+	})
+}
+
+// throttle lets the node run for a few milliseconds at a time, as on a machine that is far too busy.
+func (a *agent) throttle(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+	rest := pick(dice, 30*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond)
+	return a.during(a.fault(record.Throttle), func() (err error) {
+		for end := time.Now().Add(lasts); err == nil && time.Now().Before(end) && sleep(ctx, 2*time.Millisecond); {
+			err = a.process.pause(rest)
+		}
+		return errors.Join(err, a.awaitReady(ctx))
+	})
 }
 
 // mayFail keeps to the documented assumption: one server is out at a time, and
@@ -101,13 +142,9 @@ func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.Fau
 	case kind == record.Rot && a.node.Role == "block" && dice.IntN(2) == 0:
 		return rot(dice, dir)
 	}
-	var err error
-	if kind == record.PowerCut {
-		err = a.cutPower()
-	}
-	a.process.stop(syscall.SIGKILL)
+	err := a.crash(ctx, dice, kind)
 	switch kind {
-	case record.PowerCut:
+	case record.PowerCut, record.DeadDisk:
 		err = errors.Join(err, a.remount())
 	case record.Kill:
 		err = copyOver(dir, backup(dir))
@@ -125,6 +162,19 @@ func (a *agent) failServer(ctx context.Context, dice *rand.Rand, kind record.Fau
 	return errors.Join(err, a.startServer(ctx))
 }
 
+// crash ends the node's process. After a power cut or a dead disk, call remount.
+func (a *agent) crash(ctx context.Context, dice *rand.Rand, kind record.FaultKind) error {
+	defer a.process.stop(syscall.SIGKILL)
+	switch kind {
+	case record.PowerCut:
+		return errors.Join(a.process.signal(syscall.SIGSTOP), a.stopDisk())
+	case record.DeadDisk:
+		defer sleep(ctx, upTo(dice, 2*time.Second))
+		return a.stopDisk()
+	}
+	return nil
+}
+
 // falseStart starts the node, and kills it or cuts its power while it recovers.
 func (a *agent) falseStart(ctx context.Context, dice *rand.Rand) error {
 	if err := a.process.start(); err != nil {
@@ -135,11 +185,7 @@ func (a *agent) falseStart(ctx context.Context, dice *rand.Rand) error {
 		a.process.stop(syscall.SIGKILL)
 		return nil
 	}
-	return a.during(a.fault(record.PowerCut), func() error {
-		err := a.cutPower()
-		a.process.stop(syscall.SIGKILL)
-		return errors.Join(err, a.remount())
-	})
+	return a.during(a.fault(record.PowerCut), func() error { return errors.Join(a.crash(ctx, dice, record.PowerCut), a.remount()) })
 }
 
 func (a *agent) startServer(ctx context.Context) error {

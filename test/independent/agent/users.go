@@ -21,6 +21,9 @@ const (
 	ownFiles     = 6 // for each device, which alone writes them
 	racedFiles   = 4 // written by every device
 	editedFiles  = 3 // likewise, but only by editors that stay open
+
+	burst       = 100 // files that each device saves at once while the gateways are throttled
+	burstPrefix = "burst"
 )
 
 // startUsers starts everything that happens on a device until load ends.
@@ -37,11 +40,6 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 			}
 		})
 	}
-	for range applications {
-		every(d.Pace, func(dice *rand.Rand) { d.save(ctx, dice) })
-	}
-	every(d.Pace, func(dice *rand.Rand) { d.rearrange(ctx, dice) })
-	every(d.Pace, func(dice *rand.Rand) { d.editAtLeisure(ctx, load, dice) })
 	for range 2 {
 		every(d.Pace/6, func(dice *rand.Rand) {
 			name := d.anyName(dice)
@@ -51,6 +49,24 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 	every(d.Pace, func(dice *rand.Rand) {
 		name := d.anyName(dice)
 		d.using(name, func() { d.lookFor(name) })
+	})
+	if d.number() == listener {
+		return
+	}
+	for range applications {
+		every(d.Pace, func(dice *rand.Rand) { d.save(ctx, dice) })
+	}
+	every(d.Pace, func(dice *rand.Rand) { d.rearrange(ctx, dice) })
+	every(d.Pace, func(dice *rand.Rand) { d.editAtLeisure(ctx, load, dice) })
+	users.Go(func() {
+		_ = d.slots(load, d.layout.Servers, serverSlot, func(s slot) error {
+			if s.number%cycle == overload {
+				d.mounted.RLock()
+				defer d.mounted.RUnlock()
+				d.unpack(ctx, s.dice, d.folder(), burstPrefix, burst)
+			}
+			return nil
+		})
 	})
 	every(3*d.Pace, func(dice *rand.Rand) {
 		// A touch may fail as a save may, and must change nothing that is judged.
@@ -66,7 +82,7 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 			}
 		}
 	})
-	if d.number() == 0 {
+	if d.number() == administrator {
 		every(2*time.Second, func(dice *rand.Rand) { _ = d.gc(ctx, pick(dice, "0", "0", "1h")) })
 		every(10*time.Second, func(*rand.Rand) { _ = d.fsck(ctx) })
 		return
@@ -75,7 +91,15 @@ func (d *device) startUsers(ctx, load context.Context, users *sync.WaitGroup) {
 		every(500*time.Millisecond, func(dice *rand.Rand) { _ = d.on(ctx, "evict", d.anyName(dice)) })
 		every(10*time.Second, func(dice *rand.Rand) { _ = d.do(ctx, "limit", "--disk", pick(dice, "0", "8MiB", "32MiB")) })
 	}
-	every(1500*time.Millisecond, d.damage)
+	decay := 1500 * time.Millisecond
+	if slices.Contains(d.Often, record.Rot) {
+		decay /= 5
+	}
+	every(decay, func(dice *rand.Rand) {
+		d.mounted.RLock()
+		defer d.mounted.RUnlock()
+		d.damage(dice)
+	})
 	every(15*time.Second, func(*rand.Rand) { _ = d.do(ctx, "scrub") })
 }
 
@@ -175,7 +199,7 @@ func (d *device) newJob(dice *rand.Rand) Job {
 	job := Job{Dir: d.folder()}
 	// Ids do not come from the seed, which would repeat them after a power cut.
 	job.ID = rand.Uint64()
-	job.Pattern = pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.InPlace, record.Append, record.Mapped, record.Shorten)
+	job.Pattern = pick(dice, record.Overwrite, record.Replace, record.MoveAway, record.Swap, record.InPlace, record.Punch, record.Append, record.Mapped, record.Shorten)
 	job.Fsync = dice.IntN(2) == 0
 	if dice.IntN(10) == 0 {
 		job.Dawdle = upTo(dice, 600*time.Millisecond)
@@ -219,7 +243,7 @@ func (d *device) nextJob(dice *rand.Rand) Job {
 
 // anyName is a file that some device may be writing about now.
 func (d *device) anyName(dice *rand.Rand) string {
-	node := pick(dice, d.layout.Devices...)
+	node := pick(dice, d.layout.Devices[listener+1:]...)
 	switch roll := dice.IntN(100); {
 	case roll < 25:
 		return racedName(dice.IntN(racedFiles))

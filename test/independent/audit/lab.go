@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -17,9 +18,10 @@ import (
 // lab plays a run on machines that are namespaces, joined by a bridge, and
 // checks the records that they leave in dir/records. It is itself isolated, so
 // no address, route or mount outlives it or touches the real machine.
-func lab(ctx context.Context, program, dir string, run agent.Run) error {
+func lab(ctx context.Context, program, dir string, flags []string) error {
+	var run agent.Run
 	run.Layout, run.Records = filepath.Join(dir, "layout.json"), filepath.Join(dir, "records")
-	hosts := make([]string, 15)
+	hosts := make([]string, 16)
 	for i := range hosts {
 		hosts[i] = fmt.Sprint("192.0.2.", i+1)
 	}
@@ -35,8 +37,8 @@ func lab(ctx context.Context, program, dir string, run agent.Run) error {
 	play := func(ctx context.Context, nodes []agent.Node) (wait func() error) {
 		results := make(chan error)
 		for _, node := range nodes {
-			cmd := isolated(ctx, "node", "-layout", run.Layout, "-records", run.Records, "-start", fmt.Sprint(start),
-				"-seed", fmt.Sprint(run.Seed), "-for", run.Duration.String(), "-pace", run.Pace.String(), node.Name)
+			cmd := isolated(ctx, slices.Concat([]string{"node"}, flags,
+				[]string{"-layout", run.Layout, "-records", run.Records, "-start", fmt.Sprint(start), node.Name})...)
 			go func() {
 				err := cmd.Start()
 				if err == nil {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,7 +23,7 @@ const usage = `usage:
   audit plan -vouch PROGRAM -dir DIR -data DIR HOST...  plan a run on separate machines
   audit node -layout FILE -records DIR -start UNIX [run flags] NAME
   audit check [-skew 250ms] RECORD...
-run flags: -seed N -for DURATION -pace DURATION`
+run flags: -seed N -for DURATION -pace DURATION -often FAULT,FAULT`
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -49,14 +51,21 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.Uint64Var(&run.Seed, "seed", 1, "chooses the faults and the saves")
 	flags.DurationVar(&run.Duration, "for", time.Minute, "how long load and faults last")
 	flags.DurationVar(&run.Pace, "pace", 200*time.Millisecond, "an application's mean rest between saves")
+	often := flags.String("often", "", "faults to prefer, such as old-index,full-disk,rot")
 	if err := flags.Parse(args[1:]); err != nil {
 		return err
+	}
+	for kind := range strings.FieldsFuncSeq(*often, func(r rune) bool { return r == ',' }) {
+		if !slices.Contains(agent.Drawn, record.FaultKind(kind)) {
+			return fmt.Errorf("-often %s: choose from %s", kind, agent.Drawn)
+		}
+		run.Often = append(run.Often, record.FaultKind(kind))
 	}
 	switch args[0] {
 	case "local":
 		return isolated(ctx, append([]string{"lab"}, args[1:]...)...).Run()
 	case "lab":
-		return lab(ctx, *program, *dir, run)
+		return lab(ctx, *program, *dir, args[1:])
 	case "plan":
 		return plan(*program, *dir, agent.Layout{Data: *data}, flags.Args())
 	case "node":

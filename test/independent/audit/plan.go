@@ -17,8 +17,8 @@ import (
 // meta1 to meta3, block1 to block4, gateway1, gateway2, the spare, the office, and then devices.
 func plan(program, dir string, layout agent.Layout, hosts []string) error {
 	servers := strings.Fields("meta1 meta2 meta3 block1 block2 block3 block4 gateway1 gateway2")
-	if len(hosts) < len(servers)+5 {
-		return fmt.Errorf("name %d hosts for servers, two more, and at least three for devices", len(servers))
+	if len(hosts) < len(servers)+6 {
+		return fmt.Errorf("name %d hosts for servers, two more, and at least four for devices", len(servers))
 	}
 	cluster := filepath.Join(dir, "cluster")
 	layout.Admin = filepath.Join(cluster, "admin")
@@ -38,7 +38,7 @@ func plan(program, dir string, layout agent.Layout, hosts []string) error {
 	layout.Spare = agent.Node{Name: "spare", Host: hosts[0], Argv: []string{program}}
 	layout.Office = agent.Node{Name: record.Office, Host: hosts[1], Argv: []string{program}, Mount: filepath.Join(dir, record.Office)}
 	for i, host := range hosts[2:] {
-		device := agent.NewDevice(program, fmt.Sprint("dev", i+1), layout.Data, dir)
+		device := agent.NewDevice(program, fmt.Sprint("dev", i), layout.Data, dir)
 		device.Host = host
 		layout.Devices = append(layout.Devices, device)
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 // checkAnswers holds what commands said during the run against the final history.
 func (c *checker) checkAnswers() {
 	for _, e := range c.commands["log"] {
+		c.checkLog(e)
 		for _, entry := range e.Command.Log {
 			r := c.byID[entry.Revision]
 			c.demand(Stable, r != nil && r.Revision == entry, "%v listed %+v, and the final log has %v", e, entry, r)
@@ -34,17 +36,50 @@ func (c *checker) checkAnswers() {
 // checkCommands demands that faults within the assumptions cost a command only time.
 func (c *checker) checkCommands() {
 	for _, e := range c.commands["wait"] {
-		if (e.succeeded() || e.End.Sub(e.Start) >= promised) && c.undisturbed(e, e.Start) && !c.repairWaits(e) {
+		if (e.succeeded() || e.Command.Flags != "--timeout 1s") && c.undisturbed(e, e.Start) && !c.repairWaits(e) {
 			c.demand(Prompt, e.succeeded() && e.End.Sub(e.Start) <= promised, "%v", e)
 		}
 	}
+	for _, e := range slices.Concat(c.commands["status"], c.commands["pause"]) {
+		if !c.struck(e.Node, halts, e.Start, e.End) {
+			c.demand(Responsive, e.End.Sub(e.Start) <= promised && (e.succeeded() || c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)), "%v", e)
+		}
+	}
 	for _, e := range slices.Concat(c.commands["log"], c.commands["cat"]) {
-		// Users also ask about names that never existed, or have passed to another file.
-		unknown := strings.Contains(e.Err, "has no record of") || strings.Contains(e.Err, "has no revision")
+		// Users also ask about names that never existed. checkLog judges that answer.
+		unknown := e.Command.Name == "log" && strings.Contains(e.Err, noRecord)
 		if c.undisturbed(e, e.Start.Add(-promised)) && !unknown {
 			c.demand(Answers, e.succeeded(), "%v", e)
 		}
 	}
+}
+
+const noRecord = "has no record of"
+
+// checkLog demands that the log of a name has what was acknowledged under it
+// before the device's last wait, or ten seconds ago, unless it has since left that name.
+func (c *checker) checkLog(e *event) {
+	if e.Command.Path == "" || !e.succeeded() && !strings.Contains(e.Err, noRecord) {
+		return
+	}
+	since := c.lastWait(e.Node, e.Start)
+	if c.struck(e.Node, setBack, since, e.End) {
+		since = time.Time{}
+	}
+	if from := e.Start.Add(-promised); c.undisturbed(e, from) && from.After(since) {
+		since = from
+	}
+	states := c.states(e.Command.Path)
+	states = states[c.newest(states, since):]
+	if slices.ContainsFunc(states, func(s state) bool {
+		return s.shape == content.Absent && (s.revision == nil || s.revision.Time.Before(e.End.Add(c.skew)))
+	}) || slices.ContainsFunc(c.family[record.Family(e.Command.Path)], func(save *event) bool {
+		// This device may have given the name to a file that the servers do not know yet.
+		return save.Node == e.Node && save.overlaps(since, e.End)
+	}) {
+		return
+	}
+	c.demand(FreshLog, slices.Contains(e.Command.Log, states[0].revision.Revision), "%v lacks %v", e, states[0].revision)
 }
 
 // repairWaits reports whether a save that rotted unsent may have kept a wait from returning. It cannot
@@ -137,13 +172,31 @@ func (c *checker) checkQuarantine() {
 		}
 		previous[e.Node] = e
 	}
+	judged, drafts := map[string]bool{}, c.drafts()
+	for _, e := range c.commands["quarantine"] {
+		for _, item := range e.Command.Quarantine {
+			if !judged[item.ID] {
+				judged[item.ID] = true
+				c.demand(NotNeedless, !c.needless(e.Node, item, drafts), "%s set aside %+v, which the servers had under that name", e.Node, item)
+			}
+		}
+	}
 	for _, e := range c.saves {
 		// Unsynced stores to a mapping reach the client only as their process exits.
 		unseen := e.Save.Pattern == record.Mapped && !e.Save.Fsync && c.struck(e.Node, crashes, e.Start, e.End.Add(exiting))
-		if e.Save.Killed && e.Err == "killed" && !unseen && !c.accepted(e) && !c.struck(e.Node, oldFiles, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
+		if e.Save.Killed && e.Err == "killed" && !unseen && !c.accepted(e) && !c.struck(e.Node, lostBytes, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
 			c.demand(SetAside, c.quarantined(e.Node, holding(e)), "%v is not in quarantine", e)
 		}
 	}
+}
+
+// needless reports whether an item is a whole revision of its name, acknowledged before it was set aside and not a draft.
+func (c *checker) needless(node string, item record.Item, drafts map[place][]span) bool {
+	return slices.ContainsFunc(c.states(path.Base(item.Path)), func(s state) bool {
+		return s.revision != nil && s.shape == item.Shape && c.acknowledged[s.revision].Add(c.skew).Before(item.Time)
+	}) && !slices.ContainsFunc(drafts[place{node, record.Family(item.Path)}], func(s span) bool {
+		return s.from.Before(item.Time) && (s.to.After(item.Time) || c.struck(node, []record.FaultKind{record.OldDisk}, s.from, item.Time))
+	})
 }
 
 func (f *facts) accepted(killed *event) bool {

@@ -19,6 +19,7 @@ type Rule string
 const (
 	Acknowledged Rule = "1 acknowledged saves are in the history"
 	Stable       Rule = "1 history never changes"
+	Replicated   Rule = "1 one server alone acknowledges nothing"
 	OneChain     Rule = "2 no revision has two children"
 	KnownParent  Rule = "2 a save replaces only what its writer read"
 	Visible      Rule = "2 a save stays visible until knowingly replaced"
@@ -32,14 +33,17 @@ const (
 	OwnSaves     Rule = "4 a device reads its own saves"
 	TenSeconds   Rule = "4 reads are at most 10 s behind"
 	AfterWait    Rule = "4 reads after wait are current"
+	FreshLog     Rule = "4 log is as current as reads"
 	Prompt       Rule = "4 wait returns within 10 s"
 	Converged    Rule = "4 devices end alike"
 	Retained     Rule = "5 every revision can be fetched"
 	NoneMissing  Rule = "5 fsck finds nothing missing"
 	Survives     Rule = "6 unacknowledged saves survive"
 	SetAside     Rule = "6 drafts and quarantined items are kept"
+	NotNeedless  Rule = "6 no healthy revision is quarantined"
 	Available    Rule = "- an undisturbed mount gives no errors"
 	Answers      Rule = "- log and cat answer while one server is out"
+	Responsive   Rule = "- status and pause answer, offline too"
 	Recovers     Rule = "- nodes recover, and never exit unasked"
 )
 
@@ -76,6 +80,7 @@ func Check(events []record.Event, skew time.Duration) Report {
 	c.checkAnswers()
 	c.checkEnd()
 	c.checkSaves()
+	c.checkReplication()
 	c.checkQuarantine()
 	c.checkReads()
 	return c.Report

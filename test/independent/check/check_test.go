@@ -77,6 +77,13 @@ func (s *story) saveLater() {
 	s.revise("r4", "r2", name, later)
 }
 
+// freeze stops servers from before saveLater until after its wait.
+func (s *story) freeze(servers ...string) {
+	for _, server := range servers {
+		s.add(server, 49, record.Event{Fault: &record.Fault{Kind: record.Frozen, Server: true}}).End = at(52)
+	}
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -134,6 +141,13 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.events = slices.DeleteFunc(s.events, func(e record.Event) bool { return !e.Start.Before(at(40)) })
 			s.wait("dev2", 33)
 			s.read("dev2", 34, second)
+		},
+		"two block servers acknowledge": func(s *story) { s.freeze("block1", "block2"); s.saveLater() },
+		"a power cut just after a download": func(s *story) {
+			s.saveLater()
+			s.read("dev2", 52, later)
+			s.fault("dev2", 53, record.PowerCut)
+			s.read("dev2", 54, second)
 		},
 		"a power cut before fsync": crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
@@ -284,6 +298,30 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"a device lacks a file of another folder", Converged, func(s *story) {
 			s.add(record.Office, 50, record.Event{Final: &record.Final{Stories: map[string]string{"art/file": "x"}}})
+		}},
+		{"a power cut undoes what was read long before", InOrder, func(s *story) { s.fault("dev2", 50, record.PowerCut); s.read("dev2", 51, first) }},
+		{"an empty disk takes a file back", InOrder, func(s *story) { s.fault("dev2", 42, record.EmptyDisk); s.read("dev2", 43, first) }},
+		{"an editor starts a second copy after a crash", NoFalseCopy, func(s *story) {
+			s.fault("dev2", 49, record.Kill)
+			s.save("dev2", 50, 5, loser, later)
+			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
+		}},
+		{"a kill undoes a synced deletion", Acknowledged, func(s *story) {
+			s.save("dev1", 50, 5, second, content.Absent).Save.Pattern = record.Delete
+			s.fault("dev1", 51, record.Kill)
+		}},
+		{"one block server acknowledges", Replicated, func(s *story) { s.freeze("block1", "block2", "block3"); s.saveLater() }},
+		{"one metadata server acknowledges", Replicated, func(s *story) { s.freeze("meta1", "meta3"); s.saveLater() }},
+		{"log lacks the last revision", FreshLog, func(s *story) { s.command("dev2", 50, record.Command{Name: "log", Path: name, Log: s.log[:1]}) }},
+		{"log forgets a file", FreshLog, func(s *story) { s.command("dev2", 50, record.Command{Name: "log", Path: name}).Err = noRecord }},
+		{"cat forgets a revision", Answers, func(s *story) { s.command("dev2", 50, record.Command{Name: "cat"}).Err = "has no revision" }},
+		{"wait fails at once", Prompt, func(s *story) { s.command("dev2", 50, record.Command{Name: "wait"}).Err = "unavailable" }},
+		{"a good file is quarantined", NotNeedless, func(s *story) {
+			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: name, Time: at(50), Shape: second})
+		}},
+		{"status hangs offline", Responsive, func(s *story) {
+			s.fault("dev2", 50, record.Partition)
+			s.command("dev2", 50, record.Command{Name: "status", Status: &record.Status{}}).End = at(61)
 		}},
 		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
 	} {

@@ -15,12 +15,16 @@ var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Faults of a device, by what they may cost.
 var (
-	newDisk   = []record.FaultKind{record.OldDisk, record.EmptyDisk}
+	newDisk   = []record.FaultKind{record.OldDisk, record.EmptyDisk, record.LostPart}
+	powerCuts = []record.FaultKind{record.PowerCut, record.DeadDisk}
 	lostIndex = []record.FaultKind{record.OldIndex, record.NoIndex, record.RotIndex}
-	oldFiles  = slices.Concat(newDisk, []record.FaultKind{record.PowerCut})
-	setBack   = slices.Concat(oldFiles, lostIndex)
+	// A device knows when its disk is empty, and so that is not among these.
+	oldFiles  = slices.Concat(powerCuts, []record.FaultKind{record.OldDisk, record.LostPart})
+	lostBytes = slices.Concat(newDisk, powerCuts)
+	setBack   = slices.Concat(lostBytes, lostIndex)
 	crashes   = slices.Concat(setBack, []record.FaultKind{record.Kill, record.Died})
-	delays    = slices.Concat(crashes, []record.FaultKind{record.Pause, record.CutOff, record.Partition, record.FullDisk, record.Starved})
+	halts     = slices.Concat(crashes, []record.FaultKind{record.Pause, record.Throttle, record.Starved})
+	delays    = slices.Concat(halts, []record.FaultKind{record.CutOff, record.Partition, record.FullDisk, record.Narrow})
 )
 
 // event prints as evidence.
@@ -190,6 +194,9 @@ func (f *facts) lastWait(node string, t time.Time) (start time.Time) {
 
 func (c *checker) checkNodes() {
 	for _, e := range c.faults {
-		c.demand(Recovers, e.Fault.Kind != record.Died && e.succeeded(), "%v", e)
+		// A process may give up on a disk that fails every call.
+		if e.Fault.Kind != record.Died || !c.struck(e.Node, []record.FaultKind{record.DeadDisk}, e.Start, e.End) {
+			c.demand(Recovers, e.Fault.Kind != record.Died && e.succeeded(), "%v", e)
+		}
 	}
 }

@@ -31,6 +31,8 @@ type history struct {
 	byID      map[string]*revision
 	timeline  map[string][]state     // by name, each starting with its absence
 	published map[content.Shape]bool // under a name that is not scratch
+	// acknowledged is a time by which each revision surely was.
+	acknowledged map[*revision]time.Time
 }
 
 func (c *checker) buildHistory() {
@@ -60,6 +62,7 @@ func (c *checker) buildHistory() {
 			c.timeline[r.name] = append(c.states(r.name), state{r.shape, r})
 		}
 	}
+	c.acknowledged = c.acknowledgments()
 	c.Happened["revisions"] = len(c.log)
 }
 
@@ -117,7 +120,7 @@ func (c *checker) checkHistory() {
 		}
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
 			c.Happened["conflict copies"]++
-			if base := first[save.Save.Base]; base != nil && !c.struck(save.Node, crashes, save.Save.Opened, r.Time) {
+			if base := first[save.Save.Base]; base != nil && !c.struck(save.Node, forgetting, save.Save.Opened, r.Time) {
 				c.demand(NoFalseCopy, replaced[base.shape], "%v became %v, though nothing had replaced %v", save, r, base)
 			}
 		}
@@ -140,6 +143,9 @@ func (c *checker) checkHistory() {
 		}
 	}
 }
+
+// forgetting are the faults after which a device cannot know what its programs have read.
+var forgetting = []record.FaultKind{record.NoViews, record.OldDisk, record.LostPart}
 
 // momentary is how long a multi-step save may take and still count as one.
 // docs/syncing.md gives it 400 ms, and the client may start its clock early.

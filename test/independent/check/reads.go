@@ -13,6 +13,8 @@ const (
 	promised = 10 * time.Second
 	// reconnecting is how long a device may take to find a gateway, by docs/integrity.md.
 	reconnecting = 5 * time.Second
+	// syncing is how long a download may be shown before it is on the disk. The same page gives it a second.
+	syncing = 3 * time.Second
 )
 
 func (c *checker) checkReads() {
@@ -20,8 +22,7 @@ func (c *checker) checkReads() {
 		read     *event
 		position int
 	}
-	acknowledged := c.acknowledgments()
-	last, drafts := map[place]sighting{}, c.drafts()
+	last, drafts := map[place][]sighting{}, c.drafts()
 	for _, e := range c.reads {
 		if !c.checkBytes(e) {
 			continue
@@ -36,35 +37,28 @@ func (c *checker) checkReads() {
 			}
 			return floor + i
 		}
-		// newest is the last position that was surely acknowledged before t.
-		newest := func(t time.Time) (position int) {
-			for i, s := range states[1:] {
-				if acknowledged[s.revision].Add(c.skew).Before(t) {
-					position = i + 1
-				}
-			}
-			return position
-		}
 		wait := c.lastWaitOutside(e.Node, e.Start, drafts[place{e.Node, record.Family(e.Read.Path)}])
 		if c.ownUnsettled(e, wait) {
 			continue
 		}
 
 		here := place{e.Node, e.Read.Path}
-		before := last[here]
-		if before.read != nil && c.struck(e.Node, oldFiles, before.read.Start, e.End) {
-			before = sighting{}
+		// What a fault may have undone is forgotten, and what was read earlier still binds.
+		last[here] = slices.DeleteFunc(last[here], func(s sighting) bool { return c.undone(e.Node, s.read.Start, e.End) })
+		var before sighting
+		if n := len(last[here]); n > 0 {
+			before = last[here][n-1]
 		}
 		position := found(before.position)
 		c.demand(InOrder, position >= 0, "%v is not in the name's history at or after %v", e, before.read)
-		last[here] = sighting{e, max(position, 0)}
+		last[here] = append(last[here], sighting{e, max(position, 0)})
 
 		if !c.struck(e.Node, oldFiles, wait, e.End) {
-			floor := newest(wait)
+			floor := c.newest(states, wait)
 			c.demand(AfterWait, found(floor) >= 0, "%v follows a wait begun at %v, but is older than %v", e, wait, states[floor].revision)
 		}
 		if from := e.Start.Add(-promised); c.undisturbed(e, from) {
-			floor := newest(from)
+			floor := c.newest(states, from)
 			c.demand(TenSeconds, found(floor) >= 0, "%v is older than %v", e, states[floor].revision)
 		}
 	}
@@ -73,6 +67,26 @@ func (c *checker) checkReads() {
 			c.checkError(e, e.Save.Path)
 		}
 	}
+}
+
+// undone reports whether what node showed at from may have been taken from its disk by to.
+func (f *facts) undone(node string, from, to time.Time) bool {
+	return slices.ContainsFunc(f.faultsOf[node], func(e *event) bool {
+		if !e.overlaps(from, to) || !slices.Contains(oldFiles, e.Fault.Kind) {
+			return false
+		}
+		return !slices.Contains(powerCuts, e.Fault.Kind) || f.struck(node, delays, from, from.Add(syncing))
+	})
+}
+
+// newest is the last position in states that was surely acknowledged before t.
+func (c *checker) newest(states []state, t time.Time) (position int) {
+	for i, s := range states[1:] {
+		if c.acknowledged[s.revision].Add(c.skew).Before(t) {
+			position = i + 1
+		}
+	}
+	return position
 }
 
 // checkOwnSave demands that a read does not show what its device's last save

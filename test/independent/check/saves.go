@@ -61,6 +61,10 @@ func (c *checker) replacedUnread(save *event) bool {
 // foundNothing reports whether save's writer found no file, and r was there by the time it wrote.
 // Having read nothing, it takes whatever is there.
 func (c *checker) foundNothing(save *event, r *revision) bool {
+	// A touch is a later revision of bytes that were there already.
+	for r.parent != nil && r.parent.shape == r.shape && r.parent.name == r.name {
+		r = r.parent
+	}
 	earlier := c.author[r.shape]
 	there := r.Time.Before(save.End.Add(c.skew)) || earlier != nil && earlier.Node == save.Node && earlier.Start.Before(save.Start)
 	return there && slices.Contains(c.lineage(save), content.Absent)
@@ -77,7 +81,7 @@ func (c *checker) checkKept(e *event, kept bool) {
 	switch {
 	case !struck(crashes...) && !rotted:
 		c.demand(Acknowledged, kept, "%v is not in the history, though wait returned at %v", e, settled)
-	case struck(newDisk...), !e.Save.Fsync && struck(record.PowerCut):
+	case struck(newDisk...), !e.Save.Fsync && struck(powerCuts...):
 		// Nothing is promised.
 	case rotted:
 		// A few flipped bits can put a tiny save beyond recognition.
@@ -123,7 +127,7 @@ func (f *facts) setAside(save *event) bool {
 // Another device's edit may undo a deletion.
 func (c *checker) checkRemoval(e *event) {
 	settled := c.settled(e.Node, e.End)
-	if !e.succeeded() || c.struck(e.Node, crashes, e.Start, settled) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), settled) ||
+	if !e.succeeded() || !e.Save.Fsync && c.struck(e.Node, crashes, e.Start, settled) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), settled) ||
 		slices.ContainsFunc(c.family[record.Family(e.Save.Path)], func(later *event) bool {
 			return later.Node == e.Node && later.Start.After(e.Start) && later.Start.Before(settled)
 		}) {

@@ -36,7 +36,9 @@ const (
 	Overwrite Pattern = "overwrite" // create or truncate, then write
 	Replace   Pattern = "replace"   // write a temporary file, and rename it over
 	MoveAway  Pattern = "move-away" // rename to a backup, create, remove the backup
+	Swap      Pattern = "swap"      // write a temporary file, exchange the two, remove the old one
 	InPlace   Pattern = "in-place"
+	Punch     Pattern = "punch" // write in place, and make a hole of the first half of what precedes
 	Append    Pattern = "append"
 	Mapped    Pattern = "mapped"
 	Shorten   Pattern = "shorten" // write in place, and cut off what follows
@@ -83,11 +85,16 @@ const (
 	PowerCut  FaultKind = "power-cut"
 	Partition FaultKind = "partition"
 	FullDisk  FaultKind = "full-disk"
-	Join      FaultKind = "join"    // a new server is added
-	Retire    FaultKind = "retire"  // and is drained and removed
-	Dead      FaultKind = "dead"    // or is lost with its disk, and removed
-	Starved   FaultKind = "starved" // the machine did not run the recorder for a second
-	Died      FaultKind = "died"    // the node exited by itself
+	DeadDisk  FaultKind = "dead-disk" // it drops what was not synced and fails every call, until a restart
+	LostPart  FaultKind = "lost-part" // of a state directory, and with it perhaps unsent bytes
+	Throttle  FaultKind = "throttle"  // the process runs for a small part of the time
+	Narrow    FaultKind = "narrow"    // its link is slow, with a long queue
+	Frozen    FaultKind = "frozen"    // within a Pause, the time for which the process was surely stopped
+	Join      FaultKind = "join"      // a new server is added
+	Retire    FaultKind = "retire"    // and is drained and removed
+	Dead      FaultKind = "dead"      // or is lost with its disk, and removed
+	Starved   FaultKind = "starved"   // the machine did not run the recorder for a second
+	Died      FaultKind = "died"      // the node exited by itself
 )
 
 // Fault lasts until its node serves again.
@@ -109,6 +116,9 @@ const (
 	OnDemand    Topic = "files on demand"
 	Attributes  Topic = "attributes, links, names and limits"
 	Permissions Topic = "readers, members and tokens"
+	Damage      Topic = "damage is repaired and reported"
+	Databases   Topic = "SQLite's journals hold their database"
+	Unaided     Topic = "changes arrive with no wait, in a burst too"
 	Revocation  Topic = "a revoked device is cut off in 5 s"
 )
 
@@ -142,12 +152,16 @@ type Revision struct {
 type Status struct {
 	Connected           bool
 	Pending, Held, Open int
-	Problems            []struct{ Path, Message string } `json:",omitempty"`
+	Problems            []Problem `json:",omitempty"`
 }
+
+// Problem is a file that vouch status draws attention to.
+type Problem struct{ Path, Message string }
 
 // Item is an entry of vouch quarantine list, with the shape of its kept bytes.
 type Item struct {
 	ID, Path, Reason, File string
+	Time                   time.Time
 	Shape                  content.Shape
 }
 

@@ -1,6 +1,7 @@
 package story
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,6 +40,38 @@ func onDemand(t *telling, ann, bob user) {
 	bob.vouch("resume")
 }
 
+// unaided follows promise 4 in a folder where nothing else happens, and nobody waits.
+func unaided(t *telling, ann, _ user) {
+	guest, ann := t.guest(ann)
+	defer guest.Stop()
+	reads := func(name, want string) func() bool {
+		return func() bool {
+			data, _ := os.ReadFile(guest.at(name))
+			return string(data) == want
+		}
+	}
+	for _, text := range []string{"2", noise(1<<20 + 1)} {
+		ann.write("file", text)
+		t.within(promised, "a save arrives", reads("file", text))
+	}
+	ann.move("file", "moved")
+	t.within(promised, "a move arrives", reads("file", ""))
+	ann.remove("moved")
+	t.within(promised, "a deletion arrives", reads("moved", ""))
+
+	const files = 300
+	for i := range files {
+		ann.write(fmt.Sprint("burst/", i), fmt.Sprint(i))
+	}
+	arrived := 0
+	t.within(promised, "a burst arrives", func() bool {
+		for arrived < files && reads(fmt.Sprint("burst/", arrived), fmt.Sprint(arrived))() {
+			arrived++
+		}
+		return arrived == files
+	})
+}
+
 // attributes follows "Ignored files", "How the mount differs from a disk" and "Limits" in docs/using.md.
 func attributes(t *telling, ann, bob user) {
 	names := []string{"script", "Case", "case", "-dash", " space ", "line\nbreak", "\xff\xfe", "a\\b:*?", "é", strings.Repeat("n", 255)}
@@ -71,6 +104,12 @@ func attributes(t *telling, ann, bob user) {
 	t.refused("a long name", syscall.ENAMETOOLONG, os.WriteFile(ann.at(strings.Repeat("n", 256)), nil, 0o644))
 	t.refused("a pipe", syscall.EPERM, syscall.Mkfifo(ann.at("pipe"), 0o644))
 	t.refused("a file over 1 TiB", syscall.EFBIG, os.Truncate(ann.at("empty"), 1<<40+1))
+	t.refused("attributes over 64 KiB", syscall.ENOSPC, errors.Join(
+		syscall.Setxattr(ann.at("empty"), "user.a", make([]byte, 40<<10), 0), syscall.Setxattr(ann.at("empty"), "user.b", make([]byte, 40<<10), 0)))
+	here, there, again := got(os.Open(ann.at("script"))), got(os.Open(bob.at("script"))), got(os.Open(ann.at("script")))
+	lock := func(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+	t.claim("locks hold on one device only", []error{nil, nil, syscall.EWOULDBLOCK}, []error{lock(here), lock(there), lock(again)})
+	must(errors.Join(here.Close(), there.Close(), again.Close()))
 	other := ann.in(filepath.Join(Folders[1], t.name))
 	other.write("script", "other")
 	t.refused("a rename between folders", syscall.EXDEV, os.Rename(ann.at("script"), other.at("moved")))

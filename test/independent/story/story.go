@@ -35,7 +35,7 @@ type Story struct {
 var All = []Story{
 	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
-	{record.Drafts, twoWriters}, {record.Attributes, ignoring},
+	{record.Drafts, twoWriters}, {record.Attributes, ignoring}, {record.Damage, damage}, {record.Databases, databases}, {record.Unaided, unaided},
 }
 
 // Last writes End, once all else has arrived.
@@ -106,6 +106,24 @@ func (t *telling) claim(what string, want, got any) {
 		Topic: t.topic, What: t.name + ": " + what, Want: fmt.Sprint(want), Got: fmt.Sprint(got),
 	}}, nil)
 	t.since = time.Now()
+}
+
+// promised is how long a change may take to arrive.
+const promised = 10 * time.Second
+
+// within claims that done comes true, and in time unless two servers were out.
+func (t *telling) within(limit time.Duration, what string, done func() bool) {
+	e := record.Event{Start: time.Now(), Claim: &record.Claim{Topic: t.topic, What: t.name + ": " + what + " in time"}}
+	came := done()
+	for ; !came && time.Since(e.Start) < 2*time.Minute; came = done() {
+		time.Sleep(50 * time.Millisecond)
+	}
+	var late error
+	if time.Since(e.Start) > limit {
+		late = fmt.Errorf("it took over %v", limit)
+	}
+	t.Record.Finish(e, late)
+	t.claim(what, true, came)
 }
 
 // refused claims that a call failed with want.

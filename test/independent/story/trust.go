@@ -10,19 +10,12 @@ import (
 // lease is how long a change of permissions may take, by docs/operations.md.
 const lease = 5 * time.Second
 
-// soon returns once done reports true, or a lease and the promised ten seconds have passed.
-func soon(done func() bool) {
-	for start := time.Now(); !done() && time.Since(start) < lease+10*time.Second; {
-		time.Sleep(50 * time.Millisecond)
-	}
-}
-
 // guest enrols a device as the writer of a new folder, which ann joins and saves "file" in.
 func (t *telling) guest(ann user) (guest, host user) {
 	device := got(t.Enrol("guest-"+t.name, t.name))
 	guest, host = user{t, device, t.name}, ann.in(t.name)
 	t.admin("member", "add", t.name, ann.Name)
-	soon(func() bool { return os.WriteFile(host.at("file"), []byte("1"), 0o644) == nil })
+	t.within(lease+promised, "a new member can save", func() bool { return os.WriteFile(host.at("file"), []byte("1"), 0o644) == nil })
 	t.sync(host, guest)
 	t.claim("a new member's save arrives", "file=1", guest.tree(""))
 	return guest, host
@@ -41,7 +34,7 @@ func permissions(t *telling, ann, _ user) {
 	guest.vouch("resume")
 	ann.write("file", "2")
 	t.sync(ann)
-	soon(func() bool { return guest.read("file") == "2" })
+	t.within(lease+promised, "a reader is updated", func() bool { return guest.read("file") == "2" })
 	t.claim("a reader gets updates, and keeps its unsent work", "file=2, unsent=work", guest.tree(""))
 	t.refused("a reader's save", syscall.EROFS, os.WriteFile(guest.at("file"), nil, 0o644))
 	t.refused("a reader's deletion", syscall.EROFS, os.Remove(guest.at("file")))
@@ -49,7 +42,7 @@ func permissions(t *telling, ann, _ user) {
 	t.sync(ann)
 	t.claim("a reader's work reaches nobody", "file=2", ann.tree(""))
 	t.admin("member", "add", t.name, guest.Name)
-	soon(func() bool { return ann.tree("") != "file=2" })
+	t.within(lease+promised, "a writer again sends its work", func() bool { return ann.tree("") != "file=2" })
 	t.claim("until it may write again", "file=2, unsent=work", ann.tree(""))
 
 	t.admin("member", "remove", t.name, guest.Name)
