@@ -1,7 +1,7 @@
 // Command mountbench times everyday work in a Vouch mount, in a tuned go-fuse
 // loopback and on the bare disk, taking turns, and checks what each one stored.
 //
-//	go run ./test/mountbench [-runs 3] [-only untar] [-dir DIR]
+//	go run ./test/mountbench [-runs 3] [-only untar] [-paused] [-vouch PROGRAM]... [-dir DIR]
 package main
 
 import (
@@ -27,7 +27,9 @@ import (
 var (
 	runs   = flag.Int("runs", 3, "how many times to time each piece of work")
 	only   = flag.String("only", "", "time only the work that matches this `pattern`")
-	paused = flag.Bool("paused", false, "keep the device offline, so that no server shares the disk with the work")
+	paused = flag.Bool("paused", false, "also time each build offline, when no server shares the machine with the work")
+	// programs are the builds to time.
+	programs []string
 )
 
 // place is one of the file systems being compared.
@@ -35,10 +37,18 @@ type place struct {
 	name    string
 	dir     string
 	backing string // Where its files lie on the disk.
-	settle  func(context.Context) error
+	// prepare precedes the timed step, and settle follows every step. Either may be nil.
+	prepare, settle func(context.Context) error
 }
 
-func main() { benchkit.Main("mountbench", compare) }
+func main() {
+	flag.Func("vouch", "a vouch `program` of any version to time (repeatable; default: this version)", func(path string) error {
+		path, err := filepath.Abs(path)
+		programs = append(programs, path)
+		return err
+	})
+	benchkit.Main("mountbench", compare)
+}
 
 func compare(ctx context.Context, root string) error {
 	chosen, err := regexp.Compile(*only)
@@ -58,25 +68,42 @@ func compare(ctx context.Context, root string) error {
 		return err
 	}
 	defer server.Unmount() //nolint:errcheck // Nothing more can be done.
-	vouch, cluster, err := startVouch(ctx, root)
-	if err != nil {
-		return err
+	if len(programs) == 0 {
+		programs = []string{root + "/vouch"}
+		if err := demo.Build(programs[0], false); err != nil {
+			return err
+		}
 	}
-	defer cluster.Stop()
+	places := []place{native, loopback}
+	for i, program := range programs {
+		layout, stop, err := demo.LaunchOutside(ctx, demo.Config{Program: program, Dir: fmt.Sprint(root, "/demo", i), Devices: 1})
+		if err != nil {
+			return err
+		}
+		defer stop()
+		if places = append(places, mounted(program, layout.Devices[0], false)); *paused {
+			places = append(places, mounted(program, layout.Devices[0], true))
+		}
+	}
+	return report(ctx, chosen, inputs, places)
+}
 
+func report(ctx context.Context, chosen *regexp.Regexp, inputs string, places []place) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "milliseconds: median (range)\tnative\tloopback\tvouch\tspeed against loopback\tagainst native")
+	fmt.Fprintln(table, "\tms in each run\tspeed against native\tagainst loopback")
 	for _, w := range workloads {
 		if !chosen.MatchString(w.name) {
 			continue
 		}
-		times, err := w.measure(ctx, inputs, []place{native, loopback, vouch})
+		times, err := w.measure(ctx, inputs, places)
 		if err != nil {
 			return fmt.Errorf("%s: %w", w.name, err)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%.2f\t%.2f\n", w.name, times[0], times[1], times[2],
-			times[1].median()/times[2].median(), times[0].median()/times[2].median())
+		fmt.Fprintln(table, w.name)
+		for i, p := range places {
+			fmt.Fprintf(table, "  %s\t%.0f\t%.2f\t%.2f\n", p.name, times[i], times[i].speedAgainst(times[0]), times[i].speedAgainst(times[1]))
+		}
 	}
 	return nil
 }
@@ -84,35 +111,31 @@ func compare(ctx context.Context, root string) error {
 // series is one piece of work's times in one place, in milliseconds.
 type series []float64
 
-func (s series) median() float64 { return slices.Sorted(slices.Values(s))[len(s)/2] }
-
-func (s series) String() string {
-	return fmt.Sprintf("%.0f (%.0f-%.0f)", s.median(), slices.Min(s), slices.Max(s))
+// speedAgainst is the median of the runs' ratios.
+func (s series) speedAgainst(other series) float64 {
+	ratios := make([]float64, len(s))
+	for i := range s {
+		ratios[i] = other[i] / s[i]
+	}
+	slices.Sort(ratios)
+	return ratios[len(ratios)/2]
 }
 
-func startVouch(ctx context.Context, root string) (place, *demo.Demo, error) {
-	program := filepath.Join(root, "vouch")
-	if err := demo.Build(program, false); err != nil {
-		return place{}, nil, err
-	}
-	cluster, err := demo.Launch(ctx, demo.Config{Program: program, Dir: filepath.Join(root, "demo"), Devices: 1})
-	if err != nil {
-		return place{}, nil, err
-	}
-	device := cluster.Devices[0]
+func mounted(program string, device demo.Device, offline bool) place {
 	vouch := func(ctx context.Context, args ...string) error {
 		return exec.CommandContext(ctx, program, append(args, "--state", device.State)...).Run()
 	}
-	return place{
-		name: "vouch", dir: filepath.Join(device.Mount, demo.Folder), backing: filepath.Join(device.State, "files", demo.Folder),
+	p := place{
+		name: filepath.Base(program), dir: filepath.Join(device.Mount, demo.Folder), backing: filepath.Join(device.State, "files", demo.Folder),
 		settle: func(ctx context.Context) error {
-			err := errors.Join(vouch(ctx, "resume"), vouch(ctx, "wait", "--timeout", "5m"))
-			if *paused {
-				err = errors.Join(err, vouch(ctx, "pause"))
-			}
-			return err
+			return errors.Join(vouch(ctx, "resume"), vouch(ctx, "wait", "--timeout", "5m"))
 		},
-	}, cluster, nil
+	}
+	if offline {
+		p.name += ", paused"
+		p.prepare = func(ctx context.Context) error { return vouch(ctx, "pause") }
+	}
+	return p
 }
 
 // mountLoopback serves go-fuse's own loopback with every cache on, and with

@@ -84,6 +84,11 @@ func (w workload) once(ctx context.Context, inputs string, p place) (took time.D
 	// Small files are left behind, because ext4 is slow to reuse inodes that were just freed.
 	const timedStep = 2
 	for i, step := range []string{w.setup, "sync -f $IN\n" + w.warm, w.timed, w.check, `rm -f data`} {
+		if i == timedStep && p.prepare != nil {
+			if err := p.prepare(ctx); err != nil {
+				return 0, err
+			}
+		}
 		start := time.Now()
 		if err := script(ctx, dir, step, env...); err != nil {
 			return 0, err
