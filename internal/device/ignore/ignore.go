@@ -43,7 +43,7 @@ type Rules struct {
 // Parse reads a rules file saved as UTF-8, or as UTF-16 with a byte order mark.
 func Parse(data []byte) (*Rules, error) {
 	if len(data) > MaxBytes {
-		return nil, fmt.Errorf("%s has %d bytes, over the limit of %d", FileName, len(data), MaxBytes)
+		return nil, fmt.Errorf("%s is over the limit of %d KiB", FileName, MaxBytes>>10)
 	}
 	// Without a mark the bytes stay as they are: names need not be UTF-8.
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(data))
