@@ -5,12 +5,21 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
+)
+
+const (
+	// relayBacklog is how far another gateway may lag and still be sent content. Behind
+	// more, it would come after its update, and the block would cross the network twice.
+	relayBacklog = 2 << 20
+	// interestPause lets a crowd of arriving devices share the messages to each other gateway.
+	interestPause = 20 * time.Millisecond
 )
 
 // relay passes small content straight to the gateways that have subscribers
@@ -22,8 +31,10 @@ type relay struct {
 	mux    rpc.Mux
 
 	mu        sync.RWMutex
-	peers     map[string]*peer       // By address.
-	ours      map[uint64]struct{}    // Folders with subscribers here.
+	peers     map[string]*peer    // By address.
+	ours      map[uint64]struct{} // Folders with subscribers here.
+	untold    map[uint64]struct{} // Those that have joined or left ours since the peers were told.
+	telling   bool
 	listeners map[uint64][]*rpc.Conn // Gateways with subscribers, by folder.
 }
 
@@ -37,6 +48,7 @@ type peer struct {
 func (r *relay) init(s *Server) {
 	r.server = s
 	r.peers, r.ours, r.listeners = map[string]*peer{}, map[uint64]struct{}{}, map[uint64][]*rpc.Conn{}
+	r.untold = map[uint64]struct{}{}
 	wire.GatewayRelay.Handle(&r.mux, func(_ *rpc.Conn, message *wire.Relay) { s.relayed(message) })
 }
 
@@ -98,16 +110,39 @@ func (p *peer) tell(interest *wire.Interest) {
 func (r *relay) setInterest(folder uint64, wanted bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	change := &wire.Interest{}
 	if wanted {
-		r.ours[folder], change.Added = struct{}{}, []uint64{folder}
+		r.ours[folder] = struct{}{}
 	} else {
 		delete(r.ours, folder)
-		change.Removed = []uint64{folder}
 	}
-	for _, p := range r.peers {
-		p.tell(change)
+	if r.untold[folder] = struct{}{}; !r.telling {
+		r.telling = true
+		go r.tellPeers()
 	}
+}
+
+// tellPeers sends changes of interest until there are no more.
+func (r *relay) tellPeers() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.untold) > 0 {
+		change := &wire.Interest{}
+		for folder := range r.untold {
+			if _, wanted := r.ours[folder]; wanted {
+				change.Added = append(change.Added, folder)
+			} else {
+				change.Removed = append(change.Removed, folder)
+			}
+		}
+		r.untold = map[uint64]struct{}{}
+		for _, p := range r.peers {
+			p.tell(change)
+		}
+		r.mu.Unlock()
+		time.Sleep(interestPause)
+		r.mu.Lock()
+	}
+	r.telling = false
 }
 
 func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {
@@ -123,7 +158,7 @@ func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, folder := range interest.Added {
-		if conn.Context().Err() == nil {
+		if conn.Context().Err() == nil && !slices.Contains(r.listeners[folder], conn) {
 			r.listeners[folder] = append(r.listeners[folder], conn)
 		}
 	}
@@ -146,7 +181,9 @@ func (s *Server) spread(message *wire.Relay) {
 	if len(listeners) > 0 {
 		if frame, err := wire.GatewayRelay.Encode(message); err == nil {
 			for _, conn := range listeners {
-				_ = conn.Send(frame) // A gateway that lags does without.
+				if conn.Backlog() < relayBacklog {
+					_ = conn.Send(frame) // Devices fetch what is lost.
+				}
 			}
 		}
 	}
