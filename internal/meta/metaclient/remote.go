@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +23,9 @@ const (
 	racePause   = 250 * time.Millisecond
 	// goodToReturn prompt answers in a row, a second apart, end a detour.
 	goodToReturn = 3
+	// A detour costs two handshakes, so a race tries only a few, through servers that have answered lately.
+	mostDetours = 2
+	lately      = time.Second
 )
 
 // A lane is a connection of its own, so that listings never delay commits, and
@@ -44,10 +49,11 @@ type path struct {
 // remote is one metadata server. A leader that its peers can reach stays the
 // leader, so a client that cannot reach it goes through one of them.
 type remote struct {
-	client  *Client
-	address string
-	path    atomic.Pointer[path]
-	racing  atomic.Bool
+	client   *Client
+	address  string
+	path     atomic.Pointer[path]
+	racing   atomic.Bool
+	answered moment
 }
 
 func newRemote(c *Client, address string) *remote {
@@ -74,7 +80,7 @@ func (r *remote) open(via string) *path {
 
 // doubt looks for a path that works, without waiting for it.
 func (r *remote) doubt() {
-	if r.racing.Swap(true) {
+	if r.answered.within(headStart) || r.racing.Swap(true) {
 		return
 	}
 	go func() {
@@ -92,8 +98,7 @@ func (r *remote) doubt() {
 func (r *remote) race(current *path) (winner *path) {
 	ctx, cancel := context.WithTimeout(r.client.life, raceTimeout)
 	defer cancel()
-	vias := append(r.client.addresses(), "")
-	answers, running := make(chan *path, len(vias)+1), 0
+	answers, running := make(chan *path, mostDetours+2), 0
 	enter := func(p *path) {
 		running++
 		go func() {
@@ -109,8 +114,8 @@ func (r *remote) race(current *path) (winner *path) {
 		running--
 	case <-time.After(headStart):
 	}
-	for _, via := range vias {
-		if winner == nil && via != r.address && via != current.via {
+	for _, via := range append(r.detours(current), "") {
+		if winner == nil && via != current.via && !r.answered.within(headStart) {
 			rival := r.open(via)
 			defer func() {
 				if rival != winner {
@@ -124,6 +129,16 @@ func (r *remote) race(current *path) (winner *path) {
 		winner = <-answers
 	}
 	return winner
+}
+
+// detours picks servers to go through. When none answers either, the trouble is
+// this client's own or everyone's, and more handshakes would only feed it.
+func (r *remote) detours(current *path) []string {
+	vias := slices.DeleteFunc(r.client.addresses(), func(via string) bool {
+		return via == r.address || via == current.via || !r.client.remoteAt(via).answered.within(lately)
+	})
+	rand.Shuffle(len(vias), func(i, j int) { vias[i], vias[j] = vias[j], vias[i] })
+	return vias[:min(len(vias), mostDetours)]
 }
 
 func (p *path) answers(ctx context.Context) bool {

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,8 @@ import (
 
 const (
 	// A paused or cut-off leader returns no error, so a call that has waited
-	// this long asks the other servers whether someone else leads by now.
+	// this long asks the other servers whether someone else leads by now,
+	// unless the leader has answered another call in that time.
 	patience       = 250 * time.Millisecond
 	locateInterval = 50 * time.Millisecond
 	locateTimeout  = 2 * time.Second
@@ -26,6 +28,17 @@ type route struct {
 	server   string // Empty while nobody is known.
 	replaced context.Context
 	replace  context.CancelFunc
+	answered moment
+}
+
+// moment is when something last happened.
+type moment struct{ at atomic.Pointer[time.Time] }
+
+func (m *moment) note() { m.at.Store(new(time.Now())) }
+
+func (m *moment) within(span time.Duration) bool {
+	at := m.at.Load()
+	return at != nil && time.Since(*at) < span
 }
 
 // group is the client's knowledge of one Raft group.
@@ -33,6 +46,7 @@ type group struct {
 	id       uint32
 	batcher  batcher
 	follower atomic.Pointer[follower]
+	asking   sync.Map // The addresses that have yet to say who leads.
 
 	mu      sync.Mutex
 	route   *route
@@ -107,7 +121,27 @@ func (g *group) giveUp(ctx context.Context, last error) error {
 	return errors.Join(rpc.Errorf(rpc.Unavailable, "metadata group %d did not answer: %v", g.id, last), ctx.Err())
 }
 
-// locate asks every metadata server who leads, and does not wait for answers.
+// informants lists the group's servers, and one other in case the map is out of date.
+func (c *Client) informants(id uint32) []string {
+	m, others := c.Map(), c.addresses()
+	at := slices.IndexFunc(m.GetGroups(), func(g *wire.Group) bool { return g.Id == id })
+	if at < 0 {
+		return others
+	}
+	var members []string
+	for _, server := range m.Servers {
+		if slices.Contains(m.Groups[at].Servers, server.Name) {
+			members = append(members, server.Address)
+		}
+	}
+	if others = slices.DeleteFunc(others, func(address string) bool { return slices.Contains(members, address) }); len(others) > 0 {
+		members = append(members, others[rand.N(len(others))])
+	}
+	return members
+}
+
+// locate asks who leads, and does not wait for answers. No server is asked again
+// before it has answered, so that the questions thin out as a cluster gets busy.
 func (c *Client) locate(g *group) {
 	g.mu.Lock()
 	recent := time.Since(g.located) < locateInterval
@@ -119,15 +153,21 @@ func (c *Client) locate(g *group) {
 		return
 	}
 	request := &wire.LocateRequest{Group: g.id, MapVersion: c.Map().GetVersion()}
-	for _, address := range c.addresses() {
+	for _, address := range c.informants(g.id) {
+		if _, waiting := g.asking.LoadOrStore(address, nil); waiting {
+			continue
+		}
 		go func() {
+			defer g.asking.Delete(address)
 			ctx, cancel := context.WithTimeout(c.life, locateTimeout)
 			defer cancel()
-			reply, err := wire.MetaLocate.Do(ctx, c.remoteAt(address).link(quick), request)
+			server := c.remoteAt(address)
+			reply, err := wire.MetaLocate.Do(ctx, server.link(quick), request)
 			if err != nil {
 				g.explain(err, false)
 				return
 			}
+			server.answered.note()
 			c.Learn(reply.Map)
 			if reply.Problem != "" {
 				g.explain(errors.New(reply.Problem), true)
@@ -185,17 +225,23 @@ func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, tr
 	defer context.AfterFunc(r.replaced, cancel)()
 	var slow *time.Timer
 	slow = time.AfterFunc(time.Hour, func() {
-		if ctx.Err() == nil {
+		if ctx.Err() != nil {
+			return
+		}
+		if !r.answered.within(patience) {
 			c.locate(g)
 			leader.doubt()
-			slow.Reset(2 * locateInterval)
 		}
+		slow.Reset(2 * locateInterval)
 	})
 	defer slow.Stop()
 	defer cancel()
 	slow.Reset(patience)
 	err = try(ctx, leader.link(lane), slow)
-	if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
+	if err == nil {
+		r.answered.note()
+		leader.answered.note()
+	} else if rpc.CodeOf(err) == rpc.Unavailable && ctx.Err() == nil {
 		leader.doubt()
 	}
 	return err
