@@ -64,9 +64,9 @@ func (v *Version) applyInPlace() (bool, error) {
 		if err := v.prepare(b); err != nil {
 			return false, err
 		}
+		b.current = v.content // A redo leaves this alone: later versions may be in the body too.
 	}
 	// From here a crash is followed by a redo, so the body may be changed.
-	b.current = v.content
 	if err := v.store.journal.Sync(); err != nil {
 		return false, err
 	}
@@ -280,7 +280,7 @@ func (v *Version) readUnverified(pages []byte, offset int64) (failure error) {
 		if block := int(offset / blockSize); IsHole(v.content, block) {
 			clear(pages)
 		} else {
-			_, failure = v.readStored(block, pages, int(offset%blockSize))
+			failure = salvage(pages, func(p []byte, at int) (int, error) { return v.readStored(block, p, int(offset%blockSize)+at) })
 		}
 		return failure
 	}
@@ -288,7 +288,7 @@ func (v *Version) readUnverified(pages []byte, offset int64) (failure error) {
 		var err error
 		switch part := pages[run.Offset-offset : run.End-offset]; {
 		case run.Source >= record.SideA:
-			_, err = v.side(run.Source).read(part, run.Offset)
+			err = salvage(part, func(p []byte, at int) (int, error) { return v.side(run.Source).read(p, run.Offset+int64(at)) })
 		case run.Source == record.Base && v.base != nil:
 			v.base.mu.RLock()
 			err = v.base.readUnverified(part, run.Offset)

@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,11 +17,50 @@ import (
 // something. It may just be unplugged, and giving up would keep nothing.
 const UnreadablePatience = 10 * time.Minute
 
+// fillPatience is how long quarantine waits for the servers.
+const fillPatience = 5 * time.Second
+
 // SetAside durably copies what is left of the version to quarantine. If the disk
 // refuses to read some of it, that fails with ErrUnreadable until patience runs out.
 func (v *Version) SetAside(reason string) (quarantine.Item, error) {
 	defer v.Retain().Close()
+	if !v.fillGaps() {
+		reason += quarantine.OnlyChangedBlocks
+	}
 	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, v.copyRemains)
+}
+
+// fillGaps fetches what an edit of a modest file kept on demand never read, and
+// reports whether all of it is here. Restoring the holes would publish them.
+func (v *Version) fillGaps() bool {
+	if base := v.retainBase(); base != nil {
+		defer base.Close()
+		return base.fillGaps()
+	}
+	if !v.isFlat() || !v.body.partial.Load() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(v.store.ctx, fillPatience)
+	defer cancel()
+	for block := range blockCount(v.content) {
+		if !IsHole(v.content, block) && v.looksAbsent(block) && (v.content.Size > maxWholeEvidence || v.checkBlock(ctx, block) != nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// salvage fills p by a read at an offset into it. What the disk refuses is read
+// again by the page, so that a bad sector costs no more than its own.
+func salvage(p []byte, read func(p []byte, at int) (int, error)) (failure error) {
+	if _, err := read(p, 0); err == nil {
+		return nil
+	}
+	for at := 0; at < len(p); at += pageSize {
+		_, err := read(p[at:min(at+pageSize, len(p))], at)
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }
 
 func (v *Version) copyRemains(file disk.File) error {

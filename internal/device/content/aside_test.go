@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/record"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -143,4 +144,63 @@ func TestAFileRepairedMeanwhileIsNotSetAside(t *testing.T) {
 		require.NoError(t, v.SetAsideIfDamaged(r.ctx, "rot"))
 		require.Len(t, r.quarantined(), items)
 	}
+}
+
+func TestABadSectorCostsQuarantineOnePage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		want := r.data(2 * smallFile)
+		v := r.seal(r.create(want))
+		_, err := r.medium.Damage(faultdisk.Damage{Rot: faultdisk.BadSector, Name: Path(v.ID())})
+		require.NoError(t, err)
+		_, err = v.SetAside("lost")
+		require.ErrorIs(t, err, ErrUnreadable)
+		time.Sleep(UnreadablePatience)
+		_, err = v.SetAside("lost")
+		require.NoError(t, err)
+		requireSame(t, want[pageSize:], r.quarantined()[0][pageSize:])
+	})
+}
+
+func TestAnEditOfAFileOnDemandIsSetAsideWholeOrSaysSo(t *testing.T) {
+	for _, offline := range []bool{false, true} {
+		r := newRig(t, 1)
+		old, page := r.data(2*smallFile), r.data(pageSize)
+		base, err := r.Open(someName, Manifest{Content: r.publish(old), Body: r.NewID(), Partial: true})
+		require.NoError(t, err)
+		d := r.edit(base, page, 0)
+		r.offline = offline
+		item, err := d.SetAside("torn")
+		require.NoError(t, err)
+		if require.Equal(t, offline, item.IsFragment()); !offline {
+			requireSame(t, overwritten(old, page, 0), r.quarantined()[0])
+		}
+	}
+}
+
+func TestAnEditThatCannotBeAppliedAgainIsNotRot(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(2 * smallFile)
+	r.publish(overwritten(old, []byte("edit"), 0))
+	r.apply(r.seal(r.edit(r.stored(old), []byte("edit"), 0)))
+	r.medium.Kill()
+	r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes})
+	r.boot()
+	r.medium.Heal()
+	require.NoError(t, r.recovered[0].Version.Check(r.ctx, nil))
+	require.Empty(t, r.quarantined())
+}
+
+func TestAnEditIsNotAppliedAgainOverALaterOne(t *testing.T) {
+	r := newRig(t, 1)
+	old := r.data(2 * smallFile)
+	first := r.seal(r.edit(r.stored(old), []byte("first"), 0))
+	r.apply(first)
+	second := r.seal(r.edit(first, []byte("later"), 0))
+	body := r.apply(second).Body
+	require.NoError(t, r.SyncAll())
+	require.NoError(t, second.log(&record.Entry{Settle: true})) // The entry before it was torn.
+	r.medium.Kill()
+	r.boot()
+	requireSame(t, overwritten(old, []byte("later"), 0), r.file(Path(body)))
 }

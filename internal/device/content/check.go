@@ -110,13 +110,7 @@ func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error 
 			return err
 		}
 	}
-	v.store.mu.Lock()
-	base := v.base
-	if base != nil {
-		base.retain()
-	}
-	v.store.mu.Unlock()
-	switch {
+	switch base := v.retainBase(); {
 	case base != nil:
 		defer base.Close()
 		return base.check(ctx, pace, fill)
@@ -124,6 +118,16 @@ func (v *Version) checkLayered(ctx context.Context, pace Pace, fill bool) error 
 		return v.check(ctx, pace, fill)
 	}
 	return nil
+}
+
+// retainBase opens what v reads through, or returns nil.
+func (v *Version) retainBase() *Version {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	if v.base != nil {
+		v.base.retain()
+	}
+	return v.base
 }
 
 // checkSides verifies the pages written to the block at offset.

@@ -51,6 +51,7 @@ func (r *recovery) run() error {
 	if err != nil {
 		return err
 	}
+	settleEarlier(replayed)
 	var states []*record.Draft
 	for _, draft := range replayed {
 		if finished, err := r.wasFinished(draft); err != nil {
@@ -73,6 +74,18 @@ func (r *recovery) run() error {
 		}
 	}
 	return nil
+}
+
+// settleEarlier makes up for entries that were torn or rotten. The sync that settled an edit
+// covered the earlier ones of its body, and applying one of those again would undo it.
+func settleEarlier(drafts []*record.Replayed) {
+	settled := map[uint64]bool{}
+	for _, draft := range slices.Backward(drafts) {
+		if body := draft.Sealed.GetBody(); draft.Applied {
+			draft.Settled = draft.Settled || settled[body]
+			settled[body] = draft.Settled
+		}
+	}
 }
 
 func (r *recovery) restore(replayed *record.Replayed) error {
@@ -209,6 +222,9 @@ func (s *Store) freeze(v *Version) {
 	v.setManifest(manifestOf(v.state.Sealed))
 	v.durable.Store(v.state.Clean)
 	if !v.state.Settled {
+		if v.state.Applied { // Whether or not the disk lets it be applied again, the body has moved on.
+			s.body(v.manifest.Body).current = v.content
+		}
 		return
 	}
 	if v.body.id != v.manifest.Body {

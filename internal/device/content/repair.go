@@ -260,7 +260,7 @@ func copyRange(to disk.File, from *lazyFile, offset, end int64) error {
 	defer giveBack()
 	for ; offset < end; offset += smallFile {
 		part := buffer[:min(smallFile, end-offset)]
-		_, _ = from.read(part, offset)
+		_ = salvage(part, func(p []byte, at int) (int, error) { return from.read(p, offset+int64(at)) })
 		if _, err := to.WriteAt(part, offset); err != nil {
 			return err
 		}
