@@ -282,12 +282,16 @@ func testRandomChanges(t *testing.T, unfinished bool) {
 	})
 }
 
+func (m *member) bodies() []fs.DirEntry {
+	stored, err := m.fs.ReadDir("store")
+	require.NoError(m.t, err)
+	return slices.DeleteFunc(stored, func(e fs.DirEntry) bool { return e.Name() == "anchor" })
+}
+
 // requireNoLeftovers checks that the store holds nothing but the files that are shown.
 func requireNoLeftovers(m *member) {
-	bodies, err := m.fs.ReadDir("store")
-	require.NoError(m.t, err)
 	if !m.crashed {
-		for _, body := range bodies {
+		for _, body := range m.bodies() {
 			info, err := body.Info()
 			require.NoError(m.t, err)
 			require.Greater(m.t, int(info.Sys().(*syscall.Stat_t).Nlink), 1, "%s leaks %s %q", m.name, body.Name(), m.readPlain("store/"+body.Name()))

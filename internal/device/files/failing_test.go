@@ -170,3 +170,54 @@ func TestASentSaveIsKnownUnderItsFormerName(t *testing.T) {
 		require.Equal(t, tree{"doc": "sent"}, requireSame(a))
 	})
 }
+
+func TestALostStoreComesBackFromThePlainFiles(t *testing.T) {
+	atEveryFailingCall(t, func(s *servers) *member {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "sent")
+		a.write("replaced", "old")
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.write("new", "unsent")
+		b.remove("replaced")
+		time.Sleep(time.Minute)
+		a.stop()
+		require.NoError(a.t, a.disk.Destroy("store"))
+		return a
+	}, func(a *member) {
+		a.requireNothingSetAside()
+		require.Equal(a.t, tree{"doc": "sent", "new": "unsent"}, requireSame(a))
+	})
+}
+
+func TestSavesPiledOnUnsentRotAreGivenUpWithoutDelay(t *testing.T) {
+	for _, rotFirst := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", noise(1, 400_000))
+			time.Sleep(time.Minute)
+			if rotFirst {
+				a.flipBit("doc", rottenAt)
+			}
+			for i := range 12 {
+				a.patchDoc(0, fmt.Sprint(i))
+			}
+			if time.Sleep(time.Minute); !rotFirst {
+				kept, err := a.disk.Files("drafts")
+				require.NoError(t, err)
+				for _, name := range append(kept, "files/shared/doc") {
+					if name != "drafts/journal" {
+						_, _ = a.disk.Damage(faultdisk.Damage{Name: name, Offset: rottenAt}) // Some are shorter.
+					}
+				}
+			}
+			a.readPause = time.Second
+			start := time.Now()
+			a.connect()
+			a.wait()
+			require.Less(t, time.Since(start), 3*time.Second)
+			require.Empty(t, s.story())
+		})
+	}
+}

@@ -306,9 +306,6 @@ func (c *Core) retry() {
 			}
 		}
 	}
-	for s := range c.failedMarks {
-		c.mark(s, true)
-	}
-	clear(c.failedMarks)
+	c.retryMarks()
 	c.retryHashing()
 }

@@ -111,6 +111,13 @@ func (c *Core) mark(s spot, deep bool) {
 	c.unsettled.raise()
 }
 
+func (c *Core) retryMarks() {
+	for s := range c.failedMarks {
+		c.mark(s, true)
+	}
+	clear(c.failedMarks)
+}
+
 func (c *Core) loadMarks(f *folder) {
 	prefix := mirrorTable.in(f)
 	for k := range c.index.From(prefix, prefix) {

@@ -26,6 +26,8 @@ type op struct {
 	failures     int
 	troubleSince time.Time // When the disk first refused to read its bytes.
 	uploaded     bool
+	hurried      bool          // See hashIfNext.
+	rotten       bool          // Only an earlier op of its file can mend it, so it waits for those.
 	replaces     *wire.Content // What its parent holds, if a stale index knew.
 }
 
@@ -128,6 +130,9 @@ func (c *Core) drop(o *op) {
 	}
 	if e := c.get(o.key()); e != nil {
 		c.save(e)
+	}
+	if next := c.queued[o.key()]; len(next) > 0 && next[0].rotten {
+		c.uploadable.raise()
 	}
 	c.wakeBlocked(o.key()) // A deletion may have outlived its entry.
 	c.sendable.raise()

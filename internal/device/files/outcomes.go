@@ -42,6 +42,7 @@ func (c *Core) finishAnswered(f *folder) {
 		}
 	}
 	f.compactQueue(maxLookahead)
+	c.hashIfNext(f)
 }
 
 func (c *Core) refused(o *op, e *file) {
@@ -99,6 +100,7 @@ func (c *Core) unwind(lost *op) {
 	}
 	c.drop(lost)
 	lost.folder.compactQueue(len(lost.folder.queue))
+	c.hashIfNext(lost.folder)
 	e := c.get(lost.key())
 	if e != nil {
 		defer c.bypass(e, lost.Op)

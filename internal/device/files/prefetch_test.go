@@ -1,14 +1,12 @@
 package files_test
 
 import (
-	"path"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/content"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -71,9 +69,7 @@ func TestAnAbandonedPrefetchLeavesNothing(t *testing.T) {
 				time.Sleep(2 * time.Minute)
 				require.Empty(t, reader.tree())
 				require.Zero(t, reader.Status().Quarantined)
-				bodies, err := reader.fs.ReadDir(path.Dir(content.Path(1)))
-				require.NoError(t, err)
-				require.Empty(t, bodies)
+				require.Empty(t, reader.bodies())
 			})
 		})
 	}

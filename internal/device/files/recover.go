@@ -44,6 +44,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.loadMarks(f)
 		c.recoverQueue(r, f)
 	}
+	r.failure = cmp.Or(r.failure, c.relinkStore())
 	c.recoverAsides(r)
 	c.loadViewers()
 	var unsettled, coming []key

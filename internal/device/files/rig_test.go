@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -129,6 +130,7 @@ type member struct {
 	wrap       func(disk.FS) disk.FS
 	permission wire.Permission
 	budget     int64
+	readPause  time.Duration // After an upload that could not be read.
 	crashed    bool
 	process    files.Process // Zero gives each call a process of its own.
 
@@ -258,7 +260,9 @@ func (m *member) upload(ctx context.Context, upload *files.Upload) error {
 		}
 		block, err := upload.Read(ctx, wanted)
 		if err != nil {
-			time.Sleep(10 * time.Millisecond)
+			if !errors.Is(err, files.ErrRotten) {
+				time.Sleep(max(m.readPause, 10*time.Millisecond))
+			}
 			return err
 		}
 		if wire.Sum(block.Data) != wanted.Hash {

@@ -18,6 +18,7 @@ import (
 type hasher struct {
 	unhashed []*tracked // Oldest first.
 	hashing  bool
+	rehash   bool // Another pass follows this one at once.
 }
 
 // awaitHashes has a version hashed as soon as it can be.
@@ -38,8 +39,21 @@ func (c *Core) retryHashing() {
 		for _, t := range waiting {
 			c.hash(t)
 		}
-		c.locked(func() { c.hashing = false })
+		c.locked(func() {
+			if c.hashing = false; c.rehash {
+				c.rehash = false
+				c.retryHashing()
+			}
+		})
 	})
+}
+
+// hashIfNext spares a save that has come to the head of its queue the wait for the next retry.
+func (c *Core) hashIfNext(f *folder) {
+	if len(f.queue) > 0 && f.queue[0].state == opUnhashed && !f.queue[0].hurried {
+		f.queue[0].hurried, c.rehash = true, c.hashing
+		c.retryHashing()
+	}
 }
 
 func (c *Core) hash(t *tracked) {

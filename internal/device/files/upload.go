@@ -15,6 +15,10 @@ import (
 // maxReadFailures is how often a save's own disk may fail it before it counts as lost.
 const maxReadFailures = 2
 
+// ErrRotten means that an upload has no good copy to send. Unlike any other failure,
+// it calls for no pause: the core gives the save up, or keeps it until that can change.
+var ErrRotten = errors.New("the save is damaged")
+
 // Upload is large blocks that must be on the servers before their commit.
 type Upload struct {
 	Folder uint64
@@ -24,6 +28,7 @@ type Upload struct {
 	op      *op
 	version *content.Version
 	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
+	first   bool           // No earlier op of its file was queued when it began.
 	// unreadable is set when the fault is this device's, not the network's.
 	unreadable atomic.Bool
 	refused    atomic.Bool // The disk gave an error, rather than wrong bytes.
@@ -53,7 +58,9 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 		var refusal *rpc.Error
 		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || errors.As(err, &refusal) && refusal.Code == rpc.NotFound) {
 			u.unreadable.Store(true)
-			u.refused.Store(errors.Is(err, content.ErrUnreadable))
+			if u.refused.Store(errors.Is(err, content.ErrUnreadable)); !u.refused.Load() && u.op != nil {
+				err = fmt.Errorf("%w: %w", ErrRotten, err)
+			}
 		}
 		return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
 	}
@@ -96,12 +103,13 @@ func (c *Core) takeUpload() *Upload {
 		if c.uploads = c.uploads[1:]; o.state != opNeedsUpload {
 			continue
 		}
-		if !o.folder.Writer || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 {
+		first := c.queued[o.key()][0] == o
+		if !o.folder.Writer || o.rotten && !first || o.folder.Rebuilding && o.tracked == nil && o.Bytes.GetBody() != 0 {
 			c.uploads = append(c.uploads, o)
 			continue
 		}
 		o.state = opUploading
-		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o)}
+		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), first: first}
 		for _, index := range o.Blocks {
 			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
 		}
@@ -140,7 +148,8 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 		o.troubleSince = time.Now()
 	}
 	// An earlier save of the file may yet give the servers the block that mends this one.
-	final := upload.version == nil || o.state == opUploading && c.queued[o.key()][0] == o
+	final := upload.version == nil || upload.first
+	o.rotten = upload.unreadable.Load() && !upload.refused.Load() && !final
 	if upload.unreadable.Load() && final && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
 		o.failures++
 	}

@@ -54,6 +54,7 @@ func (c *Core) Wait(ctx context.Context) error {
 			return err
 		}
 		// So that files/ shows it all, and any damage found on the way is dealt with too.
+		c.locked(c.retryMarks)
 		err := c.settle(false)
 		done := false
 		c.locked(func() { done = c.reached(heads) })

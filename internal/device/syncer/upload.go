@@ -26,7 +26,9 @@ func (s *Syncer) sendUploads(run *session) {
 			var err error
 			_ = s.problems.attempt(run.ctx, task{upload.Folder, uploading}, func(ctx context.Context) error {
 				if err = s.upload(ctx, upload); errors.Is(err, errUnreadable) {
-					clock.Sleep(ctx, retryPause)
+					if !errors.Is(err, files.ErrRotten) {
+						clock.Sleep(ctx, retryPause)
+					}
 					return nil // The core knows, and reports it if it matters.
 				}
 				return err
