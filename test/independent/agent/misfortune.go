@@ -150,10 +150,13 @@ func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
 // damage harms a file beneath the mount, or plants one there. A failure only
 // means that the client got there first.
 func (d *device) damage(dice *rand.Rand) {
-	// These two must cost nothing, so they are not recorded and excuse nothing.
+	// These two must cost nothing.
 	_ = os.Chtimes(filepath.Join(d.plainFolder(), d.anyName(dice)), time.Time{}, time.Unix(dice.Int64N(2e9), 0))
-	if dice.IntN(8) == 0 {
-		_ = os.Remove(filepath.Join(d.plainFolder(), d.anyName(dice)))
+	if name := d.anyName(dice); dice.IntN(8) == 0 {
+		_ = d.during(&record.Fault{Kind: record.Unlink, Path: name}, func() error {
+			_ = os.Remove(filepath.Join(d.plainFolder(), name))
+			return nil
+		})
 	}
 	switch roll := dice.IntN(10); {
 	case roll == 0:

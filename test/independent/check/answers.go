@@ -172,12 +172,12 @@ func (c *checker) checkQuarantine() {
 		}
 		previous[e.Node] = e
 	}
-	judged, drafts := map[string]bool{}, c.drafts()
+	judged := map[string]bool{}
 	for _, e := range c.commands["quarantine"] {
 		for _, item := range e.Command.Quarantine {
 			if !judged[item.ID] {
 				judged[item.ID] = true
-				c.demand(NotNeedless, !c.needless(e.Node, item, drafts), "%s set aside %+v, which the servers had under that name", e.Node, item)
+				c.demand(NotNeedless, !c.needless(e.Node, item), "%s set aside %+v, which the servers had under that name", e.Node, item)
 			}
 		}
 	}
@@ -190,12 +190,13 @@ func (c *checker) checkQuarantine() {
 	}
 }
 
-// needless reports whether an item is a whole revision of its name, acknowledged before it was set aside and not a draft.
-func (c *checker) needless(node string, item record.Item, drafts map[place][]span) bool {
+// needless reports whether an item is a whole revision of its name, acknowledged
+// before it was set aside, and not the draft of a save that failed before it changed anything.
+func (c *checker) needless(node string, item record.Item) bool {
 	return slices.ContainsFunc(c.states(path.Base(item.Path)), func(s state) bool {
 		return s.revision != nil && s.shape == item.Shape && c.acknowledged[s.revision].Add(c.skew).Before(item.Time)
-	}) && !slices.ContainsFunc(drafts[place{node, record.Family(item.Path)}], func(s span) bool {
-		return s.from.Before(item.Time) && (s.to.After(item.Time) || c.struck(node, []record.FaultKind{record.OldDisk}, s.from, item.Time))
+	}) && !slices.ContainsFunc(c.family[record.Family(item.Path)], func(e *event) bool {
+		return e.Node == node && !e.succeeded() && e.Err != "killed" && e.Start.Before(item.Time) && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
 	})
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	name     = "a.bin"
-	copyName = "a (conflict from dev2).bin"
+	name       = "a.bin"
+	copyName   = "a (conflict from dev2).bin"
+	backupName = "a.bak5"
 
 	eio  = "input/output error"
 	full = "no space left on device"
@@ -84,6 +86,19 @@ func (s *story) freeze(servers ...string) {
 	}
 }
 
+// follow has dev2's edit follow the file to the backup name of a slow save by dev1.
+func (s *story) follow() {
+	slow := s.save("dev1", 50, 5, second, later)
+	slow.Save.Pattern, slow.End = record.MoveAway, at(51)
+	s.revise("r4", "r2", backupName, second)
+	s.revise("r5", "", name, later)
+	for i, edit := range []content.Shape{"0000000000000006*4", "0000000000000007*4"} {
+		s.save("dev2", 50+float64(i), uint64(6+i), s.files[backupName], edit)
+		s.revise(fmt.Sprint("e", i), []string{"r4", "e0"}[i], backupName, edit)
+		s.log[len(s.log)-1].Device = "dev2"
+	}
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -149,6 +164,7 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 53, record.PowerCut)
 			s.read("dev2", 54, second)
 		},
+		"edits follow a slow move": (*story).follow,
 		"a power cut before fsync": crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
 			crashAfterSave(record.NoIndex, true)(s)
@@ -323,6 +339,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.fault("dev2", 50, record.Partition)
 			s.command("dev2", 50, record.Command{Name: "status", Status: &record.Status{}}).End = at(61)
 		}},
+		{"edits are deleted with a backup", Visible, func(s *story) { s.follow(); s.revise("r6", "e1", backupName, content.Absent) }},
 		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
 	} {
 		t.Run(c.what, func(t *testing.T) {

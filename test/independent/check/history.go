@@ -46,12 +46,14 @@ func (c *checker) buildHistory() {
 		if r := c.byID[e.Command.Revision]; r != nil && !r.Deleted && e.succeeded() {
 			// Only a fetch after the last collection shows that the blocks were kept.
 			r.shape, r.fetched = e.Command.Shape, e.Start.After(c.finals[0].Start.Add(-c.skew))
-			c.published[r.shape] = c.published[r.shape] || !scratch(r.name)
 		}
 	}
 	for _, r := range c.log {
 		if record.IsDirectory(r.name) {
 			continue
+		}
+		if r.shape != content.Absent && (!scratch(r.name) || r.followed()) {
+			c.published[r.shape] = true
 		}
 		if r.parent != nil && (r.Deleted || r.parent.name != r.name) {
 			if states := c.states(r.parent.name); states[len(states)-1].revision == r.parent {
@@ -76,6 +78,16 @@ func (h *history) states(name string) []state {
 // scratch reports whether a name is one that a save only passes through.
 func scratch(name string) bool {
 	return strings.Contains(name, record.TemporaryMark) || strings.Contains(name, record.BackupMark)
+}
+
+// followed reports whether r is an edit that followed its file to the backup name
+// of another device's save, which was too slow to hide the move.
+func (r *revision) followed() bool {
+	mover := r
+	for mover.parent != nil && mover.parent.name == r.name {
+		mover = mover.parent
+	}
+	return strings.Contains(r.name, record.BackupMark) && mover.parent != nil && mover.Device != r.Device && mover.shape != r.shape
 }
 
 // lineage lists what the writer of save had seen: its base, and the bases of

@@ -76,6 +76,7 @@ const (
 	CutOff    FaultKind = "cut-off"
 	Rot       FaultKind = "rot"
 	Stray     FaultKind = "stray"
+	Unlink    FaultKind = "unlink" // of a name under STATE/files, whose bytes stay in the store
 	OldDisk   FaultKind = "old-disk"
 	EmptyDisk FaultKind = "empty-disk"
 	OldIndex  FaultKind = "old-index"
@@ -101,7 +102,7 @@ const (
 type Fault struct {
 	Kind   FaultKind
 	Server bool   `json:",omitempty"`
-	Path   string `json:",omitempty"` // for Rot and Stray on a device
+	Path   string `json:",omitempty"` // for Rot, Stray and Unlink on a device
 	Detail string `json:",omitempty"`
 }
 
