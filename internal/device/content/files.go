@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 
 	"vouch/internal/device/record"
@@ -48,7 +49,7 @@ func recordPath(body ID) string { return recordsDir + "/" + body.String() }
 
 func parseID(text string) (ID, bool) {
 	id, err := strconv.ParseUint(text, 16, 64)
-	return ID(id), err == nil && ID(id).String() == text
+	return ID(id), err == nil && len(text) == 16 && strings.ToLower(text) == text
 }
 
 // lazyFile opens on first use, so that a long queue of saves holds no descriptors.

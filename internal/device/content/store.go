@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -172,21 +173,24 @@ func (s *Store) Remove(body ID) {
 
 // List returns the bodies that no draft or usable version needs, to find leftovers.
 func (s *Store) List() ([]ID, error) {
-	entries, err := s.cfg.Disk.ReadDir(bodiesDir)
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var ids []ID
+	entries, err := s.cfg.Disk.List(bodiesDir)
+	ids := make([]ID, 0, len(entries))
 	for _, entry := range entries {
-		// A body that is known and has no version yet is a spare, or being filled by an Apply.
-		id, ok := parseID(entry.Name())
-		if b := s.bodies[id]; ok && (b == nil || len(b.versions) > 0 && !b.inUse()) {
+		if id, ok := parseID(entry.Name); ok {
 			ids = append(ids, id)
 		}
 	}
-	return ids, nil
+	return s.Unneeded(ids), err
+}
+
+// Unneeded removes from ids the bodies that a draft or a usable version needs.
+func (s *Store) Unneeded(ids []ID) []ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(ids, func(id ID) bool {
+		b := s.bodies[id]
+		return b != nil && (len(b.versions) == 0 || b.inUse()) // With no version yet it is a spare, or being filled by an Apply.
+	})
 }
 
 // Forgotten reports whether the store has no version of a body, and no plan to remove it.

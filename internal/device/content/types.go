@@ -2,8 +2,9 @@ package content
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 
 	"vouch/internal/device/quarantine"
@@ -99,7 +100,9 @@ type Recovered struct {
 	Broken bool
 }
 
-func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id ID) String() string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(id)))
+}
 
 func (m Manifest) frozen() *record.Frozen {
 	return &record.Frozen{Body: uint64(m.Body), Size: m.Content.Size, Hashes: m.Content.Hashes, Sums: m.Record, Partial: m.Partial}

@@ -9,8 +9,6 @@ import (
 	"bytes"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"vouch/internal/wire"
 )
 
@@ -84,19 +82,6 @@ func (e *Entry) Encode() []byte {
 	}
 	data, _ := e.MarshalVT() // It has no way to fail.
 	return data
-}
-
-// IsIgnored reads one flag of an encoded entry, in a twentieth of the time that Decode takes.
-func IsIgnored(data []byte) bool {
-	const ignoredField = 15
-	for len(data) > 0 {
-		field, _, size := protowire.ConsumeField(data)
-		if field == ignoredField || size < 0 {
-			return true // A false flag is not stored.
-		}
-		data = data[size:]
-	}
-	return false
 }
 
 // Decode reads what Encode wrote. The trees may share their parts, so replace

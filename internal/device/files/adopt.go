@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -124,14 +125,17 @@ func (r *rebuilder) findUnusedBodies() error {
 	if len(r.lacking) == 0 {
 		return nil
 	}
-	bodies, err := r.leftoverBodies()
-	for _, body := range bodies {
-		if inode, ok := r.stored[content.ID(body)]; ok {
+	for _, owner := range r.owners {
+		delete(r.stored, content.ID(owner.body))
+	}
+	r.findLeftovers(r.store.Unneeded(slices.Collect(maps.Keys(r.stored))), func() {
+		for _, body := range slices.Sorted(maps.Keys(r.leftovers)) {
+			inode := r.stored[content.ID(body)]
 			r.unused[inode] = append(r.unused[inode], content.ID(body))
 		}
-	}
+	})
 	r.stored = nil
-	return err
+	return nil
 }
 
 // adoptLooseBodies finds what is still lacking among the bodies that nothing names or links.

@@ -236,7 +236,11 @@ func (c *Core) readRules(f *folder) ([]byte, error) {
 
 // reviewIgnored publishes what new rules no longer ignore.
 func (c *Core) reviewIgnored(f *folder) {
-	c.eachEntryThat(f, entry.IsIgnored, c.revisit)
+	c.eachBusyEntry(f, func(e *file) {
+		if e.Ignored {
+			c.revisit(e)
+		}
+	})
 }
 
 // review runs a long walk in the background, and has Wait wait for it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
 )
 
@@ -109,11 +110,16 @@ const chunk = 256
 
 // eachEntry visits a folder's entries, a chunk to each transaction. The core must not be locked.
 func (c *Core) eachEntry(f *folder, visit func(e *file)) {
-	c.eachEntryThat(f, func([]byte) bool { return true }, visit)
+	c.skimEntries(f, func(uint64, entry.Plain) bool { return true }, visit)
 }
 
-// eachEntryThat is eachEntry, but does not decode those that pick declines.
-func (c *Core) eachEntryThat(f *folder, pick func(encoded []byte) bool, visit func(e *file)) {
+// eachBusyEntry is eachEntry, but leaves out the plain files.
+func (c *Core) eachBusyEntry(f *folder, visit func(e *file)) {
+	c.skimEntries(f, func(uint64, entry.Plain) bool { return false }, visit)
+}
+
+// skimEntries is eachEntry, but visits a plain file only if skim, which must not change the index, asks for that.
+func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, visit func(e *file)) {
 	prefix := entryTable.in(f)
 	for start, more := prefix, true; more; {
 		c.locked(func() {
@@ -125,7 +131,8 @@ func (c *Core) eachEntryThat(f *folder, pick func(encoded []byte) bool, visit fu
 					start = slices.Clone(key)
 					break
 				}
-				if seen++; pick(value) {
+				seen++
+				if p, plain := entry.Skim(value); !plain || skim(lastPart(key), p) {
 					ids = append(ids, lastPart(key))
 				}
 			}

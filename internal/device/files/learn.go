@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
 
@@ -112,7 +113,8 @@ func (c *Core) LearnSnapshot(id uint64, next func(page []byte) (*wire.SnapshotRe
 		})
 	}
 	cursor := &wire.Cursor{Seq: reply.Cursor.GetSeq(), Revision: bytes.Clone(reply.Cursor.GetRevision())}
-	c.eachEntry(f, func(e *file) {
+	gone := func(id uint64, _ entry.Plain) bool { _, ok := alive[id]; return !ok }
+	c.skimEntries(f, gone, func(e *file) {
 		if _, ok := alive[e.id]; !ok && e.Alive() {
 			c.takeRemote(f, &wire.Revision{Seq: cursor.Seq, Id: e.Remote.Id, File: e.id, Kind: e.Kind, Place: e.Remote.Place, Deleted: true})
 			c.noteLostHistory(f, e.id)

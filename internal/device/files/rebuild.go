@@ -167,7 +167,7 @@ func (c *Core) rebuild(f *folder) error {
 		c.mark(spot{folder: f}, false)
 		c.uploadable.raise()
 	})
-	c.eachEntry(f, func(e *file) {
+	c.skimEntries(f, func(id uint64, _ entry.Plain) bool { return r.needRepair[id] }, func(e *file) {
 		if c.revisit(e); e.Saved.GetPartial() && c.keepOf(e) != entry.Keep_ON_DEMAND {
 			c.noteStarved()
 			c.tooLittle = math.MinInt64

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
@@ -146,7 +147,11 @@ func (r *rebuilder) recallHistory() error {
 		}
 	})
 	if len(r.unexplained) > 0 {
-		r.eachEntry(r.folder, func(e *file) {
+		sizes := map[uint64]bool{}
+		for k := range r.unexplained {
+			sizes[k.size] = true
+		}
+		r.skimEntries(r.folder, func(_ uint64, p entry.Plain) bool { return sizes[p.Size] }, func(e *file) {
 			if e.Kind == wire.Kind_FILE && e.Alive() {
 				r.explain(keyOf(e.Remote.Content), sighting{e.id, string(e.Remote.Place.Name)})
 			}

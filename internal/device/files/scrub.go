@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -244,36 +243,29 @@ func (s *scrub) resume() {
 	})
 }
 
-// leftoverBodies lists the bodies that nothing uses, which crashes leave behind.
-func (c *Core) leftoverBodies() (bodies []uint64, err error) {
-	err = c.findLeftovers(func() { bodies = slices.Sorted(maps.Keys(c.leftovers)) })
-	return bodies, err
-}
-
+// sweepLeftovers frees the bodies that nothing uses, which crashes leave behind.
 func (c *Core) sweepLeftovers() error {
-	return c.findLeftovers(func() {
+	stored, err := c.store.List()
+	c.findLeftovers(stored, func() {
 		for body := range c.leftovers {
 			c.index.Put(garbageTable.key(body), present)
 		}
 	})
+	return err
 }
 
 // findLeftovers fills c.leftovers, and calls then with the core locked. A body
 // that changes hands during the search is struck off by its transaction.
-func (c *Core) findLeftovers(then func()) error {
+func (c *Core) findLeftovers(stored []content.ID, then func()) {
 	c.sweepMu.Lock()
 	defer c.sweepMu.Unlock()
-	stored, err := c.store.List()
-	if err != nil {
-		return err
-	}
 	candidates := make(map[uint64]struct{}, len(stored))
 	for _, body := range stored {
 		candidates[uint64(body)] = struct{}{}
 	}
 	c.locked(func() { c.leftovers = candidates })
 	for _, f := range c.allFolders() {
-		c.eachEntry(f, func(e *file) {
+		c.skimEntries(f, func(_ uint64, p entry.Plain) bool { delete(candidates, p.Body); return false }, func(e *file) {
 			for _, body := range bodiesOf(e.Entry) {
 				delete(candidates, body)
 			}
@@ -286,5 +278,4 @@ func (c *Core) findLeftovers(then func()) error {
 		then()
 		c.leftovers = nil
 	})
-	return nil
 }

@@ -174,7 +174,7 @@ func (c *Core) refill() (starved bool) {
 	}
 	starved, hopeful = false, false
 	for _, f := range c.allFolders() {
-		c.eachEntry(f, func(e *file) {
+		c.eachBusyEntry(f, func(e *file) {
 			if !e.exists() || !e.Saved.GetPartial() || !f.Member || c.keepOf(e) == entry.Keep_ON_DEMAND {
 				return
 			}

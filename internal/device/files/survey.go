@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -95,9 +96,17 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 	if r.stored, err = r.store.Inodes(); err != nil {
 		return nil, err
 	}
-	expected := map[uint64]expectation{}
 	var failure error
-	r.eachEntry(r.folder, func(e *file) {
+	expected := make(map[uint64]expectation, len(r.stored))
+	r.owners = make(map[uint64]owner, len(r.stored))
+	r.skimEntries(r.folder, func(id uint64, p entry.Plain) bool {
+		inode := r.stored[content.ID(p.Body)]
+		if inode == 0 || r.edited[p.Body] {
+			return true
+		}
+		r.owners[inode], expected[spotHash(p.Directory, string(p.Name))] = owner{id, p.Body}, expectation{id, inode}
+		return false
+	}, func(e *file) {
 		body := imageOf(e.id, e.Entry).body
 		inode, stored := r.stored[content.ID(body)]
 		if body != 0 && !stored { // It may be newer than the listing.
