@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -29,16 +30,19 @@ const (
 	pageTimeout = 15 * time.Second
 )
 
-var pages = template.Must(template.New("").Funcs(template.FuncMap{
-	"name":  func(name []byte) string { return cliutil.Text(string(name)) },
-	"text":  cliutil.Text,
-	"date":  func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
-	"ago":   func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
-	"size":  humanize.IBytes,
-	"count": func(n uint64) string { return humanize.Comma(int64(n)) },
-	"state": cluster.DeviceState,
-	"raw":   func(b []byte) string { return string(b) },
-}).ParseFS(assets, "pages/*.html"))
+// pages are parsed at first use, since every command links them.
+var pages = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(template.FuncMap{
+		"name":  func(name []byte) string { return cliutil.Text(string(name)) },
+		"text":  cliutil.Text,
+		"date":  func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
+		"ago":   func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
+		"size":  humanize.IBytes,
+		"count": func(n uint64) string { return humanize.Comma(int64(n)) },
+		"state": cluster.DeviceState,
+		"raw":   func(b []byte) string { return string(b) },
+	}).ParseFS(assets, "pages/*.html"))
+})
 
 type console struct {
 	admin    *cluster.Admin
@@ -105,7 +109,7 @@ func page(name string, load func(context.Context, *http.Request) (any, error)) h
 
 func render(w http.ResponseWriter, status int, name string, data any) {
 	var body bytes.Buffer
-	if err := pages.ExecuteTemplate(&body, name, data); err != nil {
+	if err := pages().ExecuteTemplate(&body, name, data); err != nil {
 		slog.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "the page could not be rendered", http.StatusInternalServerError)
 		return

@@ -19,12 +19,18 @@ const (
 	usualPercent = 100
 )
 
-// RelaxWhenBusy suits a program with a small heap, until ctx ends. Go would
-// collect it dozens of times a second under load. This gives it room for as long
-// as that lasts, then returns the memory. It costs nothing while idle.
-func RelaxWhenBusy(ctx context.Context) {
-	var last time.Time
-	for {
+// FitClient suits a program with a small heap, until ctx ends. Go would collect it dozens
+// of times a second under load, and during its start. This gives it room for as long as
+// that lasts, then returns the memory.
+func FitClient(ctx context.Context) {
+	debug.SetGCPercent(percentFor(0)) // The start does not wait for a goroutine.
+	go relaxWhenBusy(ctx)
+	go TrimWhenQuiet(ctx)
+}
+
+func relaxWhenBusy(ctx context.Context) {
+	relax(ctx)
+	for last := time.Now(); ; last = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
@@ -33,7 +39,6 @@ func RelaxWhenBusy(ctx context.Context) {
 		if time.Since(last) < busyGap {
 			relax(ctx)
 		}
-		last = time.Now()
 	}
 }
 

@@ -18,7 +18,9 @@ func TestRoomLastsAsLongAsTheBusySpell(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go RelaxWhenBusy(ctx)
+	go relaxWhenBusy(ctx)
+	require.Eventually(t, func() bool { return percent() > usualPercent }, time.Minute, time.Millisecond, "a start is busy")
+	require.Eventually(t, func() bool { return percent() == usualPercent }, time.Minute, 50*time.Millisecond)
 	require.Eventually(t, func() bool { runtime.GC(); return percent() > usualPercent }, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return percent() == usualPercent }, time.Minute, 50*time.Millisecond)
 	require.Equal(t, usualPercent, percentFor(1<<30))

@@ -41,12 +41,12 @@ func PeerOf(cert *x509.Certificate) (Peer, error) {
 	return Peer{Role: Role(cert.Subject.OrganizationalUnit[0]), Name: cert.Subject.CommonName, Key: key}, nil
 }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // CheckName reports why name cannot name a device, a server or an
 // administrator. These names end up inside file names, so the rule is narrow.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > 63 || !namePattern.MatchString(name) {
 		return fmt.Errorf("the name %q must be 1 to 63 letters, digits, dots, dashes or underscores, and start with a letter or digit", name)
 	}
 	return nil

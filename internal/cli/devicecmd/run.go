@@ -88,8 +88,7 @@ and unmounts on SIGINT or SIGTERM. After a crash, run it again.`,
 		if err := os.Chdir("/"); err != nil {
 			return err
 		}
-		go heap.RelaxWhenBusy(cmd.Context())
-		go heap.TrimWhenQuiet(cmd.Context())
+		heap.FitClient(cmd.Context())
 		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 		return device.Run(cmd.Context(), device.Config{State: state, Logger: logger, Build: cmd.Root().Version})
 	}

@@ -47,23 +47,21 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	r.failure = cmp.Or(r.failure, c.relinkStore())
 	c.recoverAsides(r)
 	c.loadViewers()
+	// Nothing may be published or followed until every entry has been seen: one may depend on another.
 	var unsettled, coming []key
 	for _, f := range c.all {
-		for _, id := range c.lastParts(unsettledTable.in(f)) {
-			e := c.peek(key{f, id})
-			if c.noteClaim(key{f, id}, nil, claimOf(e)); e.Place == nil && e.Agreed == nil {
-				coming = append(coming, key{f, id})
-			} else {
-				unsettled = append(unsettled, key{f, id})
+		for i, id := range c.lastParts(unsettledTable.in(f)) {
+			e := c.get(key{f, id})
+			if c.noteClaim(e.key, nil, e.claimed); e.Place == nil && e.Agreed == nil {
+				coming = append(coming, e.key)
+			} else if c.recoverEntry(r, e); needsRecovery(e) {
+				unsettled = append(unsettled, e.key)
 			}
-		}
-	}
-	// Nothing may be published or followed until every entry has been seen: one may depend on another.
-	for _, k := range unsettled {
-		if c.recoverEntry(r, c.get(k)); r.failure == nil && len(c.dirty) > chunk {
-			c.postpone()
-			c.unlock()
-			c.mu.Lock()
+			if r.failure == nil && i%chunk == chunk-1 {
+				c.postpone()
+				c.unlock()
+				c.mu.Lock()
+			}
 		}
 	}
 	if r.failure != nil {
@@ -187,6 +185,9 @@ func (c *Core) recoverAsides(r *recovery) {
 }
 
 func (c *Core) recoverEntry(r *recovery, e *file) {
+	if !e.dirty { // This spares decoding it again.
+		e.recorded, e.unsettled = e.Outline(), true
+	}
 	e.folder.noteVacated(e.id, nil, e.vacated)
 	if r.stale {
 		c.abandonUnsent(e)

@@ -169,9 +169,10 @@ func (t *table) set(key, pair []byte) bool {
 		return false
 	}
 	if length := len(p.pairs) - at.size + len(pair); p.epoch != t.epoch || length > cap(p.pairs) || length < cap(p.pairs)/2 {
-		// Not append's doubling: slack here is most of an idle device's memory.
-		p.pairs, p.epoch = slices.Concat(p.pairs[:at.offset], pair, p.pairs[end:]), t.epoch
-		t.moved += length
+		// A page that has grown will grow again. Not by append's doubling, since not every page gets packed.
+		room := make([]byte, 0, length+length/4)
+		p.pairs, p.epoch = append(append(append(room, p.pairs[:at.offset]...), pair...), p.pairs[end:]...), t.epoch
+		t.moved += cap(room)
 	} else {
 		p.pairs = slices.Replace(p.pairs, at.offset, end, pair...)
 	}
