@@ -127,7 +127,15 @@ func (d *Draft) Size() int64 {
 func (d *Draft) Rename(name Name) { d.v.Rename(name) }
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
-func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) {
+func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (n int, err error) {
+	err = d.v.fetchingUnlocked(ctx, func(ctx context.Context) (err error) {
+		n, err = d.lockAndRead(ctx, p, offset)
+		return err
+	})
+	return n, err
+}
+
+func (d *Draft) lockAndRead(ctx context.Context, p []byte, offset int64) (int, error) {
 	v := d.v
 	v.mu.RLock()
 	if v.content != nil {
@@ -149,13 +157,17 @@ func (d *Draft) read(ctx context.Context, p []byte, offset int64) (int, error) {
 }
 
 // change runs an edit that ends at end, if the draft can take one.
-func (d *Draft) change(offset, end int64, edit func() error) error {
+func (d *Draft) change(ctx context.Context, offset, end int64, edit func(context.Context) error) error {
 	switch {
 	case offset < 0 || end < offset:
 		return syscall.EINVAL
 	case end > wire.MaxFileSize:
 		return fmt.Errorf("a file can hold %d bytes: %w", int64(wire.MaxFileSize), syscall.EFBIG)
 	}
+	return d.v.fetchingUnlocked(ctx, func(ctx context.Context) error { return d.lockAndChange(ctx, edit) })
+}
+
+func (d *Draft) lockAndChange(ctx context.Context, edit func(context.Context) error) error {
 	d.v.mu.Lock()
 	defer d.v.mu.Unlock()
 	if d.ended {
@@ -167,7 +179,7 @@ func (d *Draft) change(offset, end int64, edit func() error) error {
 		}
 		d.unsure = false
 	}
-	err := edit()
+	err := edit(ctx)
 	d.scattered = d.scattered || err != nil
 	return err
 }
@@ -176,7 +188,7 @@ func (d *Draft) change(offset, end int64, edit func() error) error {
 // that it changes in part. After an error the range may be unreadable.
 func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
 	end := offset + int64(len(p))
-	return d.change(offset, end, func() error {
+	return d.change(ctx, offset, end, func(ctx context.Context) error {
 		sequential := offset == d.next || offset >= d.v.state.Current.Size
 		if err := d.write(ctx, p, offset); err != nil {
 			return err
@@ -279,7 +291,7 @@ func (d *Draft) record(change *record.Change, end int64) error {
 
 // Truncate sets the length. Growth takes no space.
 func (d *Draft) Truncate(ctx context.Context, size int64) error {
-	return d.change(size, size, func() error { return d.truncate(ctx, size) })
+	return d.change(ctx, size, size, func(ctx context.Context) error { return d.truncate(ctx, size) })
 }
 
 func (d *Draft) truncate(ctx context.Context, size int64) error {
@@ -315,7 +327,7 @@ func (d *Draft) shorten(ctx context.Context, size int64) error {
 
 // PunchHole zeroes a range, keeping the length.
 func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
-	return d.change(offset, offset+length, func() error {
+	return d.change(ctx, offset, offset+length, func(ctx context.Context) error {
 		size := d.v.state.Current.Size
 		end := min(offset+length, size)
 		if offset >= end {

@@ -29,6 +29,9 @@ func (v *Version) repair(ctx context.Context, block int) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	if supplied, locked := ctx.Value(suppliesKey{}).(*supplies); locked {
+		return supplied.take(v, block)
+	}
 	s := v.store
 	var good []byte
 	var err error

@@ -43,7 +43,7 @@ func (st *Stage) Fetch(ctx context.Context, block int, hash wire.Hash, size int)
 		return err
 	}
 	// The draft's lock orders two blocks for one place, so the note is made under it.
-	err = d.change(start, start+int64(size), func() error {
+	err = d.change(ctx, start, start+int64(size), func(ctx context.Context) error {
 		err := d.write(ctx, data, start)
 		st.mu.Lock()
 		defer st.mu.Unlock()

@@ -238,13 +238,18 @@ func readRange(p []byte, offset, size int64, read func(pages []byte, offset int6
 }
 
 func (v *Version) readPages(ctx context.Context, pages []byte, offset int64) error {
-	v.mu.RLock()
-	if !v.flat {
-		defer v.mu.RUnlock()
-		return v.readLayered(ctx, v.state.Current, pages, offset)
+	if v.isFlat() {
+		return v.readFlat(ctx, pages, offset)
 	}
-	v.mu.RUnlock()
-	return v.readFlat(ctx, pages, offset)
+	return v.fetchingUnlocked(ctx, func(ctx context.Context) error {
+		v.mu.RLock()
+		if !v.flat {
+			defer v.mu.RUnlock()
+			return v.readLayered(ctx, v.state.Current, pages, offset)
+		}
+		v.mu.RUnlock()
+		return v.readFlat(ctx, pages, offset)
+	})
 }
 
 func (v *Version) isFlat() bool {
