@@ -50,7 +50,11 @@ the device last showed, and does not roll back with the index. Where the two agr
 
 `files/` stands still during a rebuild, so a name that was answered once is noted in the index, or the person's own new
 work would disagree with the disk after a restart. What this cannot see: the last second before the crash, which
-`files/` may lack; and files on demand, so a folder with any fails its misses and listings.
+`files/` may lack; and files on demand, so a device with any fails its misses and listings.
+
+We first asked the stale index whether there were such files. The independent check then filled a disk after the backup, and
+a file that had been read was called absent. An unfinished rebuild did the same. Only something outside the index can say
+that `files/` was keeping up, and it must be able to say no on a full disk: so it is two empty files, which are removed.
 
 A new device is left as it was: its files appear as they arrive. One with an empty disk is told from it by the witness.
 

@@ -64,6 +64,7 @@ type Core struct {
 	hasher
 	space
 	auditor
+	witness witness
 }
 
 // Open recovers what was in flight and starts the background work. It needs no network.

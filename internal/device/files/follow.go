@@ -167,6 +167,7 @@ func (c *Core) leadsInto(e *file, copied *wire.Revision) bool {
 
 // absent describes content that reads will fetch.
 func (c *Core) absent(attributes *wire.Attributes, content *wire.Content) *entry.Stored {
+	c.witness.complete.set(false)
 	return &entry.Stored{Attributes: attributes, Content: content, Body: uint64(c.store.NewID()), Partial: true}
 }
 

@@ -52,7 +52,10 @@ func (c *Core) diskIsEmpty() bool {
 
 func (c *Core) inDoubt() bool { return c.index.Get(doubtTable.key()) != nil }
 
-func (c *Core) endDoubt() { c.deleteAll(doubtTable.key()) }
+func (c *Core) endDoubt() {
+	c.deleteAll(doubtTable.key())
+	c.deleteAll(witnessTable.key())
+}
 
 func needsRebuild(f *folder) bool { return f.Rebuilding && f.Member || f.rebuildRunning }
 

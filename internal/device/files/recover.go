@@ -36,6 +36,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
 	c.recordedBytes = c.storedBytes
 	c.doubt(condition, len(recovered) > 0)
+	c.loadWitness()
 	for _, f := range c.all {
 		c.saveFolder(f)
 		if r.stale {

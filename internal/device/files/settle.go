@@ -172,9 +172,10 @@ func (c *Core) settle(tidying bool) error {
 	c.glance()
 	err := c.applyVersions()
 	var garbage []uint64
+	var doubtful bool
 	// What is garbage now has lost its links by the end of step 3.
 	c.locked(func() {
-		if tidying && !c.inDoubt() {
+		if doubtful = c.inDoubt(); tidying && !doubtful {
 			garbage = c.lastParts(garbageTable.key())
 		}
 	})
@@ -190,6 +191,7 @@ func (c *Core) settle(tidying bool) error {
 		}
 	}
 	c.locked(func() {
+		c.vouchForMirror(err == nil && !doubtful)
 		if err != nil || tidying {
 			c.diskError = err
 		}

@@ -167,10 +167,12 @@ func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
 	}
 	info, err := c.cfg.Disk.Lstat(name)
 	switch {
+	case !c.testifies(c.witness.current):
+		return false
 	case e == nil:
 		return isAbsence(err) && c.witnessesAll(f)
 	case err != nil:
-		return isAbsence(err) && e.Saved.Partial
+		return false // If it was on demand, so may a later revision have been.
 	case e.Kind == wire.Kind_SYMLINK:
 		target, err := c.cfg.Disk.Readlink(name)
 		return err == nil && target == string(e.Saved.Content.GetLinkTarget())
@@ -184,7 +186,7 @@ func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
 // witnessesAll reports whether files/ has every name. Files kept on demand leave no trace there.
 func (c *Core) witnessesAll(f *folder) bool {
 	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, f.Name))
-	return err == nil && !c.starved() && c.index.Get(evictedTable.in(f)) == nil
+	return err == nil && c.testifies(c.witness.complete)
 }
 
 func (c *Core) isLinkTo(info fs.FileInfo, body uint64) bool {

@@ -321,3 +321,52 @@ func TestAnUnsentCopyIsKeptAlthoughTheServersHaveItsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestOfflineAStaleIndexDoesNotTrustFilesThatFellBehind(t *testing.T) {
+	for name, fallBehind := range map[string]func(a *member){
+		"no room for files": func(a *member) {
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "store", Err: syscall.ENOSPC})
+		},
+		"links that fail": func(a *member) { a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Changes, Under: "files"}) },
+		"on demand": func(a *member) {
+			_, err := a.Evict("shared", nil)
+			require.NoError(a.t, err)
+		},
+		"no room in the budget": func(a *member) { a.SetBudget(1) },
+		"a rebuild that never ended": func(a *member) {
+			a.loseIndex()
+			a.startWith(a.disk.Boot(), a)
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Syncs, Under: "store"})
+			a.connect()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				a.write("changed", "first")
+				rollBack := a.backUpIndex()
+				fallBehind(a)
+				b.wait()
+				b.write("changed", "second")
+				b.write("new", "first")
+				time.Sleep(10 * time.Second)
+				require.Equal(t, "first", a.read("new"))
+				shown := a.read("changed")
+				a.kill()
+				a.disk.Heal()
+				rollBack()
+
+				for range 2 {
+					a.start()
+					_, err := a.stat("new")
+					require.ErrorIs(t, err, syscall.EIO)
+					require.ErrorIs(t, a.tryList("shared"), syscall.EIO)
+					if _, err = a.stat("changed"); shown == "second" {
+						require.ErrorIs(t, err, syscall.EIO)
+					}
+					a.stop()
+				}
+			})
+		})
+	}
+}
