@@ -267,6 +267,8 @@ type instant struct{ at atomic.Pointer[time.Time] }
 
 func (i *instant) set(t time.Time) { i.at.Store(&t) }
 
+func (i *instant) clear() { i.at.Store(nil) }
+
 func (i *instant) age() time.Duration {
 	if t := i.at.Load(); t != nil {
 		return time.Since(*t)

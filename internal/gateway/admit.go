@@ -49,6 +49,7 @@ const (
 	smallRequest = 1 << 20
 	// Slots for work that waits on other servers. Catch-up has few, so that it cannot crowd out saves.
 	backgroundSlots = 32
+	logSlots        = 32
 	fetchSlots      = 128
 
 	shortRetry = 100 * time.Millisecond
@@ -57,18 +58,31 @@ const (
 
 // load is the work in progress.
 type load struct {
-	connections atomic.Int64
-	devices     atomic.Int64 // Main connections.
-	commits     atomic.Int64
-	bytes       atomic.Int64
-	line        *line
-	returns     appointments
-	background  *semaphore.Weighted
-	fetches     *semaphore.Weighted
+	connections         atomic.Int64
+	devices             atomic.Int64 // Main connections.
+	commits             atomic.Int64
+	bytes               atomic.Int64
+	lag                 atomic.Int64 // Nanoseconds, as told to the other gateways.
+	strained            instant      // When it last sent devices away for lagging.
+	juries              juries
+	ops, content, large *valve
+	line                *line
+	returns             appointments
+	background          *semaphore.Weighted
+	logs                *semaphore.Weighted // Apart from background, so that news waits behind no content.
+	fetches             *semaphore.Weighted
 }
 
 func newLoad() *load {
-	return &load{line: newLine(), background: semaphore.NewWeighted(backgroundSlots), fetches: semaphore.NewWeighted(fetchSlots)}
+	return &load{
+		ops: newValve(commitPolicy), content: newValve(contentPolicy), large: newValve(largePolicy), line: newLine(),
+		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots), fetches: semaphore.NewWeighted(fetchSlots),
+	}
+}
+
+// commitDelay is about how long a commit now waits for its turn.
+func (l *load) commitDelay() time.Duration {
+	return l.ops.delay() + l.line.delay()
 }
 
 func overloaded(retryAfter time.Duration, format string, args ...any) error {
@@ -131,7 +145,7 @@ func sizeLimit(method rpc.Method) int {
 // refuse sends a request away until the line is about to need it.
 func (s *Server) refuse(reason, format string, args ...any) error {
 	s.metrics.refused(reason)
-	return overloaded(max(busyRetry, s.load.line.delay()/2), format, args...)
+	return overloaded(max(busyRetry, s.load.commitDelay()/2), format, args...)
 }
 
 // yield waits for a turn at work that matters less than live saves. It never

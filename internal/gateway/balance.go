@@ -1,39 +1,79 @@
 package gateway
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/wire"
 )
 
 const (
-	balanceInterval = 2 * time.Second
+	balanceInterval = time.Second
 	// A gateway sheds only when it is this far above the mean, since each move is a handshake.
 	balanceSlack   = 20
 	balancePercent = 10
-	mostMoves      = 100 // In one interval.
+	mostMoves      = 50  // In one interval.
+	mostRelief     = 500 // To one gateway in one interval.
+
+	roomyLag, strainedLag = 300 * time.Millisecond, time.Second
+	// lostLag is when a gateway gives up all its devices.
+	lostLag = 4 * time.Second
+	// strainMemory keeps the others from filling a weak gateway up again at once.
+	strainMemory = 5 * time.Minute
 )
 
-// balance fills a new or restarted gateway, which devices would never try by themselves.
+// balance relieves a gateway that lags while others do not, and fills a new or
+// restarted one, which devices would never try by themselves.
 func (s *Server) balance() {
+	var before time.Duration
 	for clock.Sleep(s.life, balanceInterval) {
-		if s.load.devices.Load() <= balanceSlack {
+		roomy, inTouch := s.neighbours.roomy()
+		lag := max(time.Duration(s.load.lag.Load()), s.missed(inTouch))
+		lasting := min(lag, 2*before) // One bad moment moves nobody.
+		if before = lag; s.load.devices.Load() <= balanceSlack || len(roomy) == 0 {
 			continue
 		}
-		loads := map[string]int{}
-		for address, standing := range s.askPeers() {
-			if standing.Welcoming {
-				loads[address] = int(standing.Devices)
-			}
+		moves := planMoves(int(s.load.devices.Load()), roomy)
+		if lasting > strainedLag {
+			s.load.strained.set(time.Now())
+			moves = planRelief(int(s.load.devices.Load()), lasting, roomy)
+			s.log.Warn("sent devices to gateways with room", "devices", len(moves), "lag", lasting.String())
 		}
-		sessions := s.roster.sessions()
-		rand.Shuffle(len(sessions), func(i, j int) { sessions[i], sessions[j] = sessions[j], sessions[i] })
-		for i, address := range planMoves(len(sessions), loads) {
-			sessions[i].adviseMove(address)
+		if len(moves) > 0 {
+			s.adviseMoves(moves)
 		}
 	}
+}
+
+// adviseMoves gives each address to a device picked at random.
+func (s *Server) adviseMoves(addresses []string) {
+	sessions := s.roster.sessions()
+	rand.Shuffle(len(sessions), func(i, j int) { sessions[i], sessions[j] = sessions[j], sessions[i] })
+	for i := range min(len(sessions), len(addresses)) {
+		sessions[i].adviseMove(addresses[i])
+	}
+}
+
+// missed returns for how long some metadata group has been silent here, though another gateway heard it.
+func (s *Server) missed(inTouch time.Time) time.Duration {
+	silence := s.roster.heard.age() - controlStaleAfter
+	for _, sh := range s.allShards() {
+		silence = max(silence, sh.heard.age()-staleAfter)
+	}
+	return min(max(silence, 0)-min(time.Since(inTouch), time.Hour), time.Hour)
+}
+
+// planRelief returns where to send devices from a gateway that lags. It knows no capacities,
+// so it goes in steps that grow with the lag, for as long as the others have room.
+func planRelief(own int, lag time.Duration, roomy map[string]int) (moves []string) {
+	share := min(float64(lag)/float64(lostLag), 1)
+	each := int(math.Ceil(share * share * float64(own) / float64(len(roomy))))
+	for address := range roomy {
+		moves = append(moves, slices.Repeat([]string{address}, min(each, mostRelief, own-len(moves)))...)
+	}
+	return moves
 }
 
 // planMoves returns where to send devices from a gateway that has own of them.
@@ -52,13 +92,4 @@ func planMoves(own int, others map[string]int) (moves []string) {
 		}
 	}
 	return moves
-}
-
-func (s *Server) standing() *wire.Standing {
-	fresh, stale := s.freshness()
-	doubted, _ := s.blocks.Unreached()
-	return &wire.Standing{
-		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()),
-		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load(),
-	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,11 @@ func TestOnlyAGatewayThatIsCutOffBlamesItself(t *testing.T) {
 	require.Empty(t, ownFault([]uint32{1}, []uint32{0, 2}, nil), "congestion")
 	require.Equal(t, []uint32{2}, ownFault([]uint32{0, 1}, []uint32{2}, peer(0, 1, 2)), "cut off from one leader")
 	require.Equal(t, []uint32{1, 2}, ownFault([]uint32{0}, []uint32{1, 2}, nil), "cut off from everything")
+}
+
+func TestReliefGrowsWithTheLagButFloodsNoGateway(t *testing.T) {
+	roomy := map[string]int{"b": 9000, "c": 9000}
+	require.Len(t, planRelief(1600, strainedLag, roomy), 100)
+	require.Len(t, planRelief(301, time.Hour, roomy), 301)
+	require.Len(t, planRelief(9000, time.Hour, roomy), 2*mostRelief)
 }

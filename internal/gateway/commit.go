@@ -35,6 +35,10 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 	if err != nil {
 		return nil, err
 	}
+	// Nothing is promised of a commit yet, so it may wait where updates may not.
+	if err := s.awaitRoom(ctx, s.load.ops, len(request.Ops)+wire.DataBytes(e.carried...)/leastPlace); err != nil {
+		return nil, err
+	}
 	for {
 		epoch := sh.epoch.Load()
 		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
@@ -48,12 +52,14 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 		if err := s.permits(c.device, folder, wire.Permission_WRITE); err != nil {
 			return nil, err
 		}
+		proposed := time.Now()
 		reply, err := s.meta.Commit(ctx, &wire.ShardCommit{
 			Folder: folder, Device: c.device.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
 		})
 		if err != nil {
 			return nil, err
 		}
+		s.metrics.waited("shard", time.Since(proposed))
 		if !reply.Reconfirm {
 			s.cache.spendReceipts(folder, c.device, e.receipted)
 			s.load.returns.took.Store(int64(time.Since(began)))
@@ -114,6 +120,7 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.
 func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
+	began := time.Now()
 	leave, err := s.load.line.enter(ctx, e.carried)
 	if err != nil && ctx.Err() != nil {
 		return nil, err
@@ -121,6 +128,9 @@ func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, 
 		return nil, s.refuse("line", "the gateway has been too busy to store a commit for %v", longestWait)
 	}
 	defer leave()
+	entered := time.Now()
+	s.metrics.waited("line", entered.Sub(began))
+	defer func() { s.metrics.waited("store", time.Since(entered)) }()
 	var checks errgroup.Group
 	var mu sync.Mutex
 	var missing []wire.Hash

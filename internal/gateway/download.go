@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/rpc"
@@ -15,8 +16,23 @@ const (
 	searchRate, searchBurst = 2, 32
 )
 
-// get serves a block from the cache, the block servers or, failing both, a member.
+// get serves a block, no faster than updates can bear.
 func (s *Server) get(ctx context.Context, c *session, request *wire.GetBlockRequest) (*wire.Block, error) {
+	began := time.Now()
+	block, err := s.find(ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.waited("find", time.Since(began))
+	valve := s.load.content
+	if request.Background || len(block.Data) > wire.MaxCarriedBytes {
+		valve = s.load.large
+	}
+	return block, s.awaitRoom(ctx, valve, len(block.Data))
+}
+
+// find gets a block from the cache, the block servers or, failing both, a member.
+func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockRequest) (*wire.Block, error) {
 	if len(request.Hash) != wire.HashSize || len(request.Base) != 0 && len(request.Base) != wire.HashSize {
 		return nil, errHashSize
 	}

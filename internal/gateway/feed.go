@@ -65,30 +65,36 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	f.recentBytes += f.recent[len(f.recent)-1].bytes
 	f.forgetOld()
 
-	// The author has the content already, so there are two encodings at most.
-	author, riders := soleAuthor(revisions), s.cache.takeRiders(f.folder, revisions)
+	delivered := f.fanOut(update, s.cache.takeRiders(f.folder, revisions)) * len(revisions)
+	s.stopwatch.consider(f, revisions)
+	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
+	return true
+}
+
+// fanOut returns how many subscribers were sent the update. It goes with its
+// riders or without, so there are two encodings at most.
+func (f *feed) fanOut(update *wire.Update, riders []*wire.Block) (sent int) {
+	author, bytes := soleAuthor(update.Revisions), wire.DataBytes(riders...)
 	var bare, laden rpc.Frame
-	delivered := 0
 	for _, sub := range f.subscribers {
 		if !sub.live {
 			continue
 		}
-		frame := &laden
-		if update.Blocks = riders; len(riders) == 0 || sub.session.device.peer.Name == author {
-			frame, update.Blocks = &bare, nil
+		c, frame, carried := sub.session, &laden, bytes
+		if update.Blocks = riders; len(riders) == 0 || c.device.peer.Name == author || !c.mayCarry(bytes) {
+			frame, update.Blocks, carried = &bare, nil, 0
 		}
 		if *frame == nil {
 			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
 		}
-		if *frame != nil && sub.keepsUp() && sub.session.conn.Send(*frame) == nil {
-			delivered += len(revisions)
+		if *frame != nil && sub.keepsUp() && c.conn.Send(*frame) == nil {
+			c.follow(carried)
+			sent++
 		} else {
 			sub.fallBack()
 		}
 	}
-	s.stopwatch.consider(f, revisions)
-	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
-	return true
+	return sent
 }
 
 func soleAuthor(revisions []*wire.Revision) string {

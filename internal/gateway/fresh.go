@@ -95,7 +95,7 @@ func (s *Server) watchFreshness() {
 		}
 		var now []uint32
 		var blockless bool
-		if (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.relay.peerClients()) > 0 {
+		if (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.neighbours.clients()) > 0 {
 			peers := s.askPeers()
 			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, servers, peers)
 		}
@@ -171,7 +171,7 @@ func (s *Server) askPeers() map[string]*wire.Standing {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	standings := map[string]*wire.Standing{}
-	for address, peer := range s.relay.peerClients() {
+	for address, peer := range s.neighbours.clients() {
 		asking.Go(func() {
 			if standing, err := wire.GatewayStanding.Do(ctx, peer, &wire.Empty{}); err == nil {
 				mu.Lock()

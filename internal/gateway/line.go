@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,11 +34,7 @@ func (l *line) enter(ctx context.Context, blocks []*wire.Block) (leave func(), e
 	if len(blocks) == 0 {
 		return func() {}, nil
 	}
-	bytes := 0
-	for _, block := range blocks {
-		bytes += len(block.Data)
-	}
-	place := int64(min(max(bytes, leastPlace), wire.MaxCarriedBytes))
+	place := int64(min(max(wire.DataBytes(blocks...), leastPlace), wire.MaxCarriedBytes))
 	if !l.window.TryAcquire(place) {
 		if err := l.wait(ctx, place); err != nil {
 			return nil, err
@@ -57,25 +52,6 @@ func (l *line) wait(ctx context.Context, place int64) error {
 	l.waiting.Add(-1)
 	l.waited.Store(int64(time.Since(began)))
 	return err
-}
-
-// appointments spreads out the return of refused commits. Each comes back with
-// its content, so together they must come little faster than they can be served.
-type appointments struct {
-	took atomic.Int64 // Nanoseconds, by the last commit.
-
-	mu   sync.Mutex
-	last time.Time
-}
-
-// next returns when to come back to a gateway that is full with so many commits.
-func (a *appointments) next(now time.Time, full int) time.Duration {
-	const haste = 2 // So that the gateway never waits for them.
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	wait := min(max(a.last.Sub(now), 0)+time.Duration(a.took.Load()/int64(haste*full)), longestWait)
-	a.last = now.Add(wait)
-	return max(wait, busyRetry)
 }
 
 // delay is about how long a commit now waits.

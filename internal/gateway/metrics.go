@@ -25,6 +25,10 @@ type metrics struct {
 	storedBytes, blockReads, supplied, greetings prometheus.Counter
 	servedBytes, refusals                        *prometheus.CounterVec
 	commitLatency, commitToPush                  prometheus.Histogram
+	ridersSent, ridersShed, riderBytes           prometheus.Counter
+	heldSeconds                                  *prometheus.CounterVec
+	following                                    prometheus.Histogram
+	steps                                        *prometheus.HistogramVec
 	allRefusals                                  atomic.Uint64
 }
 
@@ -49,6 +53,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
 	gauge("commits_in_line", "Commits waiting for a turn to store their content.", func() int { return int(s.load.line.waiting.Load()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How late updates reach most devices, beyond their round trip.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
 	m := &metrics{
 		ops:             counter("ops_total", "Ops in acknowledged commits."),
@@ -62,6 +67,12 @@ func newMetrics(s *Server) *metrics {
 		servedBytes:     counters("served_bytes_total", "Bytes of blocks that devices fetched.", "source"),
 		refusals:        counters("refusals_total", "Requests refused with a time to retry.", "reason"),
 		commitLatency:   histogram("commit_seconds", "From a commit's arrival to its acknowledgment."),
+		ridersSent:      counter("riders_sent_total", "Updates that carried their content."),
+		ridersShed:      counter("riders_shed_total", "Updates sent without their content, because the device or the gateway was behind."),
+		riderBytes:      counter("rider_bytes_total", "Bytes of content that rode with updates."),
+		heldSeconds:     counters("held_seconds_total", "Time for which work was held back because updates lagged.", "work"),
+		following:       histogram("follow_delay_seconds", "How long the slowest shard's events take to arrive, beyond their best."),
+		steps:           with.NewHistogramVec(prometheus.HistogramOpts{Name: "vouch_gateway_step_seconds", Help: "The steps of commits, deliveries and fetches.", Buckets: latencyBuckets}, []string{"step"}),
 		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
 	}
 	m.refusals.WithLabelValues("commits") // Otherwise a gateway that has refused nothing reports no figure at all.
@@ -81,6 +92,18 @@ func (m *metrics) committed(ops int, took time.Duration) {
 func (m *metrics) delivered(revisions int, age time.Duration) {
 	m.deliveries.Add(float64(revisions))
 	m.commitToPush.Observe(max(0, age.Seconds()))
+}
+
+func (m *metrics) waited(step string, took time.Duration) {
+	m.steps.WithLabelValues(step).Observe(took.Seconds())
+}
+
+func (m *metrics) echoed(carried int, lag time.Duration) {
+	step := "delivery_small"
+	if carried > wire.MaxInlineBytes {
+		step = "delivery_large"
+	}
+	m.waited(step, lag)
 }
 
 func (m *metrics) served(block *wire.Block, source string) {

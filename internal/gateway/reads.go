@@ -28,7 +28,7 @@ func inBackground[Request, Reply any, P interface {
 // heads goes to the leaders, since `vouch wait` must not trust a cache.
 func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
 	// A device whose commit is late asks about no folder, to see whether it should move.
-	if len(request.Folders) == 0 && s.load.line.delay() > shortRetry {
+	if len(request.Folders) == 0 && s.load.commitDelay() > shortRetry {
 		return nil, overloaded(busyRetry, "the gateway is working through a line of commits")
 	}
 	for _, folder := range request.Folders {

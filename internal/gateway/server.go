@@ -48,16 +48,17 @@ type Config struct {
 
 // Server is one gateway.
 type Server struct {
-	cfg       Config
-	log       *slog.Logger
-	meta      *metaclient.Client
-	blocks    *blockclient.Client
-	metrics   *metrics
-	cache     *cache
-	load      *load
-	roster    roster
-	relay     relay
-	stopwatch stopwatch
+	cfg        Config
+	log        *slog.Logger
+	meta       *metaclient.Client
+	blocks     *blockclient.Client
+	metrics    *metrics
+	cache      *cache
+	load       *load
+	roster     roster
+	relay      relay
+	neighbours neighbours
+	stopwatch  stopwatch
 
 	life    context.Context
 	stop    context.CancelFunc
@@ -91,6 +92,7 @@ func Open(cfg Config) (*Server, error) {
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.blocks = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: s.meta.Map, Registerer: cfg.Registerer})
 	s.roster.devices = map[string][]*device{}
+	s.neighbours.known = map[string]*neighbour{}
 	s.relay.init(s)
 	s.metrics = newMetrics(s)
 	return s, nil
@@ -125,6 +127,7 @@ func (s *Server) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	s.workers.Go(s.watchFreshness)
 	s.workers.Go(s.balance)
+	s.workers.Go(s.steer)
 	s.workers.Go(func() { s.cache.expire(s.life) })
 	s.workers.Go(func() { heap.TrimWhenQuiet(s.life) })
 	s.watchControl()
@@ -159,6 +162,7 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		draining = draining || server.Name == s.cfg.Name && server.State == wire.Server_DRAINING
 	}
 	s.relay.setPeers(others)
+	s.setNeighbours(others)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range metaclient.Shards(m) {

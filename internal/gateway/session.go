@@ -24,6 +24,7 @@ type session struct {
 	device  *device
 	since   time.Time
 	fetches *semaphore.Weighted
+	trail   trail
 	hello   atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
 
 	mu            sync.Mutex
@@ -36,6 +37,7 @@ func (s *Server) accept(conn *rpc.Conn) error {
 		return nil
 	}
 	c := &session{server: s, conn: conn, since: time.Now(), fetches: semaphore.NewWeighted(connectionFetches)}
+	c.trail.allowance, c.trail.roundTrip = firstAllowance, conn.Handshake()
 	if s.load.connections.Load() >= int64(s.cfg.Limits.Connections) {
 		return s.refuse("connections", "the gateway is at its limit of %d connections", s.cfg.Limits.Connections)
 	}
@@ -94,6 +96,9 @@ func serveFolder[Request, Reply any, P interface {
 func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
 	if most := int64(s.cfg.Limits.Connections - s.cfg.Limits.Connections/4); s.load.devices.Load() >= most {
 		return nil, s.refuse("connections", "the gateway is at its limit of %d devices", most)
+	}
+	if s.load.strained.age() < 2*balanceInterval {
+		return nil, s.refuse("lag", "the gateway is sending devices to others")
 	}
 	if c.hello.Swap(&wire.HelloRequest{Build: strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])}) == nil {
 		s.load.devices.Add(1)

@@ -22,12 +22,14 @@ const (
 
 // shard follows one metadata shard on behalf of every subscriber here.
 type shard struct {
-	server *Server
-	id     uint32
-	epoch  atomic.Uint64
-	heard  instant
-	failed atomic.Bool   // Stale here, and another gateway would do better.
-	wake   chan struct{} // Holds a token while doubtful is not empty.
+	server  *Server
+	id      uint32
+	epoch   atomic.Uint64
+	heard   instant
+	delay   followDelay
+	mending instant       // When the reading of gaps began, if it is under way.
+	failed  atomic.Bool   // Stale here, and another gateway would do better.
+	wake    chan struct{} // Holds a token while doubtful is not empty.
 
 	mu       sync.Mutex // Also guards the feeds and their subscriptions.
 	feeds    map[uint64]*feed
@@ -62,9 +64,11 @@ func (sh *shard) receive(event *wire.ShardEvent) {
 	}
 	sh.raiseEpoch(event.Epoch)
 	sh.heard.set(time.Now())
+	sh.delay.note(event)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if event.Started {
+		sh.mending.clear() // Until now it was waiting for a leader.
 		for _, f := range sh.feeds {
 			sh.doubt(f)
 		}
@@ -114,6 +118,14 @@ func (sh *shard) mend() {
 	}
 }
 
+// mendingFor returns how long feeds have been waiting on a shard that is up.
+func (sh *shard) mendingFor() time.Duration {
+	if began := sh.mending.at.Load(); began != nil && sh.heard.age() < staleAfter {
+		return time.Since(*began)
+	}
+	return 0
+}
+
 func (sh *shard) sweep() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -144,6 +156,8 @@ func (sh *shard) readGaps(feeds []*feed) error {
 	if err := sh.server.meta.Select(sh.id, wanted, unwanted); err != nil || len(feeds) == 0 {
 		return err
 	}
+	sh.mending.set(time.Now())
+	defer sh.mending.clear()
 	ctx, cancel := context.WithTimeout(sh.server.life, workTimeout)
 	defer cancel()
 	reply, err := sh.server.meta.Heads(ctx, &wire.HeadsRequest{Folders: wanted})

@@ -81,8 +81,11 @@ func (sub *subscription) sendPage(page *wire.Update) {
 		sub.fallBack()
 		return
 	}
-	page.Blocks = s.cache.smallContent(sub.feed.folder, page.Revisions, device.peer.Name)
+	if riders := s.cache.smallContent(sub.feed.folder, page.Revisions, device.peer.Name); len(riders) > 0 && sub.session.mayCarry(wire.DataBytes(riders...)) {
+		page.Blocks = riders
+	}
 	sub.send(page)
+	sub.session.follow(wire.DataBytes(page.Blocks...))
 	s.metrics.deliveries.Add(float64(len(page.Revisions)))
 }
 
@@ -146,7 +149,14 @@ func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.conn.Context(), workTimeout)
 	defer cancel()
-	return inBackground(c.server, c.server.meta.Log)(ctx, c, &wire.LogRequest{Folder: sub.feed.folder, After: after})
+	if _, err := c.server.shardHeardWithin(sub.feed.folder, downAfter); err != nil {
+		return nil, err
+	}
+	if err := c.server.load.logs.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.server.load.logs.Release(1)
+	return c.server.meta.Log(ctx, &wire.LogRequest{Folder: sub.feed.folder, After: after})
 }
 
 // answer sends a page that was read when the feed had reached headBefore.

@@ -41,7 +41,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 // Get fetches a block of about size bytes, unchecked: blockcodec.Decode reads it.
 func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
 	return retry(ctx, c, func(n *connection) (*wire.Block, error) {
-		return transfer(ctx, n, size, wire.GatewayGet, request)
+		return n.get(ctx, request, size)
 	})
 }
 

@@ -37,7 +37,7 @@ func (c *Client) Fetch(ctx context.Context, want Want) ([]byte, error) {
 		request.Base = want.Base[:]
 	}
 	data, err := retry(ctx, c, func(n *connection) (*[]byte, error) {
-		block, err := transfer(ctx, n, want.Size, wire.GatewayGet, request)
+		block, err := n.get(ctx, request, want.Size)
 		if err != nil {
 			return nil, err
 		}

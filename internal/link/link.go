@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -58,6 +60,8 @@ type Client struct {
 	subscriptions map[uint64]*subscription
 	inbox         inbox
 	pace          pace
+
+	fetches fetchWindow
 }
 
 // Status is how the link stands.
@@ -76,7 +80,7 @@ func New(cfg Config) *Client {
 			n.doubt()
 		}
 	}
-	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}}
+	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}, fetches: fetchWindow{room: semaphore.NewWeighted(windowBytes)}}
 }
 
 // Status reports on the connection.
@@ -118,6 +122,7 @@ func newMux() *rpc.Mux {
 	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(reason{address: advice.Address}) }))
 	wire.DeviceSupply.Handle(m, supply)
 	wire.DeviceAwait.Handle(m, await)
+	wire.DeviceEcho.Handle(m, echo)
 	return m
 }
 

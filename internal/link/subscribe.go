@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -232,6 +233,27 @@ func (c *Client) endSubscription(s *subscription, update *wire.Update) {
 	if wanted && c.cfg.OnUpdate != nil {
 		c.cfg.OnUpdate(update)
 	}
+}
+
+// echo answers behind the callbacks, so that the gateway knows what the device has taken in.
+func echo(ctx context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {
+	n, ok := conn.Session.Load().(*connection)
+	if !ok {
+		return &wire.Empty{}, nil
+	}
+	c, reached := n.client, make(chan struct{})
+	c.mu.Lock()
+	if c.inbox.draining {
+		c.post(0, func() { close(reached) })
+	} else {
+		close(reached)
+	}
+	c.mu.Unlock()
+	select {
+	case <-reached:
+	case <-ctx.Done():
+	}
+	return &wire.Empty{}, ctx.Err()
 }
 
 // post queues a callback. The caller holds c.mu.

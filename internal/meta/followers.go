@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -50,7 +51,7 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 		if len(event.Commits) == 0 && len(commits) > 0 && now.Sub(f.told) < 2*heartbeatInterval {
 			continue
 		}
-		f.told = now
+		f.told, event.SentNs = now, int64(clock.Steady())
 		frame, err := wire.MetaEvent.Encode(event)
 		if err == nil {
 			err = conn.Send(frame)

@@ -17,14 +17,15 @@ type Conn struct {
 	// Session belongs to whoever serves the connection.
 	Session atomic.Value
 
-	socket *socket
-	tls    *tls.Conn
-	peer   identity.Peer
-	mux    *Mux
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	ticks  atomic.Int32 // Of the watchdog, since anything arrived.
-	out    outbox
+	socket    *socket
+	tls       *tls.Conn
+	peer      identity.Peer
+	mux       *Mux
+	handshake time.Duration
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	ticks     atomic.Int32 // Of the watchdog, since anything arrived.
+	out       outbox
 
 	mu       sync.Mutex
 	lastCall uint32
@@ -49,6 +50,7 @@ func configure(config *tls.Config) *tls.Config {
 func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	began := time.Now()
 	peer, err := authenticate(ctx, secured)
 	if err != nil {
 		secured.NetConn().Close()
@@ -57,7 +59,7 @@ func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) 
 	if mux == nil {
 		mux = &Mux{}
 	}
-	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, mux: mux}
+	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, mux: mux, handshake: time.Since(began)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
@@ -75,6 +77,9 @@ func authenticate(ctx context.Context, secured *tls.Conn) (identity.Peer, error)
 
 // Peer returns who is at the other end.
 func (c *Conn) Peer() identity.Peer { return c.peer }
+
+// Handshake returns how long the TLS handshake took, which is at least a round trip.
+func (c *Conn) Handshake() time.Duration { return c.handshake }
 
 // RemoteAddr returns the other end's address.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }

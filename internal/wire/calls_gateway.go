@@ -37,6 +37,8 @@ var (
 	DeviceSupply = rpc.NewCall[GetBlockRequest, Block](133, "supply", identity.Gateway).Bulk()
 	// DeviceAwait times a save's arrival, for the console.
 	DeviceAwait = rpc.NewCall[AwaitRequest, AwaitReply](135, "await", identity.Gateway)
+	// DeviceEcho is answered once the updates ahead of it have been taken in.
+	DeviceEcho = rpc.NewCall[Empty, Empty](136, "echo", identity.Gateway)
 )
 
 // What gateways say to each other, to block servers and to the console.

@@ -987,6 +987,7 @@ type Standing struct {
 	Devices             uint32                 `protobuf:"varint,2,opt,name=devices,proto3" json:"devices,omitempty"`
 	Welcoming           bool                   `protobuf:"varint,3,opt,name=welcoming,proto3" json:"welcoming,omitempty"`                                                 // Fit to take more.
 	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
+	LagNs               int64                  `protobuf:"varint,5,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`                                            // How late its updates reach most devices.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1047,6 +1048,13 @@ func (x *Standing) GetDoubtedBlockServers() []string {
 		return x.DoubtedBlockServers
 	}
 	return nil
+}
+
+func (x *Standing) GetLagNs() int64 {
+	if x != nil {
+		return x.LagNs
+	}
+	return 0
 }
 
 type GatewayStatsRequest struct {
@@ -1583,12 +1591,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\x99\x01\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\xb0\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
 	"\twelcoming\x18\x03 \x01(\bR\twelcoming\x122\n" +
-	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\"e\n" +
+	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\x12\x15\n" +
+	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +

@@ -432,6 +432,7 @@ func (m *Standing) CloneVT() *Standing {
 	r := new(Standing)
 	r.Devices = m.Devices
 	r.Welcoming = m.Welcoming
+	r.LagNs = m.LagNs
 	if rhs := m.FreshGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1195,6 +1196,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LagNs != that.LagNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2411,6 +2415,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.DoubtedBlockServers) > 0 {
 		for iNdEx := len(m.DoubtedBlockServers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DoubtedBlockServers[iNdEx])
@@ -3265,6 +3274,9 @@ func (m *Standing) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LagNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5802,6 +5814,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DoubtedBlockServers = append(m.DoubtedBlockServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagNs", wireType)
+			}
+			m.LagNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9264,6 +9295,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DoubtedBlockServers = append(m.DoubtedBlockServers, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagNs", wireType)
+			}
+			m.LagNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

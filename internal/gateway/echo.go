@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+const (
+	// rideTime is how long content may keep the news behind it waiting.
+	rideTime                       = time.Second
+	firstAllowance, leastAllowance = 2 << 20, 32 << 10
+	mostAllowance                  = wire.BlockSize + 1<<20
+	echoBytes                      = 512 << 10
+)
+
+// trail is what lies between the gateway and one device's callbacks: our queue, both
+// kernels', the network and the device's own. An echo sent behind it shows when it is through.
+type trail struct {
+	mu        sync.Mutex
+	bytes     int // Of content that may not be through.
+	allowance int
+	echo      *echo // Nil unless one is out.
+	answered  time.Time
+	roundTrip time.Duration // The best seen.
+}
+
+// echo is a question to the device, with what went ahead of it.
+type echo struct {
+	ahead, last int // Bytes of content in all, and just before.
+	asked       time.Time
+	answered    instant
+}
+
+// allowanceAfter returns how much content a device takes in rideTime. The bytes
+// ahead of an echo may have left long before, so only the last prove speed.
+func allowanceAfter(allowance int, e *echo, took time.Duration) int {
+	within := func(bytes int) int {
+		return int(float64(bytes) * float64(rideTime) / float64(max(took, time.Millisecond)))
+	}
+	if took > rideTime {
+		allowance = min(allowance, within(e.ahead))
+	} else if e.ahead == 0 {
+		allowance = max(allowance, min(2*allowance, firstAllowance)) // Or one that fell would never be tried again.
+	}
+	return min(max(allowance, within(e.last), leastAllowance), mostAllowance)
+}
+
+// mayCarry reports whether so much content may ride with an update. If not, the device fetches it at its own pace.
+func (c *session) mayCarry(bytes int) bool {
+	t := &c.trail
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	m := c.server.metrics
+	if t.bytes+bytes > t.allowance || !c.server.load.content.try(bytes) {
+		m.ridersShed.Inc()
+		return false
+	}
+	t.bytes += bytes
+	m.ridersSent.Inc()
+	m.riderBytes.Add(float64(bytes))
+	return true
+}
+
+// follow sends an echo behind an update that carried so much content, if there is cause.
+func (c *session) follow(carried int) {
+	t, drawn := &c.trail, c.server.load.juries.draw()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.echo == nil && (drawn || t.bytes >= min(echoBytes, t.allowance/4) || t.allowance < firstAllowance && time.Since(t.answered) > rideTime) {
+		c.ask(carried)
+	}
+	if drawn {
+		c.server.load.juries.call(juror{session: c, called: time.Now(), roundTrip: t.roundTrip, echo: t.echo})
+	}
+}
+
+// ask needs the trail's lock.
+func (c *session) ask(carried int) {
+	t, e := &c.trail, &echo{asked: time.Now(), ahead: c.trail.bytes, last: carried}
+	t.echo = e
+	go func() {
+		// A device too old to know the call refuses it, which takes the same path.
+		_, _ = wire.DeviceEcho.Do(c.conn.Context(), c.conn, &wire.Empty{})
+		if c.conn.Context().Err() != nil {
+			return
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.echo, t.answered = nil, time.Now()
+		e.answered.set(t.answered)
+		took := t.answered.Sub(e.asked)
+		t.bytes, t.allowance, t.roundTrip = t.bytes-e.ahead, allowanceAfter(t.allowance, e, took), min(t.roundTrip, took)
+		c.server.metrics.echoed(e.last, took-t.roundTrip)
+		if t.bytes >= echoBytes {
+			c.ask(0)
+		}
+	}()
+}

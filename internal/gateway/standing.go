@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	standingInterval = 2 * steerInterval
+	// standingTime outlasts a starved gateway's silences. One that is silent for longer loses its devices.
+	standingTime = 2500 * time.Millisecond
+)
+
+// neighbours keeps asking the other gateways how they are doing, on connections that carry no content.
+type neighbours struct {
+	mu    sync.Mutex
+	known map[string]*neighbour // By address.
+}
+
+type neighbour struct {
+	stop         context.CancelFunc
+	standing     *wire.Standing
+	asked, heard time.Time
+	client       *rpc.Client
+}
+
+func (s *Server) setNeighbours(addresses []string) {
+	all := &s.neighbours
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for address, n := range all.known {
+		if !slices.Contains(addresses, address) {
+			n.stop()
+			delete(all.known, address)
+		}
+	}
+	for _, address := range addresses {
+		if all.known[address] == nil {
+			ctx, stop := context.WithCancel(s.life)
+			n := &neighbour{stop: stop, client: s.cfg.Dialer.Client(address, identity.Gateway, nil)}
+			all.known[address] = n
+			s.workers.Go(func() { all.poll(ctx, n) })
+		}
+	}
+}
+
+func (all *neighbours) poll(ctx context.Context, n *neighbour) {
+	defer n.client.Close()
+	for ok := true; ok; ok = clock.Sleep(ctx, standingInterval) {
+		asked := time.Now()
+		if standing, err := wire.GatewayStanding.Do(ctx, n.client, &wire.Empty{}); err == nil {
+			all.mu.Lock()
+			n.standing, n.asked, n.heard = standing, asked, time.Now()
+			all.mu.Unlock()
+		}
+	}
+}
+
+func (all *neighbours) clients() map[string]*rpc.Client {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	clients := make(map[string]*rpc.Client, len(all.known))
+	for address, n := range all.known {
+		clients[address] = n.client
+	}
+	return clients
+}
+
+// roomy returns the devices on each gateway that could take more, and a
+// moment at or after which one of them was hearing from every metadata group.
+func (all *neighbours) roomy() (devices map[string]int, inTouch time.Time) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	devices = map[string]int{}
+	for address, n := range all.known {
+		if time.Since(n.heard) < standingTime && n.standing.Welcoming && time.Duration(n.standing.LagNs) < roomyLag {
+			if devices[address] = int(n.standing.Devices); n.asked.After(inTouch) {
+				inTouch = n.asked
+			}
+		}
+	}
+	return devices, inTouch
+}
+
+// standings returns what each has said lately, by address.
+func (all *neighbours) standings() map[string]*wire.Standing {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	standings := make(map[string]*wire.Standing, len(all.known))
+	for address, n := range all.known {
+		if time.Since(n.heard) < standingTime {
+			standings[address] = n.standing
+		}
+	}
+	return standings
+}
+
+func (s *Server) standing() *wire.Standing {
+	fresh, stale := s.freshness()
+	doubted, _ := s.blocks.Unreached()
+	return &wire.Standing{
+		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()), LagNs: s.load.lag.Load(),
+		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load() && s.load.strained.age() > strainMemory,
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package rpc
+
+import "net"
+
+// pathOf is not known here. It matters on servers, which send to hundreds at once.
+func pathOf(net.Conn) path { return path{} }
