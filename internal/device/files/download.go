@@ -235,6 +235,7 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	delete(c.wanted, k)
 	delete(c.stalled, k)
 	current := t.revision != nil && !t.fill && c.needsDownload(e) && bytes.Equal(e.Agreed.GetParent(), t.parent)
+	succeeds := current && c.isAwaited(e)
 	if current && (err == nil || errors.Is(err, syscall.ENOSPC)) {
 		c.admitSuccessor(e)
 	}
@@ -261,6 +262,8 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 			if stored.Body == stored.Version {
 				c.index.Put(garbageTable.key(stored.Body), present)
 			}
+		} else if succeeds { // If a power cut takes its bytes, the name stays.
+			e.Earlier = []*entry.Stored{{Attributes: stored.Attributes, Content: stored.Content, Body: uint64(c.store.NewID()), Partial: true}}
 		}
 		if c.damaged[k] != nil {
 			c.want(k, t.want) // The new revision may have inherited the damage.

@@ -184,9 +184,9 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 		}
 		c.noteArrival(e)
 	} else {
-		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		c.linger(e)
 		c.retireContent(e)
+		e.Earlier = append(e.Earlier, e.keepForFallback()...) // Only now: saving an entry drops what it cannot need.
 	}
 	c.invalidate(e.folder, e.Place)
 	stored.Attributes = revision.Attributes

@@ -1,14 +1,17 @@
 package files_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -254,4 +257,66 @@ func TestAClientStartsOnADiskThatIsEmptyAndFull(t *testing.T) {
 			require.Zero(t, a.Status().Quarantined)
 		})
 	}
+}
+
+func TestAPowerCutAfterADownloadLeavesTheNameInPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   func(b *member)
+		readable bool
+	}{
+		"a new revision": {func(b *member) { b.write("doc", "second") }, true},
+		"another file": {func(b *member) {
+			b.disconnect()
+			b.remove("doc")
+			time.Sleep(time.Second)
+			b.write("doc", "second")
+			b.connect()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				b.write("doc", "first")
+				settle(b, a)
+				time.Sleep(time.Minute)
+				c.change(b)
+				for a.read("doc") != "second" {
+					time.Sleep(time.Millisecond)
+				}
+				require.NoError(t, a.SyncDir(files.Root)) // The index reaches the disk, and the download does not.
+				a.cutPower(faultdisk.LoseEverything)
+				a.start()
+				if text, err := a.tryRead("doc"); c.readable {
+					require.NoError(t, err)
+					require.Equal(t, "first", text)
+				} else {
+					require.ErrorIs(t, err, syscall.EIO)
+				}
+				a.connect()
+				require.Equal(t, tree{"doc": "second"}, requireSame(a, b))
+				require.Empty(t, a.Status().Problems)
+			})
+		})
+	}
+}
+
+func TestADirectoryThatMovesDuringARebuildLeavesNoLinkBehind(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("A"), s.join("B")
+		a.mkdir("d")
+		a.write("d/file", "first")
+		settle(a, b)
+		a.loseIndex()
+		hashing, finish := context.WithCancel(t.Context())
+		defer finish()
+		require.NoError(t, a.disk.Destroy("store"))
+		a.startWith(slowBodies{a.disk.Boot(), hashing}, a)
+		a.connect()
+		time.Sleep(time.Second)
+		b.rename("d", "moved")
+		b.mkdir("d")
+		time.Sleep(time.Second)
+		finish()
+		require.Equal(t, tree{"d": "/", "moved": "/", "moved/file": "first"}, requireSame(a, b))
+	})
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"io/fs"
+	"maps"
 	"path"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,8 @@ type owner struct{ entry, body uint64 }
 func spotHash(directory uint64, name string) uint64 { return xxh3.HashStringSeed(name, directory) }
 
 func (r *rebuilder) survey() error {
+	// Each directory is looked for where the index has it now, so only later moves count.
+	r.locked(func() { maps.DeleteFunc(r.shownAt, func(k key, _ *wire.Place) bool { return k.folder == r.folder }) })
 	expected, err := r.surveyIndex()
 	if err != nil {
 		return err
