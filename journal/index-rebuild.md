@@ -131,9 +131,12 @@ full disk that state lasts, so it now applies only to saves of this run.
 
 An editor may replace what its own device wrote. After a colleague's touch, the revision names the colleague, and only its
 content id leads back. Views were at first advanced at each acknowledgment, which missed a client killed before one. Now
-an op's id is 11 random bytes and 5 of a hash of those and the device's name, so the content id answers by itself. That
-also saves a write to the file of views for each save. A second slot in that file, or asking the servers, would each have
-been more code.
+an op's id is 11 random bytes and 5 of a hash of those and the device's name, so the content id answers by itself. A
+second slot in the file of views, or asking the servers, would each have been more code.
+
+We then dropped the advance altogether, and the independent check found what else it did: an editor whose saves were going
+into a conflict copy started a second one. Views now advance only for such saves. One that is committed but not yet
+acknowledged when the index is lost still leads to a second copy, which loses nothing.
 
 ## A disk that is empty and full
 

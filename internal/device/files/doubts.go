@@ -93,6 +93,16 @@ func (c *Core) moveViewsFromIndex() {
 	}
 }
 
+// advanceViews runs once a save from here is acknowledged. If it went into a conflict copy,
+// its editor then continues that copy even after a loss of the index.
+func (c *Core) advanceViews(k key) {
+	for _, v := range c.viewers {
+		if w := v.of(k); w != nil && !w.stale && !w.doubted {
+			c.setView(v, k, nil)
+		}
+	}
+}
+
 // noteShown runs as sync gives an entry a revision's content.
 func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	// A touch or a move carries whatever content the file had by then. A restore's id is not the core's.

@@ -35,7 +35,9 @@ func (c *Core) finishAnswered(f *folder) {
 				e.Landed = o.outcome.File
 			}
 		}
-		c.drop(o)
+		if c.drop(o); o.Bytes != nil && o.outcome.File != o.Entry {
+			c.advanceViews(o.key())
+		}
 		// A directory cannot wait for its queue: the survivor's children need its place.
 		if e != nil && e.isDir() && e.Landed != 0 && e.Place != nil {
 			c.merge(e)

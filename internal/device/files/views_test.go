@@ -175,6 +175,30 @@ func TestATouchDoesNotHideASaveThatWasNeverAcknowledged(t *testing.T) {
 	})
 }
 
+func TestAnEditorContinuesItsConflictCopyAfterALostIndex(t *testing.T) {
+	for saves := range 2 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, editor := s.join("a"), s.join("b"), newEditor()
+			b.write("doc", "5")
+			settle(b, a)
+			a.as(editor).read("doc")
+			a.WithoutDownloads(func() { // So the editor's view never turns stale here.
+				b.write("doc", noise(1, 2*megabyte))
+				time.Sleep(time.Second)
+				for i := range 1 + saves {
+					a.as(editor).write("doc", fmt.Sprint("mine ", i))
+					time.Sleep(time.Second)
+				}
+				a.kill()
+			})
+			a.loseIndex()
+			a.comeBack()
+			a.as(editor).write("doc", "my last")
+			require.Len(t, requireSame(a, b), 2)
+		})
+	}
+}
+
 func TestAViewThatTheDiskRefusedIsNotTakenForNone(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
