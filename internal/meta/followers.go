@@ -45,6 +45,7 @@ func (f *follower) appendWanted(wanted, commits []*wire.FolderCommit) []*wire.Fo
 // that cannot take its event is dropped, since events are never skipped. The caller holds the lock.
 func (m *shardMachine) push(commits []*wire.FolderCommit) {
 	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
+	linger := m.server.rounds.linger()
 	for conn, f := range m.followers {
 		event.Commits = f.appendWanted(event.Commits[:0], commits)
 		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
@@ -54,7 +55,7 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 		f.told, event.SentNs = now, int64(clock.Steady())
 		frame, err := wire.MetaEvent.Encode(event)
 		if err == nil {
-			err = conn.Send(frame)
+			err = conn.SendWithin(frame, linger)
 		}
 		if err != nil {
 			m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d dropped a follower: %v", m.id, err))

@@ -30,6 +30,7 @@ const (
 
 type rounds struct {
 	callers atomic.Int32 // A lone one never waits, however often it calls.
+	pause   atomic.Int64 // Nanoseconds, before the last round.
 
 	mu    sync.Mutex
 	open  *round
@@ -110,7 +111,12 @@ func (q *rounds) close(r *round) {
 	now := time.Now()
 	q.calls *= math.Exp(-now.Sub(q.began).Seconds() / rateMemory.Seconds())
 	q.began = now
-	if wait := pauseAt(q.calls/rateMemory.Seconds()) - now.Sub(q.left); wait > 0 && q.open == r && q.callers.Load() > 1 {
+	pause := pauseAt(q.calls / rateMemory.Seconds())
+	if q.callers.Load() == 1 {
+		pause = 0
+	}
+	q.pause.Store(int64(pause))
+	if wait := pause - now.Sub(q.left); wait > 0 && q.open == r {
 		q.mu.Unlock()
 		select {
 		case <-time.After(wait):
@@ -122,6 +128,10 @@ func (q *rounds) close(r *round) {
 		q.open, q.left = nil, time.Now()
 	}
 }
+
+// linger is how long a shard's news may wait for the rest of its round, so that
+// each gateway gets one packet with all the events and replies.
+func (q *rounds) linger() time.Duration { return time.Duration(q.pause.Load()) / 20 }
 
 func (s *Server) submit(r *round) {
 	var scouts sync.WaitGroup

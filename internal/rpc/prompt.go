@@ -18,7 +18,7 @@ type hastyWriter interface{ WriteAtOnce(b []byte) int }
 // waking a writer takes longer than that. It never waits for the peer.
 func (c *Conn) sendPromptly(p packet) {
 	bytes := len(p.frame) + len(p.tail)
-	if _, can := c.socket.Conn.(hastyWriter); !can || bytes > promptBytes || !c.out.takeIfQuiet(bytes) {
+	if _, can := c.socket.Conn.(hastyWriter); !can || bytes > promptBytes || crowded() || !c.out.takeIfQuiet(bytes) {
 		c.enqueuePacket(p)
 		return
 	}

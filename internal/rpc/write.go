@@ -110,7 +110,10 @@ func (o *outbox) add(p packet) (idle bool) {
 	return idle
 }
 
-func (c *Conn) write() { c.writeAfter(0) }
+func (c *Conn) write() {
+	letOthersSend()
+	c.writeAfter(0)
+}
 
 func (c *Conn) writeAfter(written int) {
 	for packets, bytes := c.out.next(written); packets != nil; packets, bytes = c.out.next(bytes) {
