@@ -31,9 +31,8 @@ func overload(offered float64) (worst time.Duration, carried float64) {
 func TestAnOverloadIsCarriedAtCapacityWithoutLateness(t *testing.T) {
 	for _, offered := range []float64{900, 1100, 2000, 4000} {
 		worst, carried := overload(offered)
-		t.Log(offered, worst, carried)
-		require.Less(t, worst, 7*time.Second, offered)
-		require.Greater(t, carried, 850.0, offered)
+		require.Less(t, worst, 5*time.Second, offered)
+		require.Greater(t, carried, 0.95*min(offered, 1000), offered)
 	}
 }
 

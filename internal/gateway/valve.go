@@ -31,6 +31,7 @@ type flow struct {
 	limit, used float64
 	usual       float64 // The rate of the last few seconds.
 	safe        float64 // A little under the usual rate when the lag last rose past its target.
+	calm        int     // Intervals in a row with little lag.
 	held        bool    // Something had to wait.
 	lag, before time.Duration
 }
@@ -38,9 +39,12 @@ type flow struct {
 // steer returns how the next interval begins. It answers the lag's growth
 // as well as its size: by size alone it would close too late, and then open too late.
 func (p policy) steer(f flow) flow {
-	const bySize, byGrowth = 0.15, 0.5
+	const bySize, byGrowth, byCalm = 0.07, 0.55, 0.01
 	ceiling := 2*f.used + p.headroom
 	f.usual += (f.used - f.usual) / 8
+	if f.calm++; f.lag > p.target/3 {
+		f.calm = 0
+	}
 	if !f.held && f.lag <= p.target {
 		return f.next(min(2*f.limit, ceiling))
 	}
@@ -54,18 +58,15 @@ func (p policy) steer(f flow) flow {
 		return min(float64(lag-p.target)/float64(p.target+2*steerInterval), 6)
 	}
 	limit := f.limit * math.Exp(-bySize*excess(f.lag)-byGrowth*(excess(f.lag)-excess(f.before)))
-	if f.lag <= p.target { // Any faster than what was borne before, and the backlog would be out before its lag was known.
-		limit = max(limit*(1+bySize/4), min(2*f.limit, f.safe))
-	}
-	if max(f.lag, f.before) < p.target/4 {
-		limit = max(limit, f.limit*5/4)
+	if f.lag <= p.target { // Quickly only up to what was borne before, or the backlog would be out before its lag was known.
+		limit = max(limit*min(1+byCalm*float64(f.calm), 2), min(2*f.limit, f.safe))
 	}
 	danger := max(float64(f.lag)/float64(harmlessLag), 1)
 	return f.next(min(max(limit, p.floor/(danger*danger)), ceiling))
 }
 
 func (f flow) next(limit float64) flow {
-	return flow{limit: limit, usual: f.usual, safe: f.safe, before: f.lag}
+	return flow{limit: limit, usual: f.usual, safe: f.safe, calm: f.calm, before: f.lag}
 }
 
 // valve limits a rate, in order of arrival. Work passes whole and is paid for
