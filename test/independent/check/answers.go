@@ -202,7 +202,7 @@ func (c *checker) needless(node string, item record.Item) bool {
 
 func (f *facts) accepted(killed *event) bool {
 	return slices.ContainsFunc(f.family[record.Family(killed.Save.Path)], func(e *event) bool {
-		return e.Save.Pattern == record.Accept && e.Save.ID == killed.Save.ID
+		return e.Save.Pattern == record.Accept && e.Save.ID == killed.Save.ID && !e.refused()
 	})
 }
 

@@ -340,6 +340,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.command("dev2", 50, record.Command{Name: "status", Status: &record.Status{}}).End = at(61)
 		}},
 		{"edits are deleted with a backup", Visible, func(s *story) { s.follow(); s.revise("r6", "e1", backupName, content.Absent) }},
+		{"a draft cannot be accepted", Available, func(s *story) {
+			e := s.save("dev2", 31, 4, second, killed)
+			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"
+		}},
+		{"a file is still on demand after a full disk and a wait", Available, func(s *story) {
+			s.fault("dev2", 39, record.FullDisk)
+			s.fault("dev2", 50, record.CutOff)
+			s.read("dev2", 50, content.Empty).Err = eio
+		}},
 		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
 	} {
 		t.Run(c.what, func(t *testing.T) {

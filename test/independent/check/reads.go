@@ -181,10 +181,24 @@ func (c *checker) checkError(e *event, name string) {
 	}
 	eio := strings.Contains(e.Err, "input/output error")
 	full := e.Save != nil && (eio || strings.Contains(e.Err, "no space left")) && c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)
-	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.struck(e.Node, setBack, c.lastWait(e.Node, e.Start), e.End) || c.onDemand(e.Node)
+	// What arrives at a full disk is kept on demand until there is room.
+	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.onDemand(e.Node) ||
+		c.struck(e.Node, append([]record.FaultKind{record.FullDisk}, setBack...), c.lastWait(e.Node, e.Start), e.End)
 	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
-	c.demand(Available, e.succeeded() || full || unfetched || gone, "%v", e)
+	c.demand(Available, e.succeeded() || full || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
+}
+
+// refused reports whether e is an accept that found no draft under its name.
+func (e *event) refused() bool { return strings.Contains(e.Err, "neither held nor being written") }
+
+// overtaken reports whether another device had replaced a draft's base, which moves the draft to a conflict name.
+func (c *checker) overtaken(e *event) bool {
+	states := c.states(e.Save.Path)
+	base := slices.IndexFunc(states, func(s state) bool { return s.shape == e.Save.Base })
+	return slices.ContainsFunc(states[max(base, 0)+1:], func(s state) bool {
+		return s.shape != e.Save.Base && s.revision.Device != e.Node && s.revision.Time.Before(e.End.Add(c.skew))
+	})
 }
 
 func (f *facts) onDemand(node string) bool {
