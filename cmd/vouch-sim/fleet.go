@@ -25,12 +25,14 @@ const fullPerCore = 16
 type workloadFlags struct {
 	scale     float64
 	full      int
+	fullYield bool
 	roundTrip time.Duration
 }
 
 func (f *workloadFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply devices, folders, save rate and device-event counts")
 	cmd.Flags().IntVar(&f.full, "full", -1, "how many devices are full, whatever the workload says")
+	cmd.Flags().BoolVar(&f.fullYield, "full-yield", false, "give full devices only idle processor time, so that restarting them slows no server")
 	cmd.Flags().DurationVar(&f.roundTrip, "round-trip", 0, "delay to add between each device and its gateway")
 }
 
@@ -82,7 +84,7 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		layout.RoundTrip.Duration = flags.roundTrip
+		layout.RoundTrip.Duration, layout.FullYield = flags.roundTrip, flags.fullYield
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
 			return err
@@ -115,7 +117,7 @@ func prepareCommand() *cobra.Command {
 	for name, list := range map[string]*[]string{"meta": &hosts.Meta, "block": &hosts.Block, "gateway": &hosts.Gateway, "load": &hosts.Load} {
 		cmd.Flags().StringSliceVar(list, name, nil, "the host of each "+name+" process")
 	}
-	cmd.Flags().StringSliceVar(&hosts.FullLoad, "full-load", nil, "hosts that take all the full devices, and no light ones")
+	cmd.Flags().StringSliceVar(&hosts.FullLoad, "full-load", nil, "the host of each process for full devices, which then has no light ones")
 	cmd.Flags().StringVar(&hosts.Lead, "lead", "", "the host that gathers and checks the history (default: the first load host)")
 	near := cmd.Flags().Bool("near-gateways", false, "start devices on their own host's gateway if it has one, and add --round-trip only for those")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
@@ -125,13 +127,16 @@ func prepareCommand() *cobra.Command {
 		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
 			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
 		}
+		if flags.fullYield && len(hosts.FullLoad) == 0 {
+			return cliutil.Usagef("--full-yield needs --full-load")
+		}
 		w, err := flags.load(args[0], cmp.Or(len(hosts.FullLoad), len(hosts.Load)))
 		if err != nil {
 			return err
 		}
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip
-		layout.NearGateways = *near
+		layout.NearGateways, layout.FullYield = *near, flags.fullYield
 		return layout.Prepare(*dir)
 	}
 	return cmd

@@ -106,6 +106,27 @@ func TestARunSpansMachines(t *testing.T) {
 	require.InEpsilon(t, 5*r.CommitsPerS, r.DeliveriesPerS, 0.001)
 }
 
+func TestNearAndFarDevicesAreReportedApart(t *testing.T) {
+	binary, dir := build(t), t.TempDir()
+	spare, err := cluster.FreeAddresses(1)
+	require.NoError(t, err)
+	kit, near, far, lead := filepath.Join(dir, "kit"), "127.0.0.1", "127.0.0.2", "127.0.0.3"
+	output, err := exec.Command(binary, "prepare", write(t, dir, "w.toml", small(0, "")), "--dir", kit, "--port", strings.TrimPrefix(spare[0], near+":"),
+		"--meta", near, "--block", near+","+near, "--gateway", near, "--load", near+","+near+","+far, "--lead", lead, "--near-gateways").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, host := range []string{near, far} {
+		other := exec.Command(binary, "machine", kit, host, "--dir", t.TempDir())
+		require.NoError(t, other.Start())
+		defer func() { require.NoError(t, other.Wait()) }()
+	}
+	r, code := run(t, binary, "machine", kit, lead, "--dir", t.TempDir())
+	require.Zero(t, code, r.Violations)
+	require.Equal(t, 2, r.Devices.Far)
+	require.Len(t, r.ByDistance, 2)
+	require.Equal(t, r.SaveToLast.Count, r.ByDistance[0].Count, "the one folder has far members")
+	require.Less(t, r.ByDistance[1].Count, r.SaveToLast.Count, "some authors are near")
+}
+
 func TestTheCheckerCatchesEachBrokenBuild(t *testing.T) {
 	for _, c := range []struct {
 		promise  check.Promise

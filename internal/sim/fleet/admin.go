@@ -17,7 +17,11 @@ import (
 	"vouch/internal/wire"
 )
 
-const fsckTimeout = 20 * time.Second
+const (
+	fsckTimeout = 20 * time.Second
+	// fsckSaves is more than fsck could read in that time.
+	fsckSaves = 900_000
+)
 
 // The leading machine is also the administrator. On the others these do nothing.
 
@@ -80,6 +84,9 @@ func (m *machine) checkBlocks(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, fsckTimeout)
 	defer cancel()
+	if float64(m.Plan.Folders.Count*m.Plan.Folders.Files)+m.Plan.Saves.PerSecond*m.Plan.Duration.Seconds() > fsckSaves {
+		cancel()
+	}
 	health, err := m.collector().Fsck(brief, false)
 	read := brief.Err() == nil
 	if !read {

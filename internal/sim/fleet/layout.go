@@ -44,6 +44,8 @@ type Layout struct {
 	Rendezvous string   `toml:"rendezvous"`
 	// FullLoads is how many of Loads, at its end, hold the full devices and no others. With none, all hold both kinds.
 	FullLoads int `toml:"full_loads"`
+	// FullYield gives those processes, and their devices, only processor time that nothing else wants.
+	FullYield bool `toml:"full_yield"`
 	// RoundTrip is added, in software, between each device and its gateway.
 	RoundTrip config.Duration `toml:"round_trip"`
 	// NearGateways starts each device on a gateway of its own machine, if that has one. It may then

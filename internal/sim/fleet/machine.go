@@ -98,7 +98,11 @@ func (m *machine) hostRendezvous(news *bulletin) (stop func(), err error) {
 
 func (m *machine) runLoad(ctx context.Context, index int) error {
 	name := loadParty(index)
-	process, err := child.Start(filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.dir, "devices"))
+	var launcher []string
+	if m.FullYield && index >= m.lightLoads() {
+		launcher = []string{"chrt", "--idle", "0"}
+	}
+	process, err := child.StartThrough(launcher, filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.dir, "devices"))
 	if err != nil {
 		return err
 	}

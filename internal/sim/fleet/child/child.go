@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +28,11 @@ type Process struct {
 // Start runs this program with args. Its messages are appended to the file log.
 // read, if set, consumes its output, and returns before Exited is closed.
 func Start(log string, read func(io.Reader), args ...string) (*Process, error) {
+	return StartThrough(nil, log, read, args...)
+}
+
+// StartThrough is Start by way of a command, such as nice, that becomes the program.
+func StartThrough(launcher []string, log string, read func(io.Reader), args ...string) (*Process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -37,7 +43,8 @@ func Start(log string, read func(io.Reader), args ...string) (*Process, error) {
 	}
 	defer messages.Close()
 	exited := make(chan struct{})
-	p := &Process{cmd: exec.Command(self, args...), log: log, Exited: exited}
+	command := slices.Concat(launcher, []string{self}, args)
+	p := &Process{cmd: exec.Command(command[0], command[1:]...), log: log, Exited: exited}
 	p.cmd.Stderr = messages
 	if p.In, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
