@@ -92,7 +92,7 @@ func runCommand() *cobra.Command {
 		if err := layout.Prepare(kit); err != nil {
 			return err
 		}
-		return playMachine(cmd, kit, fleet.Loopback, *dir, *asJSON)
+		return playMachine(cmd, kit, fleet.Loopback, *dir, *dir, *asJSON)
 	}
 	return cmd
 }
@@ -149,21 +149,25 @@ func machineCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	dir, asJSON := dirFlag(cmd), cliutil.JSONFlag(cmd)
+	apart := cmd.Flags().String("device-dir", "", "a directory for full devices' files, to keep them off the servers' disk")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := fleet.Claim(*dir); err != nil {
-			return err
+		deviceDir := cmp.Or(*apart, *dir)
+		for _, own := range []string{*dir, deviceDir} {
+			if err := fleet.Claim(own); err != nil {
+				return err
+			}
 		}
-		return playMachine(cmd, args[0], args[1], *dir, *asJSON)
+		return playMachine(cmd, args[0], args[1], *dir, deviceDir, *asJSON)
 	}
 	return cmd
 }
 
-func playMachine(cmd *cobra.Command, kitDir, host, dir string, asJSON bool) error {
+func playMachine(cmd *cobra.Command, kitDir, host, dir, deviceDir string, asJSON bool) error {
 	kit, err := fleet.OpenKit(kitDir)
 	if err != nil {
 		return err
 	}
-	if err := fleet.RunMachine(cmd.Context(), kit, host, dir, cmd.ErrOrStderr()); err != nil || !kit.Leads(host) {
+	if err := fleet.RunMachine(cmd.Context(), kit, host, dir, deviceDir, cmd.ErrOrStderr()); err != nil || !kit.Leads(host) {
 		return err
 	}
 	return judge(cmd, kit, dir, asJSON)

@@ -35,18 +35,18 @@ const (
 // machine is one machine's share of a run.
 type machine struct {
 	part
-	host, dir string
-	servers   []*server
-	admin     *cluster.Admin // Only on the leading machine.
+	host, dir, deviceDir string
+	servers              []*server
+	admin                *cluster.Admin // Only on the leading machine.
 }
 
-// RunMachine plays one machine's share of a run, keeping its data in dir. When
-// it returns on the leading machine, dir holds the records of them all.
-func RunMachine(ctx context.Context, kit *Kit, host, dir string, progress io.Writer) error {
+// RunMachine plays one machine's share of a run, keeping its data in dir and full devices'
+// in deviceDir. When it returns on the leading machine, dir holds the records of them all.
+func RunMachine(ctx context.Context, kit *Kit, host, dir, deviceDir string, progress io.Writer) error {
 	if !slices.Contains(kit.Machines(), host) {
 		return fmt.Errorf("the kit has nothing for %s: its machines are %s", host, strings.Join(kit.Machines(), ", "))
 	}
-	m := &machine{part: part{Kit: kit, meter: newMeter()}, host: host, dir: dir}
+	m := &machine{part: part{Kit: kit, meter: newMeter()}, host: host, dir: dir, deviceDir: deviceDir}
 	began := time.Now()
 	m.onPhase = func(phase string) {
 		fmt.Fprintf(progress, "%6.1fs  %s\n", time.Since(began).Seconds(), strings.ReplaceAll(phase, "-", " "))
@@ -102,7 +102,7 @@ func (m *machine) runLoad(ctx context.Context, index int) error {
 	if m.FullYield && index >= m.lightLoads() {
 		launcher = []string{"chrt", "--idle", "0"}
 	}
-	process, err := child.StartThrough(launcher, filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.dir, "devices"))
+	process, err := child.StartThrough(launcher, filepath.Join(m.dir, name+".log"), nil, "load", m.Dir, strconv.Itoa(index), filepath.Join(m.deviceDir, "devices"))
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/device"
 	"vouch/internal/device/files"
 	"vouch/internal/disk"
+	"vouch/internal/heap"
 	"vouch/internal/identity"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/faultdisk"
@@ -102,6 +103,7 @@ type arrival struct {
 // Main is a device's process. It ends with its input, or with a power cut.
 func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)) // Hundreds of these share a machine.
+	heap.FitClient(ctx)
 	failed, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
 	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, mostSpotChecks), desk: newDesk()}
