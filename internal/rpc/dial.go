@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/identity"
@@ -56,7 +57,7 @@ func (d Dialer) DialRaw(ctx context.Context, address string) (net.Conn, error) {
 
 // DialTCP is the real network. Reads must not overlap each other, nor writes.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error { return widen(raw) }}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	return direct(conn), err
 }

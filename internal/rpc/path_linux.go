@@ -24,3 +24,15 @@ func pathOf(conn net.Conn) (p path) {
 	}
 	return p
 }
+
+// widen gives a socket that is not yet connected room to receive a whole small save at once.
+// Linux would otherwise take several round trips to find out that it is needed. Raising the
+// low-water mark for a moment grows the buffer; SO_RCVBUF would also stop it from growing further.
+func widen(raw syscall.RawConn) error {
+	const room = 4 << 20 // It also sets the scale of a listener's windows, so no less than a sender's buffer.
+	return raw.Control(func(fd uintptr) {
+		for _, mark := range []int{room, 1} {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) // Every socket has the option.
+		}
+	})
+}

@@ -2,7 +2,12 @@
 
 package rpc
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // pathOf is not known here. It matters on servers, which send to hundreds at once.
 func pathOf(net.Conn) path { return path{} }
+
+func widen(syscall.RawConn) error { return nil }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/identity"
@@ -23,6 +24,11 @@ const (
 // of them. Handlers may still be returning when it does.
 func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, mux *Mux) error {
 	config := configure(credentials.ServerTLS())
+	if socket, ok := listener.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = widen(raw) // It fails only once the listener is closed, which Accept reports.
+		}
+	}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
