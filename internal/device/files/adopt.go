@@ -3,7 +3,6 @@ package files
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -223,17 +222,11 @@ func (r *rebuilder) identify(found *finding) (err error) {
 }
 
 func (r *rebuilder) copyFile(from, to string) error {
-	source, err := patient.Open(r.cfg.Disk, from)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
 	target, err := r.cfg.Disk.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, source.Size()))
-	return errors.Join(err, target.Sync(), target.Close())
+	return errors.Join(patient.Copy(target, r.cfg.Disk, from), target.Sync(), target.Close())
 }
 
 // adopt gives a file to an entry that lacks its content.
@@ -286,6 +279,11 @@ func (r *rebuilder) settleStrangers() error {
 func (r *rebuilder) setAside(found *finding) error {
 	var shown string
 	r.locked(func() { shown = r.folder.Name + "/" + found.path })
+	for _, body := range append(r.unused[found.inode], found.Body) {
+		if r.store.Forgotten(body) {
+			_ = r.cfg.Disk.Remove(content.Path(body)) // That spares quarantine a copy.
+		}
+	}
 	lost := verdict.OfFound(verdict.Found{RecordGone: true})
 	if _, err := r.quarantine.Move(shown, string(lost)+": it matches no revision, and the index that could have explained it was lost", found.name); err != nil {
 		return err

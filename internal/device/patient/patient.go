@@ -8,6 +8,7 @@ package patient
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -116,6 +117,17 @@ func Open(fsys disk.FS, name string) (*File, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// Copy copies the file called name.
+func Copy(to io.WriterAt, fsys disk.FS, name string) error {
+	from, err := Open(fsys, name)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	_, err = io.Copy(io.NewOffsetWriter(to, 0), io.NewSectionReader(from, 0, from.size))
+	return err
 }
 
 // Size is the file's size when it was opened.

@@ -19,9 +19,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/device/patient"
 	"vouch/internal/disk"
 )
 
@@ -76,17 +78,29 @@ func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item,
 }
 
 // Move adds the file, link or directory at source, a name in the state
-// directory, by renaming it. It is durable on return.
+// directory. It is durable on return. A file with another name is copied if there
+// is room, since a write through that name would change the item.
 func (s *Store) Move(filePath, reason, source string) (Item, error) {
-	s.syncBytes(source)
+	info, err := s.disk.Lstat(source)
+	if err != nil {
+		return Item{}, err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && info.Mode().IsRegular() && stat.Nlink > 1 {
+		item, err := s.Keep(filePath, reason, func(to disk.File) error { return patient.Copy(to, s.disk, source) })
+		if err == nil {
+			return item, errors.Join(s.disk.Remove(source), s.disk.SyncDir(path.Dir(source)))
+		} else if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, fs.ErrPermission) {
+			return Item{}, err
+		}
+	}
+	if info.Mode().IsRegular() {
+		s.syncBytes(source)
+	}
 	return s.add(filePath, reason, func(kept string) error { return s.disk.Rename(source, kept) })
 }
 
 // syncBytes does what a rename does not. Bytes that the disk refuses are still better moved than left.
 func (s *Store) syncBytes(name string) {
-	if info, err := s.disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
-		return
-	}
 	if file, err := s.disk.OpenFile(name, os.O_RDONLY, 0); err == nil {
 		_, _ = file.Sync(), file.Close()
 	}
