@@ -14,6 +14,7 @@ import (
 
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -46,8 +47,16 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	return s, r.reported, nil
 }
 
+// JournalIsWhole reports whether the journal names all that was in flight, as far as its bytes can tell.
+func JournalIsWhole(fsys disk.FS) (bool, error) {
+	if store, err := patient.Lstat(fsys, bodiesDir); store == nil {
+		return true, err
+	}
+	return record.IsWhole(fsys, journalName)
+}
+
 func (r *recovery) run() error {
-	replayed, err := record.Read(r.cfg.Disk, journalName)
+	replayed, lastOrder, err := record.Read(r.cfg.Disk, journalName)
 	if err != nil {
 		return err
 	}
@@ -67,7 +76,7 @@ func (r *recovery) run() error {
 	if err := r.claimFiles(); err != nil {
 		return err
 	}
-	r.journal = record.Resume(r.cfg.Disk, journalName, states)
+	r.journal = record.Resume(r.cfg.Disk, journalName, states, lastOrder)
 	for _, v := range r.order {
 		if v.state.Applied && v.content != nil {
 			_, _ = v.Apply() // It stays readable if this fails, and the caller applies it again.
@@ -291,6 +300,31 @@ func (s *Store) wasFinished(draft *record.Replayed) (bool, error) {
 	return ok && stat.Nlink > 1, nil
 }
 
+// Vouch says that a body was finished, though rot has left it in the journal as a draft or
+// a download that ended without a seal. Otherwise it would be removed with that.
+func (s *Store) Vouch(id ID) {
+	s.mu.Lock()
+	var ended *Version
+	if b := s.bodies[id]; b != nil {
+		for v := range b.versions {
+			if v.ID() == id && v.retired && v.content == nil {
+				ended = v
+			}
+		}
+	}
+	if ended != nil {
+		ended.body.doomed.Store(false)
+		ended.journaled = false
+		delete(s.untidy, ended)
+		ended.dropIfDone()
+	}
+	s.mu.Unlock()
+	if ended != nil {
+		s.journal.Forget(uint64(id))
+		_ = s.journal.Rewrite() // The next Sync tries again.
+	}
+}
+
 // Reclaim brings back a whole version that the journal lost, if its body holds
 // the content that the caller remembers. It is durable on return. ErrDamaged means
 // that the body does not; any other error, that it is not known yet.
@@ -312,9 +346,10 @@ func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) 
 		Id: uint64(id), Label: name.label(nil), Current: layout, Synced: layout, Clean: true,
 		Sealed: manifest.frozen(), Applied: true, Settled: true,
 	}
+	s.Vouch(id)
 	s.journal.Adopt(state)
 	v := s.layeredVersion(state, nil).Retain()
-	v.body.doomed.Store(false) // Recovery may have taken it for a download that never finished.
+	v.body.doomed.Store(false)
 	s.freeze(v)
 	return v, nil
 }

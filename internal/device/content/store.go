@@ -83,7 +83,7 @@ func (s *Store) spawn(v *Version, work func()) bool {
 }
 
 // LastOrder is at least the Recovered.Order of every draft so far, and below that of the next.
-// It can go back at a restart.
+// It goes back only if the journal is torn or damaged.
 func (s *Store) LastOrder() uint64 { return s.journal.LastOrder() }
 
 // NewID draws an unused id.

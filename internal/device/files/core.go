@@ -75,6 +75,7 @@ func Open(cfg Config) (*Core, error) {
 	c.ledger, c.folders, c.nodes, c.views = newLedger(), newFolders(), newNodes(), newViews()
 	c.outbox, c.inbox, c.settler, c.mirror = newOutbox(), newInbox(), newSettler(), newMirror()
 	c.health, c.space = newHealth(), newSpace(cfg.Budget)
+	c.inJournal = map[content.ID]bool{}
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
 
 	var condition index.Condition
@@ -82,6 +83,9 @@ func Open(cfg Config) (*Core, error) {
 	var err error
 	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID()); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
+	}
+	if err := c.suspectOrphans(condition); err != nil {
+		return nil, fmt.Errorf("read the journal of drafts: %w", err)
 	}
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Quarantine: c.quarantine, Random: c.random,

@@ -1,8 +1,10 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -220,4 +222,86 @@ func TestSavesPiledOnUnsentRotAreGivenUpWithoutDelay(t *testing.T) {
 			require.Empty(t, s.story())
 		})
 	}
+}
+
+func TestASaveOutlivesBothItsRecords(t *testing.T) {
+	atEveryFailingCall(t, func(s *servers) *member {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "replaced")
+		time.Sleep(time.Minute)
+		b.write("doc", "sent")
+		time.Sleep(time.Second)
+		a.disconnect()
+		a.open("doc", overwrite).write("unsent").sync().close()
+		a.kill()
+		require.NoError(a.t, errors.Join(a.disk.Destroy("index"), a.disk.Destroy("drafts/journal")))
+		return a
+	}, func(a *member) {
+		items, err := a.Quarantine().List()
+		require.NoError(a.t, err)
+		require.Len(a.t, items, 1)
+		require.Equal(a.t, "unsent", a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")))
+	})
+}
+
+func TestASaveOutlivesARollbackThatNoWitnessShows(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		time.Sleep(time.Minute)
+		a.scrub()
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.stop()
+		a.start()
+		a.open("doc", overwrite).write("unsent").sync().close()
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Restore(backup), a.disk.Destroy("index.witness")))
+		a.comeBack()
+		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestRotInTheJournalDoesNotCostAnAppliedSaveItsBody(t *testing.T) {
+	for offset, more := int64(0), true; more; offset += 20 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", "unsent")
+			time.Sleep(time.Second)
+			a.kill()
+			require.NoError(t, a.disk.Destroy("files"))
+			_, err := a.disk.Damage(faultdisk.Damage{Name: "drafts/journal", Offset: offset})
+			more = err == nil
+			for range 2 {
+				a.start()
+				time.Sleep(time.Minute)
+				a.stop()
+			}
+			a.comeBack()
+			require.Equal(t, []string{"doc=unsent"}, s.story(), offset)
+			a.requireNothingSetAside()
+		})
+	}
+}
+
+func TestAnOldIndexDoesNotRepairWhatIsInQuarantine(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.flipBit("doc", 0)
+		rotten := a.readPlain("files/shared/doc")
+		a.loseIndex()
+		a.comeBack()
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Restore(backup), a.disk.Destroy("files")))
+		a.comeBack()
+		require.Equal(t, "sent", a.read("doc"))
+		items, err := a.Quarantine().List()
+		require.NoError(t, err)
+		require.Equal(t, rotten, a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")))
+	})
 }

@@ -131,6 +131,9 @@ func (c *Core) finishRebuild() error {
 	if err := c.settleUnclaimed(c.unclaimedOf(nil), nil); err != nil {
 		return err
 	}
+	if err := c.keepOrphans(); err != nil {
+		return err
+	}
 	c.refill()
 	// Tidying first lets go of the bodies that the journal still named.
 	if err := errors.Join(c.store.Tidy(), c.sweepLeftovers()); err != nil {

@@ -209,6 +209,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 			c.noteGone(r, e, stored.Version)
 			continue
 		default:
+			c.vouchForBody(r, stored)
 			stored.Version = 0
 		}
 		kept = append(kept, stored)
@@ -225,6 +226,18 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		c.withdraw(e)
 	}
 	c.save(e)
+}
+
+// vouchForBody keeps an applied body from being discarded with what the journal still takes for its draft.
+func (c *Core) vouchForBody(r *recovery, stored *entry.Stored) {
+	if stored.Version == 0 || stored.Version != stored.Body {
+		return
+	}
+	if found := r.found[stored.Body]; found != nil && !r.claimed[stored.Body] {
+		r.claimed[stored.Body] = true
+		found.Draft.Discard()
+	}
+	c.store.Vouch(content.ID(stored.Body))
 }
 
 // abandonUnsent drops from a stale index the changes that no op carries. The index
@@ -337,7 +350,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 func (c *Core) disclaim(found content.Recovered) {
 	switch {
 	case c.inDoubt():
-		c.unclaimed = append(c.unclaimed, found)
+		c.unclaimed, c.inJournal[found.Body] = append(c.unclaimed, found), true
 	case c.isUnheardOf(found):
 		c.keepUnheardOf(found)
 	case found.Version != nil:

@@ -34,6 +34,8 @@ type auditor struct {
 	adoptMu        sync.Mutex          // One folder is hashed at a time. Taken before sweepMu.
 	sweepMu        sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
 	leftovers      map[uint64]struct{} // Bodies in which that search has found no use yet.
+	orphansLikely  bool
+	inJournal      map[content.ID]bool // While in doubt, the bodies that the journal named at the start.
 }
 
 // scrub is one pass over the stored files.

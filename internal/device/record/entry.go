@@ -61,20 +61,23 @@ type Replayed struct {
 	syncAfterGap bool
 }
 
-// Replay folds a journal into its drafts, oldest first.
-func Replay(data []byte) ([]*Replayed, error) {
+// Replay folds a journal into its drafts, oldest first. An entry with no id
+// keeps the last order, so that none is used again once its draft is forgotten.
+func Replay(data []byte) (_ []*Replayed, lastOrder uint64, err error) {
 	drafts := map[uint64]*Replayed{}
 	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
 		if frame[3] != formatVersion {
-			return nil, fmt.Errorf("the journal of drafts has format %d; this build reads %d", frame[3], formatVersion)
+			return nil, 0, fmt.Errorf("the journal of drafts has format %d; this build reads %d", frame[3], formatVersion)
 		}
 		entry := new(Entry)
 		if entry.UnmarshalVT(frame[headerSize:]) != nil || !entry.valid() {
 			continue
 		}
 		switch draft := drafts[entry.Id]; {
+		case entry.Id == 0:
+			lastOrder = max(lastOrder, entry.Seq)
 		case draft == nil && entry.Whole != nil:
-			drafts[entry.Id] = &Replayed{Draft: entry.Whole}
+			drafts[entry.Id], lastOrder = &Replayed{Draft: entry.Whole}, max(lastOrder, entry.Whole.Order)
 		case draft == nil, entry.Seq <= draft.Seq:
 		case entry.Seq == draft.Seq+1:
 			draft.fold(entry)
@@ -86,7 +89,7 @@ func Replay(data []byte) ([]*Replayed, error) {
 			draft.Forked = draft.Forked || entry.Fork
 		}
 	}
-	return oldestFirst(drafts), nil
+	return oldestFirst(drafts), lastOrder, nil
 }
 
 func oldestFirst[D interface{ GetOrder() uint64 }](drafts map[uint64]D) []D {

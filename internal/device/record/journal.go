@@ -41,7 +41,26 @@ type Journal struct {
 }
 
 // Read replays the journal called name, which need not exist.
-func Read(fsys disk.FS, name string) ([]*Replayed, error) {
+func Read(fsys disk.FS, name string) (drafts []*Replayed, lastOrder uint64, err error) {
+	data, err := readAll(fsys, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	return Replay(data)
+}
+
+// IsWhole reports whether the journal called name exists, and holds nothing but sound frames.
+func IsWhole(fsys disk.FS, name string) (bool, error) {
+	data, err := readAll(fsys, name)
+	sound := 0
+	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
+		sound += len(frame)
+	}
+	return data != nil && sound == len(data), err
+}
+
+// readAll returns nil if there is no journal.
+func readAll(fsys disk.FS, name string) ([]byte, error) {
 	file, err := patient.Open(fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -53,15 +72,15 @@ func Read(fsys disk.FS, name string) ([]*Replayed, error) {
 	if _, err := io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data); err != nil {
 		return nil, err
 	}
-	return Replay(data)
+	return data, nil
 }
 
 // Resume replaces the journal called name with one that holds drafts. If the
 // disk refuses, so does each later call until it succeeds: files stay readable.
-func Resume(fsys disk.FS, name string, drafts []*Draft) *Journal {
-	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unwritten: map[uint64]bool{}, unsound: true}
+func Resume(fsys disk.FS, name string, drafts []*Draft, lastOrder uint64) *Journal {
+	j := &Journal{disk: fsys, name: name, drafts: map[uint64]*Draft{}, unwritten: map[uint64]bool{}, order: lastOrder, unsound: true}
 	for _, draft := range drafts {
-		j.drafts[draft.Id], j.order = draft, max(j.order, draft.Order)
+		j.drafts[draft.Id] = draft
 	}
 	_ = j.rewrite()
 	return j
@@ -222,9 +241,15 @@ func (j *Journal) rewrite() error {
 
 func (j *Journal) restate(file disk.File) (size int64, err error) {
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 64<<10)
-	for _, draft := range oldestFirst(j.drafts) {
-		n, _ := out.Write(appendFrame(nil, &Entry{Id: draft.Id, Whole: draft})) // Flush reports it.
+	write := func(entry *Entry) {
+		n, _ := out.Write(appendFrame(nil, entry)) // Flush reports it.
 		size += int64(n)
+	}
+	if j.order > 0 {
+		write(&Entry{Seq: j.order})
+	}
+	for _, draft := range oldestFirst(j.drafts) {
+		write(&Entry{Id: draft.Id, Whole: draft})
 	}
 	if err := out.Flush(); err != nil {
 		return 0, err

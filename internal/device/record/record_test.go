@@ -27,7 +27,7 @@ func frames(id uint64, entries ...*Entry) [][]byte {
 }
 
 func replay(t *testing.T, frames ...[]byte) []*Replayed {
-	drafts, err := Replay(bytes.Join(frames, nil))
+	drafts, _, err := Replay(bytes.Join(frames, nil))
 	require.NoError(t, err)
 	return drafts
 }
@@ -73,13 +73,13 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	frame := frames(1)[0]
 	frame[3]++
 	binary.LittleEndian.PutUint32(frame[8:], frameSum(frame))
-	_, err := Replay(frame)
+	_, _, err := Replay(frame)
 	require.ErrorContains(t, err, "format 2")
 }
 
 func TestCompactionKeepsOnlyLiveDrafts(t *testing.T) {
 	medium := faultdisk.New(faultdisk.Memory(), 1)
-	journal := Resume(medium.Boot(), "journal", nil)
+	journal := Resume(medium.Boot(), "journal", nil, 0)
 	for id := uint64(1); id <= 5; id++ {
 		require.NoError(t, journal.Begin(&Draft{Id: id, Current: &Layout{}, Label: &Label{Note: make([]byte, 1<<20)}}))
 		journal.Forget(id - 1)
@@ -88,7 +88,7 @@ func TestCompactionKeepsOnlyLiveDrafts(t *testing.T) {
 	require.NoError(t, journal.Append(&Entry{Id: 5, Sync: true, Mark: true}))
 	require.NoError(t, journal.Sync())
 	require.NoError(t, medium.CutPower())
-	drafts, err := Read(medium.Boot(), "journal")
+	drafts, _, err := Read(medium.Boot(), "journal")
 	require.NoError(t, err)
 	require.Len(t, drafts, 1)
 	require.True(t, drafts[0].Marked)
@@ -103,7 +103,7 @@ func FuzzReplay(f *testing.F) {
 		if entry := new(Entry); entry.UnmarshalVT(payload) == nil {
 			journal = appendFrame(journal, entry)
 		}
-		drafts, _ := Replay(journal)
+		drafts, _, _ := Replay(journal)
 		for _, draft := range drafts {
 			at, end := int64(0), min(draft.Current.Size, 3*wire.BlockSize)
 			for run := range draft.Current.Runs(0, end) {
