@@ -364,9 +364,21 @@ func (r *round) compare(heads map[string]published) {
 			_ = r.inPlace(path.Join(mirror, name), plainFile.DropCache)
 		}
 		if data, err := readFile(r.disk, path.Join(mirror, name)); err != nil || !bytes.Equal(data, heads[name].data) {
-			r.breach(Unrepaired, "the plain file %s differs from the servers' copy (%v)", name, err)
+			r.breach(Unrepaired, "the plain file %s differs from the servers' copy: %s (%v)", name, difference(data, heads[name].data), err)
 		}
 	}
+}
+
+func difference(got, want []byte) string {
+	first, count := -1, 0
+	for i := range min(len(got), len(want)) {
+		if got[i] != want[i] {
+			if count++; first < 0 {
+				first = i
+			}
+		}
+	}
+	return fmt.Sprintf("%d bytes for %d, and %d of them wrong from offset %d", len(got), len(want), count, first)
 }
 
 // trim keeps the folder small, and every file long enough to edit.

@@ -17,13 +17,22 @@ type fault struct {
 	inject func(*round) error
 }
 
-var faults = []fault{
+var faults = slices.Concat(singleFaults, []fault{
+	{"then a failing disk", followedBy((*round).recoverOnFailingDisk)},
+	{"then a flaky disk", followedBy((*round).recoverOnFlakyDisk)},
+	{"then a power cut", followedBy((*round).recoverUntilCut)},
+	{"then a lost index", (*round).thenLostIndex},
+})
+
+var singleFaults = []fault{
 	{"power cut", (*round).powerCut},
 	{"power cut in a download", (*round).powerCutInDownload},
 	{"power cut in a repair", (*round).powerCutInRepair},
 	{"client killed", (*round).clientKilled},
 	{"writer killed", (*round).writerKilled},
 	{"rot", (*round).rot},
+	{"bad sector", (*round).badSector},
+	{"bad sector in the records", (*round).badSectorInRecords},
 	{"rot under offline edits", (*round).rotUnderOfflineEdits},
 	{"rot in unsaved work", (*round).rotInUnsaved},
 	{"file changed beneath", (*round).tamper},
@@ -157,7 +166,10 @@ func (r *round) writerKilled() error {
 }
 
 func (r *round) damage(name string, cached bool) (faultdisk.Damage, error) {
-	rot := faultdisk.Rot(r.random.IntN(int(faultdisk.RotKinds)))
+	return r.damageBy(faultdisk.Rot(r.random.IntN(int(faultdisk.RotKinds))), name, cached)
+}
+
+func (r *round) damageBy(rot faultdisk.Rot, name string, cached bool) (faultdisk.Damage, error) {
 	done, err := r.medium.Damage(faultdisk.Damage{Rot: rot, Name: name, Offset: faultdisk.Anywhere, Cached: cached})
 	if err == nil {
 		r.faults++
@@ -215,6 +227,41 @@ func (r *round) rot() error {
 	return nil
 }
 
+// badSector makes a page of a stored file unreadable until it is written again.
+func (r *round) badSector() error {
+	name := r.anyFile()
+	if err := r.boot(); err != nil { // No recent edit is applied again.
+		return err
+	}
+	r.mayQuarantine, r.rotten = true, append(r.rotten, r.files[name])
+	if _, err := r.damageBy(faultdisk.BadSector, path.Join(mirror, name), false); err != nil {
+		return err
+	}
+	r.client.connect(true)
+	switch r.random.IntN(3) {
+	case 0:
+		r.maxFetches = 1
+	case 1:
+		r.peerSaves(name, r.sometimes())
+	default:
+		r.mustWork(name, allPatterns)
+	}
+	return nil
+}
+
+// badSectorInRecords hits the index or the journal of drafts while they hold unsent work.
+func (r *round) badSectorInRecords() error {
+	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
+	r.maybeOffline()
+	r.mustWork(r.anyFile(), allPatterns)
+	r.medium.Kill()
+	_, err := r.damageBy(faultdisk.BadSector, []string{"index/main", "index.witness", "drafts/journal"}[r.random.IntN(3)], false)
+	if errors.Is(err, faultdisk.ErrNothingToDamage) || errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
 // rotUnderOfflineEdits piles saves on a block that cannot be repaired yet, and crashes as they wait or leave.
 func (r *round) rotUnderOfflineEdits() error {
 	name := r.anyFile()
@@ -224,7 +271,7 @@ func (r *round) rotUnderOfflineEdits() error {
 	if err := r.rotStored(name, false); err != nil {
 		return err
 	}
-	r.evidence, r.check.fragile = nil, r.sometimes()
+	r.evidence, r.check.fragile = nil, r.sometimes() || r.check.fragile
 	for range 1 + r.random.IntN(3) {
 		if r.files[name] != nil {
 			_ = r.work(name, editPatterns) // A write beside the damage fails.
@@ -430,19 +477,21 @@ func (r *round) wrongTimes() error {
 
 // failCalls makes the disk fail until heal, which counts the fault if it struck.
 func (r *round) failCalls(latest int) (heal func()) {
-	before := r.medium.Injected()
 	failure := faultdisk.Failure{Skip: r.random.IntN(latest), Count: r.random.IntN(3), Err: syscall.EIO}
 	kinds := []faultdisk.Call{faultdisk.Writes, faultdisk.Syncs, faultdisk.Syncs, faultdisk.Reads, faultdisk.Changes, faultdisk.AnyCalls}
 	if failure.Calls = kinds[r.random.IntN(len(kinds))]; r.random.IntN(3) == 0 {
-		r.tell("the disk is full after %d writes", failure.Skip)
-		r.medium.Fill(failure.Skip)
-	} else {
-		if failure.Calls == faultdisk.AnyCalls {
-			failure.Skip *= 1 + r.random.IntN(5) // There are many more of those.
-		}
-		r.tell("calls fail: %+v", failure)
-		r.medium.Fail(failure)
+		return r.fail(faultdisk.Failure{Calls: faultdisk.Writes | faultdisk.Creates, Err: syscall.ENOSPC, Skip: failure.Skip})
 	}
+	if failure.Calls == faultdisk.AnyCalls {
+		failure.Skip *= 1 + r.random.IntN(5) // There are many more of those.
+	}
+	return r.fail(failure)
+}
+
+func (r *round) fail(failure faultdisk.Failure) (heal func()) {
+	before := r.medium.Injected()
+	r.tell("calls fail: %+v", failure)
+	r.medium.Fail(failure)
 	return func() {
 		if r.medium.Heal(); r.medium.Injected() > before {
 			r.faults++
