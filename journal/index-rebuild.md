@@ -83,7 +83,7 @@ and of this design, on a shared 32-core machine at a load of 70 to 220, so the p
 
 The fleet's simulated device, whose index is backed up with all its files in flight, went from about 340 ms to 200 with
 the third change alone. With no index, the time to be current is the snapshot, so it grows with the number of files and
-not with their size. By extrapolation a million would outlast the 30 s that calls wait, and they would then fail with EIO until it is in.
+not with their size. A million would outlast a fixed wait of 30 s, so each page of the snapshot now starts it again.
 
 What is left at 2,000 files is flat. A plain crash costs 55 to 70 ms on the same machine, in starting the process,
 the handshake and the mount. The rest is four passes that decode every entry, and writing the index anew.
@@ -95,8 +95,7 @@ the handshake and the mount. The rest is four passes that decode every entry, an
 - Two bodies could get one inode: an entry's own file was vouched for by path, so under another name it was free for
   the taking. Owners are now found by inode, first.
 - Found by a random fleet workload: an unsent copy vanished without a word, because its bytes were on the servers. Content
-  is now safe only in the same file or under the same name. A forgotten save that equals an earlier revision of its own
-  file still counts as sent, and an unsent rename or empty file is undone without notice.
+  is now safe only in the same file or under the same name.
 - Two reports of a healthy file in quarantine were the checker's. Rotten bytes had been replaced unread, and a power
   cut brought their link back.
 
@@ -142,3 +141,18 @@ acknowledged when the index is lost still leads to a second copy, which loses no
 
 The store made its two directories at the start, and failed if it could not. It now makes them before the first file that
 needs them. On xfs the lock file could not be made either, so the state directory itself is locked too.
+
+## Changes that leave no bytes
+
+A lost index silently undid an unsent rename, deletion, directory, link, empty file or return to earlier content. Promise 6
+is about saves, and the last two are saves. The rest is work all the same: an afternoon of sorting files on a train.
+
+| Option | Verdict |
+|---|---|
+| Infer them from `files/` | A missing link may be a deletion, a file on demand, or one that a colleague made since. A revert looks just like being out of date. Not built |
+| Keep a third copy of the queue outside the index, and send it | Loses nothing. But a rebuild would then delete on everyone's behalf from a file that it could not check against anything, and "a lost index deletes nothing" is the simpler promise. Not built |
+| **List the waiting ops outside the index, and report those that the servers never got** | Chosen |
+
+The list is appended to in the background, only while offline or for ops over a second old, and leaves out new files, so a
+large copy costs nothing. It may be out of date, so each line is checked against the tree and then, by its id, with the
+servers. The report is a file, because notices in memory end with the next restart.

@@ -52,6 +52,7 @@ type rebuilder struct {
 	lacking     map[contentKey][]uint64 // The entries that would have to fetch each content.
 	unexplained map[contentKey][]*mystery
 	judged      map[content.ID]*mystery // Of the unclaimed.
+	unsent      map[unsentSave]bool
 	strangers   []*finding
 	needRepair  map[uint64]bool
 	owners      map[uint64]owner        // By inode.
@@ -64,7 +65,7 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
 		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
 		lacking: map[contentKey][]uint64{}, unexplained: map[contentKey][]*mystery{}, judged: map[content.ID]*mystery{},
-		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{},
+		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{}, unsent: map[unsentSave]bool{},
 	}
 	for _, found := range r.unclaimed {
 		if found.Version != nil {
@@ -192,6 +193,7 @@ func (r *rebuilder) identifyAll(all []*finding, take func(*finding)) error {
 			return err
 		}
 		inChunks(r.Core, slices.DeleteFunc(found, func(one *finding) bool { return one.Content == nil }), take)
+		r.noteProgress()
 		clear(found) // A million of them would add up.
 	}
 	return nil
@@ -233,7 +235,7 @@ func (r *rebuilder) copyFile(from, to string) error {
 func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	k := keyOf(found.Content)
 	ids := r.lacking[k]
-	if len(ids) == 0 {
+	if len(ids) == 0 || anywhere && r.unsent[unsentSave{k, path.Base(found.path)}] {
 		return false
 	}
 	i := slices.IndexFunc(ids[:min(len(ids), chunk)], func(id uint64) bool {

@@ -65,6 +65,7 @@ type Core struct {
 	space
 	auditor
 	witness witness
+	waiting waitingList
 }
 
 // Open recovers what was in flight and starts the background work. It needs no network.
@@ -97,7 +98,7 @@ func Open(cfg Config) (*Core, error) {
 	if err := c.recover(condition, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}
-	c.opened, c.lastOffline = time.Now(), time.Now()
+	c.opened, c.lastProgress = time.Now(), time.Now()
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)
 	c.background.Go(c.scrubLoop)

@@ -104,6 +104,7 @@ func (c *Core) LearnSnapshot(id uint64, next func(page []byte) (*wire.SnapshotRe
 			c.locked(func() { c.beginSnapshot(f, page.Cursor) })
 		}
 		reply = page
+		c.noteProgress()
 		inChunks(c, page.Revisions, func(revision *wire.Revision) {
 			alive[revision.File] = struct{}{}
 			if e := c.get(key{f, revision.File}); e == nil || !e.Alive() || !bytes.Equal(e.Remote.Id, revision.Id) {

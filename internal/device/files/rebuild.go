@@ -94,7 +94,7 @@ func (c *Core) plainBlock(fullPath string, offset int64, hash wire.Hash, size in
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
 func (c *Core) rebuildWhenReady() {
 	if !c.welcomed || !c.connected.Load() {
-		c.lastOffline = time.Now()
+		c.lastProgress = time.Now()
 		return
 	}
 	switch {
@@ -160,7 +160,7 @@ func (c *Core) rebuild(f *folder) error {
 
 	c.adoptMu.Lock()
 	defer c.adoptMu.Unlock()
-	if err := inOrder(r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
+	if err := inOrder(r.findUndone, r.findUnusedBodies, r.adoptPlainFiles, r.adoptLooseBodies, r.recallHistory, r.settleInFlight, r.settleStrangers); err != nil {
 		return err
 	}
 	c.locked(func() {

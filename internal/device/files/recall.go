@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"path"
 	"regexp"
 	"slices"
@@ -21,6 +22,7 @@ type mystery struct {
 	file      uint64 // If known.
 	former    []content.Name
 	temporary bool // A rename that the journal did not keep may have given it any name.
+	unsent    bool // Whatever revision it equals.
 	safe      bool // The servers had it.
 	kept      bool // The save that it holds is on the servers or in quarantine.
 }
@@ -39,7 +41,7 @@ func (m *mystery) is(seen sighting) bool {
 		return name.File != 0 && name.File == seen.file ||
 			conflictNote.ReplaceAllString(path.Base(name.Path), "") == conflictNote.ReplaceAllString(seen.name, "")
 	}
-	return m.temporary || matches(content.Name{File: m.file, Path: m.path}) || slices.ContainsFunc(m.former, matches)
+	return !m.unsent && (m.temporary || matches(content.Name{File: m.file, Path: m.path}) || slices.ContainsFunc(m.former, matches))
 }
 
 // maxHistoryQuestions is how many files are asked about before the whole folder is.
@@ -59,13 +61,13 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, judged map[content
 	for _, found := range unclaimed {
 		var err error
 		kept := true
-		switch {
+		switch m := cmp.Or(judged[found.ID], new(mystery)); {
 		case found.Draft != nil && found.Draft.Size() > 0:
 			_, err = found.Draft.SetAside(string(lost) + ": it was being written when the index was lost")
 		case found.Draft != nil:
 			found.Draft.Discard()
 			kept = false
-		case found.Download || found.Version.Manifest().Content.Size == 0 || judged[found.ID] != nil && judged[found.ID].safe:
+		case found.Download || m.safe || found.Version.Manifest().Content.Size == 0 && !m.unsent: // It may have been the first step of a save.
 			kept = false
 		default:
 			_, err = found.Version.SetAside(string(lost) + ": the index lost this save before it was sent")
@@ -119,6 +121,7 @@ func (r *rebuilder) explain(k contentKey, seen sighting) {
 }
 
 func (r *rebuilder) suspect(c *wire.Content, m *mystery) *mystery {
+	m.unsent = r.unsent[unsentSave{keyOf(c), path.Base(m.path)}]
 	r.unexplained[keyOf(c)] = append(r.unexplained[keyOf(c)], m)
 	return m
 }

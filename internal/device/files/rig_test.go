@@ -141,6 +141,7 @@ type member struct {
 
 	beforeFetch func(wire.Hash)
 	holdUploads bool
+	emptyPages  int // That precede a snapshot, ten seconds apart.
 }
 
 var lastProcess atomic.Uint32
@@ -306,6 +307,13 @@ func (m *member) follow(ctx context.Context, core *files.Core) {
 
 func (m *member) snapshot(core *files.Core) error {
 	return core.LearnSnapshot(folderID, func(page []byte) (*wire.SnapshotReply, error) {
+		if m.emptyPages > 0 {
+			m.emptyPages--
+			time.Sleep(10 * time.Second)
+			return &wire.SnapshotReply{NextPage: []byte("first")}, nil
+		} else if string(page) == "first" {
+			page = nil
+		}
 		return folder.Snapshot(m.servers.meta.View(), &wire.SnapshotRequest{Folder: folderID, Page: page})
 	})
 }

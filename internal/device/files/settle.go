@@ -171,6 +171,7 @@ func (c *Core) settle(tidying bool) error {
 	defer c.roundMu.Unlock()
 	c.glance()
 	err := c.applyVersions()
+	c.listWaiting()
 	var garbage []uint64
 	var doubtful bool
 	// What is garbage now has lost its links by the end of step 3.

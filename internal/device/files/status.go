@@ -18,11 +18,12 @@ const maxProblems = 1000
 // Status says what is pending, and what happened to each file that needs attention.
 func (c *Core) Status() Status {
 	items, listErr := c.quarantine.List()
+	undone := c.undone()
 	c.mu.Lock()
 	defer c.unlock()
 	c.hearDamage()
 	s := &Status{
-		Problems: slices.Clone(c.notices), Quarantined: len(items) + len(c.errands), Repaired: c.repaired,
+		Problems: append(undone, c.notices...), Quarantined: len(items) + len(c.errands), Repaired: c.repaired,
 		Pending: len(c.due), Incoming: len(c.incoming), StoredBytes: c.storedBytes + c.cached,
 	}
 	for _, item := range items[max(0, len(items)-maxProblems):] {

@@ -43,6 +43,7 @@ func (r *rebuilder) survey() error {
 	top := r.top()
 	for pending := []directory{{id: wire.RootDirectory}}; len(pending) > 0; pending = pending[1:] {
 		at := pending[0]
+		r.noteProgress()
 		items, err := r.cfg.Disk.List(path.Join(top, at.path))
 		if err != nil && !isAbsence(err) {
 			return err

@@ -37,7 +37,7 @@ func (c *Core) namesUnknown(f *folder) bool {
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {
-	for c.namesUnknown(f) && c.ctx.Err() == nil && c.mayHearSoon(c.lastOffline) {
+	for c.namesUnknown(f) && c.ctx.Err() == nil && c.mayHearSoon(c.lastProgress) {
 		changed := c.nextChange()
 		c.unlock()
 		select {
@@ -51,6 +51,9 @@ func (c *Core) awaitNames(f *folder) {
 func (c *Core) mayHearSoon(since time.Time) bool {
 	return time.Since(c.opened) < connectPatience || c.connected.Load() && time.Since(since) < rebuildPatience
 }
+
+// noteProgress keeps calls waiting through a rebuild of any size. The core is not locked.
+func (c *Core) noteProgress() { c.locked(func() { c.lastProgress = time.Now() }) }
 
 // knownFolder returns the folder that has a name, or why there is none.
 func (c *Core) knownFolder(name string) (*folder, error) {

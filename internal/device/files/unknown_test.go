@@ -370,3 +370,16 @@ func TestOfflineAStaleIndexDoesNotTrustFilesThatFellBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsWaitForAsLongAsASnapshotIsArriving(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		a.loseIndex()
+		a.start()
+		a.emptyPages = 10
+		a.connect()
+		require.Equal(t, "first", a.read("notes"))
+	})
+}
