@@ -134,7 +134,8 @@ an op's id is 11 random bytes and 5 of a hash of those and the device's name, so
 second slot in the file of views, or asking the servers, would each have been more code.
 
 We then dropped the advance altogether, and the independent check found what else it did: an editor whose saves were going
-into a conflict copy started a second one. Views now advance only for such saves. One that is committed but not yet
+into a conflict copy started a second one. Advancing only for such saves was not enough: a view that a restart
+had left in doubt stayed behind while its queued saves became the copy. It now follows each save whose parent it is. One that is committed but not yet
 acknowledged when the index is lost still leads to a second copy, which loses nothing.
 
 ## A disk that is empty and full

@@ -93,12 +93,20 @@ func (c *Core) moveViewsFromIndex() {
 	}
 }
 
-// advanceViews runs once a save from here is acknowledged. If it went into a conflict copy,
-// its editor then continues that copy even after a loss of the index.
-func (c *Core) advanceViews(k key) {
+// advanceViews moves fresh views on to a save that has left its entry's queue. It or a later
+// one may go into a conflict copy, which its editor must continue even if the index is lost.
+func (c *Core) advanceViews(o *op) {
+	k := o.key()
+	// Most new files are written once, and are spared this.
+	once := o.Op.Verb == wire.Op_CREATE && o.outcome.GetFile() == k.id && len(c.queued[k]) == 0
+	if once || o.Op.Verb != wire.Op_CREATE && o.Op.Verb != wire.Op_WRITE {
+		return
+	}
 	for _, v := range c.viewers {
-		if w := v.of(k); w != nil && !w.stale && !w.doubted {
-			c.setView(v, k, nil)
+		// An old index sends old saves again, which a doubted view may be long past.
+		if w := v.of(k); w != nil && !w.stale && (!w.doubted || bytes.Equal(w.revision[:], o.Op.Parent)) {
+			w.revision = wire.ID(o.Op.Id)
+			c.storeView(v, k.viewed(), w)
 		}
 	}
 }

@@ -35,9 +35,8 @@ func (c *Core) finishAnswered(f *folder) {
 				e.Landed = o.outcome.File
 			}
 		}
-		if c.drop(o); o.Bytes != nil && o.outcome.File != o.Entry {
-			c.advanceViews(o.key())
-		}
+		c.drop(o)
+		c.advanceViews(o)
 		// A directory cannot wait for its queue: the survivor's children need its place.
 		if e != nil && e.isDir() && e.Landed != 0 && e.Place != nil {
 			c.merge(e)

@@ -46,6 +46,7 @@ func (c *Core) releaseOvertaken(f *folder) {
 		nobody := key{f, c.newID()}
 		c.queued[nobody] = ops
 		for _, o := range ops {
+			c.advanceViews(o)
 			o.Entry = nobody.id
 			c.saveOp(o)
 		}

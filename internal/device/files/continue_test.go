@@ -1,0 +1,53 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnEditorContinuesTheConflictCopyOfSavesThatWereQueuedAtACrash(t *testing.T) {
+	for n := range 6 {
+		sentBefore, slowUploads := n/2, n%2 == 1
+		t.Run(fmt.Sprint(sentBefore, " sent before, slow uploads ", slowUploads), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, editor := s.join("a"), s.join("b"), newEditor()
+				b.write("doc", "5")
+				settle(b, a)
+				a.as(editor).read("doc")
+				for i := range sentBefore {
+					a.as(editor).write("doc", fmt.Sprint("sent ", i))
+				}
+				queued := a.as(editor).open("doc", overwrite).write("queued")
+				settle(b)
+				time.Sleep(time.Second)
+				a.disconnect()
+				queued.close()
+				a.as(editor).replace("doc", "queued again")
+				time.Sleep(time.Minute)
+				oldIndex, err := a.disk.Snapshot("index")
+				require.NoError(t, err)
+				a.mkdir("forgotten")
+				time.Sleep(time.Minute)
+				a.kill()
+				require.NoError(t, a.disk.Restore(oldIndex)) // So the views are doubted, and the queue is whole.
+				b.write("doc", "6")
+				b.wait()
+				if slowUploads { // The colleague's revision is then shown first.
+					a.start()
+					a.connectWithoutUploads()
+					time.Sleep(time.Second)
+					require.Equal(t, "6", a.read("doc"))
+					a.resumeUploads()
+					a.wait()
+				} else {
+					a.comeBack()
+				}
+				a.as(editor).replace("doc", "my last")
+				require.Equal(t, []string{"6", "my last"}, contents(requireSame(a, b)), s.story())
+			})
+		})
+	}
+}
