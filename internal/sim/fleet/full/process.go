@@ -36,7 +36,6 @@ const (
 	rewindBy       = 400 * 24 * time.Hour
 	// Files up to this size are read as they arrive. The rest are read at the end.
 	spotCheckBytes = 16 << 20
-	mostSpotChecks = 256
 	tornFiles      = 2
 )
 
@@ -78,18 +77,18 @@ type note struct {
 // process is one life of a device.
 type process struct {
 	Setup
-	ctx        context.Context
-	rand       *rand.Rand
-	disk       *faultdisk.Disk
-	client     *device.Device
-	recorder   check.Recorder
-	processes  processes
-	skew       atomic.Int64
-	arrivals   chan arrival
-	spotChecks atomic.Int32 // Those that have yet to end.
-	desk       *desk
-	racers     sync.Map // Applications that have read a file and will save it, by its name.
-	fail       context.CancelCauseFunc
+	ctx       context.Context
+	rand      *rand.Rand
+	disk      *faultdisk.Disk
+	client    *device.Device
+	recorder  check.Recorder
+	processes processes
+	skew      atomic.Int64
+	arrivals  chan arrival
+	unread    sync.Map // Arrivals that wait for their turn to be read.
+	desk      *desk
+	racers    sync.Map // Applications that have read a file and will save it, by its name.
+	fail      context.CancelCauseFunc
 
 	sending sync.Mutex
 	notes   *gob.Encoder
@@ -106,7 +105,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	heap.FitClient(ctx)
 	failed, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
-	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, mostSpotChecks), desk: newDesk()}
+	p := &process{ctx: ctx, fail: fail, notes: gob.NewEncoder(out), arrivals: make(chan arrival, 256), desk: newDesk()}
 	decoder := gob.NewDecoder(in)
 	if err := decoder.Decode(&p.Setup); err != nil {
 		return err
@@ -133,9 +132,9 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 				return err
 			}
 		case a := <-p.arrivals:
-			if p.spotChecks.Load() < mostSpotChecks {
-				p.spotChecks.Add(1)
-				p.desk.run(a.folder, a.name, a.name, func() { p.spotCheck(a); p.spotChecks.Add(-1) })
+			// A read that has yet to begin will find this arrival, or a later one.
+			if _, waiting := p.unread.LoadOrStore(a, true); !waiting {
+				p.desk.run(a.folder, a.name, a.name, func() { p.unread.Delete(a); p.spotCheck(a) })
 			}
 		case <-failed.Done():
 			return context.Cause(failed)
