@@ -91,6 +91,15 @@ ask before such a save.
 anyway?", which a headless run answers with no. It comes on a plain disk too, when a file changes in the first milliseconds
 of a save. The real failure is 0xc10 at the *next* save: once in 36 lost races without the two seconds, and never in 54 with them.
 
+### A slow save
+
+The 400 ms also decided a right answer, until the independent check starved a client of processor time. A stale editor moved the
+file to its backup, the move was sent, the new file had no history, and deleting the backup deleted a colleague's revision. A longer
+wait for stale programs would only have moved the limit, and 10 s caps it. Now the move is taken back when that process fills the name,
+and a stale process's deletion follows no revision, so the servers drop it. That also covers a backup name that is ignored. The price
+is that a file manager which read an older revision has to delete the file twice. Both notes are in memory: after a crash between
+the steps the colleague's revision stays under the backup's name, and a deletion that was still settling goes through.
+
 ### Views that outlive the client
 
 Views began in memory only, so an editor that stayed open across a restart could overwrite a revision. Next, those of

@@ -217,7 +217,7 @@ func (m *member) tryRemoveAll(name string) error {
 		return err
 	}
 	if !attr.Mode.IsDir() {
-		return m.in(name, m.Unlink)
+		return m.in(name, func(directory files.Node, base string) error { return m.Unlink(m.pid(), directory, base) })
 	}
 	for _, entry := range m.list(name) {
 		_ = m.tryRemoveAll(name + "/" + entry.Name)

@@ -64,6 +64,7 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 	if err != nil {
 		return Attr{}, 0, asErrno(err)
 	}
+	c.recallExit(p, parent.folder, place)
 	e := c.arrive(parent, place, wire.Kind_FILE)
 	c.reviewJournal(e)
 	n := c.nodeOf(e)

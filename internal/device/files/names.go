@@ -177,6 +177,7 @@ func (c *Core) reclaim(f *folder, place *wire.Place, kind wire.Kind) *file {
 	case e.Place != nil:
 		c.split(e)
 	}
+	delete(c.unseen, e.key)
 	return e
 }
 
@@ -321,12 +322,14 @@ func (c *Core) Link(number, directory Node, name string) (Attr, error) {
 }
 
 // Unlink removes a name that is not a directory's.
-func (c *Core) Unlink(directory Node, name string) error { return c.remove(directory, name, false) }
+func (c *Core) Unlink(p Process, directory Node, name string) error {
+	return c.remove(p, directory, name, false)
+}
 
 // Rmdir removes an empty directory.
-func (c *Core) Rmdir(directory Node, name string) error { return c.remove(directory, name, true) }
+func (c *Core) Rmdir(directory Node, name string) error { return c.remove(0, directory, name, true) }
 
-func (c *Core) remove(directory Node, name string, isDir bool) error {
+func (c *Core) remove(p Process, directory Node, name string, isDir bool) error {
 	c.mu.Lock()
 	defer c.unlock()
 	e, err := c.child(directory, name)
@@ -337,6 +340,7 @@ func (c *Core) remove(directory Node, name string, isDir bool) error {
 		return err
 	}
 	c.touch(c.parent(e))
+	c.noteExit(p, e)
 	c.unlink(e)
 	return nil
 }

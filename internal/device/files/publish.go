@@ -142,7 +142,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		for _, id := range slices.Sorted(maps.Values(e.folder.vacated[e.id])) {
 			c.publish(c.get(key{e.folder, id}), true)
 		}
-		request.Place, queued.From = e.Agreed.Place, e.Agreed.Place
+		request.Place, queued.From, request.Parent = e.Agreed.Place, e.Agreed.Place, c.parentOfDeletion(e)
 	case wire.Op_MOVE:
 		queued.From = e.Agreed.Place
 	case wire.Op_SET_ATTRIBUTES:
@@ -162,6 +162,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		e.Unsent, e.AttributesUnsent = nil, false
 		c.keepPromise(e.key, request.Id)
 	}
+	delete(c.unseen, e.key)
 	e.Agreed = &entry.Agreed{Parent: request.Id, Place: e.Place}
 	if verb == wire.Op_DELETE {
 		e.Agreed, e.Landed = nil, 0

@@ -55,9 +55,13 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	c.touch(newParent)
 	if mode == Exchange {
 		c.exchange(p, e, occupant)
-	} else {
-		c.move(p, e, place)
+		return nil
 	}
+	if e.Kind == wire.Kind_FILE && c.viewers[p].of(e.key).parent() == nil {
+		c.recallExit(p, e.folder, place)
+	}
+	c.noteExit(p, e)
+	c.move(p, e, place)
 	return nil
 }
 

@@ -27,6 +27,7 @@ type viewer struct {
 	files       map[viewKey]*view
 	lostNames   map[uint64]bool // Hashes of the names that its files no longer had when the client started.
 	reread      *reread
+	exit        staleExit
 	saving      key
 	savingUntil time.Time
 }
@@ -40,11 +41,12 @@ func (k key) viewed() viewKey { return viewKey{k.folder.Id, k.id} }
 type view struct {
 	// revision is the parent for its next save if it is stale. Otherwise the process has seen
 	// what the name shows, and this is what the servers had then.
-	revision wire.ID
-	stale    bool
-	doubted  bool // The index that kept it up to date was lost: see doubts.go.
-	name     uint64
-	slot     viewfile.Slot
+	revision  wire.ID
+	stale     bool
+	doubted   bool // The index that kept it up to date was lost: see doubts.go.
+	overruled bool // Its process has deleted the file once, in vain.
+	name      uint64
+	slot      viewfile.Slot
 }
 
 // parent returns nil unless there is a view, and it is stale.

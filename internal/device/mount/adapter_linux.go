@@ -172,7 +172,7 @@ func (a *adapter) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fus
 }
 
 func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return status(a.core.Unlink(files.Node(in.NodeId), name))
+	return status(a.core.Unlink(a.processes.owner(in.Pid), files.Node(in.NodeId), name))
 }
 
 func (a *adapter) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -228,7 +228,7 @@ func (c *vouchClient) rename(from, to string) error {
 }
 
 func (c *vouchClient) unlink(name string) error {
-	return c.at(path.Dir(name), func(directory files.Node) error { return c.core.Unlink(directory, path.Base(name)) })
+	return c.at(path.Dir(name), func(directory files.Node) error { return c.core.Unlink(0, directory, path.Base(name)) })
 }
 
 func (c *vouchClient) touch(name string) error {

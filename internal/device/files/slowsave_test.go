@@ -1,0 +1,78 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// staleEditor has read "5" from doc, which b has since replaced with "6".
+func staleEditor(s *servers) (a, b, editor *member) {
+	a, b = s.join("a"), s.join("b")
+	a.write(".vouchignore", "*.ignored\n")
+	a.write("doc", "5")
+	settle(a, b)
+	editor = a.as(newEditor())
+	editor.read("doc")
+	b.write("doc", "6")
+	settle(b, a)
+	return a, b, editor
+}
+
+func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
+	ways := map[string]func(editor *member, text string, pause func()){
+		"delete and create": func(editor *member, text string, pause func()) {
+			editor.remove("doc")
+			pause()
+			editor.write("doc", text)
+		},
+	}
+	for _, backup := range []string{"doc~", "doc.ignored"} {
+		for way, save := range map[string]func(*member, string, string){"create": (*member).write, "rename": (*member).replace} {
+			ways["move to "+backup+" and "+way] = func(editor *member, text string, pause func()) {
+				editor.rename("doc", backup)
+				pause()
+				save(editor, "doc", text)
+				pause()
+				editor.remove(backup)
+			}
+		}
+	}
+	for way, save := range ways {
+		for _, pause := range []time.Duration{0, time.Second, time.Hour} {
+			for _, offline := range []bool{false, true} {
+				t.Run(fmt.Sprint(way, ", pause ", pause, ", offline ", offline), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) {
+						a, b, editor := staleEditor(s)
+						for _, text := range []string{"mine", "mine again"} {
+							if offline {
+								a.disconnect()
+							}
+							save(editor, text, func() { time.Sleep(pause) })
+							a.connect()
+							time.Sleep(time.Minute)
+							settle(a, b)
+							tree := requireSame(a, b)
+							require.Equal(t, "6", tree["doc"], s.story())
+							require.Contains(t, contents(tree), text)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAProgramCanDeleteWhatItNeverSawByInsisting(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.remove("doc")
+		settle(a, b)
+		require.Equal(t, "6", requireSame(a, b)["doc"])
+		editor.remove("doc")
+		settle(a, b)
+		require.NotContains(t, requireSame(a, b), "doc")
+	})
+}
