@@ -64,6 +64,7 @@ type Core struct {
 	hasher
 	space
 	auditor
+	relinker
 	witness witness
 	waiting waitingList
 }

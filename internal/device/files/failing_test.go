@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func (m *member) startOnFailingDisk(failure faultdisk.Failure) bool {
 func atEveryFailingCall(t *testing.T, prepare func(*servers) *member, check func(*member)) {
 	for _, failure := range []faultdisk.Failure{
 		{Calls: faultdisk.Reads}, {Calls: faultdisk.Lookups}, {Calls: faultdisk.AnyCalls},
-		{Calls: faultdisk.Reads | faultdisk.Lookups, Count: 1},
+		{Calls: faultdisk.Reads | faultdisk.Lookups, Count: 1}, {Calls: faultdisk.Writes | faultdisk.Creates, Err: syscall.ENOSPC},
 	} {
 		t.Run(fmt.Sprintf("calls %b, count %d", failure.Calls, failure.Count), func(t *testing.T) {
 			t.Parallel()
@@ -183,12 +184,13 @@ func TestALostStoreComesBackFromThePlainFiles(t *testing.T) {
 		a.write("new", "unsent")
 		b.remove("replaced")
 		time.Sleep(time.Minute)
-		a.stop()
+		a.rename("doc", "moved")
+		a.kill()
 		require.NoError(a.t, a.disk.Destroy("store"))
 		return a
 	}, func(a *member) {
 		a.requireNothingSetAside()
-		require.Equal(a.t, tree{"doc": "sent", "new": "unsent"}, requireSame(a))
+		require.Equal(a.t, tree{"moved": "sent", "new": "unsent"}, requireSame(a))
 	})
 }
 
@@ -303,5 +305,20 @@ func TestAnOldIndexDoesNotRepairWhatIsInQuarantine(t *testing.T) {
 		items, err := a.Quarantine().List()
 		require.NoError(t, err)
 		require.Equal(t, rotten, a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")))
+	})
+}
+
+func TestDamageWaitsForItsReportAcrossACrash(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		a.open("doc", overwrite).write("torn").die()
+		a.kill()
+		a.start()
+		incidents := a.Incidents()
+		require.Len(t, incidents, 1)
+		require.Equal(t, []any{uint64(folderID), "doc", "torn"}, []any{incidents[0].Folder, string(incidents[0].Path), incidents[0].Verdict})
+		a.ForgetIncidents(incidents)
+		require.Empty(t, a.Incidents())
 	})
 }

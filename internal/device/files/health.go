@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	maxIncidents = 1000
-	maxNotices   = 100
-	retryDelay   = time.Second
-	settleTick   = 20 * time.Millisecond
+	maxNotices = 100
+	retryDelay = time.Second
+	settleTick = 20 * time.Millisecond
 )
 
 // health is what has gone wrong, and the work of putting it right.
@@ -29,7 +28,6 @@ type health struct {
 	errandError    error
 	runningErrands bool
 	errandMu       *sync.Mutex // Taken before the core's lock.
-	incidents      []Damage
 	notices        []Problem
 	repaired       int
 	strays         int
@@ -122,25 +120,9 @@ func (c *Core) noteDamaged(e *file, err error) {
 	c.damaged[e.key] = err
 }
 
-func (c *Core) noteIncident(path string, judged verdict.Verdict) {
-	c.cfg.Logger.Warn("found damage", "path", path, "verdict", judged)
-	if len(c.incidents) < maxIncidents {
-		c.incidents = append(c.incidents, Damage{path, string(judged), c.cfg.Clock()})
-	}
-}
-
 // notify tells the person of something that is over and needs no remedy.
 func (c *Core) notify(path, message string) {
 	c.notices = append(c.notices[max(0, len(c.notices)+1-maxNotices):], Problem{path, message})
-}
-
-// TakeDamage returns the incidents since the last call.
-func (c *Core) TakeDamage() (incidents []Damage) {
-	c.locked(func() {
-		c.hearDamage()
-		incidents, c.incidents = c.incidents, nil
-	})
-	return incidents
 }
 
 // errand is a draft, an open version or a bare body on its way to quarantine.

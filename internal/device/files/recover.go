@@ -45,7 +45,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.loadMarks(f)
 		c.recoverQueue(r, f)
 	}
-	r.failure = cmp.Or(r.failure, c.relinkStore())
+	r.failure = cmp.Or(r.failure, c.recoverStore())
 	c.recoverAsides(r)
 	c.loadViewers()
 	// Nothing may be published or followed until every entry has been seen: one may depend on another.

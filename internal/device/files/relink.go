@@ -5,38 +5,136 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/patient"
 )
 
+// If the store is emptied, its bodies get their names back from files/. Left to reads
+// and the mirror, each would be fetched again, and its link taken for a stray.
+
 // anchorName is an empty file among the bodies, which goes missing when they all do.
 const anchorName = "store/anchor"
 
-// relinkStore gives the bodies their names back from files/ if the store was emptied.
-// Left to reads and the mirror, each would be fetched again, and its link taken for a stray.
-// It runs during recovery, with the core locked.
-func (c *Core) relinkStore() error {
+// relinker holds, by its plain file, each body that is to be linked back. Until that
+// is done, as on a full disk, files/ stands still and no save is given up.
+type relinker struct {
+	lostBodies map[string]uint64 // Changed under both roundMu and the core's lock.
+}
+
+// recoverStore runs during recovery, with the core locked.
+func (c *Core) recoverStore() error {
 	if anchor, err := patient.Lstat(c.cfg.Disk, anchorName); anchor != nil || err != nil {
 		return err
 	}
 	stored, err := c.store.Inodes()
+	if err != nil && !isAbsence(err) {
+		return err
+	}
+	found, err := c.findPlainCopies(c.missingBodies(stored), stored)
+	if err != nil {
+		return err
+	}
+	if err = c.linkBack(found); errors.Is(err, syscall.ENOSPC) {
+		c.lostBodies, err = found, nil
+	}
+	return err
+}
+
+// lostBody is a body that the store lacks.
+type lostBody struct {
+	image
+	settled bool // Nothing says that its plain file is out of date.
+}
+
+// missingBodies lists them by the name that each should have under files/.
+func (c *Core) missingBodies(stored map[content.ID]uint64) map[string]lostBody {
+	missing := map[string]lostBody{}
 	for _, f := range c.all {
 		for _, id := range c.lastParts(entryTable.in(f)) {
 			e := c.peek(key{f, id})
 			want := imageOf(id, e)
-			if _, present := stored[content.ID(want.body)]; err == nil && want.body != 0 && !present && e.Place != nil && !f.Rebuilding {
-				err = c.relinkBody(spotOf(f, e.Place), want)
+			if _, present := stored[content.ID(want.body)]; want.body != 0 && !present && e.Place != nil && !f.Rebuilding {
+				_, changing := c.marked[spotOf(f, e.Place)]
+				missing[c.shownPath(spotOf(f, e.Place))] = lostBody{want, !changing}
 			}
 		}
 	}
-	if err == nil {
-		err = c.cfg.Disk.SyncDir(path.Dir(anchorName))
+	return missing
+}
+
+// findPlainCopies hashes only the files that may have moved or changed, since every read is verified.
+func (c *Core) findPlainCopies(missing map[string]lostBody, stored map[content.ID]uint64) (map[string]uint64, error) {
+	found, taken := map[string]uint64{}, map[uint64]bool{}
+	if len(missing) == 0 {
+		return found, nil
 	}
-	if errors.Is(err, syscall.ENOSPC) || isAbsence(err) {
-		return nil // A full disk, on which there may be no store yet, must not keep the client from starting.
-	} else if err != nil {
+	for _, inode := range stored {
+		taken[inode] = true
+	}
+	var unplaced []string
+	err := c.eachPlainFile(filesDir, func(name string, info fs.FileInfo) {
+		inode, _ := statOf(info)
+		if taken[inode] {
+			return // Two bodies on one inode would be edited as if they were apart.
+		}
+		taken[inode] = true
+		if want := missing[name]; want.settled && uint64(info.Size()) == want.content.GetSize() {
+			found[name] = want.body
+			delete(missing, name)
+		} else {
+			unplaced = append(unplaced, name)
+		}
+	})
+	if err != nil || len(missing) == 0 {
+		return found, err
+	}
+	wanted := map[contentKey][]uint64{}
+	for _, want := range missing {
+		if k := keyOf(want.content); !slices.Contains(wanted[k], want.body) {
+			wanted[k] = append(wanted[k], want.body)
+		}
+	}
+	for _, name := range unplaced {
+		manifest, err := c.store.Identify(name)
+		if err != nil && !isSealedOff(err) {
+			return nil, err
+		}
+		if k := keyOf(manifest.Content); err == nil && len(wanted[k]) > 0 {
+			found[name], wanted[k] = wanted[k][0], wanted[k][1:]
+		}
+	}
+	return found, nil
+}
+
+func (c *Core) eachPlainFile(name string, visit func(string, fs.FileInfo)) error {
+	info, err := patient.Lstat(c.cfg.Disk, name)
+	if info == nil || !info.IsDir() {
+		if info != nil && info.Mode().IsRegular() {
+			visit(name, info)
+		}
+		return err
+	}
+	children, err := c.cfg.Disk.ReadDir(name)
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = c.eachPlainFile(path.Join(name, children[i].Name()), visit)
+	}
+	return err
+}
+
+func (c *Core) linkBack(found map[string]uint64) error {
+	store := path.Dir(anchorName)
+	if err := c.cfg.Disk.Mkdir(store, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	for name, body := range found {
+		if err := c.cfg.Disk.Link(name, content.Path(content.ID(body))); err != nil && !errors.Is(err, fs.ErrExist) && !isAbsence(err) {
+			return err
+		}
+	}
+	if err := errors.Join(c.cfg.Disk.SyncDir(store), c.cfg.Disk.SyncDir(".")); err != nil {
 		return err
 	}
 	if file, err := c.cfg.Disk.OpenFile(anchorName, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
@@ -45,20 +143,17 @@ func (c *Core) relinkStore() error {
 	return nil
 }
 
-// relinkBody hashes nothing unless the link may be out of date, since every read is verified.
-func (c *Core) relinkBody(s spot, want image) error {
-	name := c.shownPath(s)
-	info, err := patient.Lstat(c.cfg.Disk, name)
-	if info == nil || !info.Mode().IsRegular() || uint64(info.Size()) != want.content.GetSize() {
-		return err
+// finishRelinking begins each round.
+func (c *Core) finishRelinking() error {
+	if len(c.lostBodies) == 0 {
+		return nil
 	}
-	if _, links := statOf(info); c.marked[s] || links > 1 {
-		if same, err := c.holds(name, want.content); !same {
-			return err
+	err := c.linkBack(c.lostBodies)
+	c.locked(func() {
+		if c.diskError = err; err == nil {
+			c.lostBodies = nil
+			c.uploadable.raise()
 		}
-	}
-	if err := c.cfg.Disk.Link(name, content.Path(content.ID(want.body))); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
+	})
+	return err
 }

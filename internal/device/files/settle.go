@@ -169,6 +169,9 @@ func (c *Core) pause(d time.Duration) bool { return clock.Sleep(c.ctx, d) }
 func (c *Core) settle(tidying bool) error {
 	c.roundMu.Lock()
 	defer c.roundMu.Unlock()
+	if err := c.finishRelinking(); err != nil {
+		return err
+	}
 	c.glance()
 	err := c.applyVersions()
 	c.listWaiting()

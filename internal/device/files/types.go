@@ -168,13 +168,6 @@ type Problem struct {
 	Message string `json:"message"`
 }
 
-// Damage is one incident, for the fleet view.
-type Damage struct {
-	Path    string
-	Verdict string // rot, torn, lost, stray or index.
-	Time    time.Time
-}
-
 // FileInfo ties a path to its history.
 type FileInfo struct {
 	Folder   uint64

@@ -29,6 +29,8 @@ type Upload struct {
 	version *content.Version
 	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
 	first   bool           // No earlier op of its file was queued when it began.
+	// confirms a loss on the disk alone. The servers have said that they lack a block, and are slow to say it again.
+	confirms bool
 	// unreadable is set when the fault is this device's, not the network's.
 	unreadable atomic.Bool
 	refused    atomic.Bool // The disk gave an error, rather than wrong bytes.
@@ -45,6 +47,9 @@ type UploadBlock struct {
 func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, error) {
 	var data []byte
 	var err error
+	if u.confirms {
+		ctx = withoutFetch(ctx)
+	}
 	switch {
 	case u.draft != nil:
 		data, err = u.draft.ReadBlock(ctx, block.Index, block.Hash)
@@ -55,8 +60,7 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 	}
 	if err != nil {
 		// A repair that could not reach the servers says nothing about the save.
-		var refusal *rpc.Error
-		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || errors.As(err, &refusal) && refusal.Code == rpc.NotFound) {
+		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || rpc.CodeOf(err) == rpc.NotFound || errors.Is(err, errNoFetch)) {
 			u.unreadable.Store(true)
 			if u.refused.Store(errors.Is(err, content.ErrUnreadable)); !u.refused.Load() && u.op != nil {
 				err = fmt.Errorf("%w: %w", ErrRotten, err)
@@ -98,6 +102,9 @@ func (c *Core) NextUpload(ctx context.Context) (*Upload, error) {
 }
 
 func (c *Core) takeUpload() *Upload {
+	if len(c.lostBodies) > 0 {
+		return nil
+	}
 	for range c.uploads {
 		o := c.uploads[0]
 		if c.uploads = c.uploads[1:]; o.state != opNeedsUpload {
@@ -109,7 +116,7 @@ func (c *Core) takeUpload() *Upload {
 			continue
 		}
 		o.state = opUploading
-		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), first: first}
+		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), first: first, confirms: o.failures > 0}
 		for _, index := range o.Blocks {
 			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
 		}
@@ -156,7 +163,7 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	switch {
 	case o.state != opUploading:
 	case err == nil:
-		o.state, o.uploaded = opUploaded, true
+		o.state, o.uploaded, o.failures = opUploaded, true, 0
 		c.sendable.raise()
 	case o.failures >= maxReadFailures, upload.version == nil && o.failures > 0 && o.folder.Rebuilding: // Applications are waiting.
 		c.giveUp(o, "it was damaged on this disk before it could be sent")

@@ -2,13 +2,10 @@ package syncer
 
 import (
 	"context"
-	"crypto/rand"
-	"strings"
 	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
-	"vouch/internal/device/files"
 	"vouch/internal/rpc"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
@@ -84,28 +81,11 @@ func (s *Syncer) reportDamage(ctx context.Context) {
 		if !s.link.Status().Connected {
 			continue
 		}
-		incidents := incidentsOf(s.core.TakeDamage(), s.core.Subscriptions())
-		if err := s.link.Report(ctx, incidents); err != nil && ctx.Err() == nil {
+		incidents := s.core.Incidents()
+		if err := s.link.Report(ctx, incidents); err == nil {
+			s.core.ForgetIncidents(incidents)
+		} else if ctx.Err() == nil {
 			s.cfg.Logger.Warn("cannot report damage", "incidents", len(incidents), "error", err)
 		}
 	}
-}
-
-func incidentsOf(damage []files.Damage, folders []files.Subscription) []*wire.Incident {
-	var incidents []*wire.Incident
-	for _, d := range damage {
-		name, path, _ := strings.Cut(d.Path, "/")
-		incident := &wire.Incident{
-			Id: make([]byte, wire.IDSize), Path: []byte(path), Verdict: d.Verdict,
-			Repaired: d.Verdict != "lost", TimeNs: d.Time.UnixNano(),
-		}
-		rand.Read(incident.Id)
-		for _, folder := range folders {
-			if folder.Name == name {
-				incident.Folder = folder.Folder
-			}
-		}
-		incidents = append(incidents, incident)
-	}
-	return incidents
 }
