@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
+	"vouch/internal/device/verdict"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -245,7 +246,7 @@ func (s *Store) keepEvidence(name Name, b *body, size, offset, end int64) (strin
 		open.ranges[offset] = true
 		return open.item, nil
 	}
-	reason := "the stored file changed, and no application wrote to it"
+	reason := string(verdict.Rot) + ": the stored file changed, and no application wrote to it"
 	fill := func(to disk.File) error { return copyRange(to, b.file, 0, size) }
 	if size > maxWholeEvidence {
 		reason, fill = reason+quarantine.OnlyChangedBlocks, justRange

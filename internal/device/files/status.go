@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
 
@@ -27,7 +28,11 @@ func (c *Core) Status() Status {
 		Pending: len(c.due), Incoming: len(c.incoming), StoredBytes: c.storedBytes + c.cached,
 	}
 	for _, item := range items[max(0, len(items)-maxProblems):] {
-		s.report(item.Path, "%s. Its bytes are in quarantine: run `vouch quarantine restore %s` or `vouch quarantine drop %[2]s`", item.Reason, item.ID)
+		advice := "%s. Its bytes are in quarantine: run `vouch quarantine restore %s` or `vouch quarantine drop %[2]s`"
+		if strings.HasPrefix(item.Reason, string(verdict.Rot)) { // Restoring those would publish the damage.
+			advice = "%s. Nobody got those bytes, which are in quarantine: run `vouch quarantine drop %s`, or `restore` if they are your own edit"
+		}
+		s.report(item.Path, advice, item.Reason, item.ID)
 	}
 	for what, err := range map[string]error{
 		"cannot read the quarantine": listErr, "cannot write to the quarantine": c.errandError,
