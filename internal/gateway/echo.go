@@ -23,6 +23,8 @@ type trail struct {
 	allowance int
 	echo      *echo // Nil unless one is out.
 	answered  time.Time
+	took      time.Duration // By the last echo.
+	excused   bool          // From juries.
 	roundTrip time.Duration // The best seen.
 }
 
@@ -71,7 +73,11 @@ func (c *session) follow(carried int) {
 	if t.echo == nil && (drawn || t.bytes >= min(echoBytes, t.allowance/4) || t.allowance < firstAllowance && time.Since(t.answered) > rideTime) {
 		c.ask(carried)
 	}
-	if drawn {
+	if !drawn {
+		return
+	}
+	slow := max(t.took, time.Since(t.echo.asked))-t.roundTrip > commitPolicy.target
+	if t.excused = slow && (t.excused || c.server.load.juries.excusing()); !t.excused {
 		c.server.load.juries.call(juror{session: c, called: time.Now(), roundTrip: t.roundTrip, echo: t.echo})
 	}
 }
@@ -90,9 +96,9 @@ func (c *session) ask(carried int) {
 		defer t.mu.Unlock()
 		t.echo, t.answered = nil, time.Now()
 		e.answered.set(t.answered)
-		took := t.answered.Sub(e.asked)
-		t.bytes, t.allowance, t.roundTrip = t.bytes-e.ahead, allowanceAfter(t.allowance, e, took), min(t.roundTrip, took)
-		c.server.metrics.echoed(e.last, took-t.roundTrip)
+		t.took = t.answered.Sub(e.asked)
+		t.bytes, t.allowance, t.roundTrip = t.bytes-e.ahead, allowanceAfter(t.allowance, e, t.took), min(t.roundTrip, t.took)
+		c.server.metrics.echoed(e.last, t.took-t.roundTrip)
 		if t.bytes >= echoBytes {
 			c.ask(0)
 		}

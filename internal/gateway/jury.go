@@ -11,7 +11,8 @@ import (
 
 const (
 	// jurySize keeps a few slow devices from speaking for a gateway.
-	jurySize = 16
+	jurySize   = 16
+	excuseTime = time.Minute
 	// A verdict stands for verdictTime, and one that is still out is given up after juryTime.
 	verdictTime, juryTime = time.Second, 15 * time.Second
 )
@@ -20,6 +21,10 @@ const (
 // devices, picked at random as updates went to them, for the lag of most.
 type juries struct {
 	deliveries, lastDeliveries atomic.Int64 // In this interval, and the one before.
+
+	// dismissed is when holding back last proved futile. For excuseTime there is no
+	// verdict, and devices found slow are excused until they are prompt again.
+	dismissed instant
 
 	mu      sync.Mutex
 	forming []juror
@@ -38,6 +43,8 @@ func (all *juries) draw() bool {
 	return rand.Int64N(max(all.deliveries.Add(1), all.lastDeliveries.Load(), 1)) < jurySize
 }
 
+func (all *juries) excusing() bool { return all.dismissed.age() < excuseTime }
+
 func (all *juries) call(j juror) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -53,6 +60,9 @@ func (all *juries) lag(now time.Time) (lag time.Duration) {
 	defer all.mu.Unlock()
 	all.lastDeliveries.Store(all.deliveries.Swap(0))
 	all.forming = slices.DeleteFunc(all.forming, func(j juror) bool { return now.Sub(j.called) > juryTime })
+	if all.excusing() {
+		all.forming, all.sitting = nil, nil
+	}
 	for i, jury := range slices.Backward(all.sitting) {
 		said := make([]testimony, len(jury))
 		for k, j := range jury {
@@ -88,13 +98,30 @@ func (j juror) testify(now time.Time) testimony {
 	return testimony{lag: max(now.Sub(j.called)-j.roundTrip, 0)}
 }
 
-// verdictOf returns the median, unless the slowest quarter are far behind it, as they
-// are on a network that drops packets. It is final once three quarters have answered.
+// verdictOf returns the median, or more if the slowest quarter are far behind it, as they are on
+// a network that drops packets. But while most are prompt, the others' trouble is their own.
 func verdictOf(said []testimony) testimony {
+	const mostAbove = 4
 	slices.SortFunc(said, func(a, b testimony) int { return cmp.Compare(a.lag, b.lag) })
-	prompt := said[:len(said)*3/4]
-	return testimony{
-		lag:   max(said[(len(said)-1)/2].lag, prompt[len(prompt)-1].lag*2/3),
-		final: !slices.ContainsFunc(prompt, func(t testimony) bool { return !t.final }),
+	half, most := said[:len(said)/2], said[:len(said)*3/4]
+	median, tail := half[len(half)-1].lag, most[len(most)-1].lag*2/3
+	if tail > mostAbove*median {
+		most, tail = half, mostAbove*median
 	}
+	return testimony{max(median, tail), !slices.ContainsFunc(most, func(t testimony) bool { return !t.final })}
+}
+
+// futility notices that holding commits back does not cure the devices' lag, as
+// when they are frozen, or share their link with someone else's traffic.
+type futility struct {
+	trying time.Duration // For how long commits have been all but stopped, with the lag above its target.
+}
+
+// after reports whether to give up, at the end of an interval.
+func (f *futility) after(lag time.Duration, shut bool) bool {
+	const least, most = 6 * time.Second, 12 * time.Second
+	if f.trying += steerInterval; !shut || lag <= commitPolicy.target {
+		f.trying = 0
+	}
+	return f.trying > min(least+2*lag, most) // What was sent before has to drain first.
 }

@@ -23,12 +23,17 @@ var (
 
 // steer measures how late updates are, and holds work back to match, until the gateway stops.
 func (s *Server) steer() {
+	var futile futility
 	for clock.Sleep(s.life, steerInterval) {
 		var following time.Duration
 		for _, sh := range s.allShards() {
 			following = max(following, sh.delay.take(), sh.mendingFor()-harmlessLag)
 		}
 		lag := s.load.juries.lag(time.Now())
+		if futile.after(lag, s.load.ops.shut()) {
+			s.load.juries.dismissed.set(time.Now())
+			s.log.Warn("most devices lag even while commits are held back, so the slow ones are no longer waited for", "lag", lag.String())
+		}
 		if s.load.devices.Load() > 0 {
 			lag += following
 		}

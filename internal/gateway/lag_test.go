@@ -36,13 +36,15 @@ func TestAnOverloadIsCarriedAtCapacityWithoutLateness(t *testing.T) {
 	}
 }
 
-func TestAFewSlowDevicesDoNotSpeakForAGateway(t *testing.T) {
-	jury := func(slow int, lag testimony) testimony {
-		return verdictOf(append(slices.Repeat([]testimony{lag}, slow), slices.Repeat([]testimony{{time.Millisecond, true}}, jurySize-slow)...))
+func TestAMinorityOfSlowDevicesDoesNotSpeakForAGateway(t *testing.T) {
+	const ms = time.Millisecond
+	jury := func(slow int, theirs testimony, others time.Duration) testimony {
+		return verdictOf(append(slices.Repeat([]testimony{theirs}, slow), slices.Repeat([]testimony{{others, true}}, jurySize-slow)...))
 	}
-	require.Equal(t, testimony{time.Millisecond, true}, jury(4, testimony{time.Minute, false}))
-	require.Equal(t, testimony{2 * time.Second, true}, jury(5, testimony{3 * time.Second, true}))
-	require.Equal(t, testimony{3 * time.Second, false}, jury(9, testimony{3 * time.Second, false}))
+	require.Equal(t, testimony{ms, true}, jury(4, testimony{time.Minute, false}, ms))
+	require.Equal(t, testimony{4 * ms, true}, jury(8, testimony{time.Minute, false}, ms))
+	require.Equal(t, testimony{800 * ms, true}, jury(5, testimony{1200 * ms, true}, 300*ms), "the network is full")
+	require.Equal(t, testimony{3000 * ms, false}, jury(9, testimony{3000 * ms, false}, ms))
 }
 
 func TestOneGatewayMayLagFurtherThanMost(t *testing.T) {

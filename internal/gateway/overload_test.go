@@ -30,7 +30,7 @@ func TestADeviceThatIsBehindGetsNewsWithoutContentAndSlowsNobody(t *testing.T) {
 	require.Zero(t, c.gateways[0].count("fallbacks_total"))
 }
 
-func TestCommitsOnEveryGatewayWaitWhileMostDevicesOfOneLag(t *testing.T) {
+func TestCommitsOnEveryGatewayWaitWhileMostDevicesOfOneLagUnlessThatIsFutile(t *testing.T) {
 	c := startCluster(t, gateway.Limits{})
 	author := c.join("author", wire.Permission_WRITE, 0)
 	author.save(random(10))
@@ -43,6 +43,11 @@ func TestCommitsOnEveryGatewayWaitWhileMostDevicesOfOneLag(t *testing.T) {
 	saves := 1
 	for ; c.gateways[0].count("held_seconds_total") == 0; saves++ {
 		author.save(nil)
+	}
+	// The members stay frozen. At the valve's floor these would take far longer than the test may.
+	for range 2000 {
+		author.save(nil)
+		saves++
 	}
 	for _, member := range members {
 		member.gate.Unlock()

@@ -85,7 +85,7 @@ type valve struct {
 }
 
 func newValve(p policy) *valve {
-	return &valve{policy: p, turn: semaphore.NewWeighted(1), flow: flow{limit: p.headroom, safe: p.headroom}, began: time.Now()}
+	return &valve{policy: p, turn: semaphore.NewWeighted(1), flow: flow{limit: p.headroom}, began: time.Now()}
 }
 
 // try passes work that would rather not go than wait.
@@ -143,6 +143,13 @@ func (v *valve) steer(lag time.Duration) (held bool) {
 	f.lag, f.held = lag, f.held || v.waiting > 0
 	v.flow, v.began = v.policy.steer(f), time.Now()
 	return f.held
+}
+
+// shut reports whether only a trickle may pass.
+func (v *valve) shut() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.flow.limit <= max(v.policy.floor, v.flow.safe/8)
 }
 
 // delay is about how long work now waits.
