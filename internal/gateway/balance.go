@@ -36,7 +36,7 @@ func (s *Server) balance() {
 			continue
 		}
 		moves := planMoves(int(s.load.devices.Load()), roomy)
-		if lasting > strainedLag {
+		if lasting > strainedLag && 2*len(roomy) > len(s.neighbours.standings()) { // A few could not take in the many.
 			s.load.strained.set(time.Now())
 			moves = planRelief(int(s.load.devices.Load()), lasting, roomy)
 			s.log.Warn("sent devices to gateways with room", "devices", len(moves), "lag", lasting.String())
