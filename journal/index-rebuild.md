@@ -135,8 +135,12 @@ second slot in the file of views, or asking the servers, would each have been mo
 
 We then dropped the advance altogether, and the independent check found what else it did: an editor whose saves were going
 into a conflict copy started a second one. Advancing only for such saves was not enough: a view that a restart
-had left in doubt stayed behind while its queued saves became the copy. It now follows each save whose parent it is. One that is committed but not yet
-acknowledged when the index is lost still leads to a second copy, which loses nothing.
+had left in doubt stayed behind while its queued saves became the copy. It now follows each save whose parent it is.
+
+For a save that is committed but never acknowledged, the second slot was needed after all. It holds the id of the last save
+sent, and if a rebuild finds that at the head of a conflict copy, the editor continues there. Nothing on the servers could
+stand in for it: a copy that another program on this device made looks the same, and continuing that would bury its work.
+A file's first save is not noted, to spare large copies the write, so two new files of one name can still end as three.
 
 ## A disk that is empty and full
 

@@ -51,3 +51,49 @@ func TestAnEditorContinuesTheConflictCopyOfSavesThatWereQueuedAtACrash(t *testin
 		})
 	}
 }
+
+func TestAnEditorContinuesAConflictCopyThatWasNeverAcknowledged(t *testing.T) {
+	for n := range 8 {
+		acknowledged, unacknowledged, rereads := n&1, 1+n>>1&1, n>>2 == 1
+		t.Run(fmt.Sprint(acknowledged, " acknowledged, ", unacknowledged, " not, rereads ", rereads), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, editor := s.join("a"), s.join("b"), newEditor()
+				b.write("doc", "5")
+				settle(b, a)
+				a.as(editor).read("doc")
+				a.WithoutDownloads(func() { // So the editor's view never turns stale here.
+					b.write("doc", noise(1, 2*megabyte))
+					time.Sleep(time.Second)
+					for range acknowledged {
+						a.as(editor).write("doc", "acknowledged")
+						time.Sleep(time.Second)
+					}
+					a.disconnect()
+				})
+				a.SetConnected(false)
+				for i := range unacknowledged {
+					a.as(editor).write("doc", fmt.Sprint("mine ", i))
+				}
+				request, err := a.NextCommit(t.Context())
+				require.NoError(t, err)
+				s.commit(a.name, request)
+				a.kill()
+				a.loseIndex()
+				a.comeBack()
+				want := []string{briefly(noise(1, 2*megabyte)), "my last"}
+				if rereads { // It is then done with the copy, whatever is lost afterwards.
+					a.as(editor).read("doc")
+					a.loseIndex()
+					a.comeBack()
+					want[0] = fmt.Sprint("mine ", unacknowledged-1)
+				}
+				a.as(editor).write("doc", "my last")
+				var got []string
+				for _, text := range requireSame(a, b) {
+					got = append(got, briefly(text))
+				}
+				require.ElementsMatch(t, want, got)
+			})
+		})
+	}
+}

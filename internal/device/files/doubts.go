@@ -21,6 +21,7 @@ var noRevision = make([]byte, wire.IDSize)
 // loadViewers brings back the views of the processes that are still running.
 func (c *Core) loadViewers() {
 	var broad []*viewer
+	sent := map[viewfile.Slot]viewfile.Record{}
 	c.viewFile = viewfile.Open(c.cfg.Disk, func(slot viewfile.Slot, record viewfile.Record) bool {
 		v := c.survivor(Process(record.Process), record.Started)
 		switch {
@@ -29,12 +30,21 @@ func (c *Core) loadViewers() {
 		case record.File == 0:
 			v.slot, v.flags = slot, record.Flags
 			broad = append(broad, v)
+		case record.Flags&viewfile.Sent != 0:
+			sent[slot] = record
 		default:
 			w := &view{revision: record.Revision, stale: record.Flags&viewfile.Stale != 0, name: record.Name, slot: slot}
 			c.recallView(v, viewKey{record.Folder, record.File}, w)
 		}
 		return true
 	})
+	for slot, record := range sent {
+		if w := c.viewers[Process(record.Process)].files[viewKey{record.Folder, record.File}]; w != nil {
+			if w.sentSlot = slot; w.doubted && w.stamp() == record.Name {
+				w.sent = record.Revision
+			}
+		}
+	}
 	for _, v := range broad {
 		if v.flags&viewfile.ReadAll != 0 && c.inDoubt() {
 			c.setFlags(v, viewfile.Unsure)
@@ -93,6 +103,30 @@ func (c *Core) moveViewsFromIndex() {
 	}
 }
 
+// noteSending runs before an op leaves. A commit is all or nothing, so its last save
+// of a file is the one that a conflict copy will show if the answer is never heard.
+func (c *Core) noteSending(o *op) {
+	if o.Op.Verb != wire.Op_WRITE {
+		return
+	}
+	for _, v := range c.viewers {
+		if w := v.of(o.key()); w != nil && !w.stale && !w.doubted {
+			w.sent = wire.ID(o.Op.Id)
+			c.storeSent(v, o.key().viewed(), w)
+		}
+	}
+}
+
+// noteCopyShown has an editor continue the conflict copy that its unanswered save went into.
+func (c *Core) noteCopyShown(f *folder, copied *wire.Revision) {
+	original := key{f, copied.ConflictOf}
+	for v := range c.survivors {
+		if w := v.of(original); w != nil && bytes.Equal(w.sent[:], copied.ContentId) {
+			c.setView(v, original, copied.ContentId)
+		}
+	}
+}
+
 // advanceViews moves fresh views on to a save that has left its entry's queue. It or a later
 // one may go into a conflict copy, which its editor must continue even if the index is lost.
 func (c *Core) advanceViews(o *op) {
@@ -105,7 +139,9 @@ func (c *Core) advanceViews(o *op) {
 	for _, v := range c.viewers {
 		// An old index sends old saves again, which a doubted view may be long past.
 		if w := v.of(k); w != nil && !w.stale && (!w.doubted || bytes.Equal(w.revision[:], o.Op.Parent)) {
-			w.revision = wire.ID(o.Op.Id)
+			if w.revision = wire.ID(o.Op.Id); w.sent == w.revision {
+				w.sent = wire.ID{}
+			}
 			c.storeView(v, k.viewed(), w)
 		}
 	}
@@ -116,6 +152,9 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	// A touch or a move carries whatever content the file had by then. A restore's id is not the core's.
 	wroteHere := c.isOwnOpID(revision.ContentId) || revision.Device == c.cfg.Device && revision.WroteContent()
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && !wroteHere
+	if wroteHere && revision.ConflictOf != 0 {
+		c.noteCopyShown(e.folder, revision)
+	}
 	if !e.Saved.Foreign || revision.Device == "" { // The index drops the author of a revision that it has shown before.
 		return
 	}

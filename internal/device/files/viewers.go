@@ -1,6 +1,7 @@
 package files
 
 import (
+	"encoding/binary"
 	"time"
 
 	"vouch/internal/device/viewfile"
@@ -47,6 +48,9 @@ type view struct {
 	overruled bool // Its process has deleted the file once, in vain.
 	name      uint64
 	slot      viewfile.Slot
+	// sent is the last save that left while the view was fresh, until its outcome is known.
+	sent     wire.ID
+	sentSlot viewfile.Slot
 }
 
 // parent returns nil unless there is a view, and it is stale.
@@ -108,7 +112,10 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 		w = new(view)
 		v.files[k.viewed()] = w
 	}
-	next := view{stale: parent != nil, name: w.name, slot: w.slot}
+	next := view{stale: parent != nil, name: w.name, slot: w.slot, sentSlot: w.sentSlot}
+	if w.doubted && next.stale || len(c.queued[k]) > 0 { // Its outcome is still to be seen.
+		next.sent = w.sent
+	}
 	if e := c.get(k); e.exists() {
 		next.name = nameHash(e.folder, e.Place)
 		if parent == nil {
@@ -139,7 +146,16 @@ func (c *Core) storeView(v *viewer, k viewKey, w *view) {
 		record.Flags = viewfile.Stale
 	}
 	c.storeRecord(v, &w.slot, record)
+	c.storeSent(v, k, w)
 }
+
+func (c *Core) storeSent(v *viewer, k viewKey, w *view) {
+	if w.sent != (wire.ID{}) {
+		c.storeRecord(v, &w.sentSlot, viewfile.Record{Flags: viewfile.Sent, Folder: k.folder, File: k.file, Name: w.stamp(), Revision: w.sent})
+	}
+}
+
+func (w *view) stamp() uint64 { return binary.BigEndian.Uint64(w.revision[:]) }
 
 func (c *Core) setFlags(v *viewer, flags viewfile.Flags) {
 	if v.flags&flags != flags {
@@ -189,6 +205,7 @@ func (c *Core) liveViewer(p Process) *viewer {
 	c.viewFile.Free(v.slot)
 	for _, w := range v.files {
 		c.viewFile.Free(w.slot)
+		c.viewFile.Free(w.sentSlot)
 	}
 	return nil
 }

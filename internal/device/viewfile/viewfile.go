@@ -44,6 +44,9 @@ const (
 	ReadAll
 	// Unsure is about a whole process: some of its records were lost.
 	Unsure
+	// Sent marks a second record for a file: a save that the servers may have. Its Name
+	// is the start of the first record's Revision, and it is void once that has changed.
+	Sent
 )
 
 // Record is what one process has read of one file, or with no file, its own flags.
