@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -25,6 +26,9 @@ func (v *Version) Apply() (Manifest, error) {
 		return Manifest{}, ErrUnhashed
 	}
 	defer v.Retain().Close()
+	if err := v.store.redo(v.waitsFor); err != nil {
+		return Manifest{}, err
+	}
 	v.applyMu.Lock()
 	defer v.applyMu.Unlock()
 	if v.isFlat() {
@@ -48,6 +52,35 @@ func (v *Version) Apply() (Manifest, error) {
 	return v.Manifest(), nil
 }
 
+// Redo finishes each Apply that a crash or an error cut short. Until then its body
+// must not be judged by its bytes.
+func (s *Store) Redo() error { return s.redo(func(*Version) bool { return true }) }
+
+// redo applies the torn versions that pick, which runs with the store locked, chooses.
+func (s *Store) redo(pick func(*Version) bool) (failure error) {
+	var torn []*Version
+	s.mu.Lock()
+	for v := range s.torn {
+		if pick(v) {
+			v.retain()
+			torn = append(torn, v)
+		}
+	}
+	s.mu.Unlock()
+	slices.SortFunc(torn, func(a, b *Version) int { return cmp.Compare(a.state.Order, b.state.Order) })
+	for _, v := range torn {
+		_, err := v.Apply()
+		failure = cmp.Or(failure, err)
+		v.Close()
+	}
+	return failure
+}
+
+// waitsFor reports whether a torn version would undo v if it were finished later.
+func (v *Version) waitsFor(torn *Version) bool {
+	return torn.body == v.body && torn.state.Order < v.state.Order
+}
+
 func (v *Version) applyInPlace() (bool, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -65,6 +98,11 @@ func (v *Version) applyInPlace() (bool, error) {
 			return false, err
 		}
 		b.current = v.content // A redo leaves this alone: later versions may be in the body too.
+		v.store.mu.Lock()
+		v.store.torn[v] = struct{}{}
+		v.store.mu.Unlock()
+	} else if b != v.body { // Rot took its base's entries, and that has had to get a new body.
+		b.current = v.content
 	}
 	// From here a crash is followed by a redo, so the body may be changed.
 	if err := v.store.journal.Sync(); err != nil {
@@ -211,6 +249,7 @@ func (v *Version) becomeFlat(b *body, unsettled bool) {
 	}
 	v.flat, v.manifest.Body, v.unsettled = true, b.id, unsettled
 	v.unstack()
+	delete(s.torn, v)
 	s.untidy[v] = struct{}{}
 }
 

@@ -22,7 +22,6 @@ import (
 type recovery struct {
 	*Store
 	versions map[uint64]*Version
-	order    []*Version
 	reported []Recovered
 }
 
@@ -36,7 +35,7 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	cfg.Disk = &withDirectories{FS: cfg.Disk}
 	s := &Store{
 		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism),
-		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{},
+		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{}, torn: map[*Version]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	r := &recovery{Store: s, versions: map[uint64]*Version{}}
@@ -77,11 +76,7 @@ func (r *recovery) run() error {
 		return err
 	}
 	r.journal = record.Resume(r.cfg.Disk, journalName, states, lastOrder)
-	for _, v := range r.order {
-		if v.state.Applied && v.content != nil {
-			_, _ = v.Apply() // It stays readable if this fails, and the caller applies it again.
-		}
-	}
+	_ = r.Redo() // They stay readable if this fails, and it is tried again.
 	return nil
 }
 
@@ -101,7 +96,7 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	state, wasSealed := replayed.Draft, replayed.Sealed != nil
 	base, baseLost := r.baseOf(state)
 	v := r.layeredVersion(state, base).Retain()
-	r.versions[state.Id], r.order = v, append(r.order, v)
+	r.versions[state.Id] = v
 	v.hasSide = [2]bool{state.Overlay, true}
 	d := &Draft{v: v, scattered: true}
 
@@ -232,7 +227,7 @@ func (s *Store) freeze(v *Version) {
 	v.durable.Store(v.state.Clean)
 	if !v.state.Settled {
 		if v.state.Applied { // Whether or not the disk lets it be applied again, the body has moved on.
-			s.body(v.manifest.Body).current = v.content
+			s.body(v.manifest.Body).current, s.torn[v] = v.content, struct{}{}
 		}
 		return
 	}

@@ -47,6 +47,7 @@ type Store struct {
 	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.
 	untidy map[*Version]struct{} // Applied but not settled, or retired but not forgotten.
 	swept  map[*body]struct{}    // With kept blocks, or doomed.
+	torn   map[*Version]struct{} // Their bodies may hold only a part of them.
 	spares spares
 }
 

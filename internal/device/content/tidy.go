@@ -27,6 +27,7 @@ func (s *Store) Tidy() error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
 	s.keepUnexplained()
+	_ = s.Redo() // What stays torn keeps its sides.
 	failures := s.failures.Load()
 	chores, doomed := s.chores()
 	if len(chores)+len(doomed) > 0 {
@@ -79,7 +80,8 @@ func (s *Store) chores() (chores []chore, doomed map[*body]bool) {
 	defer s.mu.Unlock()
 	doomed = map[*body]bool{}
 	for v := range s.untidy {
-		if spent := v.flat || !v.needed(); spent || !v.retireLogged {
+		_, torn := s.torn[v]
+		if spent := v.flat || !v.needed() && !torn; spent || !v.retireLogged {
 			chores = append(chores, chore{v, v.unsettled, v.retired, spent})
 			if v.body.doomed.Load() {
 				doomed[v.body] = true

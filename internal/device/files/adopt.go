@@ -75,8 +75,8 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 	return r
 }
 
-// settleSaves puts what the index does name into its bodies.
-func (r *rebuilder) settleSaves() error { return r.settle(false) }
+// settleSaves finishes with the bodies before they are judged.
+func (r *rebuilder) settleSaves() error { return errors.Join(r.store.Redo(), r.settle(false)) }
 
 func pathInFolder(fullPath string) string {
 	_, within, _ := strings.Cut(fullPath, "/")

@@ -322,3 +322,23 @@ func TestDamageWaitsForItsReportAcrossACrash(t *testing.T) {
 		require.Empty(t, a.Incidents())
 	})
 }
+
+func TestARebuildRemembersAnEditedBodyAcrossItsAttempts(t *testing.T) {
+	sent := noise(1, 300_000)
+	atEveryFailingCall(t, func(s *servers) *member {
+		a := s.join("a")
+		a.write("doc", sent)
+		a.wait()
+		a.disconnect()
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(a.t, err)
+		a.patchDoc(0, "unsent")
+		time.Sleep(time.Second)
+		a.kill()
+		require.NoError(a.t, a.disk.Restore(backup))
+		return a
+	}, func(a *member) {
+		time.Sleep(1500 * time.Millisecond) // What did not fit is fetched at the next retry, and no tidying has mended anything yet.
+		require.Equal(a.t, briefly(sent), briefly(a.readPlain("files/shared/doc")))
+	})
+}

@@ -17,7 +17,7 @@ func lacks(e *file) bool {
 
 // canRefetch reports whether the servers have all that an entry holds.
 func (c *Core) canRefetch(e *file) bool {
-	return e.exists() && e.InAgreement() && e.Saved.Version == 0 && e.Draft == nil && e.Link == 0 && len(c.queued[e.key]) == 0
+	return e.exists() && e.InAgreement() && !e.Saved.Fresh && e.Draft == nil && e.Link == 0 && len(c.queued[e.key]) == 0
 }
 
 // fillsAnew leaves out what was saved here, since recovery takes a torn body of that for lost work.

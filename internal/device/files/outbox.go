@@ -29,6 +29,8 @@ type op struct {
 	hurried      bool          // See hashIfNext.
 	rotten       bool          // Only an earlier op of its file can mend it, so it waits for those.
 	replaces     *wire.Content // What its parent holds, if a stale index knew.
+	// When its last upload began, and when an earlier op of its file was last committed.
+	triedAt, helpedAt time.Time
 }
 
 type opState int
@@ -131,8 +133,8 @@ func (c *Core) drop(o *op) {
 	if e := c.get(o.key()); e != nil {
 		c.save(e)
 	}
-	if next := c.queued[o.key()]; len(next) > 0 && next[0].rotten {
-		c.uploadable.raise()
+	if rest := c.queued[o.key()]; len(rest) > 0 {
+		c.passTurn(o, rest[0])
 	}
 	c.wakeBlocked(o.key()) // A deletion may have outlived its entry.
 	c.sendable.raise()

@@ -206,5 +206,10 @@ func (r *rebuilder) settleInFlight() error {
 			}
 		}
 	}
+	if len(r.unclaimed) > 0 { // Only they tell which bodies were edited, which the index has taken in.
+		if err := r.index.Sync(); err != nil {
+			return err
+		}
+	}
 	return r.settleUnclaimed(r.unclaimed, r.judged)
 }

@@ -115,7 +115,10 @@ func (c *Core) takeUpload() *Upload {
 			c.uploads = append(c.uploads, o)
 			continue
 		}
-		o.state = opUploading
+		if o.rotten && o.helpedAt.Before(o.triedAt) {
+			o.failures = 1 // Those ahead were all lost, so what it found then still stands.
+		}
+		o.state, o.triedAt = opUploading, time.Now()
 		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), first: first, confirms: o.failures > 0}
 		for _, index := range o.Blocks {
 			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
@@ -123,6 +126,18 @@ func (c *Core) takeUpload() *Upload {
 		return upload
 	}
 	return nil
+}
+
+// passTurn runs as an op leaves its file's queue.
+func (c *Core) passTurn(gone, next *op) {
+	if gone.outcome != nil {
+		next.helpedAt = time.Now()
+	} else if gone.helpedAt.After(next.helpedAt) {
+		next.helpedAt = gone.helpedAt
+	}
+	if next.rotten {
+		c.uploadable.raise()
+	}
 }
 
 // takeEarlyUpload offers a full block of a draft. No revision names it until the draft is sealed.

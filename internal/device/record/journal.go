@@ -99,13 +99,15 @@ func (j *Journal) Begin(draft *Draft) error {
 	return nil
 }
 
-// Adopt is Begin for a draft that is on the disk already, so a full one must not refuse it. See Insist.
+// Adopt brings back a whole draft that the journal had lost. It comes before all others,
+// which may be edits of it. If the disk is full, it waits in memory: see Insist.
 func (j *Journal) Adopt(draft *Draft) {
-	if j.Begin(draft) != nil {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.drafts[draft.Id], j.unwritten[draft.Id], j.unsound = draft, true, true
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.write(&Entry{Id: draft.Id, Whole: draft}) != nil {
+		j.unwritten[draft.Id], j.unsound = true, true
 	}
+	j.drafts[draft.Id] = draft
 }
 
 // LastOrder returns the Order of the latest draft.
