@@ -174,18 +174,26 @@ func (v *Version) othersOn(b *body) (readers []*wire.Content, passed []*Version,
 	return readers, passed, lasting
 }
 
-// keep stores a block beside its body. The caller holds the body's lock.
+// keep stores a block beside its body. The caller holds the body's lock. One that must
+// last gets its name only once it is whole: a torn one would hide the good bytes after a restart.
 func (s *Store) keep(b *body, hash wire.Hash, data []byte, lasting bool) error {
-	file := s.lazy(b.keptPath(hash))
+	file := s.lazy(draftPath(b.id, keepingSuffix))
 	defer file.close()
 	err := file.write(data, 0)
 	if err == nil && lasting {
-		err = errors.Join(file.sync(), s.cfg.Disk.SyncDir(draftsDir))
+		err = file.sync()
 	}
 	if err == nil {
-		s.noteKept(b, hash)
+		err = s.cfg.Disk.Rename(file.name, b.keptPath(hash))
 	}
-	return err
+	if err == nil && lasting {
+		err = s.cfg.Disk.SyncDir(draftsDir)
+	}
+	if err != nil {
+		return errors.Join(err, s.removeFile(file.name))
+	}
+	s.noteKept(b, hash)
+	return nil
 }
 
 func (s *Store) noteKept(b *body, hash wire.Hash) {

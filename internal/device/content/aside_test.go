@@ -237,3 +237,21 @@ func TestAReclaimedBodyComesBeforeItsEdits(t *testing.T) {
 	r.cutPower()
 	requireSame(t, overwritten(old, []byte("edit"), 0), r.file(Path(base.ID())))
 }
+
+func TestAnUnsentSaveSurvivesACutWhileItsBlockIsKept(t *testing.T) {
+	for point, cut := 1, true; cut; point++ {
+		r := newRig(t, 1)
+		unsent := r.data(2 * smallFile)
+		first := r.seal(r.create(unsent))
+		second := r.seal(r.edit(first, []byte("edit"), 0))
+		require.NoError(t, r.Sync(second))
+		require.NoError(t, r.Rewrite())
+		r.medium.SetLoss(faultdisk.LoseData)
+		r.medium.CutPowerAfter(point)
+		_, err := second.Apply()
+		cut = err != nil
+		r.cutPower()
+		r.apply(r.recovered[1].Version)
+		r.requireReads(unsent, r.recovered[0].Version)
+	}
+}

@@ -23,6 +23,7 @@ import (
 //	drafts/ID.a, ID.b   the sides of a draft; a whole draft's side A is its body
 //	drafts/ID.in        the side of a download that is an overlay
 //	drafts/BODY.HASH    a block that the body no longer holds but a version needs
+//	drafts/BODY.keeping such a block, while it is being written
 //	index/records/BODY  the page sums of a large body, one slot for each block
 const (
 	bodiesDir   = "store"
@@ -32,6 +33,7 @@ const (
 	journalName = draftsDir + "/journal"
 
 	downloadSuffix = "in"
+	keepingSuffix  = "keeping"
 )
 
 const (

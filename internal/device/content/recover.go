@@ -258,10 +258,9 @@ func (r *recovery) claimFiles() error {
 		case !ok:
 		case len(hash) == wire.HashSize:
 			r.noteKept(r.body(id), wire.Hash(hash))
-		case r.versions[uint64(id)] != nil:
-		case suffix == downloadSuffix:
+		case suffix == keepingSuffix, suffix == downloadSuffix && r.versions[uint64(id)] == nil:
 			_ = r.removeFile(name)
-		default:
+		case r.versions[uint64(id)] == nil:
 			r.unexplained = append(r.unexplained, name)
 		}
 	}

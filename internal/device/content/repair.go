@@ -182,7 +182,7 @@ func (v *Version) mend(name Name, block int, good []byte) (item string, damaged 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !hasBlock(b.current, block, hash) {
-		return "", false, s.keep(b, hash, good, false)
+		return "", false, s.keep(b, hash, good, true)
 	}
 	partial := b.partial.Load()
 	file, size, err := b.openToMend()

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	attempts  = 4
-	pause     = 100 * time.Millisecond
+	attempts  = 10 // A disk that fails at random passes for a bad sector once in a million times, at worst.
+	pause     = 40 * time.Millisecond
 	pageSize  = 4096
 	probeName = "probe"
 )
