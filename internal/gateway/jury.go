@@ -36,6 +36,7 @@ type juror struct {
 	called    time.Time
 	roundTrip time.Duration
 	echo      *echo
+	arrived   time.Time // When the echo was found to have reached the device's machine, if it was.
 }
 
 // draw reports whether to call the device that an update is going to.
@@ -65,8 +66,8 @@ func (all *juries) lag(now time.Time) (lag time.Duration) {
 	}
 	for i, jury := range slices.Backward(all.sitting) {
 		said := make([]testimony, len(jury))
-		for k, j := range jury {
-			said[k] = j.testify(now)
+		for k := range jury {
+			said[k] = jury[k].testify(now)
 		}
 		verdict, age := verdictOf(said), now.Sub(jury[len(jury)-1].called)
 		if age > juryTime || verdict.final && age > verdict.lag+verdictTime {
@@ -87,15 +88,29 @@ type testimony struct {
 	final bool
 }
 
-func (j juror) testify(now time.Time) testimony {
+func (j *juror) testify(now time.Time) testimony {
 	if answered := j.echo.answered.at.Load(); answered != nil {
-		return testimony{max(answered.Sub(j.called)-j.roundTrip, 0), true}
+		return testimony{j.lagAt(*answered), true}
 	}
+	path := j.session.conn.Path()
 	// A device that is switched off or cut off says nothing about the gateway.
-	if !j.session.conn.ReachedSince(j.called.Add(j.roundTrip / 2)) {
+	if path.Acknowledged.Before(j.called.Add(j.roundTrip / 2)) {
 		return testimony{final: now.Sub(j.called) > verdictTime}
 	}
-	return testimony{lag: max(now.Sub(j.called)-j.roundTrip, 0)}
+	if path.Empty && j.arrived.IsZero() {
+		j.arrived = now
+	}
+	return testimony{lag: j.lagAt(now)}
+}
+
+// lagAt counts time inside the device at half. A busy device catches up
+// steadily, while a full network loses packets and leaves a few far behind.
+func (j *juror) lagAt(end time.Time) time.Duration {
+	lag := end.Sub(j.called) - j.roundTrip
+	if !j.arrived.IsZero() {
+		lag -= end.Sub(j.arrived) / 2
+	}
+	return max(lag, 0)
 }
 
 // verdictOf returns the median, or more if the slowest quarter are far behind it, as they are on

@@ -37,7 +37,7 @@ func (c *Conn) writeLong(data []byte) error {
 		if err := c.socket.flush(); err != nil {
 			return err
 		}
-		time.Sleep(c.out.pace.next(pathOf(c.socket.Conn).queue, int(longFrames.Load())))
+		time.Sleep(c.out.pace.next(pathOf(c.socket.Conn).Queue, int(longFrames.Load())))
 		longTurns <- struct{}{}
 		_, err := c.tls.Write(chunk)
 		<-longTurns

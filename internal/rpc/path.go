@@ -2,14 +2,16 @@ package rpc
 
 import "time"
 
-// path is what the kernel knows of the way to a peer.
-type path struct {
-	queue        time.Duration // How far the round trip is above its best.
-	acknowledged time.Time     // When the peer's kernel last answered.
+// Path is what the kernel knows of the way to a peer. It is zero where that is not known.
+type Path struct {
+	Queue        time.Duration // How far the round trip is above its best.
+	Acknowledged time.Time     // The latest that the peer's kernel may have last answered, however busy the peer is.
+	Empty        bool          // All that was sent has reached the peer's kernel.
 }
 
-// ReachedSince reports whether the peer's machine is known to have answered since about then, however busy the peer is.
-func (c *Conn) ReachedSince(then time.Time) bool {
-	const kernelTick = 10 * time.Millisecond
-	return pathOf(c.socket.Conn).acknowledged.Add(kernelTick).After(then)
+// Path asks the kernel.
+func (c *Conn) Path() Path {
+	path := pathOf(c.socket.Conn)
+	path.Empty = path.Empty && c.Backlog() == 0
+	return path
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // pathOf returns zeros if the connection is closed, or is not the kernel's.
-func pathOf(conn net.Conn) (p path) {
+func pathOf(conn net.Conn) (p Path) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return p
@@ -17,8 +17,10 @@ func pathOf(conn net.Conn) (p path) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // It fails once the connection is closed.
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				p.queue = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
-				p.acknowledged = time.Now().Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
+				p.Queue = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
+				const kernelTick = 10 * time.Millisecond
+				p.Acknowledged = time.Now().Add(kernelTick - time.Duration(info.Last_ack_recv)*time.Millisecond)
+				p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
 			}
 		})
 	}

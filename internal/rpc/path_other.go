@@ -8,6 +8,6 @@ import (
 )
 
 // pathOf is not known here. It matters on servers, which send to hundreds at once.
-func pathOf(net.Conn) path { return path{} }
+func pathOf(net.Conn) Path { return Path{} }
 
 func widen(syscall.RawConn) error { return nil }
