@@ -198,10 +198,22 @@ have sped up benchmarks and nobody else.
 ## Invalidation
 
 A notice to the kernel waits for the directory's lock, which an application may hold while it waits for us. So the core
-only queues notices, and one goroutine that holds nothing sends them. Two fears were tried on a toy file system, and
-neither came true on this kernel: a notice that races with a lookup waits for it and then takes effect, and a process killed
-inside a notice exits. For kernels where it might not, a starting device aborts the mount of a predecessor that is still
-dying. That path has not been seen to run.
+only queues notices, and one goroutine that holds nothing sends them. A notice that races with a lookup waits
+for it and then takes effect.
+
+**Wrong guess.** A toy file system that was killed inside a notice exited, and we believed it. The independent check then killed a
+client whose notice was waiting for a page that a slow read had locked. That thread cannot be killed and keeps the connection open,
+so the read never failed, the process never ended, and no service manager would have restarted it. The same wait had held up every
+later notice, and so `status`.
+
+| Option | Verdict |
+|---|---|
+| Never drop pages while a read is in flight | A read can start just after the check, and a name's notice waits for a lookup in the same way |
+| The kernel's request time-out | From Linux 6.14 only, and it would also end a mount whose client was merely paused |
+| The next start aborts the connection | Kept, but somebody has to start it |
+| **A shell that gets a signal at the client's death, and writes to the abort file** | Chosen. It costs one sleeping process |
+
+A notice that waits for a read is now left behind, once the node's attributes are dropped.
 
 A third race was real: a rename moves the kernel's cached entry away from the name that a waiting notice is for. Notices now
 follow renames.

@@ -20,6 +20,7 @@ type invalidator struct {
 	queue   []notice
 	queued  map[notice]struct{}
 	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
+	waiting map[notice]int      // Sent, but waiting for pages that are being read.
 	drained []chan struct{}
 
 	dropping sync.WaitGroup
@@ -38,6 +39,7 @@ type notice struct {
 func newInvalidator() *invalidator {
 	return &invalidator{
 		queued:   map[notice]struct{}{},
+		waiting:  map[notice]int{},
 		wake:     make(chan struct{}, 1),
 		stopping: make(chan struct{}),
 		stopped:  make(chan struct{}),
@@ -81,7 +83,7 @@ func (v *invalidator) onItsWay(n notice) bool {
 	defer v.mu.Unlock()
 	_, queued := v.queued[n]
 	_, sending := v.sending[n]
-	return queued || sending
+	return queued || sending || v.waiting[n] > 0
 }
 
 func (v *invalidator) signal() {
@@ -118,7 +120,7 @@ func (v *invalidator) sendNotices(l *loop) {
 			}
 		}
 		for _, n := range nodes {
-			sendForNode(l, n)
+			v.sendPastReads(l, n)
 		}
 		v.mu.Lock()
 		v.sending = nil
@@ -126,6 +128,38 @@ func (v *invalidator) sendNotices(l *loop) {
 		for _, waiter := range drained {
 			close(waiter)
 		}
+	}
+}
+
+// sendPastReads leaves a notice behind if it waits for a read, which may be waiting
+// for the network. The node's attributes are dropped by then, and an open drops its pages.
+func (v *invalidator) sendPastReads(l *loop, n notice) {
+	sent := make(chan struct{})
+	v.noteWaiting(n, 1)
+	v.dropping.Go(func() {
+		defer close(sent)
+		defer v.noteWaiting(n, -1)
+		sendForNode(l, n)
+	})
+	for {
+		select {
+		case <-sent:
+			return
+		case <-time.After(10 * time.Millisecond):
+			if len(l.transfers.of(uint64(n.node))) > 0 {
+				const noPages = -1
+				l.send(notification(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: uint64(n.node), Off: noPages})))
+				return
+			}
+		}
+	}
+}
+
+func (v *invalidator) noteWaiting(n notice, change int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.waiting[n] += change; v.waiting[n] == 0 {
+		delete(v.waiting, n)
 	}
 }
 

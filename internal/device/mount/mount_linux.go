@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -34,11 +36,13 @@ type Mount struct {
 	state, dir string
 	loop       *loop
 	cancel     context.CancelFunc
+	guards     sync.WaitGroup
+	closed     chan struct{}
 }
 
 // New prepares a mount on dir for the device in state. Both paths are absolute.
 func New(state, dir string) *Mount {
-	return &Mount{invalidator: newInvalidator(), processes: newProcesses(), state: state, dir: dir}
+	return &Mount{invalidator: newInvalidator(), processes: newProcesses(), state: state, dir: dir, closed: make(chan struct{})}
 }
 
 // Serve mounts the core, and returns once applications can use it.
@@ -61,6 +65,11 @@ func (m *Mount) Serve(core *files.Core) error {
 		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
 	}
 	widenReadAhead(m.dir)
+	started := make(chan error)
+	m.guards.Go(func() { guard(m.dir, started, m.closed) })
+	if err := <-started; err != nil {
+		slog.Warn("if this device is killed, programs that use its mount may hang until it is started again", "error", err)
+	}
 	return nil
 }
 
@@ -100,6 +109,8 @@ func (m *Mount) Ended() <-chan struct{} { return m.loop.ended }
 
 // Close unmounts. Files still open fail from then on.
 func (m *Mount) Close() error {
+	defer m.guards.Wait()
+	defer close(m.closed)
 	m.cancel()
 	var err error
 	// The invalidator may be waiting for a lock that only an answer frees.

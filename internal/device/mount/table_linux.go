@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const connections = "/sys/fs/fuse/connections/"
+
 // List returns the mounts of all devices on this machine, dead or alive.
 func List() ([]Point, error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter(fsType))
@@ -36,7 +38,7 @@ func Clear(state, dir string) error {
 			return fmt.Errorf("%s is in use by the device in %s", dir, m.Source)
 		}
 		// Root's forced unmount does this too, so failure here is no obstacle.
-		_ = os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", m.Minor), []byte("1"), 0)
+		_ = os.WriteFile(fmt.Sprintf("%s%d/abort", connections, m.Minor), []byte("1"), 0)
 		if err := detach(dir); err != nil {
 			return fmt.Errorf("clear the dead mount on %s: %w", dir, err)
 		}

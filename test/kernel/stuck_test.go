@@ -1,0 +1,59 @@
+//go:build linux
+
+package kernel
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/mount"
+	"vouch/internal/testbed"
+)
+
+// A notice to drop a file's pages waits, in the kernel and unkillably, for those that are being read.
+func TestASlowReadHoldsUpNeitherOtherNoticesNorAKill(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	dev, data := bed.Device(1), make([]byte, 32<<20)
+	_, _ = rand.Read(data)
+	bed.Device(2).Write("large", string(data))
+	bed.Device(2).Write("note", "old")
+	bed.Sync()
+	require.Equal(t, "old", dev.Read("note"))
+	dev.Run("evict", dev.Path("large")).OK()
+	file, err := os.Open(dev.Path("large"))
+	require.NoError(t, err)
+	defer file.Close()
+	defer mount.Clear(dev.State, dev.Mount) //nolint:errcheck // It frees this process if the test fails.
+	_, err = file.ReadAt(data[:1], 0)
+	require.NoError(t, err)
+
+	dev.Run("limit", "--download", "64KB").OK()
+	read := make(chan error, 1)
+	go func() {
+		_, err := file.ReadAt(data[:12<<20], 20<<20)
+		read <- err
+	}()
+	time.Sleep(time.Second)
+	dev.Run("evict", dev.Path("large")).OK()
+	require.NoError(t, os.Chmod(bed.Device(2).Path("note"), 0o700))
+	bed.Sync()
+	info, err := os.Stat(dev.Path("note"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o700, info.Mode())
+	require.Empty(t, read, "the read should have outlasted all that")
+
+	bed.Signal(dev.Name, syscall.SIGKILL)
+	require.Eventually(t, func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", bed.PID(dev.Name)))
+		return len(threads) == 0 && len(read) == 1
+	}, time.Minute, 10*time.Millisecond)
+	require.Error(t, <-read)
+}
