@@ -83,6 +83,9 @@ func Filling(ctx context.Context) (offset int64, ok bool) {
 
 func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 	name := v.currentName()
+	if !v.isFlat() { // It is mended once it has been applied.
+		return v.store.fetch(ctx, name, v.content, block)
+	}
 	if v.body.partial.Load() {
 		ctx = context.WithValue(ctx, fillKey{}, blockStart(block))
 	}

@@ -2,6 +2,7 @@ package content
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -241,7 +242,7 @@ func (v *Version) readPages(ctx context.Context, pages []byte, offset int64) err
 	if v.isFlat() {
 		return v.readFlat(ctx, pages, offset)
 	}
-	return v.fetchingUnlocked(ctx, func(ctx context.Context) error {
+	err := v.fetchingUnlocked(ctx, func(ctx context.Context) error {
 		v.mu.RLock()
 		if !v.flat {
 			defer v.mu.RUnlock()
@@ -250,6 +251,16 @@ func (v *Version) readPages(ctx context.Context, pages []byte, offset int64) err
 		v.mu.RUnlock()
 		return v.readFlat(ctx, pages, offset)
 	})
+	block := int(offset / blockSize)
+	if !errors.Is(err, ErrDamaged) || isStandIn(v.Manifest().Content.BlockHash(block)) {
+		return err
+	}
+	// It is not applied yet, but may well have been sent.
+	good, err := v.repair(ctx, block)
+	if err == nil {
+		copy(pages, good[offset%blockSize:])
+	}
+	return err
 }
 
 func (v *Version) isFlat() bool {

@@ -48,6 +48,7 @@ type Core struct {
 	background sync.WaitGroup
 	connected  atomic.Bool
 	reports    reports
+	searches   *searches
 
 	mu      sync.Mutex
 	closed  bool
@@ -71,7 +72,7 @@ type Core struct {
 
 // Open recovers what was in flight and starts the background work. It needs no network.
 func Open(cfg Config) (*Core, error) {
-	c := &Core{cfg: cfg.withDefaults()}
+	c := &Core{cfg: cfg.withDefaults(), searches: newSearches()}
 	c.random = &lockedReader{source: c.cfg.Random}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.ledger, c.folders, c.nodes, c.views = newLedger(), newFolders(), newNodes(), newViews()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 // startOnFailingDisk gives the client some time on a disk that fails, and then heals it.
@@ -338,7 +340,46 @@ func TestARebuildRemembersAnEditedBodyAcrossItsAttempts(t *testing.T) {
 		require.NoError(a.t, a.disk.Restore(backup))
 		return a
 	}, func(a *member) {
-		time.Sleep(1500 * time.Millisecond) // What did not fit is fetched at the next retry, and no tidying has mended anything yet.
 		require.Equal(a.t, briefly(sent), briefly(a.readPlain("files/shared/doc")))
+	})
+}
+
+func TestAnEditOnTopOfRotIsSentFromAFailingDisk(t *testing.T) {
+	sent := noise(1, 85_000)
+	atEveryFailingCall(t, func(s *servers) *member {
+		a := s.join("a")
+		f := a.open("doc", overwrite).write(sent).sync()
+		f.seek(0).write(sent[:10]).close() // So that it is in two parts until it is applied.
+		a.wait()
+		a.disconnect()
+		a.flipBit("doc", rottenAt)
+		a.open("doc", appending).write("more").sync().close()
+		a.rename("doc", "doc.bak")
+		a.open("doc", overwrite).write("new").sync().close()
+		a.remove("doc.bak")
+		a.remove("doc")
+		time.Sleep(time.Second)
+		a.cutPower(faultdisk.LoseEverything)
+		return a
+	}, func(a *member) {
+		require.Contains(a.t, a.servers.contents(), briefly(sent+"more"))
+	})
+}
+
+func TestOneSearchStandsForManyLostSaves(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.disconnect()
+		for i := range 100 {
+			a.write(fmt.Sprint("doc", i), fmt.Sprint("unsent ", i))
+		}
+		time.Sleep(time.Minute)
+		a.stop()
+		require.NoError(t, errors.Join(a.disk.Destroy("store"), a.disk.Destroy("files")))
+		var searches atomic.Int32
+		a.beforeFetch = func(wire.Hash) { searches.Add(1) }
+		a.comeBack()
+		require.Equal(t, 100, a.Status().Quarantined)
+		require.Less(t, searches.Load(), int32(5))
 	})
 }

@@ -115,9 +115,16 @@ func (c *Core) hearDamage() {
 func (c *Core) noteDamaged(e *file, err error) {
 	if c.damaged[e.key] == nil {
 		c.attend.raise()
-		c.want(e.key, e.Saved.Content)
+		c.wantRepair(e)
 	}
 	c.damaged[e.key] = err
+}
+
+// wantRepair leaves a save that is on its way out to its upload, which knows whether the servers can help.
+func (c *Core) wantRepair(e *file) {
+	if !e.folder.Writer || !slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Bytes != nil }) {
+		c.want(e.key, e.Saved.Content)
+	}
 }
 
 // notify tells the person of something that is over and needs no remedy.
@@ -276,7 +283,7 @@ func (c *Core) retry() {
 			delete(c.damaged, k) // Those bytes are gone.
 			c.announceChange()
 		} else if c.connected.Load() {
-			c.want(k, e.Saved.Content)
+			c.wantRepair(e)
 		}
 	}
 	if c.connected.Load() {

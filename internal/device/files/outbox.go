@@ -135,6 +135,9 @@ func (c *Core) drop(o *op) {
 	}
 	if rest := c.queued[o.key()]; len(rest) > 0 {
 		c.passTurn(o, rest[0])
+	} else if c.damaged[o.key()] != nil {
+		c.retryNow = true
+		c.attend.raise()
 	}
 	c.wakeBlocked(o.key()) // A deletion may have outlived its entry.
 	c.sendable.raise()

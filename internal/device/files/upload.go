@@ -25,10 +25,11 @@ type Upload struct {
 	ID     uint64 // For PutBlockRequest.Upload.
 	Blocks []UploadBlock
 
-	op      *op
-	version *content.Version
-	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
-	first   bool           // No earlier op of its file was queued when it began.
+	searches *searches
+	op       *op
+	version  *content.Version
+	draft    *content.Draft // Instead of op, for blocks sent while the application still writes.
+	first    bool           // No earlier op of its file was queued when it began.
 	// confirms a loss on the disk alone. The servers have said that they lack a block, and are slow to say it again.
 	confirms bool
 	// unreadable is set when the fault is this device's, not the network's.
@@ -43,7 +44,7 @@ type UploadBlock struct {
 	Size  int
 }
 
-// Read returns one block, verified and uncompressed.
+// Read returns one block that the servers lack, verified and uncompressed.
 func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, error) {
 	var data []byte
 	var err error
@@ -54,7 +55,10 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 	case u.draft != nil:
 		data, err = u.draft.ReadBlock(ctx, block.Index, block.Hash)
 	case u.version != nil:
-		data, err = u.version.Block(ctx, block.Index)
+		u.searches.noteMissing(block.Hash)
+		if data, err = u.version.Block(ctx, block.Index); err == nil {
+			u.searches.noteRead(block.Hash)
+		}
 	default:
 		err = content.ErrDamaged
 	}
@@ -119,7 +123,7 @@ func (c *Core) takeUpload() *Upload {
 			o.failures = 1 // Those ahead were all lost, so what it found then still stands.
 		}
 		o.state, o.triedAt = opUploading, time.Now()
-		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), first: first, confirms: o.failures > 0}
+		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), searches: c.searches, first: first, confirms: o.failures > 0}
 		for _, index := range o.Blocks {
 			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
 		}

@@ -11,6 +11,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// errRoomUnknown has Wait see one more try at what did not fit.
+var errRoomUnknown = errors.New("there was no room for it, and it is being tried again")
+
 // Wait returns once earlier saves are acknowledged, earlier revisions are applied,
 // and repairs are done. It asks the servers for their heads itself.
 func (c *Core) Wait(ctx context.Context) error {
@@ -20,6 +23,11 @@ func (c *Core) Wait(ctx context.Context) error {
 		for n := range c.working {
 			if n.work.ending {
 				sealing = append(sealing, n.work)
+			}
+		}
+		for k, err := range c.stalled {
+			if errors.Is(err, syscall.ENOSPC) {
+				c.stalled[k] = errRoomUnknown
 			}
 		}
 		c.retryNow = true
