@@ -73,6 +73,20 @@ func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
 	}
 }
 
+func TestPowerCutAfterEveryDiskOperationOfSavesPiledOffline(t *testing.T) {
+	for _, p := range editPatterns {
+		atEveryCrashPoint(t, p.name, overlaidSize, losses[1:3], func(r *round, point int) (bool, error) {
+			r.client.connect(false)
+			return r.cutDuring(point, func() {
+				r.fsync, r.mayQuarantine = true, true
+				for i := 0; i < 2 && r.run(p, r.anyFile()) == nil; i++ {
+					time.Sleep(tidyTime)
+				}
+			})
+		})
+	}
+}
+
 func TestPowerCutAfterEveryDiskOperationOfARemoteRevision(t *testing.T) {
 	scenario := func(small bool) func(*round, int) (bool, error) {
 		return func(r *round, point int) (bool, error) {

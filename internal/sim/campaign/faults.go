@@ -28,6 +28,8 @@ var singleFaults = []fault{
 	{"power cut", (*round).powerCut},
 	{"power cut in a download", (*round).powerCutInDownload},
 	{"power cut in a repair", (*round).powerCutInRepair},
+	{"power cut with a backlog", (*round).powerCutWithBacklog},
+	{"failing disk with a backlog", (*round).failingDiskWithBacklog},
 	{"client killed", (*round).clientKilled},
 	{"writer killed", (*round).writerKilled},
 	{"rot", (*round).rot},
@@ -103,6 +105,43 @@ func (r *round) powerCut() error {
 			r.settleDown()
 		}
 	})
+}
+
+// pileUp makes saves offline, mostly edits of one file, and gives the client time to apply each.
+func (r *round) pileUp() {
+	r.tell("offline")
+	r.client.connect(false)
+	name := r.anyFile()
+	for range 2 + r.random.IntN(4) {
+		patterns := editPatterns
+		if r.files[name] == nil || r.random.IntN(4) == 0 {
+			name, patterns = r.anyFile(), allPatterns
+		}
+		if r.work(name, patterns) != nil {
+			return
+		}
+		time.Sleep(time.Duration(r.random.IntN(3)) * dawdle)
+	}
+	time.Sleep(r.linger)
+}
+
+func (r *round) powerCutWithBacklog() error {
+	r.mayQuarantine = true
+	_, err := r.cutDuring(1+r.random.IntN(250), func() {
+		if r.pileUp(); r.medium.Running() && r.sometimes() {
+			r.client.connect(true)
+			r.settleDown()
+		}
+	})
+	return err
+}
+
+func (r *round) failingDiskWithBacklog() error {
+	r.check.fragile, r.mayQuarantine = true, true
+	heal := r.failCalls(60)
+	r.pileUp()
+	heal()
+	return r.maybeCut()
 }
 
 func (r *round) powerCutInDownload() error {
