@@ -42,7 +42,7 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	restart := func() error {
 		fault := d.fault(kind)
 		if kind == record.LostPart {
-			fault.Detail = pick(dice, "drafts", "store", "store files", "store files drafts index index.witness views files.current files.complete")
+			fault.Detail = pick(dice, "drafts", "store", "store files", "store drafts index index.witness views files* waiting")
 		}
 		return d.during(fault, func() error { return d.restart(ctx, dice, fault) })
 	}
@@ -85,7 +85,10 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fau
 	}
 	remove := func(parts string) {
 		for part := range strings.FieldsSeq(parts) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(state, part)))
+			names, _ := filepath.Glob(filepath.Join(state, part))
+			for _, name := range names {
+				err = errors.Join(err, os.RemoveAll(name))
+			}
 		}
 	}
 	switch kind {

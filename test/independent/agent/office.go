@@ -32,10 +32,13 @@ func (a *agent) playOffice(ctx context.Context) error {
 			p := a.newProcess(node)
 			running = append(running, p)
 			device := story.Device{Name: name, State: node.State, Mount: node.Mount, Stop: func() { p.stop(syscall.SIGTERM) }}
-			return device, errors.Join(a.enrol(ctx, node, folders...), p.start(), eventually(ctx, name, func() error {
-				_, err := os.Stat(filepath.Join(node.Mount, folders[0]))
-				return err
-			}))
+			device.Start = func() error {
+				return errors.Join(p.start(), eventually(ctx, name, func() error {
+					_, err := os.Stat(filepath.Join(node.Mount, folders[0]))
+					return err
+				}))
+			}
+			return device, errors.Join(a.enrol(ctx, node, folders...), device.Start())
 		},
 	}
 	ann, annErr := stage.Enrol("ann", story.Folders...)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,9 +13,10 @@ import (
 
 // process keeps a node running as a service manager would.
 type process struct {
-	argv []string
-	log  string
-	died func(error) // called when it exits unasked
+	argv  []string
+	log   string
+	mount string      // a device's
+	died  func(error) // called when it exits unasked
 
 	mu      sync.Mutex
 	running *os.Process
@@ -67,7 +69,14 @@ func (p *process) stop(sig syscall.Signal) {
 	p.running = nil
 	_ = running.Signal(sig)
 	defer time.AfterFunc(20*time.Second, func() { _ = running.Kill() }).Stop()
-	<-p.gone
+	select {
+	case <-p.gone:
+	case <-time.After(30 * time.Second):
+		// Only this frees a thread that waits in the kernel for its own mount, and lets the run end.
+		_ = syscall.Unmount(p.mount, syscall.MNT_FORCE)
+		p.died(errors.New("SIGKILL did not end it"))
+		<-p.gone
+	}
 }
 
 func (p *process) pause(d time.Duration) error {

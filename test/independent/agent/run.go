@@ -140,7 +140,7 @@ func (r Run) Play(ctx context.Context, name string) (err error) {
 }
 
 func (a *agent) newProcess(node Node) *process {
-	return &process{argv: node.Argv, log: filepath.Join(a.Records, node.Name+".log"), died: func(err error) {
+	return &process{argv: node.Argv, mount: node.Mount, log: filepath.Join(a.Records, node.Name+".log"), died: func(err error) {
 		a.rec.Finish(record.Event{Start: time.Now(), Fault: a.fault(record.Died)}, err)
 	}}
 }

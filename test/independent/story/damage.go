@@ -89,3 +89,42 @@ func damage(t *telling, ann, bob user) {
 		t.claim("and its owner is told", true, bob.reports("unsent"))
 	}
 }
+
+// lostIndex follows "A lost or stale index" in docs/integrity.md.
+func lostIndex(t *telling, ann, _ user) {
+	guest, ann := t.guest(ann)
+	defer guest.Stop()
+	const size = 5 << 20
+	for name, text := range map[string]string{"large": noise(size), "deleted": "1", "edited": "1", "moved": "1", "old": "1"} {
+		ann.write(name, text)
+	}
+	t.sync(ann, guest)
+	guest.vouch("pause")
+	guest.remove("deleted")
+	guest.move("moved", "elsewhere")
+	guest.write("edited", "work")
+	guest.write(".DS_Store", "local")
+	// The manual excepts the last second.
+	time.Sleep(2 * time.Second)
+	guest.Stop()
+	must(os.RemoveAll(filepath.Join(guest.State, "index")))
+	ann.write("old", "2")
+	t.sync(ann)
+	tree, history := ann.tree(""), ann.log("")
+
+	must(guest.Start())
+	t.sync(guest, ann)
+	t.claim("nothing found on the disk is uploaded", history, ann.log(""))
+	t.claim("every file is current, and an ignored one is kept", ".DS_Store=local, "+tree, guest.tree(""))
+	var status struct {
+		Quarantined int
+		Received    int `json:"received_bytes"`
+	}
+	guest.list(&status, "status")
+	t.claim("what matches is adopted, and not fetched", true, status.Received < size/10)
+	_, texts := guest.setAside("edited")
+	t.claim("the unsent save is in quarantine", true, slices.Contains(texts, "work"))
+	t.claim("and nothing else", len(texts), status.Quarantined)
+	undone := string(got(os.ReadFile(filepath.Join(guest.State, "undone.txt"))))
+	t.claim("the deletion and the move are listed as undone", true, strings.Contains(undone, "deleted") && strings.Contains(undone, "elsewhere"))
+}

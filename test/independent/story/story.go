@@ -36,6 +36,7 @@ var All = []Story{
 	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
 	{record.Drafts, twoWriters}, {record.Attributes, ignoring}, {record.Damage, damage}, {record.Databases, databases}, {record.Unaided, unaided},
+	{record.Damage, lostIndex},
 }
 
 // Last writes End, once all else has arrived.
@@ -49,6 +50,7 @@ var Last = Story{record.History, func(t *telling, ann, bob user) {
 type Device struct {
 	Name, State, Mount string
 	Stop               func()
+	Start              func() error
 }
 
 // Stage is what stories need of a cluster.
