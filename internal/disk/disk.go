@@ -52,8 +52,9 @@ type File interface {
 	// Sync makes the bytes and size durable, but not the name. After it fails,
 	// what was unsynced may be lost even though it still reads back.
 	Sync() error
-	// StartSync begins writing a range out without waiting. It promises nothing.
-	StartSync(offset, length int64) error
+	// WriteOut returns once the disk has taken a range, which is not yet durable. Like
+	// Sync it may report any earlier write's failure, which the next Sync then does not.
+	WriteOut(offset, length int64) error
 	// DropCache makes the next reads come from the medium.
 	DropCache() error
 	Stat() (fs.FileInfo, error)

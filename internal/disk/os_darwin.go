@@ -41,7 +41,7 @@ func (f osFile) PunchHole(offset, length int64) error {
 	return err
 }
 
-func (f osFile) StartSync(_, _ int64) error { return nil }
+func (f osFile) WriteOut(_, _ int64) error { return nil }
 
 func (f osFile) DropCache() error {
 	return f.call("drop cache", func(fd int) error {

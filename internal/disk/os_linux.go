@@ -50,9 +50,9 @@ func (f osFile) PunchHole(offset, length int64) error {
 	})
 }
 
-func (f osFile) StartSync(offset, length int64) error {
-	return f.call("start sync", func(fd int) error {
-		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+func (f osFile) WriteOut(offset, length int64) error {
+	return f.call("write out", func(fd int) error {
+		return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
 	})
 }
 

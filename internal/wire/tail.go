@@ -29,6 +29,16 @@ func (r *StoreBlocksRequest) SplitTail() (head, tail []byte) {
 	return append(openField(nil, 1, len(inner)+len(only.Data)), inner...), only.Data
 }
 
+// SplitTail implements rpc.Tailed.
+func (r *PutBlockRequest) SplitTail() (head, tail []byte) {
+	if len(r.Blocks) != 1 {
+		return nil, nil
+	}
+	head, _ = (&PutBlockRequest{Folder: r.Folder, Upload: r.Upload, Index: r.Index}).MarshalVT()
+	inner, tail := r.Blocks[0].SplitTail()
+	return append(openField(head, 2, len(inner)+len(tail)), inner...), tail
+}
+
 // openField appends the start of a field whose length bytes will follow.
 func openField(head []byte, number protowire.Number, length int) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(head, number, protowire.BytesType), uint64(length))

@@ -13,9 +13,10 @@ import (
 func TestATailedMessageDecodesAsItself(t *testing.T) {
 	data := make([]byte, 5000)
 	for message, fields := range map[proto.Message]int{
-		&Block{Hash: []byte("h"), Data: data, Compressed: true, Patch: &Patch{Size: 1}}:        4,
-		&ReadBlockReply{Data: data, Large: true}:                                               2,
-		&StoreBlocksRequest{Blocks: []*StampedBlock{{Key: []byte("k"), Stamp: 1, Data: data}}}: 1,
+		&Block{Hash: []byte("h"), Data: data, Compressed: true, Patch: &Patch{Size: 1}}:                     4,
+		&ReadBlockReply{Data: data, Large: true}:                                                            2,
+		&StoreBlocksRequest{Blocks: []*StampedBlock{{Key: []byte("k"), Stamp: 1, Data: data}}}:              1,
+		&PutBlockRequest{Folder: 1, Blocks: []*Block{{Hash: []byte("h"), Data: data}}, Upload: 2, Index: 3}: 4,
 	} {
 		require.Equal(t, fields, message.ProtoReflect().Descriptor().Fields().Len(), "SplitTail must copy each new field")
 		decoded := message.ProtoReflect().New().Interface()

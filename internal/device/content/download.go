@@ -111,7 +111,7 @@ func (dl *download) block(ctx context.Context, block int) error {
 	old = old[:min(int64(len(old)), max(0, dl.inherited-start))]
 	err = dl.change(ctx, start, start+int64(len(data)), func(ctx context.Context) error { return dl.writeChanges(ctx, old, data, start) })
 	if err == nil && old == nil && len(data) == blockSize {
-		dl.v.startSync(block)
+		dl.v.writeOutSoon(block)
 	}
 	return err
 }

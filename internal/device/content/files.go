@@ -151,6 +151,13 @@ func borrow(size int) ([]byte, func()) {
 	return (*buffer)[:size], func() { bufferPools[class].Put(buffer) }
 }
 
+// Recycle takes back a block that nothing refers to any more. A stream of fresh ones costs a page fault for each 4 KiB.
+func Recycle(block []byte) {
+	if cap(block) == blockSize {
+		bufferPools[len(bufferSizes)-1].Put(&block)
+	}
+}
+
 var zeroPage [pageSize]byte
 
 func isZero(data []byte) bool {

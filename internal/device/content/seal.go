@@ -38,7 +38,7 @@ func (d *Draft) hashEarly(block int) {
 		if s.cfg.Hashed != nil {
 			s.cfg.Hashed(d, block, early.hash)
 		}
-		v.startSync(block)
+		v.writeOutSoon(block)
 	})
 	if !started {
 		d.hashing.Done()
@@ -85,13 +85,14 @@ func (v *Version) hashBlock(ctx context.Context, layout *record.Layout, block in
 }
 
 // ReadBlock returns a block that Config.Hashed announced, or an error if it has changed since.
+// The caller may Recycle it.
 func (d *Draft) ReadBlock(ctx context.Context, block int, hash wire.Hash) ([]byte, error) {
 	v := d.v
 	if !v.retainIfNeeded() {
 		return nil, ErrEnded
 	}
 	defer v.Close()
-	data := make([]byte, blockSize)
+	data, _ := borrow(blockSize)
 	var err error
 	if v.state.Overlay {
 		_, err = d.ReadAt(ctx, data, blockStart(block))

@@ -53,7 +53,7 @@ func (st *Stage) Fetch(ctx context.Context, block int, hash wire.Hash, size int)
 		return err
 	})
 	if err == nil {
-		d.v.startSync(block)
+		d.v.writeOutSoon(block)
 	}
 	return err
 }

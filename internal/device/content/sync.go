@@ -226,11 +226,3 @@ func (v *Version) eachUnsynced(evenDamaged bool, visit func(side *lazyFile, data
 	}
 	return nil
 }
-
-// startSync spreads the cost of a large file's sync over the time it takes to write.
-func (v *Version) startSync(block int) {
-	file, err := v.sides[0].open(0)
-	if err == nil {
-		_ = file.StartSync(blockStart(block), blockSize) // Only a hint.
-	}
-}

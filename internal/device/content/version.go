@@ -36,6 +36,8 @@ type Version struct {
 	heeded  uint64  // The store's failures that suspect accounts for.
 	durable atomic.Bool
 
+	writeOut writeOut
+
 	mu sync.RWMutex
 	// Changed only under both mu and the store's lock.
 	flat bool

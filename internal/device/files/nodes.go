@@ -283,9 +283,10 @@ func (c *Core) invalidate(f *folder, place *wire.Place) {
 }
 
 // dropPages runs before sync replaces or removes a file, and before its name is invalidated.
+// A reader keeps the pages of a file kept on demand, which it might not get again.
 func (c *Core) dropPages(e *file) {
 	const large = 16 << 20
-	if n := c.byEntry[e.key]; n != nil && len(n.handles) == 0 && e.Saved.Content.GetSize() >= large {
+	if n := c.byEntry[e.key]; n != nil && (len(n.handles) == 0 || !e.Saved.Partial) && e.Saved.Content.GetSize() >= large {
 		c.cfg.Kernel.DropPages(n.id)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// It grows while saves keep coming, since each round's fsyncs slow them down.
 	settleDelay    = 50 * time.Millisecond
 	maxSettleDelay = 800 * time.Millisecond
+	// A large file's sync would take the disk from whoever is waiting for it.
+	maxWriteOutWait = time.Second
 	// Tidying syncs the whole disk, so it waits for a lull, within limits.
 	tidyDelay    = 2 * time.Second
 	maxTidyDelay = 10 * time.Second
@@ -122,8 +124,12 @@ func (c *Core) settleLoop() {
 	var tidyAt, tidyBy time.Time // Zero while there is nothing to tidy.
 	for delay := settleDelay; c.awaitRound(delay, tidyAt); {
 		tidying := !tidyAt.IsZero() && !time.Now().Before(tidyAt)
-		var busy bool
-		c.locked(func() { busy = len(c.unapplied) > 0 })
+		var unapplied []*tracked
+		c.locked(func() { unapplied = slices.Clone(c.unapplied) })
+		busy, deadline := len(unapplied) > 0, time.Now().Add(maxWriteOutWait)
+		for _, t := range unapplied {
+			t.version.AwaitWriteOut(deadline)
+		}
 		if delay = min(2*delay, maxSettleDelay); !busy {
 			delay = settleDelay
 		}

@@ -60,7 +60,7 @@ type Kernel interface {
 	InvalidateName(directory Node, name string)
 	// InvalidateNode says that attributes, content or a listing changed.
 	InvalidateNode(node Node)
-	// DropPages says that a large file, which nobody has open, is about to lose its name.
+	// DropPages says that a large file is about to lose its name.
 	DropPages(node Node)
 }
 

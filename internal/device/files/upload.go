@@ -75,6 +75,13 @@ func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, erro
 	return &wire.Block{Hash: block.Hash[:], Data: data}, nil
 }
 
+// Recycle takes back what Read returned, once nothing refers to it.
+func (u *Upload) Recycle(block *wire.Block) {
+	if u.draft != nil {
+		content.Recycle(block.Data)
+	}
+}
+
 func (c *Core) needUpload(o *op) {
 	o.state = opNeedsUpload
 	c.uploads = append(c.uploads, o)

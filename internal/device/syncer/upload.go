@@ -128,15 +128,19 @@ func (s *Syncer) put(ctx context.Context, upload *files.Upload, part files.Uploa
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	block, err := upload.Read(ctx, part)
+	plain, err := upload.Read(ctx, part)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	block = compressed(block)
+	block := compressed(plain)
 	if err := s.up.pass(ctx, blockBytes(block), false); err != nil {
 		return err
 	}
-	return s.link.Put(ctx, &wire.PutBlockRequest{
+	err = s.link.Put(ctx, &wire.PutBlockRequest{
 		Folder: upload.Folder, Blocks: []*wire.Block{block}, Upload: upload.ID, Index: uint32(part.Index),
 	})
+	if err == nil { // Otherwise it may still be queued on a connection.
+		upload.Recycle(plain)
+	}
+	return err
 }

@@ -68,7 +68,7 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a close after an fsync leaves a mark", "content/sync.go", "return d.sync(true)", "return d.sync(false)", "client killed", Lost},
 		{"an fsync reaches the bytes", "content/sync.go", "group.Go(side.sync)", "_ = side", "client killed", Lost},
 		{"bad bytes are kept", "content/repair.go", "if rotten {", "if false {", "rot", Silent},
-		{"a scrub reads past the cache", "content/check.go", "errors.Join(err, file.DropCache())", "errors.Join(err, file.StartSync(0, 0))", "rot", Unrepaired},
+		{"a scrub reads past the cache", "content/check.go", "errors.Join(err, file.DropCache())", "errors.Join(err, file.WriteOut(0, 0))", "rot", Unrepaired},
 		{"a killed writer has not finished", "files/drafts.go", "if closer.Killed {", "if false {", "writer killed", Poisoned},
 		{"a failed write spoils a save", "files/drafts.go", `w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())`, "", "failing disk", Poisoned},
 		{"recovery seals only what is marked", "files/recover.go", "case found.Marked:", "case true:", "client killed", Poisoned},

@@ -258,7 +258,7 @@ func (f *file) Sync() error {
 		func() error { f.boot.cache.strand(f.handle.inode); return nil })
 }
 
-func (f *file) StartSync(_, _ int64) error { return f.do(0, func() error { return nil }) }
+func (f *file) WriteOut(_, _ int64) error { return f.do(0, func() error { return nil }) }
 
 func (f *file) DropCache() error {
 	return f.do(0, func() error { return f.boot.cache.drop(f.handle.inode) })

@@ -349,7 +349,7 @@ func (f *memoryFile) SetModTime(t time.Time) error {
 	return f.do(false, 0, func(node *inode) { node.modTime = t })
 }
 
-func (f *memoryFile) Close() error               { return f.do(false, 0, func(*inode) { f.closed = true }) }
-func (f *memoryFile) Sync() error                { return f.do(false, 0, func(*inode) {}) }
-func (f *memoryFile) StartSync(_, _ int64) error { return f.Sync() }
-func (f *memoryFile) DropCache() error           { return f.Sync() }
+func (f *memoryFile) Close() error              { return f.do(false, 0, func(*inode) { f.closed = true }) }
+func (f *memoryFile) Sync() error               { return f.do(false, 0, func(*inode) {}) }
+func (f *memoryFile) WriteOut(_, _ int64) error { return f.Sync() }
+func (f *memoryFile) DropCache() error          { return f.Sync() }
