@@ -202,7 +202,9 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		case c.claimVersion(r, stored.Version):
 			t := c.tracked[stored.Version]
 			// The crash may have undone a rename here or there, and a rebuild looks for this save by its names.
-			if t.holders = append(t.holders, e.key); e.Place != nil && r.found[stored.Version].Name != c.nameOf(e) {
+			named := r.found[stored.Version].Name
+			named.File = cmp.Or(named.File, e.id) // A new file's draft begins before its entry.
+			if t.holders = append(t.holders, e.key); e.Place != nil && named != c.nameOf(e) {
 				t.version.Rename(c.nameOf(e))
 			}
 		case stored.Fresh:

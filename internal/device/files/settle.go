@@ -23,6 +23,8 @@ const (
 	// Tidying syncs the whole disk, so it waits for a lull, within limits.
 	tidyDelay    = 2 * time.Second
 	maxTidyDelay = 10 * time.Second
+	// A start after a crash takes about 20 µs for each version that was not tidied away.
+	maxSpent = 8192
 )
 
 // tracked is a version that the content store's journal still holds.
@@ -123,9 +125,9 @@ func (c *Core) openSaved(e *file) (*content.Version, error) {
 func (c *Core) settleLoop() {
 	var tidyAt, tidyBy time.Time // Zero while there is nothing to tidy.
 	for delay := settleDelay; c.awaitRound(delay, tidyAt); {
-		tidying := !tidyAt.IsZero() && !time.Now().Before(tidyAt)
 		var unapplied []*tracked
-		c.locked(func() { unapplied = slices.Clone(c.unapplied) })
+		tidying := !tidyAt.IsZero() && !time.Now().Before(tidyAt)
+		c.locked(func() { unapplied, tidying = slices.Clone(c.unapplied), tidying || len(c.spent) >= maxSpent })
 		busy, deadline := len(unapplied) > 0, time.Now().Add(maxWriteOutWait)
 		for _, t := range unapplied {
 			t.version.AwaitWriteOut(deadline)

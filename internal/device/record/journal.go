@@ -17,6 +17,7 @@ import (
 const (
 	minRewriteSize     = 4 << 20
 	minIdleRewriteSize = 64 << 10
+	minForgotten       = 4096
 )
 
 // Journal is the one log that all of a device's drafts share, so that a small
@@ -36,6 +37,7 @@ type Journal struct {
 	appended  uint64
 	size      int64
 	rewritten int64 // The size just after the last rewrite.
+	forgotten int   // Drafts that are in the file, and will not be in the next.
 	unsound   bool  // The file may not match drafts, so the next Sync rewrites it.
 	frame     []byte
 }
@@ -164,6 +166,7 @@ func (j *Journal) Forget(id uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	delete(j.drafts, id)
+	j.forgotten++
 }
 
 // Sync makes every earlier entry durable. Concurrent calls share an fsync.
@@ -197,7 +200,8 @@ func (j *Journal) Sync() error {
 // Compact rewrites the journal once it is mostly history.
 func (j *Journal) Compact() error {
 	return j.rewriteIf(func() bool {
-		return j.size >= max(minRewriteSize, 2*j.rewritten) || len(j.drafts) == 0 && j.size >= minIdleRewriteSize
+		return j.size >= max(minRewriteSize, 2*j.rewritten) || j.forgotten >= max(minForgotten, len(j.drafts)) ||
+			len(j.drafts) == 0 && j.size >= minIdleRewriteSize
 	})
 }
 
@@ -232,7 +236,7 @@ func (j *Journal) rewrite() error {
 	if j.file != nil {
 		_ = j.file.Close() // Nothing in it is needed.
 	}
-	j.file, j.size, j.rewritten = file, size, size
+	j.file, j.size, j.rewritten, j.forgotten = file, size, size, 0
 	clear(j.unwritten)
 	if err := j.disk.SyncDir(path.Dir(j.name)); err != nil {
 		return err
