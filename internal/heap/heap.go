@@ -48,6 +48,7 @@ func TrimWhenQuiet(ctx context.Context) {
 		now := measure()
 		if worthTrimming(trimmed, before, now) {
 			debug.FreeOSMemory()
+			releaseProgram()
 			trimmed = now
 		}
 		before = now

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"vouch/internal/testbed"
 )
@@ -47,14 +48,23 @@ func storeFiles(b *testing.B, device testbed.Device) {
 	device.Wait()
 }
 
-// BenchmarkRestart kills a device that stores many files, and times its return
-// until a new save has been acknowledged. It then reports the memory of the idle process,
-// and of the same client as the package runs it, without the servers linked in.
+// BenchmarkRestart kills a device that has just stored many files, and times its return until a new
+// save has been acknowledged. It then reports the memory of the idle process, which depends on
+// how its program came into the page cache: one that was just written is mapped 2 MiB at a time.
 func BenchmarkRestart(b *testing.B) {
-	const idle = 10 * time.Second
 	bed := testbed.Start(b, 1)
 	device := bed.Device(1)
 	storeFiles(b, device)
+	saveOnce := func() {
+		device.Wait()
+		device.Write("after the crash", time.Now().String())
+		device.Wait()
+	}
+	reportIdle := func(label string, pid int) {
+		time.Sleep(15 * time.Second)
+		b.ReportMetric(memoryMiB(b, pid, "VmRSS"), label+"resident-MiB")
+		b.ReportMetric(memoryMiB(b, pid, "RssAnon"), label+"private-MiB")
+	}
 
 	var slowest time.Duration
 	for b.Loop() {
@@ -63,41 +73,39 @@ func BenchmarkRestart(b *testing.B) {
 		b.StartTimer()
 		start := time.Now()
 		bed.Restart("dev1")
-		device.Wait()
-		device.Write("after the crash", start.String())
-		device.Wait()
+		saveOnce()
 		slowest = max(slowest, time.Since(start))
 	}
-	time.Sleep(idle)
 	b.ReportMetric(float64(slowest.Milliseconds()), "worst-ms")
-	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "resident-MiB")
-	// The rest is the program's own file, which is shared and can be dropped at any time.
-	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "private-MiB")
+	reportIdle("", bed.PID("dev1"))
 
-	// Those crashes all met the end of the burst still in flight. This one finds the device idle.
+	// Those crashes met the end of the burst still in flight. This one finds the device idle.
 	bed.Kill("dev1")
 	start := time.Now()
 	bed.Restart("dev1")
-	device.Wait()
-	device.Write("after the crash", "when idle")
-	device.Wait()
+	saveOnce()
 	b.ReportMetric(float64(time.Since(start).Milliseconds()), "from-idle-ms")
-	time.Sleep(idle)
-	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "VmRSS"), "from-idle-resident-MiB")
-	b.ReportMetric(memoryMiB(b, bed.PID("dev1"), "RssAnon"), "from-idle-private-MiB")
+	reportIdle("from-idle-", bed.PID("dev1"))
 
-	program := filepath.Join(b.TempDir(), "vouch-device")
-	output, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", program, "vouch/cmd/vouch-device").CombinedOutput()
-	require.NoError(b, err, "%s", output)
 	bed.Kill("dev1")
-	client := exec.Command(program, device.Argv[1:]...)
-	require.NoError(b, client.Start())
-	defer func() { require.NoError(b, errors.Join(client.Process.Signal(syscall.SIGTERM), client.Wait())) }()
-	device.Wait()
-	device.Write("after the crash", "by the client alone")
-	device.Wait()
-	time.Sleep(idle)
-	b.ReportMetric(memoryMiB(b, client.Process.Pid, "VmRSS"), "vouch-device-resident-MiB")
+	for _, name := range []string{"vouch", "vouch-device"} {
+		client := exec.Command(installed(b, name), device.Argv[1:]...)
+		require.NoError(b, client.Start())
+		saveOnce()
+		reportIdle("installed-"+name+"-", client.Process.Pid)
+		require.NoError(b, errors.Join(client.Process.Signal(syscall.SIGTERM), client.Wait()))
+	}
+}
+
+// installed builds a program that will be read from the disk, as after a boot.
+func installed(b *testing.B, name string) string {
+	program := filepath.Join(b.TempDir(), name)
+	output, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", program, "vouch/cmd/"+name).CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	file, err := os.Open(program)
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	return program
 }
 
 // BenchmarkRebuild kills a device and takes its index back by 20 revisions, or away, while
