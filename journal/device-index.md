@@ -89,19 +89,42 @@ A heap profile now shows the index and next to nothing else: 16.7 MiB of pairs a
   against 125, for Pebble, Prometheus, Sentry and gogo/protobuf. They allocate little, but the kernel maps the program
   in runs of 64 KiB or more around each page that they touch. The cost is a second program in the package.
 
-**The all-in-one `vouch` still misses the goal.** Its mapped share also depends on how the file came into the page
-cache: all 32 MiB was mapped in the benchmark, which runs a program that it has just built. What we tried or ruled out:
+**The program's own pages are unmapped after each busy spell,** along with the heap's garbage. We had ruled that out, because
+they are clean and the kernel can take them back anyway. But a process that maps 25 MiB to use 6 makes the kernel guess, and
+the goal is stated in resident memory. They stay in the page cache, so the next save pays minor faults and no reads.
+
+| `vouch device`, 100,000 files, MiB | Private | Program | Resident |
+|---|---|---|---|
+| Read from the disk, as after a boot; before | 23 | 25 | 48 |
+| After | 24 | 6 | 29 |
+| The same, just after one save and one `wait` | 24 | 14 | 38 |
+| Just built or copied; before | 23 | 33 | 56 |
+| After | 23 | 25 | 48 |
+
+**A program that was just written still misses the goal.** Recent kernels cache it in pieces of up to 2 MiB and map a whole
+piece at the first touch, so an idle client's few hundred pages bring back most of the file. What we tried or ruled out:
 
 | Option | Result |
 |---|---|
 | Drop `html/template`, whose use of reflection stops the linker from pruning methods | The program shrank from 31 to 26 MiB, and resident memory by 2.5. Not worth rewriting the console |
 | Compress the index | About 100 of its 173 bytes a file are hashes and random ids, by count. Perhaps 5 MiB, for a decompression on each access. Not built |
-| `madvise` the program's pages away after the start | They are clean, and the kernel takes them back by itself when it needs to. It would change the figure and nothing else |
+| Forbid huge pages in the program's mappings | No change: the pieces are mapped page by page |
+| Cut the mappings into 64 KiB areas, which bounds what one fault maps | It would change the figure and free nothing, since the pieces stay cached whole. Not built |
+| Evict the program from the page cache | Frees real memory, but the next save would read its code from the disk. Not built |
 
-The benchmark kills its device as soon as it has written the 100,000 files, with the last ten seconds or more of them
-still in the journal. Recovery costs what was in flight, so on a busy machine that took 1.3 to 2.6 s (the first release,
-in the same minutes: 2.0 to 2.5), against 0.12 to 0.17 s from idle. In a profile of a smaller case, a third was checking
-those files' links again, which only `wait` waits for. Tidying more often in a burst would bound it; that was not tried.
+## A crash after a burst
+
+Recovery costs what was in flight, about 20 µs a file, and a file stayed in flight until the next tidying: up to ten seconds of
+a burst. A device that had just written 100,000 files took 1.3 to 3.5 s to come back, against 0.12 to 0.17 s from idle.
+
+| Change | Why |
+|---|---|
+| Tidy whenever 8,192 sent files wait for it | A burst's rounds sync the whole disk already, so it only moves work earlier |
+| Rewrite the journal once half of its drafts are forgotten | It went by size alone, so after a backlog it replayed 100,000 finished drafts: 0.9 s |
+| Decode each entry once, and log no new name for a file that has kept its own | A quarter of the rest |
+
+What cannot be bounded is saves that are not sent yet. With 100,000 of those, written offline, the mount took 2.4 s on a busy
+machine (3.4 before). Mounting first would need every call to wait for its own entry's recovery, and that was not built.
 
 Each file that the kernel still has cached costs about 280 bytes more. After a burst the runtime keeps several MiB of
 its own tables, in proportion to the largest heap that it has had.

@@ -85,8 +85,17 @@ The fleet's simulated device, whose index is backed up with all its files in fli
 the third change alone. With no index, the time to be current is the snapshot, so it grows with the number of files and
 not with their size. A million would outlast a fixed wait of 30 s, so each page of the snapshot now starts it again.
 
-What is left at 2,000 files is flat. A plain crash costs 55 to 70 ms on the same machine, in starting the process,
-the handshake and the mount. The rest is four passes that decode every entry, and writing the index anew.
+A second round profiled 30 restarting devices in the simulator with `perf`. Processor time until in sync, on a busy machine:
+
+| | ms |
+|---|---|
+| At first | 195 |
+| Skim plain entries where they lie, in six walks; list the store once; decode once in recovery; let replayed pages grow | 127 |
+| No collection during the start, up to 16 MiB | 104 |
+
+A third of the first figure was the collector and the scheduler, so garbage cost more than the walks that made it. One
+thread in place of four gave the same as the last row, but a real device has its cores to itself. What is left is flat: 17 ms
+to start the process, and 5 to 10 each for the index, the two listings and the quarantine of torn files.
 
 ## Found on the way
 
