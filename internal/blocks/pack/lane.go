@@ -45,9 +45,16 @@ type writer struct {
 	id          packID
 	file        disk.File
 	end, synced int64
-	padding     padding
+	padding     disk.Padding
 	groups      int   // Those not finished yet.
 	failed      error // After a failed fsync, no later one proves anything.
+}
+
+// unpad ends a pack with its last record. If that fails, it only looks torn.
+func (w *writer) unpad() {
+	if w.failed == nil && w.padding.End > w.end && w.file.Truncate(w.end) == nil {
+		_ = w.file.Sync()
+	}
 }
 
 // group is the records that share an fsync.
@@ -137,7 +144,7 @@ func (s *Store) append(number int, records []record) (err error) {
 		return err
 	}
 	if w.end = end; number == smallLane {
-		w.pad(s.now())
+		w.padding.Follow(w.file, w.end, s.now())
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/disk"
 )
 
 // putSpaced returns the blocks, and how far the last one's pack runs past its records.
@@ -23,9 +25,9 @@ func (r *rig) putSpaced(count int, gap time.Duration) (blocks []Block, tail func
 
 func TestOnlyAQuietLaneIsPaddedAndOnlyWhileOpen(t *testing.T) {
 	r := newRig(t, 1)
-	_, tail := r.putSpaced(2*quietRun, quietGap/2)
+	_, tail := r.putSpaced(2*disk.QuietRun, disk.QuietGap/2)
 	require.Zero(t, tail())
-	_, tail = r.putSpaced(2*quietRun, quietGap)
+	_, tail = r.putSpaced(2*disk.QuietRun, disk.QuietGap)
 	require.Positive(t, tail())
 	r.stopWriting(r.lanes[smallLane].active.id)
 	require.Zero(t, tail())
@@ -34,7 +36,7 @@ func TestOnlyAQuietLaneIsPaddedAndOnlyWhileOpen(t *testing.T) {
 func TestPaddingIsNeitherLossNorRotAfterAPowerCut(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newRig(t, seed)
-		blocks, _ := r.putSpaced(quietRun+r.random.IntN(150), quietGap)
+		blocks, _ := r.putSpaced(disk.QuietRun+r.random.IntN(150), disk.QuietGap)
 		mark := r.Mark()
 		r.crash(r.disk.CutPower)
 		reached, err := r.Reaches(mark)

@@ -76,7 +76,7 @@ func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
 
 func (s *Store) configure(logger *slog.Logger) {
 	s.options = &pebble.Options{
-		FS:                          &fusedFS{s.disk.fs, func() bool { return s.ctx.Err() != nil }, s.fail},
+		FS:                          &fusedFS{paddedFS{s.disk.fs}, func() bool { return s.ctx.Err() != nil }, s.fail},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Merger:                      chainMerger,
 		Logger:                      pebbleLogger{logger},
