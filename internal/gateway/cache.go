@@ -15,7 +15,7 @@ import (
 const (
 	smallCacheBytes   = 128 << 20
 	riderCacheBytes   = 256 << 20
-	passingCacheBytes = 64 << 20
+	passingCacheBytes = 192 << 20 // An upload's whole window, or a block is gone before it is announced.
 	unusedTime        = 3 * time.Second
 	hotUnusedTime     = time.Hour
 	// crowd is how many subscribers here make a folder's large blocks worth keeping.

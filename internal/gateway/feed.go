@@ -76,6 +76,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 func (f *feed) fanOut(update *wire.Update, riders []*wire.Block) (sent int) {
 	author, bytes := soleAuthor(update.Revisions), wire.DataBytes(riders...)
 	var bare, laden rpc.Frame
+	lone := rpc.Lone(len(f.subscribers))
 	for _, sub := range f.subscribers {
 		if !sub.live {
 			continue
@@ -87,7 +88,11 @@ func (f *feed) fanOut(update *wire.Update, riders []*wire.Block) (sent int) {
 		if *frame == nil {
 			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
 		}
-		if *frame != nil && sub.keepsUp() && c.conn.Send(*frame) == nil {
+		send := c.conn.Send
+		if lone && c.device.peer.Name != author {
+			send = c.conn.SendPromptly
+		}
+		if *frame != nil && sub.keepsUp() && send(*frame) == nil {
 			c.follow(carried)
 			sent++
 		} else {

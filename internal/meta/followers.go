@@ -45,7 +45,7 @@ func (f *follower) appendWanted(wanted, commits []*wire.FolderCommit) []*wire.Fo
 // that cannot take its event is dropped, since events are never skipped. The caller holds the lock.
 func (m *shardMachine) push(commits []*wire.FolderCommit) {
 	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
-	linger := m.server.rounds.linger()
+	linger, lone := m.server.rounds.linger(), len(commits) > 0 && rpc.Lone(len(m.followers))
 	for conn, f := range m.followers {
 		event.Commits = f.appendWanted(event.Commits[:0], commits)
 		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
@@ -54,7 +54,9 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 		}
 		f.told, event.SentNs = now, int64(clock.Steady())
 		frame, err := wire.MetaEvent.Encode(event)
-		if err == nil {
+		if err == nil && lone && linger == 0 {
+			err = conn.SendPromptly(frame)
+		} else if err == nil {
 			err = conn.SendWithin(frame, linger)
 		}
 		if err != nil {

@@ -94,7 +94,7 @@ func (p Push[Message]) Send(conn *Conn, m *Message) error {
 	if err != nil {
 		return err
 	}
-	return conn.send(frame, conn.sendPromptly)
+	return conn.SendPromptly(frame)
 }
 
 // Handle receives the push on the connection's reading goroutine, so receive

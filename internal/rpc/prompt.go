@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +14,18 @@ const (
 
 // hastyWriter writes what it can without waiting. The next Write reports any failure.
 type hastyWriter interface{ WriteAtOnce(b []byte) int }
+
+var lastNews atomic.Int64 // Since processStart.
+
+// Lone counts news for so many peers, and reports whether to use SendPromptly: they are few, and the process has little else to tell.
+func Lone(peers int) bool {
+	const few, gap = 4, 5 * time.Millisecond
+	now := time.Since(processStart)
+	return now-time.Duration(lastNews.Swap(int64(now))) > gap && peers <= few
+}
+
+// SendPromptly is Send at the caller's expense, which is sooner.
+func (c *Conn) SendPromptly(frame Frame) error { return c.send(frame, c.sendPromptly) }
 
 // sendPromptly writes a small frame itself if the connection is quiet, since
 // waking a writer takes longer than that. It never waits for the peer.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ const (
 	// A program takes longer than that to fill its next large buffer.
 	pollAfterLargeWrite = time.Millisecond
 	largeWrite          = 128 << 10
+	loneGap             = 20 * time.Millisecond
 	// patience is how long one request may keep the others waiting.
 	patience = time.Millisecond
 	// parallelRead is the size from which a read repays a thread of its own.
@@ -70,11 +72,12 @@ type loop struct {
 	watch    chan struct{}
 
 	// These belong to the reader.
-	released   chan struct{} // Closed once every RELEASE read so far is done.
-	background int           // RELEASEs and transfers read since the queue was last seen empty.
-	reads      uint64        // Of anything but a RELEASE.
-	pollFor    time.Duration // After the last request.
-	overdue    int           // Barriers that have waited through a whole round of reads.
+	lastRelease time.Time
+	released    chan struct{} // Closed once every RELEASE read so far is done.
+	background  int           // RELEASEs and transfers read since the queue was last seen empty.
+	reads       uint64        // Of anything but a RELEASE.
+	pollFor     time.Duration // After the last request.
+	overdue     int           // Barriers that have waited through a whole round of reads.
 
 	barriers chan chan (<-chan struct{})
 	stopping atomic.Bool
@@ -113,12 +116,29 @@ func (l *loop) read() {
 	}
 	for err == nil {
 		var size int
-		if size, err = l.next(b.request()); err == nil && !l.serve(b, size) {
+		if size, err = l.next(b.request()); err != nil {
+			break
+		}
+		releases := (*fuse.InHeader)(unsafe.Pointer(&b.request()[0])).Opcode == opRelease
+		if !l.serve(b, size) {
 			return
+		}
+		if releases {
+			l.yieldToLoneSave()
 		}
 	}
 	l.err = err
 	close(l.ended)
+}
+
+// yieldToLoneSave lends this thread to whatever sends a save off, which is sooner than waking
+// another. In a run of closes the next request matters more.
+func (l *loop) yieldToLoneSave() {
+	now := time.Now()
+	lone := now.Sub(l.lastRelease) > loneGap
+	if l.lastRelease = now; lone {
+		runtime.Gosched()
+	}
 }
 
 // serve answers one request and reports whether the caller is still the reader.
