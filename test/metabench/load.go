@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	clients      = 256
+	clients = 256
+	// pacedClients is enough that no save at a set rate waits for an earlier one, short of a stall.
+	pacedClients = 4096
 	createShare  = 0.3
 	firstNewFile = 1 << 30
 )
@@ -94,17 +96,24 @@ func (m measurement) String() string {
 // measure offers rate saves a second, timing each from when it was due. At a
 // rate of zero, every client saves again as soon as it has an answer.
 func measure(ctx context.Context, s store, t *traffic, rate int, length time.Duration) (measurement, error) {
+	savers := clients
+	if rate != 0 {
+		savers = pacedClients
+	}
 	before := s.usage()
-	start, latencies := time.Now(), make([][]time.Duration, clients)
+	start, latencies := time.Now(), make([][]time.Duration, savers)
 	calls, ctx := errgroup.WithContext(ctx)
-	for client := range clients {
+	for client := range savers {
 		calls.Go(func() error {
-			for n := client; time.Since(start) < length; n += clients {
+			for n := client; ; n += savers {
 				due := time.Now()
 				if rate != 0 {
 					due = start.Add(time.Duration(n) * time.Second / time.Duration(rate))
-					time.Sleep(time.Until(due))
 				}
+				if due.Sub(start) >= length {
+					return nil
+				}
+				time.Sleep(time.Until(due))
 				next := t.begin()
 				if err := s.save(ctx, next); err != nil {
 					return err
@@ -112,7 +121,6 @@ func measure(ctx context.Context, s store, t *traffic, rate int, length time.Dur
 				t.end(next)
 				latencies[client] = append(latencies[client], time.Since(due))
 			}
-			return nil
 		})
 	}
 	if err := calls.Wait(); err != nil {
