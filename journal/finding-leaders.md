@@ -16,6 +16,18 @@ leader that still leads is left alone. A follower of a shard's events treats hal
 heartbeat the same way. Any call that fails lets the next claim win whatever its term, since terms can go
 back after a cluster is restored.
 
+**That was a storm waiting for enough servers.** Overload makes every call slow at once. With 12 metadata servers and 17
+groups, each client then asked 4,000 questions a second, and each race opened 11 tunnels of two handshakes. Questions and handshakes
+took a third of a gateway's time and about a quarter of a metadata server's, which kept the calls slow: a cluster offered three times its capacity
+fell to 150 commits/s, had updates a minute late, and had a gateway still unready three minutes after the load had ended. Three servers had
+hidden it. We had rejected short timeouts because they multiply the load, and then built something else that did. Now:
+
+- A leader that has answered any call in the last 250 ms is not doubted, however slow one call is.
+- Only the group's own servers are asked, and one other in case the map is old. None is asked again before it has answered.
+- A race tries two detours at most, and only through servers that have answered in the last second.
+
+The same run then held 2,000 to 2,400 commits/s and kept every promise. The slowest save over the 54 partial cuts below was 2.4 s.
+
 With three servers under the race detector on a busy machine, the first commit after the fault took 0.31 s
 for a stopped leader and 1.06 s for one whose outgoing bytes were all dropped: one run each of
 `TestCommitsAndEventsSurviveTheLeader`, which logs the time.
@@ -39,7 +51,7 @@ alone, and its shards' saves waited out the whole partition: 12.5 s for 10 s.
 | **Tunnel the connection through a peer** | Chosen. TLS runs end to end inside, so no call knows of it, and Raft is not involved. It costs the peer a copy of that traffic |
 
 A call that is slow or fails starts a race. The current path gets 250 ms to answer an empty question, on a connection
-kept for that, and then every other path is tried too. A detour needs two handshakes, so it cannot beat a path that is
+kept for that, and then others are tried too. A detour needs two handshakes, so it cannot beat a path that is
 merely busy; that matters, because changing path retries every call in flight. Going back takes three good answers in a row.
 
 Listing every partial cut of one server found a second hole. A gateway that reached the metadata servers and its

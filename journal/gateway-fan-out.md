@@ -28,6 +28,20 @@ After an election a gateway may have missed commits in any folder. Reading each 
 thousands of requests at the worst moment. Instead it asks for all the heads in batches of 1,000, and
 reads only the folders that moved. A folder's first subscriber takes the same path.
 
+## A gateway selects its folders
+
+At first every gateway was sent every commit, which costs the cluster the square of its size. Of 30 gateways, about 7 have a
+subscriber for a commit of the peak workload.
+
+| Option | Verdict |
+|---|---|
+| Register interest as part of the request for a folder's head | It may travel on another connection than the events, and then a folder goes stale in silence |
+| Interest only grows, until the next election | Safe and simple, but it decays to everything as devices come and go |
+| **A call on the follow's own connection, before the head is read** | Chosen. Every commit is then either reported or behind that head. It names its follow, so a late one cannot change the next, and it has no timeout, so none overtakes another |
+
+A commit used to count as a sign of life from its shard. So that a busy shard with late heartbeats is not taken for a dead one, a
+gateway that has been told nothing for 400 ms gets an empty event when others get commits.
+
 ## Small content goes from gateway to gateway
 
 | Option | Cost |
