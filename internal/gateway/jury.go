@@ -94,7 +94,7 @@ func (j *juror) testify(now time.Time) testimony {
 	}
 	path := j.session.conn.Path()
 	// A device that is switched off or cut off says nothing about the gateway.
-	if path.Acknowledged.Before(j.called.Add(j.roundTrip / 2)) {
+	if path.Alive.Before(j.called.Add(j.roundTrip / 2)) {
 		return testimony{final: now.Sub(j.called) > verdictTime}
 	}
 	if path.Empty && j.arrived.IsZero() {

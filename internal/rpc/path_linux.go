@@ -19,7 +19,11 @@ func pathOf(conn net.Conn) (p Path) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				p.Queue = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
 				const kernelTick = 10 * time.Millisecond
-				p.Acknowledged = time.Now().Add(kernelTick - time.Duration(info.Last_ack_recv)*time.Millisecond)
+				silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+				if info.Unacked == 0 { // Whatever is waiting has not left this machine, so the peer owes no answer.
+					silence = 0
+				}
+				p.Alive = time.Now().Add(kernelTick - silence)
 				p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
 			}
 		})
