@@ -47,6 +47,11 @@ groups:
         for: 5m
         annotations:
           summary: "The slowest 1% of updates take over 2 s to leave the gateways."
+      - alert: VouchCommitsHeld
+        expr: rate(vouch_gateway_held_seconds_total{work="commits"}[5m]) > 0.1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} is slowing commits, because updates lag."
       - alert: VouchOverloaded
         expr: sum(rate(vouch_gateway_refusals_total[5m])) > 10
         for: 5m

@@ -76,6 +76,7 @@ func newMetrics(s *Server) *metrics {
 		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
 	}
 	m.refusals.WithLabelValues("commits") // Otherwise a gateway that has refused nothing reports no figure at all.
+	m.heldSeconds.WithLabelValues(commitPolicy.work)
 	return m
 }
 

@@ -1,5 +1,3 @@
-//go:build !race
-
 package rpc
 
 import (
@@ -7,13 +5,11 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
 )
 
 // directConn reads and writes without telling Go's scheduler, which is safe
 // because the socket never blocks. Told of a system call, the scheduler wakes
 // its monitor thread, and for a small frame that costs more than the frame.
-// The race detector needs the ordinary calls, to see that a write precedes its read.
 type directConn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
@@ -46,9 +42,8 @@ func direct(conn net.Conn) net.Conn {
 // call reports false if it has to wait for the socket.
 func (t *transfer) call(fd uintptr) bool {
 	for {
-		n, _, errno := syscall.RawSyscall(t.trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.buffer))), uintptr(len(t.buffer)))
-		if t.moved, t.errno = int(n), errno; errno != syscall.EINTR {
-			return errno != syscall.EAGAIN
+		if t.moved, t.errno = moveAtOnce(t.trap, fd, t.buffer); t.errno != syscall.EINTR {
+			return t.errno != syscall.EAGAIN
 		}
 	}
 }
