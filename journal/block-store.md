@@ -61,8 +61,8 @@ win. It did not: both take a second to put three copies on the one disk, reads l
 wait longer. It never had the first, slow run, so it may be better on a machine that has just started; on the
 busy one it took 3.8 s against 3.5 to 3.9. It is kept as `block-store-direct-writes.patch`.
 
-The servers are not what holds up a large file: it is readable on the other device 70 to 80 ms after the
-application's last write. A small put's p99 beside a large upload is the wait for the shared disk, which
+The servers are not what holds up a large file: it is readable on the other device [about 0.1 s](network-speed.md#who-gets-the-disk)
+after the application's last write. A small put's p99 beside a large upload is the wait for the shared disk, which
 lanes cannot remove.
 
 What did help, found by profiles on a busy machine and not timed one by one:

@@ -164,13 +164,54 @@ A second round, on another machine:
 
 The ready file was left out because tests rightly require that an idle device holds no unused body, and the gain was within the runs' spread.
 
-**The final runs did not bear these gains out:** 7.0 to 7.4 ms, against the baseline's 5.4, 5.6 and 8.8 and Syncthing's 10.2. The two rounds above
-spaced saves 80 to 140 ms apart to save time, never included the baseline, and were taken before the last hour's other changes.
-One traced run of the final code beside the baseline, with the full gaps on a nearly idle machine, gave 5.3 against 6.4 and showed no new step.
-In the final runs each `pair` followed the deletion of another run's 20,000 files, which slows ext4's next creations; we did not test whether that is the cause.
+### The save that seemed to have slowed
 
-Only one design would save much more: put a small block in the Raft entry, so that the two fsyncs overlap (about 1.8 ms). A revision could then
-be visible while its block is on no block server, so the shard would have to keep and drain such blocks, and carry the fleet's small content. We did not build it.
+One set of final runs gave 7.0 to 7.4 ms against the baseline's 5.4 and 5.6, and we suspected the last changes. It was the order of
+the runs. On ext4 without a journal, the allocator passes over every inode that was deleted in the last few minutes, and each `pair` had
+followed the removal of another run's 20,000 files. Quiet, p50 in ms:
+
+| | Baseline | Then | Of which the receiver's `create` |
+|---|---|---|---|
+| On a disk with no recent deletions | 6.3, 5.9 | 5.6, 5.7 | 0.14, 0.18 |
+| Just after a `many` | 7.4 | 7.4 | 1.7 |
+
+So lone saves are now timed first. A ready file would hide that cost too, but on a disk at rest it can save at most the 0.15 ms.
+
+### Where 5.6 ms go
+
+Timestamps in every process, medians of 50 saves, quiet, before the changes below.
+
+| Step | ms | Of which Vouch's own work |
+|---|---|---|
+| FLUSH, the application's wake-up, RELEASE | 0.16 | |
+| Seal, queue the op, read back, check | 0.45 | 0.33 |
+| To the gateway; its checks | 0.39 | 0.08 |
+| To the second block server; hash and write | 0.50 | 0.11 |
+| Its fsync | 0.65 | |
+| Index; to the gateway; to the leader; scout | 0.61 | 0.19 |
+| To a follower | 0.29 | |
+| Its fsync | 0.60 | |
+| To the leader; apply; to the gateway | 0.50 | 0.14 |
+| To the receiver | 0.33 | |
+| Learn, store, tell the kernel | 0.54 | 0.41 |
+| The application looks again; four FUSE requests | 0.60 | about 0.15 |
+
+The quickest hops, which carry a few bytes, take 0.17 ms. Eight of those, the two fsyncs and the two applications' own waits come to
+about 3.2 ms, which is this design's floor here. The 1.4 ms of work is spread over forty small steps, each on cold caches.
+
+| Tried (quiet, three alternating runs, saves 100 to 160 ms apart) | p50, ms | |
+|---|---|---|
+| Before | 6.2, 5.9, 6.3 | After a few large files were deleted |
+| The mount's reader yields to the commit, and shard and gateway write the news themselves | 6.0, 5.4, 6.0 | Kept, for a process with nothing else to tell |
+| The gateway spins on the socket while it awaits a block server or the leader | 6.1, 6.0, 6.4 | No gain: the wake-up is the smaller part of a hop |
+| `GOMAXPROCS=1` on the servers | 5.7, 5.4, 5.8 | Only 0.1 to 0.3 of that is in the servers' steps |
+
+| Considered, and not built | Would save, ms | Why not |
+|---|---|---|
+| The block in the Raft entry, so that the two fsyncs overlap | 1.4 | Any entry in a follower's log may be committed by the next leader, whatever became of the block. So the shard must keep such blocks, serve them and drain them to the block servers: a second block store in the state machine, which a busy cluster could not afford to use |
+| The leader holds the commit, and the block servers tell it directly | 0.3 | Three more packets for each commit, where packets are the fleet's limit |
+| Receivers store the content before its commit | 0.3 | One more packet for each delivery, or the content twice |
+| The content leaves at FLUSH | 0.3 | A second request for each save, and the blocks of killed writers and temporary files would leave the device |
 
 ## 1 GiB, again: the disk
 
@@ -192,7 +233,37 @@ the block back. It crosses TLS five or six times. That is about 25 processor-sec
 | The receiver leaves writing out for later | 1.8, 1.8; with the faster mount 1.7 to 3.3 | Unsteady, and no help where each has its own disk |
 | So does the sender | 4.6, 2.3; with the faster mount 2.1, 1.9 | No gain, and the application's fsync would pay |
 
-Putting off the third server's copy would save a fifth of the writes, but leaves a new file on two disks for longer. We did not try it.
+### Who gets the disk
+
+Those trials changed one device at a time, and left the sync that follows a close. Bounds taken later, quiet, two runs each, when
+the mount had gone back to storing every write before it answers:
+
+| | Writing, s | Total, s |
+|---|---|---|
+| Before | 1.30 to 1.41 | 1.75 to 1.94 |
+| Neither device writes anything out until the file has arrived | 1.38, 1.45 | 1.44, 1.58 |
+| And the servers make only two copies | 1.32, 1.35 | 1.41, 1.43 |
+| The block servers' data in memory | 1.42, 1.51 | 1.47, 1.56 |
+| That, and no write-out: nothing touches the disk | 1.33, 1.41 | 1.38, 1.47 |
+
+So the acknowledgment was waiting behind the devices' own write-out, and hardly behind the third copy. But a device that wrote nothing
+early would make an application's fsync pay for all of it. The idle I/O class fits badly too: its requests hold the queue's slots, and an
+fsync that waits for one can starve. **Kept:** a device writes out one block at a time, and its background sync waits up to a second for that.
+Against the servers' seventy blocks in flight that is a small share, and an idle disk is still kept busy. Waiting for a range
+consumes the file's error as a sync does, so it takes the sync's lock and leaves the same mark.
+
+| Quiet, three alternating runs | Writing, s | Total, s | |
+|---|---|---|---|
+| Before | 1.41, 1.36, 1.25 | 2.13, 1.80, 1.83 | |
+| One block at a time, and uploads reuse their buffers | 1.30, 1.45, 1.38 | 1.45, 1.57, 1.48 | Kept |
+| And each hash on one goroutine | 1.36, 1.30, 1.35 | 1.46, 1.46, 1.51 | No gain |
+| And `GOGC=400` everywhere | 1.19, 1.24, 1.27 | 1.36, 1.40, 1.41 | Not worth up to five times the heap |
+| Serial hashes, and the third copy left to repair | 1.11, 1.26, 1.23 | 1.26, 1.35, 1.41 | A new file would be on two disks for longer, and for ever longer under a steady stream |
+| No upload before the close | 0.76, 0.78, 0.76 | 2.11, 2.18, 2.11 | |
+
+What is left is the write: one thread takes each MiB from the kernel, checksums it and stores it before the next may come. Alone that takes 0.76 s.
+It takes 1.3 while the other eleven processes keep 16 to 20 of the 32 processors busy with the same bytes, and every part of it slows alike.
+The disk's limit is close behind: 4 GiB of direct writes took 1.96 and 2.08 s, and the best that Vouch got from it was 3.2 GB/s, or 1.0 s for three copies.
 
 ## An edit in a large file
 
@@ -201,3 +272,7 @@ name took 114: the kernel frees a node's pages in whichever call lets go of it l
 old node goes first, from another thread, and so is the last to let go: 42 ms. Keeping the node and dropping only the changed pages would also keep
 the cache warm, but a reader could then meet new bytes with an old size. What is left follows the 4 MiB block, which is read, patched and hashed
 at the sender, the gateway and the receiver, and stored whole three times.
+
+One edit in three still took 150 to 200 ms. That notice was not sent for a file that was open, and a program that keeps looking often has it
+open. The 110 ms then fell to the notice for the name, or to the program's next `open`. It is now sent for any file that is wholly here, since its
+reader can get the pages again: the slowest of five took 53 and 58 ms in two runs.

@@ -107,7 +107,7 @@ func (s *Syncer) onUpdate(update *wire.Update) {
 	s.inSession(func(ctx context.Context) {
 		var err error
 		if !update.NeedsSnapshot {
-			if s.down.pass(ctx, blockBytes(update.Blocks...), true) != nil {
+			if s.down.pass(ctx, wire.DataBytes(update.Blocks...), true) != nil {
 				return
 			}
 			if err = s.core.Learn(update); err == nil {

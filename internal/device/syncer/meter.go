@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"vouch/internal/wire"
 )
 
 // slice is how many bytes wait at a time, so that transfers take turns.
@@ -54,12 +52,4 @@ func (m *meter) pass(ctx context.Context, bytes int, small bool) error {
 		m.total.Add(int64(n))
 	}
 	return nil
-}
-
-func blockBytes(blocks ...*wire.Block) int {
-	total := 0
-	for _, block := range blocks {
-		total += len(block.Data)
-	}
-	return total
 }

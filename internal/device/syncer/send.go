@@ -39,7 +39,7 @@ func (s *Syncer) sendCommits(run *session) {
 // save never rests, nor does a backlog that fills its commits anyway.
 func linger(request *wire.CommitRequest) time.Duration {
 	const loneOps, perOp, longest, fullBytes = 2, 2 * time.Millisecond, 25 * time.Millisecond, 1 << 20
-	if len(request.Ops) >= wire.MaxCommitOps/2 || blockBytes(request.Blocks...) >= fullBytes {
+	if len(request.Ops) >= wire.MaxCommitOps/2 || wire.DataBytes(request.Blocks...) >= fullBytes {
 		return 0
 	}
 	return min(time.Duration(max(0, len(request.Ops)-loneOps))*perOp, longest)
@@ -50,7 +50,7 @@ func (s *Syncer) commit(ctx context.Context, request *wire.CommitRequest) (*wire
 	for _, block := range request.Blocks {
 		outgoing.Blocks = append(outgoing.Blocks, compressed(block))
 	}
-	if err := s.up.pass(ctx, blockBytes(outgoing.Blocks...), true); err != nil {
+	if err := s.up.pass(ctx, wire.DataBytes(outgoing.Blocks...), true); err != nil {
 		return nil, err
 	}
 	reply, err := s.link.SendCommit(ctx, outgoing)

@@ -133,7 +133,7 @@ func (s *Syncer) put(ctx context.Context, upload *files.Upload, part files.Uploa
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	block := compressed(plain)
-	if err := s.up.pass(ctx, blockBytes(block), false); err != nil {
+	if err := s.up.pass(ctx, wire.DataBytes(block), false); err != nil {
 		return err
 	}
 	err = s.link.Put(ctx, &wire.PutBlockRequest{
