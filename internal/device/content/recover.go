@@ -136,7 +136,7 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	case state.Sealed != nil:
 		found.Version = v
 	default:
-		found.Draft, found.Broken = d, broken
+		found.Draft, found.Broken, found.rotten = d, broken, replayed.Rotten
 		found.Synced, found.Marked = state.Synced != nil, state.Marked && state.Clean && !broken
 	}
 	r.reported = append(r.reported, found)

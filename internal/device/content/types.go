@@ -98,7 +98,11 @@ type Recovered struct {
 	// Broken means that the record vouches for nothing, and the draft can only be
 	// set aside. Name and Note are empty if they were lost too.
 	Broken bool
+	rotten bool // Entries were lost that had been synced, so its size says nothing.
 }
+
+// IsEmpty reports whether a draft has nothing worth keeping.
+func (r Recovered) IsEmpty() bool { return r.Draft.Size() == 0 && !r.rotten }
 
 func (id ID) String() string {
 	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, uint64(id)))

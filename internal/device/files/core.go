@@ -84,7 +84,10 @@ func Open(cfg Config) (*Core, error) {
 	var condition index.Condition
 	var recovered []content.Recovered
 	var err error
-	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID()); err != nil {
+	if err := c.readAnchor(); err != nil {
+		return nil, err
+	}
+	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), c.anchored); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	if err := c.suspectOrphans(condition); err != nil {

@@ -383,3 +383,22 @@ func TestOneSearchStandsForManyLostSaves(t *testing.T) {
 		require.Less(t, searches.Load(), int32(5))
 	})
 }
+
+func TestASaveIsKeptWhereverItsJournalRotsAndTheIndexIsLost(t *testing.T) {
+	for offset, more := int64(0), true; more; offset += 10 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.open("doc", overwrite).write("unsent").sync().close()
+			a.kill()
+			_, err := a.disk.Damage(faultdisk.Damage{Name: "drafts/journal", Offset: offset})
+			more = err == nil
+			a.loseIndex()
+			a.comeBack()
+			items, err := a.Quarantine().List()
+			require.NoError(t, err)
+			require.Len(t, items, 1, offset)
+			require.Equal(t, "unsent", a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")), offset)
+		})
+	}
+}

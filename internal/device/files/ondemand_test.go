@@ -25,9 +25,7 @@ func (m *member) isWhole(name string) bool {
 // bodyBytes is what the store takes once the background work has had its time.
 func (m *member) bodyBytes() (total int64) {
 	time.Sleep(time.Minute)
-	bodies, err := m.fs.ReadDir("store")
-	require.NoError(m.t, err)
-	for _, body := range bodies {
+	for _, body := range m.bodies() {
 		info, err := m.fs.Lstat("store/" + body.Name())
 		require.NoError(m.t, err)
 		total += info.Size()

@@ -62,7 +62,7 @@ func (c *Core) settleUnclaimed(unclaimed []content.Recovered, judged map[content
 		var err error
 		kept := true
 		switch m := cmp.Or(judged[found.ID], new(mystery)); {
-		case found.Draft != nil && found.Draft.Size() > 0:
+		case found.Draft != nil && !found.IsEmpty():
 			_, err = found.Draft.SetAside(string(lost) + ": it was being written when the index was lost")
 		case found.Draft != nil:
 			found.Draft.Discard()

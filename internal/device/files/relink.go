@@ -3,31 +3,29 @@ package files
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path"
 	"slices"
 	"syscall"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/index"
 	"vouch/internal/device/patient"
 )
 
 // If the store is emptied, its bodies get their names back from files/. Left to reads
 // and the mirror, each would be fetched again, and its link taken for a stray.
 
-// anchorName is an empty file among the bodies, which goes missing when they all do.
-const anchorName = "store/anchor"
-
 // relinker holds, by its plain file, each body that is to be linked back. Until that
 // is done, as on a full disk, files/ stands still and no save is given up.
 type relinker struct {
 	lostBodies map[string]uint64 // Changed under both roundMu and the core's lock.
+	anchored   index.Testimony   // Empty if there is no anchor. Guarded by roundMu.
 }
 
 // recoverStore runs during recovery, with the core locked.
 func (c *Core) recoverStore() error {
-	if anchor, err := patient.Lstat(c.cfg.Disk, anchorName); anchor != nil || err != nil {
-		return err
+	if c.anchored != "" {
+		return nil
 	}
 	stored, err := c.store.Inodes()
 	if err != nil && !isAbsence(err) {
@@ -137,9 +135,7 @@ func (c *Core) linkBack(found map[string]uint64) error {
 	if err := errors.Join(c.cfg.Disk.SyncDir(store), c.cfg.Disk.SyncDir(".")); err != nil {
 		return err
 	}
-	if file, err := c.cfg.Disk.OpenFile(anchorName, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = file.Close() // Without it the next start merely looks again.
-	}
+	c.setAnchor(noTestimony)
 	return nil
 }
 

@@ -321,7 +321,7 @@ func (c *Core) tidy(garbage []uint64) error {
 		}
 	})
 	err := errors.Join(c.index.Sync(), c.index.Check())
-	if err == nil && len(c.mirrored) > 0 {
+	if c.setAnchor(c.index.Testimony()); err == nil && len(c.mirrored) > 0 {
 		err = c.store.SyncAll()
 	}
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 func (c *Core) noteOrder() { c.index.Put(orderTable.key(), encodeCount(c.store.LastOrder())) }
 
 func (c *Core) isUnheardOf(found content.Recovered) bool {
-	return !found.Download &&
-		(found.Order > decodeCount(c.index.Get(orderTable.key())) || c.index.Get(unheardTable.key(uint64(found.ID))) != nil)
+	later := found.Order > decodeCount(c.index.Get(orderTable.key())) || !c.index.Preceded() // With no witness, it may be any age.
+	return !found.Download && (later || c.index.Get(unheardTable.key(uint64(found.ID))) != nil)
 }
 
 func (c *Core) keepUnheardOf(found content.Recovered) {
@@ -22,7 +22,7 @@ func (c *Core) keepUnheardOf(found content.Recovered) {
 	case found.Version != nil: // It may have been sent, which only the servers know.
 		c.index.Put(unheardTable.key(uint64(found.ID)), present)
 		c.unclaimed = append(c.unclaimed, found)
-	case found.Draft.Size() == 0:
+	case found.IsEmpty():
 		found.Draft.Discard()
 	default:
 		judged := verdict.OfWrite(verdict.Write{})

@@ -27,7 +27,7 @@ func FuzzADamagedIndexIsRightOrSaysSo(f *testing.F) {
 				require.NoError(t, err)
 			}
 		}
-		opened, condition, err := index.Open(r.fs, &r.guard, 2)
+		opened, condition, err := index.Open(r.fs, &r.guard, 2, "")
 		if err != nil {
 			require.ErrorIs(t, err, index.ErrVersion)
 			return

@@ -87,7 +87,7 @@ type copyFile struct {
 // Open loads the index. lineage, a random number, names a new one. It fails with
 // ErrVersion, or if the disk cannot be read for now: an index taken for lost would send
 // unsent saves to quarantine. Damage shows in the condition, and a full disk at Sync.
-func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, error) {
+func Open(fsys disk.FS, guard sync.Locker, lineage uint64, told Testimony) (*Index, Condition, error) {
 	x := &Index{disk: fsys, guard: guard, stamp: stamp{lineage: lineage}}
 	seen, err := readFrames(fsys, witnessName, readWitness)
 	if err != nil {
@@ -95,7 +95,7 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64) (*Index, Condition, e
 	}
 	x.preceded = seen != nil
 	current := func(im *image) bool {
-		return seen == nil || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position
+		return !told.isAheadOf(im.stamp) && (seen == nil || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position)
 	}
 	best, err := readFrames(fsys, mainName, readImage)
 	if err != nil {

@@ -39,7 +39,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 func (r *rig) open() (condition index.Condition) {
 	var err error
 	r.fs = r.disk.Boot()
-	r.Index, condition, err = index.Open(r.fs, &r.guard, r.random.Uint64())
+	r.Index, condition, err = index.Open(r.fs, &r.guard, r.random.Uint64(), "")
 	require.NoError(r.t, err)
 	return condition
 }

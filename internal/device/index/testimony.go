@@ -1,0 +1,28 @@
+package index
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+)
+
+// Testimony is a copy of the witness, as short text, for a caller to keep
+// where a backup of the index is unlikely to reach. Any other text says nothing.
+type Testimony string
+
+// Testimony says how far the index is durable, or is empty if that is in doubt.
+func (x *Index) Testimony() Testimony {
+	x.syncMu.Lock()
+	defer x.syncMu.Unlock()
+	if x.durable == 0 {
+		return ""
+	}
+	return Testimony(base64.RawURLEncoding.EncodeToString(encodeWitness(stamp{x.stamp.lineage, x.durable})))
+}
+
+// isAheadOf says nothing of another lineage, since the caller's copy may be the older.
+func (t Testimony) isAheadOf(at stamp) bool {
+	frame, _ := base64.RawURLEncoding.DecodeString(string(t))
+	told, _ := readWitness(&frameReader{in: bufio.NewReader(bytes.NewReader(frame)), size: int64(len(frame))})
+	return told != nil && told.lineage == at.lineage && told.position > at.position
+}
