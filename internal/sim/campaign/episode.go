@@ -140,6 +140,7 @@ type round struct {
 
 	mayQuarantine bool
 	hiddenRot     bool
+	redoHidesIt   bool // A recovery applies recent edits again, which may mend the damage unseen.
 	evicted       bool
 	evidence      []byte // Damaged bytes that quarantine must hold, unless a save replaced them.
 	maxFetches    int    // Negative for no limit.

@@ -40,6 +40,8 @@ var singleFaults = []fault{
 	{"file changed beneath", (*round).tamper},
 	{"index fault", (*round).indexFault},
 	{"index fault with unsaved work", (*round).indexFaultWithUnsaved},
+	{"backup restored", (*round).backupRestored},
+	{"edits from both sides", (*round).editsFromBothSides},
 	{"disk missing", (*round).diskMissing},
 	{"wrong times", (*round).wrongTimes},
 	{"failing disk", (*round).failingDisk},
@@ -248,7 +250,7 @@ func (r *round) rot() error {
 		}
 		r.client.connect(true)
 	}
-	r.maxFetches = 1
+	r.maxFetches, r.redoHidesIt = 1, !stopped
 	switch r.random.IntN(4) {
 	case 0:
 	case 1:
@@ -379,7 +381,7 @@ func (r *round) tamper() error {
 	case "truncated":
 		err = r.inPlace(plain, func(f plainFile) error { return f.Truncate(r.random.Int64N(size)) })
 	case "extended":
-		r.evidence, r.maxFetches = foreign, 0
+		r.evidence, r.maxFetches, r.redoHidesIt = foreign, 0, !stopped
 		err = r.inPlace(plain, func(f plainFile) error { return f.write(foreign, size, false) })
 	case "replaced":
 		r.evidence, err = foreign, replaceFile(r.disk, plain, foreign)
@@ -474,6 +476,55 @@ func (r *round) indexFaultWithUnsaved() error {
 		r.halt()
 	}
 	return r.harmIndex()
+}
+
+// backupRestored stops the client, and puts back more of the state directory than its index.
+func (r *round) backupRestored() error {
+	parts := [][]string{{"."}, {"index", "index.witness"}, {"index", "index.witness", "drafts"}, {"drafts"}}[r.random.IntN(4)]
+	var backups []*faultdisk.Snapshot
+	if err := r.boot(); err != nil { // A backup of a client at work is another matter.
+		return err
+	}
+	for _, name := range parts {
+		backup, err := r.medium.Snapshot(name)
+		if err != nil {
+			return err
+		}
+		backups = append(backups, backup)
+	}
+	r.client.connect(true)
+	r.mustWork(r.anyFile(), allPatterns)
+	err := r.catchUp()
+	if r.sometimes() {
+		r.peerSaves(r.anyFile(), r.sometimes())
+		err = errors.Join(err, r.catchUp())
+	}
+	r.halt()
+	r.faults++
+	r.tell("%q is restored", parts)
+	for _, backup := range backups {
+		err = errors.Join(err, r.medium.Restore(backup))
+	}
+	return err
+}
+
+// editsFromBothSides has the device and a peer take turns on a file, so that saves and downloads stand on each other.
+func (r *round) editsFromBothSides() error {
+	r.mayQuarantine = true
+	name := r.anyFile()
+	_, err := r.cutDuring(1+r.random.IntN(200), func() {
+		for range 2 + r.random.IntN(4) {
+			if r.fsync = r.sometimes(); r.sometimes() {
+				r.peerSaves(name, true)
+			} else if r.run(editPatterns[r.random.IntN(len(editPatterns))], name) != nil {
+				return
+			}
+			if r.waitWhilePowered(patience, r.client.wait); !r.medium.Running() {
+				return
+			}
+		}
+	})
+	return err
 }
 
 func (r *round) diskMissing() error {

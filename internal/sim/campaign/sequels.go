@@ -25,10 +25,10 @@ func followedBy(second func(*round) error) func(*round) error {
 			return err
 		}
 		r.interrupt, r.maxFetches, r.mayQuarantine = nil, -1, true
-		switch first.name {
-		case "rot": // A recovery applies recent edits again, which may mend it unseen.
+		if r.redoHidesIt {
 			r.evidence = nil
-		case "file changed beneath": // A power cut could undo that.
+		}
+		if first.name == "file changed beneath" { // A power cut could undo that.
 			if err := r.medium.Settle(); err != nil {
 				return err
 			}
