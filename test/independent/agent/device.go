@@ -43,7 +43,8 @@ type device struct {
 
 func (d *device) play(ctx context.Context, booted func()) error {
 	defer d.process.stop(syscall.SIGTERM)
-	if err := errors.Join(d.enrol(ctx, d.node, append([]string{record.Folder}, story.Folders...)...), d.startDevice(ctx)); err != nil {
+	start := func() error { return d.startDevice(ctx) }
+	if err := errors.Join(d.enrol(ctx, d.node, append([]string{record.Folder}, story.Folders...)...), d.during(d.fault(record.Start), start)); err != nil {
 		return err
 	}
 	booted()

@@ -41,7 +41,7 @@ func (c *checker) checkCommands() {
 		}
 	}
 	for _, e := range slices.Concat(c.commands["status"], c.commands["pause"]) {
-		if !c.struck(e.Node, halts, e.Start, e.End) {
+		if !c.struck(e.Node, append([]record.FaultKind{record.Start}, halts...), e.Start, e.End) {
 			c.demand(Responsive, e.End.Sub(e.Start) <= promised && (e.succeeded() || c.struck(e.Node, []record.FaultKind{record.FullDisk}, e.Start, e.End)), "%v", e)
 		}
 	}

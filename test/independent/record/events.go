@@ -71,6 +71,7 @@ type FaultKind string
 
 // The faults. The last two are noticed and not injected.
 const (
+	Start     FaultKind = "start" // a device's first, until it takes commands
 	Kill      FaultKind = "kill"
 	Pause     FaultKind = "pause"
 	CutOff    FaultKind = "cut-off"
