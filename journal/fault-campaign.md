@@ -97,8 +97,6 @@ Three lessons. Every excuse in a checker deserves suspicion. In real time a simu
 tidy, so one in eight now idles for 3 s. And the finds came from new kinds of fault and from new checks at least as
 often as from new seeds.
 
-## Limits
-
 About 640,000 faults on fresh seeds ran during the second pass. Then came five runs of 60,000, each on new seeds and
 each after the fixes for the one before. None found poison or loss:
 
@@ -109,9 +107,61 @@ each after the fixes for the one before. None found poison or loss:
 | 7,000,000 | None |
 | 8,000,000 | One needless quarantine: a scrub dropped from the cache pages that a failed `syncfs` had left unwritten. Fixed |
 | 9,000,000, with that fix | One needless quarantine. From its story alone, it is one more way for a save to keep the name of a rename that a cut undid |
-| 11,000,000, 30,000 faults | Four needless quarantines on one device (seed 11001668, 12 replays of 12, with and without that fix): the index is deleted, and in the next round every disk call but the first fails during recovery. The cause has not been traced |
+| 11,000,000, 30,000 faults | Four needless quarantines on one device (seed 11001668, 12 replays of 12, with and without that fix): the index is deleted, and in the next round every disk call but the first fails during recovery. See below |
 
-So the rate of finds has not fallen to zero, and more surely remain.
+So the rate of finds had not fallen to zero.
+
+## The third pass
+
+At one find in 50,000 faults, more seeds were a poor way to go on. Both open cases had needed two faults, the second
+during the recovery from the first, and chance arranged that about once in a thousand rounds. So we changed the search:
+
+| Change | Found |
+|---|---|
+| Read every error path for one pattern: an error taken as evidence | Seed 11001668, and nine more places |
+| Fail the disk at the first call of a start, then at the second, and so on | A link that outlived its body, in its first run |
+| Rounds that always add a second fault: a failing or flaky disk, a cut, a lost index | Most of the table below. At first about one real find in 3,000 faults |
+| Bad sectors, which fail until they are written | A client that never started again |
+| A log of every disk call with its callers, patched in for these runs | Each rare failure was traced from its one occurrence. Few replayed |
+
+### An error is not evidence
+
+Seed 11001668 was two instances. An index that could not be read for 300 ms counted as lost, and the rebuild then
+quarantined every file that it could not hash. We weighed three cures:
+
+| Option | Verdict |
+|---|---|
+| Always fail and retry | One bad sector in the journal would keep the client from ever starting. It did |
+| Wait a fixed time, as for unsent saves | Ten minutes at each start, and still wrong for a longer outage |
+| **A control experiment: write and read another file between tries** | Chosen. If that works, the sector is bad, and reads as zeros: rot, which every format already handles. Any error that is left proves nothing, so callers have one rule |
+
+With four tries, a disk that failed one read in four at random passed for a bad sector once in 150,000 faults. There
+are now ten. Unsent saves keep their ten minutes, since network storage can lose one file for a while.
+
+### What else it found
+
+| Finding | Cause |
+|---|---|
+| **An fsynced save lost to one power cut** | An edit copies out the block that an earlier unsent save needs. A torn copy was trusted after the cut, and not made again. Offline rounds had never lived long enough to apply a save; two kinds now do |
+| An unsent save's body removed | Rot in the journal made an applied save look like an unfinished draft, which was discarded with its body |
+| An fsynced edit given up, though the servers had its base | Rot in a save that was not applied yet never asked the servers. A full disk keeps a save in that state. Found by the independent check |
+| Old pages over new ones, three ways | A redo that failed was repeated after later edits; a torn `Settle` entry; a reclaimed body ordered after its own edits. The third became harmful through our cure for the second |
+| A good file taken for rot | After a failed redo the store believed that the body still held the base |
+| Seed 9002221: a sent save quarantined | The journal and the index each kept the save's name, and a cut could leave them apart. Three earlier fixes had each re-aligned one case. The journal now keeps former names too |
+| A save swept up without a word | The index and the journal were both damaged before it was linked. Leftover bodies are then looked up on the servers |
+| An item in quarantine healed itself | It shared an inode with a body, which an older index named again |
+| 157 good files quarantined | `store/` was removed, and reads got there before the scrub, which the campaign always ran first |
+| Edits taken for rot | The index was restored together with its witness |
+| `wait` for 12 s, then for minutes | Each save piled on a lost one paid two pauses in turn. Then gateways rationed the searches for blocks that nobody has, and the repair loop used up the ration |
+
+Our wrong guesses: that the slow `wait` was one back-off (the fix for that left the ration), and that a quarantine of a
+current revision came from a failed lookup (the file was rotten when it was set aside).
+
+Three of the second faults needed the checker to ask less. Applying an edit again can mend rot before anything sees it, so
+its bytes are not demanded in quarantine. Tampering is synced first, or the cut would undo it. And a bad sector under an
+unsent save is not combined with a lost index, since the ten minutes outlast a round.
+
+## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
 links, hard links or directory renames; the core's own random tests do, with weaker checks. A seed does not fix

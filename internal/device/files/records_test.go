@@ -1,0 +1,175 @@
+package files_test
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+)
+
+func TestABadSectorDoesNotKeepTheClientFromStarting(t *testing.T) {
+	for _, name := range []string{"drafts/journal", "index/main", "index.witness"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := killedWithUnsentSave(s)
+			_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.BadSector, Name: name})
+			require.NoError(t, err)
+			a.comeBack()
+			requireUnsentSaveArrived(a)
+		})
+	}
+}
+
+func TestRemainsReachQuarantineOnceTheDiskHasRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.open("doc", os.O_WRONLY|os.O_CREATE).write("hours of work").sync()
+		a.kill()
+		require.NoError(t, a.disk.Destroy("drafts/journal"))
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Creates, Under: "quarantine"})
+		a.start()
+		time.Sleep(time.Minute)
+		a.stop()
+		a.disk.Heal()
+		a.comeBack()
+		items, err := a.Quarantine().List()
+		require.NoError(t, err)
+		require.Len(t, items, 1)
+		require.EqualValues(t, len("hours of work"), items[0].Size)
+	})
+}
+
+func TestASentSaveIsKnownUnderItsFormerName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		a.wait()
+		a.disconnect()
+		a.rename("doc", "kept")
+		a.open("doc", overwrite)
+		a.kill()
+		require.NoError(t, a.disk.Destroy("index"))
+		a.comeBack()
+		a.requireNothingSetAside()
+		require.Equal(t, tree{"doc": "sent"}, requireSame(a))
+	})
+}
+
+func TestASaveOutlivesARollbackThatNoWitnessShows(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		time.Sleep(time.Minute)
+		a.scrub()
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.stop()
+		a.start()
+		a.open("doc", overwrite).write("unsent").sync().close()
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Restore(backup), a.disk.Destroy("index.witness")))
+		a.comeBack()
+		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestRotInTheJournalDoesNotCostAnAppliedSaveItsBody(t *testing.T) {
+	for offset, more := int64(0), true; more; offset += 20 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", "unsent")
+			time.Sleep(time.Second)
+			a.kill()
+			require.NoError(t, a.disk.Destroy("files"))
+			_, err := a.disk.Damage(faultdisk.Damage{Name: "drafts/journal", Offset: offset})
+			more = err == nil
+			for range 2 {
+				a.start()
+				time.Sleep(time.Minute)
+				a.stop()
+			}
+			a.comeBack()
+			require.Equal(t, []string{"doc=unsent"}, s.story(), offset)
+			a.requireNothingSetAside()
+		})
+	}
+}
+
+func TestASaveIsKeptWhereverItsJournalRotsAndTheIndexIsLost(t *testing.T) {
+	for offset, more := int64(0), true; more; offset += 10 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.open("doc", overwrite).write("unsent").sync().close()
+			a.kill()
+			_, err := a.disk.Damage(faultdisk.Damage{Name: "drafts/journal", Offset: offset})
+			more = err == nil
+			a.loseIndex()
+			a.comeBack()
+			items, err := a.Quarantine().List()
+			require.NoError(t, err)
+			require.Len(t, items, 1, offset)
+			require.Equal(t, "unsent", a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")), offset)
+		})
+	}
+}
+
+func TestAnOldIndexDoesNotRepairWhatIsInQuarantine(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.flipBit("doc", 0)
+		rotten := a.readPlain("files/shared/doc")
+		a.loseIndex()
+		a.comeBack()
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Restore(backup), a.disk.Destroy("files")))
+		a.comeBack()
+		require.Equal(t, "sent", a.read("doc"))
+		items, err := a.Quarantine().List()
+		require.NoError(t, err)
+		require.Equal(t, rotten, a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")))
+	})
+}
+
+func TestDamageWaitsForItsReportAcrossACrash(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		a.open("doc", overwrite).write("torn").die()
+		a.kill()
+		a.start()
+		incidents := a.Incidents()
+		require.Len(t, incidents, 1)
+		require.Equal(t, []any{uint64(folderID), "doc", "torn"}, []any{incidents[0].Folder, string(incidents[0].Path), incidents[0].Verdict})
+		a.ForgetIncidents(incidents)
+		require.Empty(t, a.Incidents())
+	})
+}
+
+func TestAnIndexRestoredWithItsWitnessIsNoticed(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", noise(1, 300_000))
+		time.Sleep(time.Minute)
+		index, indexErr := a.disk.Snapshot("index")
+		witness, err := a.disk.Snapshot("index.witness")
+		require.NoError(t, errors.Join(indexErr, err))
+		a.patchDoc(0, "edit")
+		time.Sleep(time.Minute)
+		require.NoError(t, errors.Join(a.disk.Restore(index), a.disk.Restore(witness)))
+		a.stop()
+		a.comeBack()
+		require.Empty(t, a.scrub().Damaged)
+		a.requireNothingSetAside()
+		require.Zero(t, a.fetched.Load())
+	})
+}

@@ -1,0 +1,64 @@
+package files_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
+)
+
+func TestSavesPiledOnUnsentRotAreGivenUpWithoutDelay(t *testing.T) {
+	for _, rotFirst := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", noise(1, 400_000))
+			time.Sleep(time.Minute)
+			if rotFirst {
+				a.flipBit("doc", rottenAt)
+			}
+			for i := range 12 {
+				a.patchDoc(0, fmt.Sprint(i))
+			}
+			if time.Sleep(time.Minute); !rotFirst {
+				kept, err := a.disk.Files("drafts")
+				require.NoError(t, err)
+				for _, name := range append(kept, "files/shared/doc") {
+					if name != "drafts/journal" {
+						_, _ = a.disk.Damage(faultdisk.Damage{Name: name, Offset: rottenAt}) // Some are shorter.
+					}
+				}
+			}
+			a.readPause = time.Second
+			start := time.Now()
+			a.connect()
+			a.wait()
+			require.Less(t, time.Since(start), 3*time.Second)
+			require.Empty(t, s.story())
+		})
+	}
+}
+
+func TestOneSearchStandsForManyLostSaves(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.disconnect()
+		for i := range 100 {
+			a.write(fmt.Sprint("doc", i), fmt.Sprint("unsent ", i))
+		}
+		time.Sleep(time.Minute)
+		a.stop()
+		require.NoError(t, errors.Join(a.disk.Destroy("store"), a.disk.Destroy("files")))
+		var searches atomic.Int32
+		a.beforeFetch = func(wire.Hash) { searches.Add(1) }
+		a.comeBack()
+		require.Equal(t, 100, a.Status().Quarantined)
+		require.Less(t, searches.Load(), int32(5))
+	})
+}
