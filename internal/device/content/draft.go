@@ -56,7 +56,7 @@ func (s *Store) Edit(name Name, base *Version, note []byte) (*Draft, error) {
 func (s *Store) beginWhole(state *record.Draft) (*Draft, error) {
 	id, spare := s.takeSpare()
 	if !spare {
-		id = s.NewID()
+		id = s.newID(!state.Download)
 	}
 	state.Id, state.Current = uint64(id), &record.Layout{}
 	if err := s.journal.Begin(state); err != nil {
@@ -81,7 +81,7 @@ func (s *Store) beginOverlay(state *record.Draft, base *Version) (*Draft, error)
 	base.body.mu.RLock()
 	defer base.body.mu.RUnlock()
 	size := int64(base.content.Size)
-	state.Id, state.Current = uint64(s.NewID()), &record.Layout{Size: size, Inherited: size, Intact: size}
+	state.Id, state.Current = uint64(s.newID(!state.Download)), &record.Layout{Size: size, Inherited: size, Intact: size}
 	state.Overlay, state.Base, state.BaseDraft = true, base.Manifest().frozen(), uint64(base.ID())
 	state.Base.Partial = base.body.partial.Load() && !state.Download // A download stands only on a whole file.
 	state.Forked = base.flat && !base.body.current.EqualVT(base.content)

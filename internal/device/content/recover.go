@@ -76,7 +76,9 @@ func (r *recovery) run() error {
 		return err
 	}
 	r.journal = record.Resume(r.cfg.Disk, journalName, states, lastOrder)
-	_ = r.Redo() // They stay readable if this fails, and it is tried again.
+	if !r.cfg.BodiesMissing {
+		_ = r.Redo() // They stay readable if this fails, and it is tried again.
+	}
 	return nil
 }
 

@@ -75,7 +75,7 @@ func (s *Store) makeSpares(wanted <-chan struct{}) {
 
 // addSpare reports whether to add another. A failure is left for a real draft to report.
 func (s *Store) addSpare() bool {
-	id := s.NewID()
+	id := s.newID(true)
 	s.mu.Lock()
 	b := s.body(id)
 	s.mu.Unlock()

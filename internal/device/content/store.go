@@ -87,15 +87,21 @@ func (s *Store) spawn(v *Version, work func()) bool {
 // It goes back only if the journal is torn or damaged.
 func (s *Store) LastOrder() uint64 { return s.journal.LastOrder() }
 
-// NewID draws an unused id.
-func (s *Store) NewID() ID {
+// NewID draws an unused id for a body that holds a copy of something.
+func (s *Store) NewID() ID { return s.newID(false) }
+
+func (s *Store) newID(work bool) ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var random [8]byte
 	if _, err := io.ReadFull(s.cfg.Random, random[:]); err != nil {
 		panic(fmt.Sprintf("the source of randomness failed: %v", err))
 	}
-	return ID(max(1, binary.LittleEndian.Uint64(random[:])))
+	id := ID(max(2, binary.LittleEndian.Uint64(random[:]))) &^ workBit
+	if work {
+		id |= workBit
+	}
+	return id
 }
 
 // Open opens a version that was applied. If its body is missing, reads fetch it,

@@ -47,6 +47,8 @@ type Config struct {
 	Hashed func(draft *Draft, block int, hash wire.Hash)
 	// Untidy, if set, hears that Tidy could now free something that was in use before.
 	Untidy func()
+	// BodiesMissing has Open leave Redo to the caller, who may yet bring them back.
+	BodiesMissing bool
 }
 
 // Name says whose bytes these are. The store knows it only as last told.
@@ -76,6 +78,11 @@ type Damage struct {
 
 // ID names a body, or a draft and the version that it becomes. It is never zero.
 type ID uint64
+
+const workBit ID = 1
+
+// MayBeWork is false for a body that no application wrote. It holds when every record is lost.
+func (id ID) MayBeWork() bool { return id&workBit != 0 }
 
 // Recovered is a draft or version that was neither discarded nor retired.
 // Exactly one of Draft and Version is set; close or discard it as usual.

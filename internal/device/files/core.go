@@ -96,6 +96,7 @@ func Open(cfg Config) (*Core, error) {
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Quarantine: c.quarantine, Random: c.random,
 		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
+		BodiesMissing: c.anchored == "",
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)

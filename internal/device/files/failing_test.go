@@ -206,3 +206,32 @@ func TestAnEditOnTopOfRotIsSentFromAFailingDisk(t *testing.T) {
 		require.Contains(a.t, a.servers.contents(), briefly(sent+"more"))
 	})
 }
+
+func TestAPassingErrorDoesNotClearThePlainFiles(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		for skip := range 10 {
+			time.Sleep(time.Minute)
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Lookups, Under: "files", Skip: skip, Count: 1})
+			report, _ := a.Scrub(t.Context(), nil)
+			a.disk.Heal()
+			require.Zero(t, report.Repaired)
+		}
+	})
+}
+
+func TestALostStoreComesBackBeforeAnEditIsAppliedAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", noise(1, 300_000))
+		a.wait()
+		a.patchDoc(0, "edit")
+		a.wait()
+		a.kill()
+		require.NoError(t, a.disk.Destroy("store"))
+		a.comeBack()
+		require.Empty(t, a.scrub().Damaged)
+		require.Zero(t, a.fetched.Load())
+	})
+}

@@ -8,7 +8,6 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/index"
 	"vouch/internal/device/verdict"
-	"vouch/internal/wire"
 )
 
 // Until it is linked under files/, a save is named only by the index and the journal
@@ -77,7 +76,7 @@ func (c *Core) findOrphans() (orphans []*finding, err error) {
 	var leftovers []uint64
 	c.findLeftovers(stored, func() { leftovers = slices.Sorted(maps.Keys(c.leftovers)) })
 	for _, body := range leftovers {
-		if c.inJournal[content.ID(body)] {
+		if id := content.ID(body); !id.MayBeWork() || c.inJournal[id] {
 			continue
 		}
 		found := &finding{name: content.Path(content.ID(body)), judged: &mystery{temporary: true}}
@@ -88,22 +87,9 @@ func (c *Core) findOrphans() (orphans []*finding, err error) {
 		if err != nil && !isSealedOff(err) {
 			return nil, err
 		}
-		if found.Content.GetSize() > 0 && !c.isPartOfAFile(found.Content) {
+		if found.Content.GetSize() > 0 {
 			orphans = append(orphans, found)
 		}
 	}
 	return orphans, nil
-}
-
-// isPartOfAFile recognises the blocks that reads had fetched of a file on demand.
-func (c *Core) isPartOfAFile(found *wire.Content) (part bool) {
-	c.locked(func() {
-		for block := range int(found.Size / wire.BlockSize) {
-			known := func(f *folder) bool { return c.index.Get(blockKey(f, found.BlockHash(block))) != nil }
-			if part = content.IsHole(found, block) || slices.ContainsFunc(c.all, known); !part {
-				return
-			}
-		}
-	})
-	return part
 }

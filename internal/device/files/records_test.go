@@ -173,3 +173,17 @@ func TestAnIndexRestoredWithItsWitnessIsNoticed(t *testing.T) {
 		require.Zero(t, a.fetched.Load())
 	})
 }
+
+func TestATornDownloadIsNoOrphan(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "sent")
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(t, "sent", a.read("doc"))
+		a.kill()
+		_, err := a.disk.Damage(faultdisk.Damage{Name: "store"})
+		require.NoError(t, errors.Join(err, a.disk.Destroy("index"), a.disk.Destroy("drafts")))
+		a.comeBack()
+		a.requireNothingSetAside()
+	})
+}

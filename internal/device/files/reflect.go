@@ -162,6 +162,9 @@ func (c *Core) reflectDirectory(job chore) error {
 		}
 	}
 	info, err := c.cfg.Disk.Lstat(job.path)
+	if err != nil && !isAbsence(err) {
+		return err
+	}
 	if job.from != "" || err != nil || !info.IsDir() {
 		if err := c.clearPath(job.path, image{}); err != nil {
 			return err

@@ -37,6 +37,8 @@ func (c *Core) recoverStore() error {
 	}
 	if err = c.linkBack(found); errors.Is(err, syscall.ENOSPC) {
 		c.lostBodies, err = found, nil
+	} else if err == nil {
+		_ = c.store.Redo() // As Open would have.
 	}
 	return err
 }

@@ -137,7 +137,10 @@ func (s *Store) add(filePath, reason string, place func(kept string) error) (Ite
 		err = place(kept)
 	}
 	if err != nil {
-		_ = s.removeTree(dir) // The source is still where it was.
+		// The source is still where it was. A copy that cannot be removed keeps its description.
+		if err := s.disk.Remove(kept); err == nil || errors.Is(err, fs.ErrNotExist) {
+			_ = s.removeTree(dir)
+		}
 		return Item{}, fmt.Errorf("quarantine %q: %w", filePath, err)
 	}
 	if err := s.disk.SyncDir(dir); err != nil {

@@ -3,7 +3,6 @@ package faultdisk
 import (
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"path"
 	"slices"
@@ -237,7 +236,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) Truncate(size int64) error {
 	return f.do(Writes, func() error {
-		f.boot.bad.replace(f.handle.inode, size, math.MaxInt64)
+		f.boot.bad.cut(f.handle.inode, size)
 		return f.boot.cache.truncate(f.handle, size)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -37,6 +38,13 @@ type extent struct{ start, end int64 }
 
 func (b badSectors) any(inode uint64, start, end int64) bool {
 	return slices.ContainsFunc(b[inode], func(bad extent) bool { return bad.start < end && start < bad.end })
+}
+
+func (b badSectors) cut(inode uint64, size int64) {
+	b.replace(inode, size, math.MaxInt64)
+	for i := range b[inode] {
+		b[inode][i].end = min(b[inode][i].end, size)
+	}
 }
 
 func (b badSectors) replace(inode uint64, start, end int64) {
