@@ -235,3 +235,20 @@ func TestALostStoreComesBackBeforeAnEditIsAppliedAgain(t *testing.T) {
 		require.Zero(t, a.fetched.Load())
 	})
 }
+
+func TestAFileFetchedBeforeItsStoreIsLinkedBackLeavesNoStray(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "sent")
+		a.wait()
+		a.stop()
+		require.NoError(t, a.disk.Destroy("store"))
+		a.disk.Fill(0)
+		a.start()
+		a.connect()
+		a.disk.Heal()
+		a.write("doc", a.read("doc")+" again")
+		require.Equal(t, tree{"doc": "sent again"}, requireSame(a))
+		a.requireNothingSetAside()
+	})
+}

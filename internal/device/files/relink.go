@@ -130,7 +130,7 @@ func (c *Core) linkBack(found map[string]uint64) error {
 		return err
 	}
 	for name, body := range found {
-		if err := c.cfg.Disk.Link(name, content.Path(content.ID(body))); err != nil && !errors.Is(err, fs.ErrExist) && !isAbsence(err) {
+		if err := c.linkBody(name, content.ID(body)); err != nil && !isAbsence(err) {
 			return err
 		}
 	}
@@ -139,6 +139,18 @@ func (c *Core) linkBack(found map[string]uint64) error {
 	}
 	c.setAnchor(noTestimony)
 	return nil
+}
+
+func (c *Core) linkBody(name string, body content.ID) error {
+	err := c.cfg.Disk.Link(name, content.Path(body))
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if linked, err := c.isLinked(name); linked || err != nil {
+		return err
+	}
+	// A read has fetched the body meanwhile. As a leftover's link, the plain file is at least no stray.
+	return c.cfg.Disk.Link(name, content.Path(c.store.NewID()))
 }
 
 // finishRelinking begins each round.
