@@ -42,6 +42,9 @@ func TestField16CollectionDuringAnUpload(t *testing.T) {
 	content := random(64 << 20)
 	a.Run("limit", "--upload", "8MiB").OK()
 	a.Write("large", content)
+	// However slow a collection is, the upload must outlast it.
+	eventually(t, "over half is sent", func() bool { return count(a).Sent >= 36<<20 })
+	a.Run("limit", "--upload", "256KiB").OK()
 	eventually(t, "some of it is collected", func() bool { return collectAll(bed).DeletedCopies > 0 })
 	offline(a)
 	require.Equal(t, 1, a.Status().Pending)
