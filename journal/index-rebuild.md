@@ -170,3 +170,18 @@ is about saves, and the last two are saves. The rest is work all the same: an af
 The list is appended to in the background, only while offline or for ops over a second old, and leaves out new files, so a
 large copy costs nothing. It may be out of date, so each line is checked against the tree and then, by its id, with the
 servers. The report is a file, because notices in memory end with the next restart.
+
+## A random test for amnesia
+
+Every fault above was found by the independent check, at a few minutes a run. `TestRandomLossesOfTheIndexShowNothingOld` asks
+the same questions of the core alone, at 60 ms a seed: each file has one writer and numbered saves, so a step back, an
+absence, a conflict or a needless quarantine is plain. Its first 5,000 seeds found three more.
+
+- A start on a full disk failed if a power cut had taken the name of an empty draft.
+- A save from the last second before a kill was not yet under `files/`, so offline a rolled-back index showed its
+  predecessor, and the next save became a conflict copy. The journal of drafts is now a second witness.
+- An eviction on a full disk removed a link that the unwritten index still expected. After a restart `files/` was marked
+  complete without it. A start that finds `files.current` missing now checks every link.
+
+Restoring a backup from before an earlier loss can send saves that are in quarantine by then, perhaps as a conflict copy. They
+were never sent, so that is right, and the test leaves it out.

@@ -196,7 +196,9 @@ func (v *Version) restoreBody() error {
 		return nil
 	}
 	_, _, err := v.body.openToMend()
-	v.body.hollow = false
+	if v.body.hollow = false; errors.Is(err, syscall.ENOSPC) {
+		return nil // It reads as empty all the same, and a full disk must not stop the start.
+	}
 	return err
 }
 

@@ -352,6 +352,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 func (c *Core) disclaim(found content.Recovered) {
 	switch {
 	case c.inDoubt():
+		c.witness.noteRecent(found)
 		c.unclaimed, c.inJournal[found.Body] = append(c.unclaimed, found), true
 	case c.isUnheardOf(found):
 		c.keepUnheardOf(found)

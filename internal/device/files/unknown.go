@@ -170,7 +170,7 @@ func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
 	}
 	info, err := c.cfg.Disk.Lstat(name)
 	switch {
-	case !c.testifies(c.witness.current):
+	case !c.testifies(c.witness.current) || c.witness.contradicts(f, place, e):
 		return false
 	case e == nil:
 		return isAbsence(err) && c.witnessesAll(f)

@@ -383,3 +383,38 @@ func TestCallsWaitForAsLongAsASnapshotIsArriving(t *testing.T) {
 		require.Equal(t, "first", a.read("notes"))
 	})
 }
+
+func TestWhatAFullDiskDidToThePlainFilesIsPutRightAtTheNextStart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("notes", "first")
+		a.wait()
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		_, _ = a.Evict("shared/notes", nil) // It frees the room, and cannot record that.
+		time.Sleep(time.Minute)
+		a.kill()
+		a.disk.Heal()
+		a.comeBack()
+		require.Equal(t, tree{"notes": "first"}, a.plainTree())
+	})
+}
+
+func TestOfflineTheJournalSpeaksForTheLastSecond(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("changed", "first")
+		rollBack := a.backUpIndex()
+		a.mkdir("forgotten")
+		time.Sleep(time.Minute)
+		a.write("changed", "other")
+		a.write("new", "first")
+		a.kill()
+		rollBack()
+		a.start()
+		for _, name := range []string{"changed", "new"} {
+			_, err := a.stat(name)
+			require.ErrorIs(t, err, syscall.EIO, name)
+		}
+	})
+}

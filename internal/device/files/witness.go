@@ -2,9 +2,13 @@ package files
 
 import (
 	"os"
+	"path"
 	"slices"
 
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
 	"vouch/internal/disk"
+	"vouch/internal/wire"
 )
 
 // After the loss of an index, files/ can testify to what the device showed only if it was
@@ -13,6 +17,31 @@ import (
 type witness struct {
 	current  marker // What is linked under files/ is what was last shown.
 	complete marker // And nothing was shown without its bytes, which leaves no link.
+	// recent is what the journal of drafts has under each name, and the index does not. It covers the second that files/ may lack.
+	recent map[recentName][]*wire.Content
+}
+
+type recentName struct {
+	folder uint64
+	name   string // Without its directory, which may have moved.
+}
+
+func (w *witness) noteRecent(found content.Recovered) {
+	if found.Version == nil {
+		return
+	}
+	if w.recent == nil {
+		w.recent = map[recentName][]*wire.Content{}
+	}
+	k := recentName{found.Name.Folder, path.Base(found.Name.Path)}
+	w.recent[k] = append(w.recent[k], found.Version.Manifest().Content)
+}
+
+// contradicts reports whether a name lately held something other than what the index has, which may be nil.
+func (w *witness) contradicts(f *folder, place *wire.Place, e *file) bool {
+	return slices.ContainsFunc(w.recent[recentName{f.Id, string(place.Name)}], func(held *wire.Content) bool {
+		return e == nil || !entry.SameContent(held, e.Saved.GetContent())
+	})
 }
 
 type marker struct {
@@ -30,6 +59,11 @@ func (c *Core) loadWitness() {
 	c.witness.current, current = found("files.current")
 	c.witness.complete, complete = found("files.complete")
 	if !c.inDoubt() {
+		for _, f := range c.all {
+			if !current { // The disk was failing, so the index may lack the marks of what was done there.
+				c.mark(spot{folder: f}, true)
+			}
+		}
 		return
 	}
 	// files/ stands still during a rebuild, so what it is worth now is for this index alone to remember.
@@ -52,7 +86,7 @@ func (c *Core) vouchForMirror(keptUp bool) {
 	onDemand := func(f *folder) bool { return c.index.Get(evictedTable.in(f)) != nil }
 	current := keptUp && !c.inDoubt() && len(c.failedMarks) == 0
 	c.witness.current.set(current)
-	c.witness.complete.set(current && !c.starved() && !slices.ContainsFunc(c.all, onDemand))
+	c.witness.complete.set(current && len(c.damaged) == 0 && !c.starved() && !slices.ContainsFunc(c.all, onDemand))
 }
 
 // set tries again at its next call if the disk refuses.
