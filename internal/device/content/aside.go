@@ -65,11 +65,11 @@ func salvage(p []byte, read func(p []byte, at int) (int, error)) (failure error)
 
 func (v *Version) copyRemains(file disk.File) error {
 	err := v.copyTo(file)
-	if errors.Is(err, ErrUnreadable) {
-		v.unreadableSince.CompareAndSwap(nil, new(time.Now()))
-		if time.Since(*v.unreadableSince.Load()) >= UnreadablePatience {
-			return nil
-		}
+	if !errors.Is(err, ErrUnreadable) {
+		return err
+	}
+	if v.unreadableSince.CompareAndSwap(nil, new(time.Now())); time.Since(*v.unreadableSince.Load()) >= UnreadablePatience && patient.Works(v.store.cfg.Disk) {
+		return nil
 	}
 	return err
 }

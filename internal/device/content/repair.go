@@ -100,7 +100,7 @@ func (v *Version) fetchAndMend(ctx context.Context, block int) ([]byte, error) {
 		if stored != nil {
 			return stored, nil // The first read met a passing error.
 		} else if failure != nil {
-			err = fmt.Errorf("%w: %w", ErrUnreadable, failure)
+			err = fmt.Errorf("%w: %w; %w", ErrUnreadable, failure, err)
 		}
 		err = fmt.Errorf("%q, block %d: %w", name.Path, block, err)
 		if !v.body.partial.Load() {

@@ -62,3 +62,27 @@ func TestOneSearchStandsForManyLostSaves(t *testing.T) {
 		require.Less(t, searches.Load(), int32(5))
 	})
 }
+
+func TestOnlyABadSectorOutlastsThePatienceForAnUnsentSave(t *testing.T) {
+	for bad, arrives := range map[bool]int{false: 1, true: 0} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", noise(1, 20_000))
+			time.Sleep(time.Minute)
+			if bad {
+				_, err := a.disk.Damage(faultdisk.Damage{Rot: faultdisk.BadSector, Name: "files/shared/doc"})
+				require.NoError(t, err)
+			} else {
+				a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Reads})
+			}
+			a.readPause = 10 * time.Second
+			a.connect()
+			time.Sleep(30 * time.Minute)
+			a.disk.Heal()
+			a.wait()
+			require.Len(t, s.revisions(), arrives)
+			require.Equal(t, 1-arrives, a.Status().Quarantined)
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/patient"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -25,16 +26,17 @@ type Upload struct {
 	ID     uint64 // For PutBlockRequest.Upload.
 	Blocks []UploadBlock
 
-	searches *searches
-	op       *op
-	version  *content.Version
-	draft    *content.Draft // Instead of op, for blocks sent while the application still writes.
-	first    bool           // No earlier op of its file was queued when it began.
+	core    *Core
+	op      *op
+	version *content.Version
+	draft   *content.Draft // Instead of op, for blocks sent while the application still writes.
+	first   bool           // No earlier op of its file was queued when it began.
+	overdue bool           // The disk first refused its bytes long ago.
 	// confirms a loss on the disk alone. The servers have said that they lack a block, and are slow to say it again.
 	confirms bool
-	// unreadable is set when the fault is this device's, not the network's.
-	unreadable atomic.Bool
-	refused    atomic.Bool // The disk gave an error, rather than wrong bytes.
+
+	rotten  atomic.Bool // A block has no good copy.
+	refused atomic.Bool // The disk gave an error, which may pass.
 }
 
 // UploadBlock is one block of an Upload.
@@ -46,33 +48,46 @@ type UploadBlock struct {
 
 // Read returns one block that the servers lack, verified and uncompressed.
 func (u *Upload) Read(ctx context.Context, block UploadBlock) (*wire.Block, error) {
-	var data []byte
-	var err error
-	if u.confirms {
-		ctx = withoutFetch(ctx)
+	data, err := u.read(ctx, block)
+	switch {
+	case err == nil:
+		return &wire.Block{Hash: block.Hash[:], Data: data}, nil
+	case u.op == nil, ctx.Err() != nil, serversMayHelp(err):
+	case errors.Is(err, content.ErrUnreadable) && !errors.Is(err, patient.ErrBad):
+		u.refused.Store(true)
+	default:
+		u.rotten.Store(true)
+		err = fmt.Errorf("%w: %w", ErrRotten, err)
 	}
+	return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
+}
+
+func (u *Upload) read(ctx context.Context, block UploadBlock) (data []byte, err error) {
 	switch {
 	case u.draft != nil:
-		data, err = u.draft.ReadBlock(ctx, block.Index, block.Hash)
-	case u.version != nil:
-		u.searches.noteMissing(block.Hash)
-		if data, err = u.version.Block(ctx, block.Index); err == nil {
-			u.searches.noteRead(block.Hash)
-		}
-	default:
-		err = content.ErrDamaged
+		return u.draft.ReadBlock(ctx, block.Index, block.Hash)
+	case u.version == nil:
+		return nil, content.ErrDamaged
+	case u.confirms:
+		ctx = withoutFetch(ctx)
 	}
-	if err != nil {
-		// A repair that could not reach the servers says nothing about the save.
-		if ctx.Err() == nil && (!errors.Is(err, content.ErrUnavailable) || rpc.CodeOf(err) == rpc.NotFound || errors.Is(err, errNoFetch)) {
-			u.unreadable.Store(true)
-			if u.refused.Store(errors.Is(err, content.ErrUnreadable)); !u.refused.Load() && u.op != nil {
-				err = fmt.Errorf("%w: %w", ErrRotten, err)
-			}
-		}
-		return nil, fmt.Errorf("read block %d for upload: %w", block.Index, err)
+	read := func() error {
+		data, err = u.version.Block(ctx, block.Index)
+		return err
 	}
-	return &wire.Block{Hash: block.Hash[:], Data: data}, nil
+	u.core.searches.noteMissing(block.Hash)
+	if errors.Is(read(), content.ErrUnreadable) && u.overdue {
+		err = patient.Try(u.core.cfg.Disk, read) // However long a whole disk fails, that is no evidence.
+	}
+	if err == nil {
+		u.core.searches.noteRead(block.Hash)
+	}
+	return data, err
+}
+
+// serversMayHelp reports a repair that could not reach them, which says nothing about the save.
+func serversMayHelp(err error) bool {
+	return errors.Is(err, content.ErrUnavailable) && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, errNoFetch)
 }
 
 // Recycle takes back what Read returned, once nothing refers to it.
@@ -130,7 +145,8 @@ func (c *Core) takeUpload() *Upload {
 			o.failures = 1 // Those ahead were all lost, so what it found then still stands.
 		}
 		o.state, o.triedAt = opUploading, time.Now()
-		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), searches: c.searches, first: first, confirms: o.failures > 0}
+		upload := &Upload{Folder: o.folder.Id, ID: o.Bytes.GetVersion(), op: o, version: c.bytesOf(o), core: c, first: first, confirms: o.failures > 0}
+		upload.overdue = !o.troubleSince.IsZero() && time.Since(o.troubleSince) > content.UnreadablePatience
 		for _, index := range o.Blocks {
 			upload.Blocks = append(upload.Blocks, UploadBlock{int(index), o.Op.Content.BlockHash(int(index)), o.Op.Content.BlockLength(int(index))})
 		}
@@ -182,8 +198,7 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	}
 	// An earlier save of the file may yet give the servers the block that mends this one.
 	final := upload.version == nil || upload.first
-	o.rotten = upload.unreadable.Load() && !upload.refused.Load() && !final
-	if upload.unreadable.Load() && final && (!upload.refused.Load() || time.Since(o.troubleSince) > content.UnreadablePatience) {
+	if o.rotten = upload.rotten.Load() && !final; upload.rotten.Load() && final {
 		o.failures++
 	}
 	switch {

@@ -36,7 +36,7 @@ func Try(fsys disk.FS, read func() error) error {
 		if !isFailure(err) {
 			return err
 		}
-		if diskWorked = diskWorked && works(fsys); attempt < attempts {
+		if diskWorked = diskWorked && Works(fsys); attempt < attempts {
 			time.Sleep(pause)
 		} else if diskWorked {
 			return fmt.Errorf("%w: %w", ErrBad, err)
@@ -51,8 +51,8 @@ func isFailure(err error) bool {
 	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
 }
 
-// works sends a byte to the medium and back. A disk with no room for it has at least answered.
-func works(fsys disk.FS) bool {
+// Works sends a byte to the medium and back. A disk with no room for it has at least answered.
+func Works(fsys disk.FS) bool {
 	probe := []byte{1}
 	err := with(fsys, os.O_RDWR|os.O_CREATE, func(file disk.File) error {
 		_, err := file.WriteAt(probe, 0)
@@ -149,7 +149,7 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 		at := offset + int64(n)
 		page := p[n:min(len(p), n+int(pageSize-at%pageSize))]
 		if _, err := f.file.ReadAt(page, at); err != nil {
-			if !works(f.disk) {
+			if !Works(f.disk) {
 				return n, err
 			}
 			if _, err := f.file.ReadAt(page, at); err != nil {
