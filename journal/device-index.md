@@ -100,14 +100,18 @@ the goal is stated in resident memory. They stay in the page cache, so the next 
 | The same, just after one save and one `wait` | 24 | 14 | 38 |
 | Just built or copied; before | 23 | 33 | 56 |
 | After | 23 | 25 | 48 |
+| With the client linked first | 24 | 19 | 43 |
 
 **A program that was just written still misses the goal.** Recent kernels cache it in pieces of up to 2 MiB and map a whole
-piece at the first touch, so an idle client's few hundred pages bring back most of the file. What we tried or ruled out:
+piece at the first touch, so an idle client's few hundred pages bring back most of the file. Its code was spread over six
+pieces, with Pebble in the middle, and now lies in four. Constants and the runtime's tables take five more wherever the code is.
+The shell that guards the mount adds 1.7 MiB to each figure. What we tried or ruled out:
 
 | Option | Result |
 |---|---|
 | Drop `html/template`, whose use of reflection stops the linker from pruning methods | The program shrank from 31 to 26 MiB, and resident memory by 2.5. Not worth rewriting the console |
 | Compress the index | About 100 of its 173 bytes a file are hashes and random ids, by count. Perhaps 5 MiB, for a decompression on each access. Not built |
+| Share the prefixes of the name table's keys | 1.3 MiB by count, for a new stored format. Not built |
 | Forbid huge pages in the program's mappings | No change: the pieces are mapped page by page |
 | Cut the mappings into 64 KiB areas, which bounds what one fault maps | It would change the figure and free nothing, since the pieces stay cached whole. Not built |
 | Evict the program from the page cache | Frees real memory, but the next save would read its code from the disk. Not built |
