@@ -54,6 +54,7 @@ type rebuilder struct {
 	judged      map[content.ID]*mystery // Of the unclaimed.
 	unsent      map[unsentSave]bool
 	strangers   []*finding
+	explained   map[uint64]bool // By inode, for those that may have another name.
 	needRepair  map[uint64]bool
 	owners      map[uint64]owner        // By inode.
 	stored      map[content.ID]uint64   // The inode of every body, at the survey.
@@ -63,7 +64,7 @@ type rebuilder struct {
 
 func (c *Core) newRebuilder(f *folder) *rebuilder {
 	r := &rebuilder{
-		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{},
+		Core: c, folder: f, unclaimed: c.unclaimedOf(f), edited: map[uint64]bool{}, needRepair: map[uint64]bool{}, explained: map[uint64]bool{},
 		lacking: map[contentKey][]uint64{}, unexplained: map[contentKey][]*mystery{}, judged: map[content.ID]*mystery{},
 		owners: map[uint64]owner{}, unused: map[uint64][]content.ID{}, unsent: map[unsentSave]bool{},
 	}
@@ -255,14 +256,21 @@ func (r *rebuilder) adopt(found *finding, anywhere bool) bool {
 	if !lacks(e) || !entry.SameContent(e.Saved.Content, found.Content) {
 		return false
 	}
+	if _, links := statOf(found.info); links > 2 {
+		r.explained[found.inode] = true
+	}
 	r.changeBody(e, storedAs(found.Manifest))
 	return true
 }
 
 // settleStrangers decides about each plain file that holds no current revision.
 func (r *rebuilder) settleStrangers() error {
+	// A file has two names in the middle of a save. What explains one explains the other.
 	for _, found := range r.strangers {
-		safe, settled := found.judged.safe || found.judged.kept, false
+		r.explained[found.inode] = r.explained[found.inode] || found.judged.safe || found.judged.kept
+	}
+	for _, found := range r.strangers {
+		safe, settled := r.explained[found.inode], false
 		r.locked(func() {
 			settled = r.adoptInPlace(found, r.get(key{r.folder, r.owners[found.inode].entry}), safe) || r.adoptInPlace(found, r.localAt(found.path), safe)
 		})

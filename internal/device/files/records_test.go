@@ -187,3 +187,26 @@ func TestATornDownloadIsNoOrphan(t *testing.T) {
 		a.requireNothingSetAside()
 	})
 }
+
+func TestARebuildKnowsAFileThatWasMovedAwayForASave(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write("doc", "sent")
+			time.Sleep(time.Minute)
+			a.disconnect()
+			a.rename("doc", "kept")
+			a.open("doc", overwrite)
+			time.Sleep(time.Minute)
+			a.kill()
+			require.NoError(t, a.disk.Destroy("index"))
+			if replaced {
+				b.write("doc", "newer")
+				b.wait()
+			}
+			a.comeBack()
+			requireSame(a, b)
+			a.requireNothingSetAside()
+		})
+	}
+}
