@@ -119,7 +119,9 @@ func newMux() *rpc.Mux {
 	wire.DeviceWelcome.Handle(m, routed((*connection).welcomed))
 	wire.DeviceUpdate.Handle(m, routed((*connection).updated))
 	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
-	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) { n.consider(reason{address: advice.Address}) }))
+	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) {
+		n.consider(reason{address: advice.Address, failing: advice.Address == ""})
+	}))
 	wire.DeviceSupply.Handle(m, supply)
 	wire.DeviceAwait.Handle(m, await)
 	wire.DeviceEcho.Handle(m, echo)

@@ -59,6 +59,11 @@ func (p pace) settle() time.Duration {
 	return firstSettle<<p.strikes + rand.N(firstSettle<<p.strikes)
 }
 
+// urges reports whether to try again before having settled, because staying achieves nothing.
+func (p pace) urges(why reason, silent bool) bool {
+	return silent && p.strikes < silenceStrikes || why.failing && p.strikes < mostStrikes
+}
+
 func (c *Client) currentPace() pace {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -74,6 +79,7 @@ func (c *Client) timeGreeting(took time.Duration, accepted bool) {
 // reason is why a device thinks of leaving its gateway.
 type reason struct {
 	address string        // A gateway that may do better, or "" for any.
+	failing bool          // This one says that it cannot serve the device.
 	lag     time.Duration // If set, this one works but is so slow, and another has to be quicker.
 }
 
@@ -103,7 +109,7 @@ func (c *Client) stay(ctx context.Context, n *connection) *connection {
 			}
 		case why := <-n.doubted:
 			// Any other cause that still holds will be heard of again.
-			if settled == nil || n.Silent() && c.currentPace().strikes < silenceStrikes {
+			if settled == nil || c.currentPace().urges(why, n.Silent()) {
 				n = c.move(ctx, n, why)
 				settled = time.After(c.currentPace().settle())
 			}
@@ -118,7 +124,7 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 	if why.address == "" || silent {
 		addresses = c.gatewaysExcept(n.address)
 	}
-	if silent {
+	if silent || why.failing {
 		patience = greetTimeout
 	} else if why.lag > 0 {
 		patience = c.currentPace().quickest + why.lag
@@ -136,6 +142,10 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 	}
 	better, err := c.connect(ctx, addresses)
 	if err != nil {
+		return n
+	}
+	if !silent && len(better.doubted) > 0 { // It said with its greeting that it is failing.
+		better.Close()
 		return n
 	}
 	c.adopt(better)
