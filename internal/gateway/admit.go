@@ -63,6 +63,7 @@ type load struct {
 	commits             atomic.Int64
 	bytes               atomic.Int64
 	lag                 atomic.Int64 // Nanoseconds, as told to the other gateways.
+	following           atomic.Int64 // The part of that which is between the shards and here.
 	strained            instant      // When it last sent devices away for lagging.
 	juries              juries
 	ops, content, large *valve

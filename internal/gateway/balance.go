@@ -18,6 +18,8 @@ const (
 	mostRelief     = 500 // To one gateway in one interval.
 
 	roomyLag, strainedLag = 300 * time.Millisecond, time.Second
+	// trialLag sizes the steps while the lag may be the devices' own, which handshakes would add to.
+	trialLag = 500 * time.Millisecond
 	// lostLag is when a gateway gives up all its devices.
 	lostLag = 4 * time.Second
 	// strainMemory keeps the others from filling a weak gateway up again at once.
@@ -30,7 +32,8 @@ func (s *Server) balance() {
 	var before time.Duration
 	for clock.Sleep(s.life, balanceInterval) {
 		roomy, inTouch := s.neighbours.roomy()
-		lag := max(time.Duration(s.load.lag.Load()), s.missed(inTouch))
+		own := max(time.Duration(s.load.following.Load()), s.missed(inTouch))
+		lag := max(time.Duration(s.load.lag.Load()), own)
 		lasting := min(lag, 2*before) // One bad moment moves nobody.
 		if before = lag; s.load.devices.Load() <= balanceSlack || len(roomy) == 0 {
 			continue
@@ -38,7 +41,7 @@ func (s *Server) balance() {
 		moves := planMoves(int(s.load.devices.Load()), roomy)
 		if lasting > strainedLag && 2*len(roomy) > len(s.neighbours.standings()) { // A few could not take in the many.
 			s.load.strained.set(time.Now())
-			moves = planRelief(int(s.load.devices.Load()), lasting, roomy)
+			moves = planRelief(int(s.load.devices.Load()), min(lasting, max(own, trialLag)), roomy)
 			s.log.Warn("sent devices to gateways with room", "devices", len(moves), "lag", lasting.String())
 		}
 		if len(moves) > 0 {

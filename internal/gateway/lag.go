@@ -18,7 +18,7 @@ var (
 	// commitPolicy is for ops. It follows the lag of every gateway.
 	commitPolicy = policy{work: "commits", target: 450 * time.Millisecond, floor: 10, headroom: 100_000}
 	// contentPolicy is for bytes of small blocks, whether they ride or are fetched.
-	contentPolicy = policy{work: "content", target: 800 * time.Millisecond, floor: 16 << 20, headroom: 512 << 20}
+	contentPolicy = policy{work: "content", target: 1500 * time.Millisecond, floor: 16 << 20, headroom: 512 << 20}
 )
 
 // steer measures how late updates are, and holds work back to match, until the gateway stops.
@@ -43,6 +43,7 @@ func (s *Server) steer() {
 		// Content that is held back has yet to be delivered, so commits must feel that too.
 		lag = max(lag, s.load.content.delay())
 		s.load.lag.Store(int64(lag))
+		s.load.following.Store(int64(following))
 		s.turn(s.load.ops, clusterLag(append(lagsOf(s.neighbours.standings()), lag)))
 	}
 }
@@ -78,8 +79,8 @@ func lagsOf(standings map[string]*wire.Standing) (lags []time.Duration) {
 
 // clusterLag lets one gateway lag further than most may, so that it can first try sending devices away.
 func clusterLag(lags []time.Duration) time.Duration {
-	const leeway = 1500 * time.Millisecond
-	return max(median(lags), slices.Max(lags)-leeway)
+	const leeway, discount = 2500 * time.Millisecond, 4
+	return max(median(lags), (slices.Max(lags)-leeway)/discount)
 }
 
 // median takes the lower of two middle values.

@@ -51,7 +51,7 @@ func TestOneGatewayMayLagFurtherThanMost(t *testing.T) {
 	const s = time.Second
 	require.Zero(t, clusterLag([]time.Duration{0, s, 0}))
 	require.Equal(t, s, clusterLag([]time.Duration{s, s, 0}))
-	require.Greater(t, clusterLag([]time.Duration{0, 4 * s, 0}), commitPolicy.target)
+	require.Greater(t, clusterLag([]time.Duration{0, 5 * s, 0}), commitPolicy.target)
 	require.Equal(t, s, clusterLag([]time.Duration{s}))
 }
 

@@ -124,7 +124,7 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 	if why.address == "" || silent {
 		addresses = c.gatewaysExcept(n.address)
 	}
-	if silent || why.failing {
+	if silent || why.failing || why.address != "" { // A handshake that is given up has cost as much.
 		patience = greetTimeout
 	} else if why.lag > 0 {
 		patience = c.currentPace().quickest + why.lag
