@@ -41,7 +41,8 @@ func (s *Server) steer() {
 		s.turn(s.load.large, lag)
 		s.turn(s.load.content, lag)
 		// Content that is held back has yet to be delivered, so commits must feel that too.
-		lag = max(lag, s.load.content.delay())
+		// It breaks no promise, so it counts only where most gateways have it.
+		lag = max(lag, min(s.load.content.delay(), loneLag))
 		s.load.lag.Store(int64(lag))
 		s.load.following.Store(int64(following))
 		s.turn(s.load.ops, clusterLag(append(lagsOf(s.neighbours.standings()), lag)))
@@ -77,10 +78,13 @@ func lagsOf(standings map[string]*wire.Standing) (lags []time.Duration) {
 	return lags
 }
 
+// loneLag is how far one gateway may lag with no effect on the others.
+const loneLag = 2500 * time.Millisecond
+
 // clusterLag lets one gateway lag further than most may, so that it can first try sending devices away.
 func clusterLag(lags []time.Duration) time.Duration {
-	const leeway, discount = 2500 * time.Millisecond, 4
-	return max(median(lags), (slices.Max(lags)-leeway)/discount)
+	const discount = 4
+	return max(median(lags), (slices.Max(lags)-loneLag)/discount)
 }
 
 // median takes the lower of two middle values.
