@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -175,10 +176,22 @@ func cpuTime(b *testing.B, pid int) (total time.Duration) {
 	return total
 }
 
-func memoryMiB(b *testing.B, pid int, field string) float64 {
+// memoryMiB counts a process's children too, since a client has a shell that guards its mount.
+func memoryMiB(b *testing.B, pid int, field string) (total float64) {
+	lists, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	require.NoError(b, err)
+	require.NotEmpty(b, lists)
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // Its thread may have ended.
+		for child := range strings.FieldsSeq(string(text)) {
+			childPID, err := strconv.Atoi(child)
+			require.NoError(b, err)
+			total += memoryMiB(b, childPID, field)
+		}
+	}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	require.NoError(b, err)
 	kib, err := strconv.ParseFloat(string(regexp.MustCompile(field + `:\s+(\d+)`).FindSubmatch(status)[1]), 64)
 	require.NoError(b, err)
-	return kib / 1024
+	return total + kib/1024
 }
