@@ -86,3 +86,22 @@ func TestOnlyABadSectorOutlastsThePatienceForAnUnsentSave(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitDoesNotWaitForALostDatabaseThatItsJournalHolds(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("db", databaseHeader+"sent")
+		a.wait()
+		a.disconnect()
+		a.write("db", databaseHeader+"unsent")
+		a.open("db-journal", overwrite).write(journalHeader + "old").die()
+		time.Sleep(time.Minute)
+		a.flipBit("db", 17)
+		a.connect()
+		for range 2 {
+			a.wait()
+			time.Sleep(time.Minute)
+		}
+		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func (c *Core) reached(heads map[*folder]uint64) bool {
 		}
 	}
 	for k := range c.damaged {
-		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member && e.Draft.GetHeld() == "" {
+		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member && e.Draft.GetHeld() == "" && !c.beyondRepair(k) {
 			return false
 		}
 	}
@@ -161,6 +162,11 @@ func (c *Core) reached(heads map[*folder]uint64) bool {
 		}
 	}
 	return true
+}
+
+// beyondRepair reports a lost save that only a person can make way for the last good revision.
+func (c *Core) beyondRepair(k key) bool {
+	return c.incoming[k].held && rpc.CodeOf(c.stalled[k]) == rpc.NotFound
 }
 
 // filling reports whether a transfer is for bytes that a file should have here, and that there is room for.
