@@ -79,6 +79,13 @@ func (p *process) stop(sig syscall.Signal) {
 	}
 }
 
+// wanted reports whether the node has been started, and not stopped since.
+func (p *process) wanted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.running != nil
+}
+
 func (p *process) pause(d time.Duration) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()

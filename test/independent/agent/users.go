@@ -171,7 +171,8 @@ func (d *device) release(ctx context.Context, dice *rand.Rand, failed record.Sav
 			return err
 		}
 		// It may be held under a temporary name, or a conflict copy's.
-		if err := d.discardHeld(ctx, record.Family(failed.Path)); errors.Is(err, errHeld) {
+		// A client that takes no commands still shows its drafts, until it is stopped.
+		if err := d.discardHeld(ctx, record.Family(failed.Path)); errors.Is(err, errHeld) || d.process.wanted() {
 			return err
 		}
 		return nil

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
+
 	"vouch/test/independent/agent"
 )
 
@@ -19,6 +21,9 @@ import (
 // checks the records that they leave in dir/records. It is itself isolated, so
 // no address, route or mount outlives it or touches the real machine.
 func lab(ctx context.Context, program, dir string, flags []string) error {
+	if err := shedMounts(program, dir); err != nil {
+		return err
+	}
 	var run agent.Run
 	run.Layout, run.Records = filepath.Join(dir, "layout.json"), filepath.Join(dir, "records")
 	hosts := make([]string, 16)
@@ -63,6 +68,29 @@ func lab(ctx context.Context, program, dir string, flags []string) error {
 	err = errors.Join(err, waitForServers())
 	records, globErr := filepath.Glob(filepath.Join(run.Records, "*.jsonl"))
 	return errors.Join(err, globErr, judge(records, 0))
+}
+
+// shedMounts lets go of the images and mounts of other tests, which this namespace's copy
+// would keep alive after those tests have unmounted them. It keeps any that holds a needed path.
+func shedMounts(needed ...string) error {
+	own, ownErr := os.Readlink("/proc/self/ns/mnt")
+	parent, parentErr := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", os.Getppid()))
+	mounts, err := mountinfo.GetMounts(nil)
+	if err := errors.Join(ownErr, parentErr, err); err != nil {
+		return err
+	}
+	if own == parent {
+		return errors.New("a lab needs mounts of its own: use audit local")
+	}
+	for _, mount := range mounts {
+		point := mount.Mountpoint
+		holds := slices.ContainsFunc(needed, func(name string) bool { return strings.HasPrefix(name, point+"/") })
+		if mount.FSType == "fuse.vouch" || strings.HasPrefix(mount.Source, "/dev/loop") && !holds && strings.HasPrefix(point, os.TempDir()+"/") {
+			// Its owner may have removed it meanwhile.
+			_ = syscall.Unmount(point, syscall.MNT_DETACH)
+		}
+	}
+	return nil
 }
 
 // plugIn gives a node's namespace its address. Incoming packets meet the

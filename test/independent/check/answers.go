@@ -191,12 +191,18 @@ func (c *checker) checkQuarantine() {
 }
 
 // needless reports whether an item is a whole revision of its name, acknowledged
-// before it was set aside, and not the draft of a save that failed before it changed anything.
+// before it was set aside. The draft of a save that failed is not, nor is an unsynced save that a power cut made a draft again.
 func (c *checker) needless(node string, item record.Item) bool {
 	return slices.ContainsFunc(c.states(path.Base(item.Path)), func(s state) bool {
 		return s.revision != nil && s.shape == item.Shape && c.acknowledged[s.revision].Add(c.skew).Before(item.Time)
 	}) && !slices.ContainsFunc(c.family[record.Family(item.Path)], func(e *event) bool {
-		return e.Node == node && !e.succeeded() && e.Err != "killed" && e.Start.Before(item.Time) && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
+		if e.Node != node || e.Start.After(item.Time) {
+			return false
+		}
+		if e.succeeded() {
+			return e.Save.Result == item.Shape && !e.Save.Fsync && c.struck(node, powerCuts, e.End, e.End.Add(syncing))
+		}
+		return e.Err != "killed" && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
 	})
 }
 

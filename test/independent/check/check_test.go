@@ -99,6 +99,13 @@ func (s *story) follow() {
 	}
 }
 
+// forget has dev2 find no file after a fault and an old index.
+func (s *story) forget(first record.FaultKind) {
+	s.fault("dev2", 50, first)
+	s.fault("dev2", 51, record.OldIndex)
+	s.read("dev2", 52, content.Absent)
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -164,8 +171,9 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 53, record.PowerCut)
 			s.read("dev2", 54, second)
 		},
-		"edits follow a slow move": (*story).follow,
-		"a power cut before fsync": crashAfterSave(record.PowerCut, false),
+		"edits follow a slow move":      (*story).follow,
+		"a name with no trace, offline": func(s *story) { s.forget(record.Unlink) },
+		"a power cut before fsync":      crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
 			crashAfterSave(record.NoIndex, true)(s)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
@@ -349,6 +357,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.fault("dev2", 50, record.CutOff)
 			s.read("dev2", 50, content.Empty).Err = eio
 		}},
+		{"an old index alone hides a name offline", InOrder, func(s *story) { s.forget(record.Rot) }},
 		{"a node exits", Recovers, func(s *story) { s.fault("dev2", 50, record.Died) }},
 	} {
 		t.Run(c.what, func(t *testing.T) {

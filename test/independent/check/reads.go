@@ -160,7 +160,7 @@ func (c *checker) checkBytes(e *event) bool {
 	}
 	if read.Shape == content.Absent {
 		// A dead client's mount point is an empty directory, and a leaf may have moved.
-		return !read.Draft && !record.IsLeaf(read.Path) && !c.struck(e.Node, crashes, e.Start, e.End)
+		return !read.Draft && !record.IsLeaf(read.Path) && !c.struck(e.Node, crashes, e.Start, e.End) && !c.traceless(e)
 	}
 	c.demand(RightBytes, !read.Shape.Damaged(), "%v", e)
 	if read.Draft {
@@ -170,6 +170,24 @@ func (c *checker) checkBytes(e *event) bool {
 	whole := save != nil && record.Family(save.Save.Path) == record.Family(read.Path)
 	c.demand(WholeReads, whole, "%v is not what any finished save of that file wrote", e)
 	return whole
+}
+
+// traceless reports whether a device that has not yet caught up had lost both traces of a name: its index
+// was rolled back, and the link under STATE/files was removed and not made again by an open.
+func (f *facts) traceless(read *event) bool {
+	since := f.lastWait(read.Node, read.Start)
+	return f.struck(read.Node, []record.FaultKind{record.OldIndex}, since, read.End) && !f.undisturbed(read, read.Start.Add(-reconnecting)) &&
+		slices.ContainsFunc(f.faultsOf[read.Node], func(e *event) bool {
+			return e.Fault.Kind == record.Unlink && e.Fault.Path == read.Read.Path && e.Start.Before(read.End) && !f.relinked(e, read)
+		})
+}
+
+// relinked reports whether the file was read between the removal of its link and a later read.
+func (f *facts) relinked(unlink, later *event) bool {
+	return slices.ContainsFunc(f.reads, func(e *event) bool {
+		return e.Node == later.Node && e.Read.Path == later.Read.Path && e.Start.After(unlink.End) && e.End.Before(later.Start.Add(-time.Second)) &&
+			e.Err == "" && e.Read.Shape != content.Absent
+	})
 }
 
 // checkError allows errors from a crashed client, a failed write on a full disk,
