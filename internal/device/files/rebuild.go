@@ -95,7 +95,7 @@ func (c *Core) plainBlock(fullPath string, offset int64, hash wire.Hash, size in
 // rebuildWhenReady runs, with the core locked, at least once a second while in doubt.
 func (c *Core) rebuildWhenReady() {
 	if !c.welcomed || !c.connected.Load() {
-		c.lastProgress = time.Now()
+		c.lastProgress, c.rebuildFailed = time.Now(), false
 		return
 	}
 	switch {
@@ -120,6 +120,7 @@ func (c *Core) attempt(running *bool, job func() error) {
 	c.spawn(func() {
 		if err := job(); err != nil && c.ctx.Err() == nil {
 			c.cfg.Logger.Warn("cannot rebuild the index yet", "error", err)
+			c.locked(func() { c.rebuildFailed = true })
 			c.pause(retryDelay)
 		}
 		c.locked(func() { *running = false })

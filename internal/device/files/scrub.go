@@ -30,6 +30,7 @@ const (
 // auditor is the state of the long jobs that compare the disk with the index.
 type auditor struct {
 	rebuildRunning bool
+	rebuildFailed  bool                // Since it connected.
 	lastProgress   time.Time           // While in doubt: when it connected, or the names last came nearer to being known.
 	adoptMu        sync.Mutex          // One folder is hashed at a time. Taken before sweepMu.
 	sweepMu        sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -18,8 +19,11 @@ func (c *Core) askFirst(o *op) {
 	if o.state != opUnhashed {
 		o.state, o.uploaded = opUploaded, true
 	}
-	if stored := c.peek(o.key()); stored != nil && bytes.Equal(stored.Remote.GetId(), o.Op.Parent) {
-		o.replaces = stored.Remote.GetContent()
+	if ops := c.queued[o.key()]; len(ops) > 1 {
+		before := ops[len(ops)-2]
+		o.replaces = cmp.Or(before.Op.Content, before.replaces)
+	} else if known := c.peek(o.key()).GetRemote(); known != nil && (bytes.Equal(known.Id, o.Op.Parent) || !known.WroteContent()) {
+		o.replaces = known.Content
 	}
 }
 
@@ -70,5 +74,6 @@ func (o *op) accountsFor(revision *wire.Revision) bool {
 	holds := func(content *wire.Content) bool {
 		return content != nil && !revision.Deleted && entry.SameContent(content, revision.Content)
 	}
-	return bytes.Equal(revision.Id, o.Op.Id) || bytes.Equal(revision.Id, o.Op.Parent) || holds(o.Op.Content) || holds(o.replaces)
+	return bytes.Equal(revision.Id, o.Op.Id) || bytes.Equal(revision.Id, o.Op.Parent) ||
+		!revision.Deleted && bytes.Equal(revision.ContentId, o.Op.Parent) || holds(o.Op.Content) || holds(o.replaces)
 }

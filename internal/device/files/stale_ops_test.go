@@ -121,6 +121,29 @@ func TestAStaleQueueThatCannotBeSentYetShowsTheNewestSave(t *testing.T) {
 	}
 }
 
+func TestATouchOfAnEarlierQueuedSaveDoesNotHideTheLastOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, large := s.join("A"), s.join("B"), noise(1, 2*megabyte)
+		a.write("doc", "first")
+		rollBack := a.queueInBackup(func() {
+			a.write("doc", "second")
+			touchDoc(a)
+			a.write("doc", large)
+		})
+		a.connectWithoutUploads()
+		time.Sleep(time.Minute)
+		b.wait()
+		touchDoc(b)
+		b.wait()
+		rollBack()
+		a.start()
+		a.connectWithoutUploads()
+		require.Equal(t, briefly(large), briefly(a.read("doc")))
+		a.resumeUploads()
+		require.Len(t, requireSame(a, b), 1)
+	})
+}
+
 func touchDoc(m *member) {
 	now := time.Now()
 	require.NoError(m.t, m.setAttr("doc", files.Change{Mtime: &now}))

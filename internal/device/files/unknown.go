@@ -53,7 +53,13 @@ func (c *Core) mayHearSoon(since time.Time) bool {
 }
 
 // noteProgress keeps calls waiting through a rebuild of any size. The core is not locked.
-func (c *Core) noteProgress() { c.locked(func() { c.lastProgress = time.Now() }) }
+func (c *Core) noteProgress() {
+	c.locked(func() {
+		if !c.rebuildFailed { // Doing the same again and again is none.
+			c.lastProgress = time.Now()
+		}
+	})
+}
 
 // knownFolder returns the folder that has a name, or why there is none.
 func (c *Core) knownFolder(name string) (*folder, error) {

@@ -418,3 +418,19 @@ func TestOfflineTheJournalSpeaksForTheLastSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsDoNotWaitForEverForARebuildThatKeepsFailing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.mkdir("d")
+		a.write("d/notes", "first")
+		a.wait()
+		a.loseIndex()
+		a.start()
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Lookups, Under: "files/shared/d"})
+		a.connect()
+		defer time.AfterFunc(2*time.Minute, a.disk.Heal).Stop()
+		_, err := a.stat("d/notes")
+		require.ErrorIs(t, err, syscall.EIO)
+	})
+}
