@@ -1,6 +1,6 @@
 # Running the fleet on separate machines
 
-The plan was about 470 cores, sized from a first small run. At first only 144 could be had, and later 249. [docs/fleet.md](../docs/fleet.md) has the current figures; this is how they came about. Every figure is a single run on shared virtual machines, with a 20 ms round trip.
+The plan was about 470 cores, sized from a first small run. At first only 144 could be had, later 249, and at last 390. [docs/fleet.md](../docs/fleet.md) has the current figures; this is how they came about. Every figure is a single run on shared virtual machines, with a 20 ms round trip.
 
 | Run | Result | What followed |
 |---|---|---|
@@ -46,19 +46,57 @@ The lower priority was a change to the rig, and did not stop the load generator 
 
 A gateway's machine spent 0.7 cores on the gateway and 1.1 on the tunnel.
 
+At full size on those machines, p99 was 13 s for light devices' saves and 94 s for all, and promise 4 broke for 569 memberships. The median
+grew from 0.1 s to 2 s over the run. With each server confined to one core, 1×, 2× and 4× the servers carried 5,792, 9,851 and
+12,194 commits/s, and 4× broke promise 4. An idle device took 27 KiB of a gateway's memory.
+
+## Making the simulator cheaper than what it measures
+
+Two things were known from those runs: the machines were busy for 164 cores of which tunnels took 94, and a run could not say
+where a save had waited. So the next attempt began with the rig.
+
+| Problem | Options | Result |
+|---|---|---|
+| Light devices fetched whole blocks for want of a patch's base: 0.8 block reads for each commit | A larger cache (peak writes 127 GB). Deriving content from the plan, which cannot know which save won a race. **Content in 1 KiB pieces that each begin with their seed**, so that any block, edited or not, reduces to a few numbers | 1 to 2% of arrivals are fetched. The rig also became stricter: a device may use only a base that its own file held, where it could use any recent block of its process |
+| Heaps grew with history | The block cache is gone, and a revision is kept as two objects where it was nine | About 1 GB for 4,000 devices. The profile is the protocol client's own: TLS 23%, decoding and hashing 16%, collection 12% |
+| One application made all of a full device's saves, about 100 a second | Keeping full devices out of busy folders would hide a real case. **Sixteen applications, in turn for each file**. Turns go by a stem that names keep through renames, or a reader could meet its neighbour's half-written file under a new name | The busiest device needs 146 a second, and twice that in the burst |
+| That device still fell 90 s behind | The profile showed ext4 without a journal searching past recently deleted inodes, under the fault disk's one lock | On tmpfs it kept up. Its syncs were always simulated, so nothing measured is lost |
+| Rolling back 3,000 indexes counted as recovery | It is done while the device is off | |
+| 107 devices restarting beside a gateway, on 8 cores | Same priority: in sync in 3.0 s, others' p99 1,689 ms. **The idle class**: 4.1 s and 49 ms | An option, because on a saturated machine it starves them |
+
+**Cells.** By arithmetic, deliveries and beats were over half of the tunnels' work. A machine that holds a gateway and the devices
+that start on it sends neither. That is weaker evidence, since TCP sees no round trip there: cold connections' small
+receive windows, which cost a 1 MiB save 200 ms, cannot show. So an eighth of the devices stayed on machines of their own, a
+real 20 ms away, and are reported apart.
+
+Playing every scenario on one set-up was considered and dropped. Set-up and checking take about a minute, and one scenario's
+backlog or full disk would have spoilt the next.
+
+## Every scenario at its stated size
+
+Half an hour of machines, 142 core-hours. A rehearsal on five machines came first, and the cluster then grew. No run was lost to the rig.
+The rig, the layout, the gateways ([overload.md](overload.md)) and the cores all changed since the last attempt, so the gain cannot be shared out among them.
+
+| Run | Result | What followed |
+|---|---|---|
+| Peak, 33 cells | Every promise kept; p99 428 ms, and 552 ms for 50 members. Block reads fell to 0.14 for each commit | Two slow machines held two fifths of the slowest 1% |
+| Failures; power cut | Slowest small save 3.0 s; in sync after 12.2 s | Others' p99 rose to 933 ms although the restarts had only idle time. Machines went from 48% to 85% busy, and half of the slowest 1% was on one of those two |
+| Burst, without those two as cells | 15,000 commits/s for 8 s, and later under 400 for another 8, with machines 25% busy. Three updates were over 10 s late | A third machine had turned slow. Its queue of fetches counted as lag, and one gateway's lag held commits on all. That rule was loosened |
+| Peak again, the heaviest shares on the fastest machines | Worse: 524 ms, and 574 ms for 50 members | The second fastest machine became the slowest halfway through |
+| Burst, 38 cells, with the looser rule | 15,801 commits/s, no commit held, every promise kept. But 14% of saves took over 10 s | One gateway's block requests waited 9.7 s on average, while its updates lagged only 0.1 s. So it looked healthy, and kept its devices |
+
+Both bursts failed on a single machine out of dozens, and a different one each time. Save-to-last makes that everyone's problem: a
+folder of 50 has a member on most machines.
+
 ## Open
 
-- **Where the tail comes from.** At half, a commit took 17 ms at the gateway and its push 2 ms, yet p99 was 690 ms, with machines
-  55% busy. At full size the median grew from 0.1 s to 2 s over the run. Suspects, none tested:
-  - The load processes. Their heaps grow with the history, each collection stalls thousands of devices, and fresh pages are costly.
-  - Light devices that lack a patch's base. Gateways read 0.8 blocks for each commit from the block servers, 152 GB in all, and
-    hedged 857,000 times. Real devices would mostly hold the base. Content that missed its ride would look the same.
-  - One device asking for more than 512 blocks at once was refused 80,000 times, and each refusal waits 250 ms or more.
-- **Relays** are, by arithmetic, two fifths of a gateway's bytes at 28 gateways, and grow with their number. Sending a folder's members to
-  the same few gateways would cut that. It is one suspect for scale-out's 2.1×; uneven machines are another.
-- **A gateway that is overloaded alone** keeps its devices.
-- **A recovering device's updates** can be late when 430 restart on 8 cores. Whether any of that remains with a machine each is not known.
-- Burst, failure and the large file have not been run on separate machines since the first release.
+- **A gateway that is late with content, but not with updates,** should send devices away. That is the burst's miss, as measured.
+- **A full device in a very busy folder** sends about 20 ops in each commit, and its commits took seconds once it fell behind. With no
+  fault at all, about 2% of that folder's saves wait 0.5 to 2 s to show on it, apparently behind its own unsent changes to the same file.
+  Half of its lock waiting is for index and journal syncs, where a caller whose data is already durable queues behind newcomers.
+- **Relays** are, by arithmetic, over half of a cell's network bytes, and grow with the number of gateways.
+- **Every device a real 20 ms away** needs more machines than could be had. The far eighth did about as well as the rest, except in folders of 3,
+  where the busiest device is among them.
 
 ## Wrong guesses
 
@@ -66,4 +104,7 @@ A gateway's machine spent 0.7 cores on the gateway and 1.1 on the tunnel.
 - That `fsck` could close every run. It needs minutes at this size, so a large run looks each block up on two servers instead.
 - That packets were the tunnel's cost. Since pings became beats, a machine has seemed to top out near 350 MB/s whatever the traffic, by arithmetic from two runs.
 - That a plan needs no reading. It had put a full device in a folder with 490 saves a second, which a dry run would have shown.
+- That machines could be ranked by speed. A benchmark at the start picked out some slow ones, but a ranking from five minutes of real load
+  was wrong ten minutes later. Only the product can route around a slow machine.
+- That the second peak would meet the goal without the two slowest machines. Others took their place.
 - That runs could be chained with a timeout on each machine. One slow clean-up put the machines out of step and cost three runs.
