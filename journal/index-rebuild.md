@@ -149,7 +149,8 @@ had left in doubt stayed behind while its queued saves became the copy. It now f
 For a save that is committed but never acknowledged, the second slot was needed after all. It holds the id of the last save
 sent, and if a rebuild finds that at the head of a conflict copy, the editor continues there. Nothing on the servers could
 stand in for it: a copy that another program on this device made looks the same, and continuing that would bury its work.
-A file's first save is not noted, to spare large copies the write, so two new files of one name can still end as three.
+A file's first save is not noted, to spare large copies the write. It needs no note: a new file that loses a race becomes
+the conflict copy itself, and the editor's view names it.
 
 ## A disk that is empty and full
 

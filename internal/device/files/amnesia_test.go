@@ -28,8 +28,13 @@ type amnesia struct {
 	saves   int
 	owed    []string       // Every save that a finished.
 	floor   map[string]int // The least that a may show of each file.
-	backups []*faultdisk.Snapshot
+	backups []indexBackup
 	unwell  bool // Its disk has failed since the index was last known to be written.
+}
+
+type indexBackup struct {
+	*faultdisk.Snapshot
+	taken time.Time
 }
 
 var amnesiaFiles = []string{"a0", "a1", "d/a2", "b0", "b1", "d/b2"}
@@ -89,6 +94,7 @@ func (m *amnesia) crash() {
 	if !lastSecond {
 		time.Sleep(3 * time.Second)
 	}
+	unsyncedLost := how == 0
 	if how == 0 {
 		m.a.cutPower(faultdisk.LoseAny)
 	} else {
@@ -98,7 +104,9 @@ func (m *amnesia) crash() {
 	case how == 2:
 		require.NoError(m.t, m.a.disk.Destroy("index"))
 	case how > 2 && len(m.backups) > 0:
-		require.NoError(m.t, m.a.disk.Restore(m.backups[m.random.IntN(len(m.backups))]))
+		backup := m.backups[m.random.IntN(len(m.backups))]
+		require.NoError(m.t, m.a.disk.Restore(backup.Snapshot))
+		unsyncedLost = time.Since(backup.taken) < time.Second // The client cannot tell that from a power cut.
 	}
 	if how >= 2 { // An earlier one might send what is now quarantined, which is right but not checked here.
 		m.backups = nil
@@ -109,7 +117,7 @@ func (m *amnesia) crash() {
 		sent[numberIn(m.a.servers.text(r.Content))] = true
 	}
 	for name, floor := range m.floor {
-		if m.unwell || lastSecond && how == 0 || how >= 2 && !sent[floor] {
+		if m.unwell || lastSecond && unsyncedLost || how >= 2 && !sent[floor] {
 			m.floor[name] = 0
 		}
 	}
@@ -144,7 +152,7 @@ func (m *amnesia) step() {
 	case 19, 22:
 		if backup, err := m.a.disk.Snapshot("index"); err == nil {
 			m.log("backup")
-			m.backups = append(m.backups, backup)
+			m.backups = append(m.backups, indexBackup{backup, time.Now()})
 		}
 	case 20:
 		m.log("toggle full: was %v", m.unwell)

@@ -97,3 +97,34 @@ func TestAnEditorContinuesAConflictCopyThatWasNeverAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditorContinuesTheConflictCopyThatItsNewFileBecame(t *testing.T) {
+	for n := range 8 {
+		saves, acknowledged, byRename := 1+n&1, n>>1&1 == 1, n>>2 == 1
+		t.Run(fmt.Sprint(saves, " saves, acknowledged ", acknowledged, ", by rename ", byRename), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, editor := s.join("a"), s.join("b"), newEditor()
+				a.disconnect()
+				b.write("doc", "theirs")
+				b.wait()
+				for i := range saves {
+					a.as(editor).write("doc", fmt.Sprint("mine ", i))
+				}
+				request, err := a.NextCommit(t.Context())
+				require.NoError(t, err)
+				if reply := s.commit(a.name, request); acknowledged {
+					a.FinishCommit(request, reply)
+				}
+				a.kill()
+				a.loseIndex()
+				a.comeBack()
+				if byRename {
+					a.as(editor).replace("doc", "my last")
+				} else {
+					a.as(editor).write("doc", "my last")
+				}
+				require.Equal(t, []string{"my last", "theirs"}, contents(requireSame(a, b)))
+			})
+		})
+	}
+}

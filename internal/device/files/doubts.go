@@ -67,7 +67,7 @@ func (c *Core) loadViewers() {
 func (c *Core) survivor(p Process, started uint64) *viewer {
 	v := c.viewers[p]
 	if v == nil {
-		v = &viewer{process: p, files: map[viewKey]*view{}, lostNames: map[uint64]bool{}}
+		v = &viewer{process: p, files: map[viewKey]*view{}, lostNames: map[uint64]uint64{}}
 		v.started, v.alive = c.cfg.Processes.Started(p)
 		c.viewers[p] = v
 	}
@@ -83,7 +83,7 @@ func (c *Core) recallView(v *viewer, k viewKey, w *view) {
 		e = c.get(key{f, k.file})
 	}
 	if v.files[k], w.doubted = w, c.inDoubt() || !e.exists(); w.doubted || nameHash(e.folder, e.Place) != w.name {
-		v.lostNames[w.name], c.survivors[v] = true, struct{}{}
+		v.lostNames[w.name], c.survivors[v] = k.file, struct{}{}
 	}
 }
 
@@ -161,7 +161,7 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	for v := range c.survivors {
 		w := v.of(e.key)
 		if w == nil {
-			if v.lostNames[nameHash(e.folder, e.Place)] { // It read another file of this name.
+			if v.lostNames[nameHash(e.folder, e.Place)] != 0 { // It read another file of this name.
 				c.setView(v, e.key, noRevision)
 			}
 		} else if seen := w.revision[:]; w.doubted && !bytes.Equal(seen, revision.Id) && !bytes.Equal(seen, revision.ContentId) {
@@ -170,9 +170,16 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	}
 }
 
-// suspect makes an unsure process stale before it saves over a revision from elsewhere.
+// suspect runs before a save. It makes an unsure process stale if that would replace a revision from
+// elsewhere. One whose new file lost its name in a race continues the conflict copy that it became.
 func (c *Core) suspect(p Process, e *file) {
 	v := c.viewers[p]
+	if bytes.Equal(v.of(e.key).parent(), noRevision) {
+		own := c.get(key{e.folder, v.lostNames[nameHash(e.folder, whereabouts(e))]})
+		if own.exists() && own.ConflictOf == e.id && own.Agreed != nil && !own.Saved.GetForeign() {
+			c.setView(v, e.key, own.Agreed.Parent)
+		}
+	}
 	if v != nil && v.flags&viewfile.Unsure != 0 && v.of(e.key) == nil && e.Saved.GetForeign() && c.liveViewer(p) != nil {
 		c.setView(v, e.key, noRevision)
 	}

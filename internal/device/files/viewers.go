@@ -26,7 +26,7 @@ type viewer struct {
 	slot    viewfile.Slot // Of its flags.
 
 	files       map[viewKey]*view
-	lostNames   map[uint64]bool // Hashes of the names that its files no longer had when the client started.
+	lostNames   map[uint64]uint64 // Its files, by the hash of a name that they no longer had when the client started.
 	reread      *reread
 	exit        staleExit
 	saving      key
