@@ -92,7 +92,7 @@ folder of 50 has a member on most machines.
 
 - **A gateway that is late with content, but not with updates,** should send devices away. That is the burst's miss, as measured.
 - **A full device in a very busy folder** sends about 20 ops in each commit, and its commits took seconds once it fell behind. With no
-  fault at all, about 2% of that folder's saves wait 0.5 to 2 s to show on it, apparently behind its own unsent changes to the same file.
+  fault at all, 1% of that folder's saves wait 1 to 2 s to show on it, apparently behind its own unsent changes to the same file.
   Half of its lock waiting is for index and journal syncs, where a caller whose data is already durable queues behind newcomers.
 - **Relays** are, by arithmetic, over half of a cell's network bytes, and grow with the number of gateways.
 - **Every device a real 20 ms away** needs more machines than could be had. The far eighth did about as well as the rest, except in folders of 3,

@@ -66,7 +66,7 @@ type Hosts struct {
 // ProcessesFor returns how many gateways, and load processes, a fleet needs on one machine.
 func ProcessesFor(devices int) int { return (devices + devicesPerProcess - 1) / devicesPerProcess }
 
-// OnOneMachine lays a run out on free loopback ports.
+// OnOneMachine lays a run out on free loopback ports. The workload's Full must be settled.
 func OnOneMachine(w workload.Workload, metas, blocks, gateways int) (Layout, error) {
 	plan, err := cluster.LocalPlan(metas, blocks, gateways)
 	if err != nil {
@@ -79,8 +79,9 @@ func OnOneMachine(w workload.Workload, metas, blocks, gateways int) (Layout, err
 	spare = slices.DeleteFunc(spare, func(address string) bool {
 		return slices.ContainsFunc(plan.Servers, func(s cluster.ServerPlan) bool { return s.Address == address || s.HTTP == address })
 	})
-	// Starting processes stalls their parent, so full devices get one that holds no light ones.
-	return Layout{Workload: w, Cluster: plan, Loads: slices.Repeat([]string{Loopback}, ProcessesFor(w.Devices)+1), FullLoads: 1, Rendezvous: spare[0]}, nil
+	// Starting processes stalls their parent, so full devices get parents that hold no light ones.
+	fullLoads := ProcessesFor(*w.Full)
+	return Layout{Workload: w, Cluster: plan, Loads: slices.Repeat([]string{Loopback}, ProcessesFor(w.Devices)+fullLoads), FullLoads: fullLoads, Rendezvous: spare[0]}, nil
 }
 
 // OnHosts lays a run out on the given machines, each using ports from firstPort up.
