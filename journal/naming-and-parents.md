@@ -81,7 +81,8 @@ arrived in between counted as read. Its backup, which comes first, now starts th
 
 Answering every open of a replaced node with ESTALE, so that the kernel looks the name up again, was also wrong.
 The kernel retries once, and a file that changes every 50 ms beat it within seconds. A node that was just looked up
-now stays openable for a second.
+now stays openable for a second. A client that was starved for longer than that still passed ESTALE to a program, so the node that
+the retry looks up stays openable until the kernel forgets it.
 
 One kind remains. A program that reads the new revision to back it up *outside* the folder looks just like one that
 reloads. Guessing from its other descriptors would make conflicts for scripts that read, change and write. vim and emacs

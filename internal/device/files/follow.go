@@ -74,6 +74,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 			return false
 		}
 		c.noteDeparture(e)
+		c.lingerIfLastChance(e)
 		c.retireContent(e)
 		c.withdraw(e)
 	case plan.Move:

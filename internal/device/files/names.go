@@ -11,6 +11,16 @@ import (
 
 // Lookup finds a name in a directory.
 func (c *Core) Lookup(directory Node, name string) (Attr, error) {
+	return c.lookup(directory, name, false)
+}
+
+// LookupAgain is Lookup for an open that has had ESTALE. The kernel would pass a
+// second one on to the program, so this node stays openable until it is forgotten.
+func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
+	return c.lookup(directory, name, true)
+}
+
+func (c *Core) lookup(directory Node, name string, again bool) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	if directory == Root {
@@ -25,7 +35,9 @@ func (c *Core) Lookup(directory Node, name string) (Attr, error) {
 	if err != nil {
 		return Attr{}, err
 	}
-	return c.lookedUp(e), nil
+	n := c.nodeOf(e)
+	n.lastChance = n.lastChance || again
+	return c.countLookup(n), nil
 }
 
 // folderOf returns nil for the root.
@@ -341,6 +353,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	}
 	c.touch(c.parent(e))
 	c.noteExit(p, e)
+	c.lingerIfLastChance(e)
 	c.unlink(e)
 	return nil
 }

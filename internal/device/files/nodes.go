@@ -28,7 +28,8 @@ type node struct {
 	left    *wire.Place // The name that sync moved it from, until the kernel looks up its new one.
 	orphan  *orphan     // Set once it has no name.
 
-	database bool // It was seen to start with SQLite's header.
+	lastChance bool // An open that has had ESTALE looked it up.
+	database   bool // It was seen to start with SQLite's header.
 
 	// writing is shared by writes and held alone to end a draft. It is taken before the core's lock.
 	writing sync.RWMutex
@@ -129,12 +130,24 @@ const lingerTime = time.Second
 // openable for a moment, however fast the file changes.
 func (c *Core) linger(e *file) {
 	n := c.byEntry[e.key]
-	if n == nil || n.kind != wire.Kind_FILE || n.work != nil || len(n.names) > 1 || n.lookups == 0 || time.Since(n.lookedUp) > lingerTime || c.openBytes(n) != nil {
+	if n == nil || n.kind != wire.Kind_FILE || n.work != nil || len(n.names) > 1 || n.lookups == 0 {
 		return
 	}
-	n.lingerUntil = time.Now().Add(lingerTime)
+	if !n.lastChance && time.Since(n.lookedUp) > lingerTime || c.openBytes(n) != nil {
+		return
+	}
+	if n.lingerUntil = time.Now().Add(lingerTime); n.lastChance {
+		return // No time ends it.
+	}
 	if c.lingering = append(c.lingering, n); len(c.lingering) == 1 {
 		c.attend.raise()
+	}
+}
+
+// lingerIfLastChance runs before an entry is deleted.
+func (c *Core) lingerIfLastChance(e *file) {
+	if n := c.byEntry[e.key]; n != nil && n.lastChance {
+		c.linger(e)
 	}
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"strings"
 
@@ -50,6 +51,11 @@ func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out 
 func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	handle, err := a.core.OpenFile(a.processes.owner(in.Pid), files.Node(in.NodeId), int(in.Flags)&openFlags)
 	a.opened(out, in.Flags, handle)
+	if errors.Is(err, unix.ESTALE) {
+		a.retrying.Store(in.Pid, nil)
+	} else {
+		a.retrying.Delete(in.Pid)
+	}
 	if a.notices.onItsWay(notice{node: files.Node(in.NodeId)}) { // As after a write that failed.
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	}

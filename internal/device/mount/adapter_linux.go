@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -32,6 +33,8 @@ type adapter struct {
 	owner     fuse.Owner
 	names     lifetimes
 	send      func(message []byte) // To the kernel, at once.
+	// retrying holds the threads whose last open met a stale node.
+	retrying sync.Map
 	// minorVersion is the kernel's version of the protocol.
 	minorVersion atomic.Uint32
 }
@@ -100,8 +103,13 @@ func (a *adapter) attributes(out *fuse.AttrOut, attr files.Attr, err error) fuse
 }
 
 func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	attr, err := a.core.Lookup(files.Node(in.NodeId), name)
+	lookup := a.core.Lookup
+	if _, again := a.retrying.Load(in.Pid); again {
+		lookup = a.core.LookupAgain
+	}
+	attr, err := lookup(files.Node(in.NodeId), name)
 	if errors.Is(err, unix.ENOENT) {
+		a.retrying.Delete(in.Pid)
 		out.SetEntryTimeout(a.names.absent) // Node zero: the kernel may remember the absence.
 		return fuse.OK
 	}
