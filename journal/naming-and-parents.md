@@ -96,10 +96,13 @@ of a save. The real failure is 0xc10 at the *next* save: once in 36 lost races w
 
 The 400 ms also decided a right answer, until the independent check starved a client of processor time. A stale editor moved the
 file to its backup, the move was sent, the new file had no history, and deleting the backup deleted a colleague's revision. A longer
-wait for stale programs would only have moved the limit, and 10 s caps it. Now the move is taken back when that process fills the name,
-and a stale process's deletion follows no revision, so the servers drop it. That also covers a backup name that is ignored. The price
-is that a file manager which read an older revision has to delete the file twice. Both notes are in memory: after a crash between
-the steps the colleague's revision stays under the backup's name, and a deletion that was still settling goes through.
+wait for stale programs would only have moved the limit, and 10 s caps it. Now the move is taken back when that process fills the name. If the file was deleted, or its backup's
+name is ignored, its content is written back ahead of the save, from blocks that the servers retain.
+
+At first every deletion by a stale process followed no revision, so that the servers dropped it. That was simpler, but a file manager
+or a script that had once read an older revision had to delete twice. It remains only for a file that it had moved, or that has another name after a restart, because
+the note of the move is in memory and the view is not: after a restart between the steps, the colleague's revision stays under the
+backup's name. After a restart between a *deletion* and the write, it is only in history.
 
 ### Views that outlive the client
 

@@ -352,7 +352,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 		return err
 	}
 	c.touch(c.parent(e))
-	c.noteExit(p, e)
+	c.noteUnlink(p, e)
 	c.lingerIfLastChance(e)
 	c.unlink(e)
 	return nil

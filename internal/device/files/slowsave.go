@@ -1,29 +1,50 @@
 package files
 
-import "vouch/internal/wire"
+import (
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
 
 // A save may move or delete the old file before it writes the new one. Settling
 // hides that from others if it is quick, but no clock may decide whether a revision
-// that the program never saw survives. So its deletion loses to that revision, as an
-// offline one would, and its move is taken back when it fills the name again.
+// that the program never saw survives. So when the program fills the name again,
+// that revision comes back to it, and the save is a conflict copy.
 
 // staleExit is a file that a process took from its name without having seen it.
 type staleExit struct {
 	key
-	from spot
+	from  spot
+	saved *entry.Stored // Nil unless the servers have it, or will.
 }
 
 // noteExit runs before a process moves or deletes a file.
 func (c *Core) noteExit(p Process, e *file) {
-	delete(c.unseen, e.key)
-	w := c.viewers[p].of(e.key)
-	if w.parent() == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || c.liveViewer(p) == nil {
+	if c.staleView(p, e) == nil {
 		return
 	}
-	if v := c.viewers[p]; v.exit.key != e.key {
-		v.exit = staleExit{e.key, spotOf(e.folder, e.Place)}
+	v := c.viewers[p]
+	if v.exit = (staleExit{key: e.key, from: spotOf(e.folder, e.Place)}); e.Unsent == nil {
+		v.exit.saved = e.Saved.CloneVT()
 	}
-	if !w.overruled { // Otherwise a file manager could never delete it.
+}
+
+func (c *Core) staleView(p Process, e *file) *view {
+	w := c.viewers[p].of(e.key)
+	if w.parent() == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || c.liveViewer(p) == nil {
+		return nil
+	}
+	return w
+}
+
+// noteUnlink keeps a stale process from deleting its backup. That matters if the
+// move could not be taken back, as when the client restarted in between.
+func (c *Core) noteUnlink(p Process, e *file) {
+	v, w := c.viewers[p], c.staleView(p, e)
+	switch {
+	case w == nil:
+	case w.name == nameHash(e.folder, e.Place) || v.exit.key != e.key && v.lostNames[w.name] != e.id:
+		c.noteExit(p, e)
+	case !w.overruled: // A person who insists has their way.
 		c.unseen[e.key] = w
 	}
 }
@@ -39,18 +60,23 @@ func (c *Core) parentOfDeletion(e *file) []byte {
 }
 
 // recallExit runs before a process puts a file at a place. If that is the rest of
-// a slow save, the old file becomes the place's leaver again, as in a quick one.
+// a slow save, a moved file becomes the place's leaver again, as in a quick one.
 func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	v := c.viewers[p]
 	if v == nil || v.exit.folder == nil || v.exit.from != spotOf(f, place) {
 		return
 	}
-	e, w := c.get(v.exit.key), v.of(v.exit.key)
-	if v.exit = (staleExit{}); w.parent() == nil {
+	exit := v.exit
+	e, w := c.get(exit.key), v.of(exit.key)
+	if v.exit = (staleExit{}); w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
 		return
 	}
 	w.overruled = false
-	if !e.exists() || e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 || c.at(f, place) != nil || c.leaver(f, place) != nil {
+	if e == nil || e.Place == nil {
+		c.undelete(exit, e, place)
+		return
+	}
+	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
 		return
 	}
 	c.split(e)
@@ -58,4 +84,20 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	c.enqueue(e, wire.Op_MOVE)
 	e.Place = nil
 	c.save(e)
+}
+
+// undelete queues the deleted content ahead of the save, which then finds its name taken.
+// The servers still have the blocks. e is nil if the index has forgotten the file.
+func (c *Core) undelete(exit staleExit, e *file, place *wire.Place) {
+	if exit.saved == nil {
+		return
+	}
+	if e != nil {
+		delete(c.unseen, e.key)
+		c.publish(e, true) // Its deletion comes first.
+	}
+	c.push(exit.folder, &entry.Queued{Entry: exit.id, Op: &wire.Op{
+		Id: c.newOpID(), Verb: wire.Op_WRITE, File: exit.id, Parent: noRevision, Kind: wire.Kind_FILE,
+		Place: place, Attributes: exit.saved.Attributes, Content: exit.saved.Content,
+	}})
 }

@@ -29,6 +29,13 @@ func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
 			editor.write("doc", text)
 		},
 	}
+	ways["move, delete and create"] = func(editor *member, text string, pause func()) {
+		editor.rename("doc", "doc~")
+		pause()
+		editor.remove("doc~")
+		time.Sleep(time.Millisecond)
+		editor.write("doc", text)
+	}
 	for _, backup := range []string{"doc~", "doc.ignored"} {
 		for way, save := range map[string]func(*member, string, string){"create": (*member).write, "rename": (*member).replace} {
 			ways["move to "+backup+" and "+way] = func(editor *member, text string, pause func()) {
@@ -65,14 +72,46 @@ func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
 	}
 }
 
-func TestAProgramCanDeleteWhatItNeverSawByInsisting(t *testing.T) {
+func TestAPlainDeletionStandsWhateverItsProgramLastRead(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b, editor := staleEditor(s)
 		editor.remove("doc")
 		settle(a, b)
-		require.Equal(t, "6", requireSame(a, b)["doc"])
+		require.NotContains(t, requireSame(a, b), "doc")
+	})
+}
+
+func TestARestartAfterAStaleSaveStillBringsBackWhatItDeleted(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
 		editor.remove("doc")
 		settle(a, b)
-		require.NotContains(t, requireSame(a, b), "doc")
+		a.disconnect()
+		editor.write("doc", "mine")
+		a.kill()
+		a.comeBack()
+		settle(a, b)
+		tree := requireSame(a, b)
+		require.Equal(t, "6", tree["doc"])
+		require.Contains(t, contents(tree), "mine")
+		require.NoError(t, a.Audit())
+	})
+}
+
+func TestARestartInTheMidstOfAStaleSaveKeepsTheBackup(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.rename("doc", "doc~")
+		settle(a, b)
+		a.kill()
+		a.comeBack()
+		editor = a.as(editor.process)
+		editor.write("doc", "mine")
+		editor.remove("doc~")
+		settle(a, b)
+		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine"})
+		editor.remove("doc~")
+		settle(a, b)
+		require.NotContains(t, requireSame(a, b), "doc~")
 	})
 }

@@ -32,7 +32,7 @@ type views struct {
 	forgottenUntil uint64 // The switches before this are no longer listed.
 	switches       []contentSwitch
 	promised       map[key]promisedView
-	unseen         map[key]*view                    // Files that are leaving their names at the wish of a process with this stale view.
+	unseen         map[key]*view                    // Backups that a process with this stale view is deleting.
 	finishing      map[key]int                      // Saves whose programs may still be at work on the name.
 	restores       *simplelru.LRU[string, struct{}] // By op id.
 	departed       *simplelru.LRU[spot, departure]
