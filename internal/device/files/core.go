@@ -12,7 +12,6 @@
 package files
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -21,12 +20,9 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/index"
@@ -65,6 +61,7 @@ type Core struct {
 	hasher
 	space
 	auditor
+	rebuilds
 	relinker
 	witness witness
 	waiting waitingList
@@ -210,21 +207,6 @@ func (c *Core) draw(size int) []byte {
 
 // newID draws a file id. Those up to the root's are reserved.
 func (c *Core) newID() uint64 { return binary.BigEndian.Uint64(c.draw(8)) | 2 }
-
-// An op's id is random but for its last bytes, which follow from the others and the device's
-// name. So a revision's content id tells whether this device wrote it, with no index.
-const randomOpIDBytes = 11
-
-func (c *Core) newOpID() []byte { return c.signOpID(c.draw(randomOpIDBytes)) }
-
-func (c *Core) signOpID(random []byte) []byte {
-	signature := xxh3.HashSeed(random, xxh3.HashString(c.cfg.Device))
-	return binary.BigEndian.AppendUint64(slices.Clip(random), signature)[:wire.IDSize]
-}
-
-func (c *Core) isOwnOpID(id []byte) bool {
-	return len(id) == wire.IDSize && bytes.Equal(id, c.signOpID(id[:randomOpIDBytes]))
-}
 
 type lockedReader struct {
 	mu     sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"sync"
 	"time"
 
 	"vouch/internal/clock"
@@ -24,6 +25,16 @@ import (
 // by hash (adopt.go). What is still lacking is fetched. Nothing found is ever uploaded.
 
 var errNotCaughtUp = errors.New("the folder has not caught up yet")
+
+// rebuilds is what the rebuilds of all folders share.
+type rebuilds struct {
+	rebuildRunning bool
+	rebuildFailed  bool       // Since it connected.
+	lastProgress   time.Time  // While in doubt: when it connected, or the names last came nearer to being known.
+	adoptMu        sync.Mutex // One folder is hashed at a time. Taken before sweepMu.
+	orphansLikely  bool
+	inJournal      map[content.ID]bool // While in doubt, the bodies that the journal named at the start.
+}
 
 // doubt runs at the start, and decides whether the index can be trusted to describe the disk.
 func (c *Core) doubt(condition index.Condition, inFlight bool) {

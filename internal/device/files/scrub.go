@@ -29,14 +29,8 @@ const (
 
 // auditor is the state of the long jobs that compare the disk with the index.
 type auditor struct {
-	rebuildRunning bool
-	rebuildFailed  bool                // Since it connected.
-	lastProgress   time.Time           // While in doubt: when it connected, or the names last came nearer to being known.
-	adoptMu        sync.Mutex          // One folder is hashed at a time. Taken before sweepMu.
-	sweepMu        sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
-	leftovers      map[uint64]struct{} // Bodies in which that search has found no use yet.
-	orphansLikely  bool
-	inJournal      map[content.ID]bool // While in doubt, the bodies that the journal named at the start.
+	sweepMu   sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
+	leftovers map[uint64]struct{} // Bodies in which that search has found no use yet.
 }
 
 // scrub is one pass over the stored files.

@@ -3,7 +3,6 @@ package files
 import (
 	"fmt"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -164,38 +163,6 @@ func answeredKey(f *folder, place *wire.Place) []byte {
 
 func (c *Core) wasAnswered(f *folder, place *wire.Place) bool {
 	return c.index.Get(answeredKey(f, place)) != nil
-}
-
-func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
-	e, name := c.at(f, place), c.shownPath(spotOf(f, place))
-	if e != nil && (e.Draft != nil || e.Saved.Fresh && !c.tracked[e.Saved.Version].recovered) {
-		return true // It is too new for files/.
-	}
-	if name == "" { // So is its directory, which is all known if it was made here.
-		return c.get(key{f, place.Directory}).Remote == nil
-	}
-	info, err := c.cfg.Disk.Lstat(name)
-	switch {
-	case !c.testifies(c.witness.current) || c.witness.contradicts(f, place, e):
-		return false
-	case e == nil:
-		return isAbsence(err) && c.witnessesAll(f)
-	case err != nil:
-		return false // If it was on demand, so may a later revision have been.
-	case e.Kind == wire.Kind_SYMLINK:
-		target, err := c.cfg.Disk.Readlink(name)
-		return err == nil && target == string(e.Saved.Content.GetLinkTarget())
-	case e.isDir():
-		return info.IsDir()
-	}
-	// An edit in place that keeps the size shows when its pages are read.
-	return uint64(info.Size()) == e.Saved.Content.GetSize() && c.isLinkTo(info, e.Saved.Body)
-}
-
-// witnessesAll reports whether files/ has every name. Files kept on demand leave no trace there.
-func (c *Core) witnessesAll(f *folder) bool {
-	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, f.Name))
-	return err == nil && c.testifies(c.witness.complete)
 }
 
 func (c *Core) isLinkTo(info fs.FileInfo, body uint64) bool {

@@ -81,6 +81,38 @@ func witnessKey(m marker) []byte { return append(witnessTable.key(), m.name...) 
 // testifies reports whether a marker was there when the index was lost.
 func (c *Core) testifies(m marker) bool { return c.index.Get(witnessKey(m)) != nil }
 
+func (c *Core) witnessAgrees(f *folder, place *wire.Place) bool {
+	e, name := c.at(f, place), c.shownPath(spotOf(f, place))
+	if e != nil && (e.Draft != nil || e.Saved.Fresh && !c.tracked[e.Saved.Version].recovered) {
+		return true // It is too new for files/.
+	}
+	if name == "" { // So is its directory, which is all known if it was made here.
+		return c.get(key{f, place.Directory}).Remote == nil
+	}
+	info, err := c.cfg.Disk.Lstat(name)
+	switch {
+	case !c.testifies(c.witness.current) || c.witness.contradicts(f, place, e):
+		return false
+	case e == nil:
+		return isAbsence(err) && c.witnessesAll(f)
+	case err != nil:
+		return false // If it was on demand, so may a later revision have been.
+	case e.Kind == wire.Kind_SYMLINK:
+		target, err := c.cfg.Disk.Readlink(name)
+		return err == nil && target == string(e.Saved.Content.GetLinkTarget())
+	case e.isDir():
+		return info.IsDir()
+	}
+	// An edit in place that keeps the size shows when its pages are read.
+	return uint64(info.Size()) == e.Saved.Content.GetSize() && c.isLinkTo(info, e.Saved.Body)
+}
+
+// witnessesAll reports whether files/ has every name. Files kept on demand leave no trace there.
+func (c *Core) witnessesAll(f *folder) bool {
+	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, f.Name))
+	return err == nil && c.testifies(c.witness.complete)
+}
+
 // vouchForMirror ends each round. keptUp says that it left files/ as the index was at its start.
 func (c *Core) vouchForMirror(keptUp bool) {
 	onDemand := func(f *folder) bool { return c.index.Get(evictedTable.in(f)) != nil }
