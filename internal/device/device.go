@@ -29,6 +29,7 @@ import (
 	"vouch/internal/device/local"
 	"vouch/internal/device/mount"
 	"vouch/internal/device/quarantine"
+	"vouch/internal/device/shm"
 	"vouch/internal/device/syncer"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
@@ -163,7 +164,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 		if err != nil {
 			return err
 		}
-		coreConfig.Disk, d.closers = dir, append(d.closers, dir.Close)
+		coreConfig.Disk, coreConfig.Memory, d.closers = dir, shm.For(d.state), append(d.closers, dir.Close)
 	}
 	if d.state != "" && !cfg.Unmounted {
 		d.mount = mount.New(d.state, d.mountDir)

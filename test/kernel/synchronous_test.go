@@ -3,12 +3,17 @@
 package kernel
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/shm"
+	"vouch/internal/testbed"
 )
 
 func TestAPowerCutKeepsSynchronousWrites(t *testing.T) {
@@ -25,4 +30,26 @@ func TestAPowerCutKeepsSynchronousWrites(t *testing.T) {
 			r.requireEverywhere(name, data)
 		}
 	})
+}
+
+func TestAKilledClientKeepsAllOfAStreamThatItAnswered(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	dev, data := bed.Device(1), make([]byte, 24<<20)
+	for _, size := range []int{5000, 1 << 20} {
+		name := fmt.Sprint("in pieces of ", size)
+		_, _ = rand.Read(data)
+		file, err := os.Create(dev.Path(name))
+		require.NoError(t, err)
+		for piece := range slices.Chunk(data, size) {
+			_, err := file.Write(piece)
+			require.NoError(t, err)
+		}
+		bed.Kill(dev.Name)
+		require.Error(t, file.Close())
+		bed.Restart(dev.Name)
+		dev.Wait()
+		require.True(t, dev.Read(name) == string(data))
+		require.Nil(t, shm.For(dev.State).Left())
+	}
 }

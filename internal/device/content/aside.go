@@ -105,6 +105,7 @@ func (v *Version) SetAsideIfDamaged(ctx context.Context, reason string) error {
 
 // SetAside durably puts what is left of the draft in quarantine, then discards it.
 func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
+	_ = d.Stored()
 	v, s := d.v, d.v.store
 	v.mu.RLock()
 	ended, movable := d.ended, d.isItsBody()

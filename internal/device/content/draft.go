@@ -16,6 +16,7 @@ import (
 type Draft struct {
 	v       *Version
 	hashing sync.WaitGroup
+	behind  behind
 	unsure  bool // The last sync may not be durable, so the one before still needs its pages.
 
 	// Under v.mu.
@@ -118,6 +119,9 @@ func (d *Draft) ID() ID { return d.v.ID() }
 
 // Size returns the draft's length.
 func (d *Draft) Size() int64 {
+	if end := d.behind.end.Load(); end > 0 {
+		return end
+	}
 	d.v.mu.RLock()
 	defer d.v.mu.RUnlock()
 	return d.v.state.Current.Size
@@ -128,6 +132,9 @@ func (d *Draft) Rename(name Name) { d.v.Rename(name) }
 
 // ReadAt is like Version.ReadAt. It keeps working after Seal, while the version is open.
 func (d *Draft) ReadAt(ctx context.Context, p []byte, offset int64) (n int, err error) {
+	if err := d.Stored(); err != nil {
+		return 0, err
+	}
 	err = d.v.fetchingUnlocked(ctx, func(ctx context.Context) (err error) {
 		n, err = d.lockAndRead(ctx, p, offset)
 		return err
@@ -186,7 +193,20 @@ func (d *Draft) lockAndChange(ctx context.Context, edit func(context.Context) er
 
 // WriteAt records and stores all of p. It first verifies the rest of any page
 // that it changes in part. After an error the range may be unreadable.
+//
+// In the midst of a stream it may return once the bytes are in Config.Memory. A
+// failure to store them then fails every later call, and Seal with ErrDamaged.
 func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
+	if d.writeBehind(p, offset) {
+		return nil
+	}
+	if err := d.behind.catchUp(false); err != nil {
+		return err
+	}
+	return d.writeNow(ctx, p, offset)
+}
+
+func (d *Draft) writeNow(ctx context.Context, p []byte, offset int64) error {
 	end := offset + int64(len(p))
 	return d.change(ctx, offset, end, func(ctx context.Context) error {
 		sequential := offset == d.next || offset >= d.v.state.Current.Size
@@ -291,6 +311,9 @@ func (d *Draft) record(change *record.Change, end int64) error {
 
 // Truncate sets the length. Growth takes no space.
 func (d *Draft) Truncate(ctx context.Context, size int64) error {
+	if err := d.Stored(); err != nil {
+		return err
+	}
 	return d.change(ctx, size, size, func(ctx context.Context) error { return d.truncate(ctx, size) })
 }
 
@@ -327,6 +350,9 @@ func (d *Draft) shorten(ctx context.Context, size int64) error {
 
 // PunchHole zeroes a range, keeping the length.
 func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
+	if err := d.Stored(); err != nil {
+		return err
+	}
 	return d.change(ctx, offset, offset+length, func(ctx context.Context) error {
 		size := d.v.state.Current.Size
 		end := min(offset+length, size)
@@ -353,6 +379,7 @@ func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
 // Discard ends a draft that was not sealed. After a power cut it may be
 // recovered again, until the next Tidy.
 func (d *Draft) Discard() {
+	_ = d.Stored()
 	v := d.v
 	v.mu.Lock()
 	defer v.mu.Unlock()

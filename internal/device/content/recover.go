@@ -34,7 +34,7 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	}
 	cfg.Disk = &withDirectories{FS: cfg.Disk}
 	s := &Store{
-		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism),
+		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool{home: cfg.Memory},
 		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{}, torn: map[*Version]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -79,6 +79,7 @@ func (r *recovery) run() error {
 	if !r.cfg.BodiesMissing {
 		_ = r.Redo() // They stay readable if this fails, and it is tried again.
 	}
+	r.storeSpooled()
 	return nil
 }
 

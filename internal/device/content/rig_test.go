@@ -29,6 +29,7 @@ type rig struct {
 	ctx       context.Context
 	medium    *faultdisk.Disk
 	fs        disk.FS
+	memory    Memory
 	bytes     *rand.ChaCha8
 	random    *rand.Rand
 	recovered []Recovered
@@ -59,7 +60,7 @@ func (r *rig) boot() {
 	r.fs = r.medium.Boot()
 	var err error
 	r.Store, r.recovered, err = Open(Config{
-		Disk: r.fs, Random: rand.NewChaCha8(seed), Fetch: r.fetch,
+		Disk: r.fs, Memory: r.memory, Random: rand.NewChaCha8(seed), Fetch: r.fetch,
 		Quarantine: quarantine.New(r.fs, time.Now, rand.NewChaCha8(seed)),
 		Damaged: func(damage Damage) {
 			r.mu.Lock()

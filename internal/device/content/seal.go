@@ -125,6 +125,9 @@ func (v *Version) retainIfNeeded() bool {
 // network: if a block that it edited cannot be read now, the version is Unhashed.
 // It fails only with ErrDamaged or ErrEnded, and the draft is then unchanged.
 func (d *Draft) Seal() (*Version, error) {
+	if err := d.Stored(); err != nil {
+		return nil, err
+	}
 	d.v.mu.Lock()
 	defer d.v.mu.Unlock()
 	if d.ended {

@@ -31,6 +31,7 @@ type Store struct {
 	sums    *lru.Cache[wire.Hash, record.Sums]
 	repairs singleflight.Group
 	hashers chan struct{}
+	spool   spool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -57,6 +58,7 @@ func (s *Store) Close() error {
 	s.cancel()
 	s.mu.Unlock()
 	s.background.Wait()
+	s.spool.removeIfIdle()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, b := range s.bodies {

@@ -21,6 +21,9 @@ func (d *Draft) Sync() error { return d.sync(false) }
 func (d *Draft) Mark() error { return d.sync(true) }
 
 func (d *Draft) sync(mark bool) error {
+	if err := d.Stored(); err != nil {
+		return err
+	}
 	v, s := d.v, d.v.store
 	v.mu.RLock()
 	if v.content != nil {

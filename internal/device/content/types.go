@@ -33,6 +33,8 @@ type NoFetchKey struct{}
 // Config connects a store to the rest of the device. The callbacks may be
 // called from any goroutine; only Fetch may block.
 type Config struct {
+	// Memory, if set, lets a stream of appends be answered before it is stored.
+	Memory     Memory
 	Disk       disk.FS // Rooted at the device's state directory.
 	Quarantine *quarantine.Store
 	Random     io.Reader

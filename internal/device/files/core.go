@@ -91,7 +91,7 @@ func Open(cfg Config) (*Core, error) {
 		return nil, fmt.Errorf("read the journal of drafts: %w", err)
 	}
 	c.store, recovered, err = content.Open(content.Config{
-		Disk: cfg.Disk, Quarantine: c.quarantine, Random: c.random,
+		Disk: cfg.Disk, Memory: cfg.Memory, Quarantine: c.quarantine, Random: c.random,
 		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
 		BodiesMissing: c.anchored == "",
 	})

@@ -311,10 +311,10 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	n := h.node
-	marks := c.noteClose(h, closer)
+	marks, draft := c.noteClose(h, closer), n.work.draft
 	c.unlock()
 	if !marks {
-		return nil
+		return asErrno(draft.Stored()) // The last chance to report a write that failed behind its writer.
 	}
 	n.writing.Lock()
 	defer n.writing.Unlock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/device/content"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -24,6 +25,8 @@ type Config struct {
 	Stopwatch clock.Clock // Times the pauses between the steps of a save. Unlike Clock, it never jumps.
 	Random    io.Reader
 	Logger    *slog.Logger
+	// Memory, if set, speeds up streams of appends.
+	Memory content.Memory
 	// Budget is the most bytes of content to keep. Zero means as many as fit.
 	Budget int64
 }

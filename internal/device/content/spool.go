@@ -1,0 +1,146 @@
+package content
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+)
+
+// Memory outlives the process, though not the machine's next start.
+type Memory interface {
+	// Create returns zeroed memory, which must not exist yet.
+	Create(size int) ([]byte, error)
+	// Left returns what a killed process left, or nil.
+	Left() []byte
+	// Remove frees the memory, which is nil unless Create returned it.
+	Remove(memory []byte)
+}
+
+const (
+	spoolSlots = 8
+	slotBytes  = 1 << 20
+	slotStride = pageSize + slotBytes
+	// spoolLasts is how long the spool outlives a stream, and how long a failure to make it is remembered.
+	spoolLasts = time.Second
+)
+
+// slot is appends to one draft that have been answered, and are not yet stored.
+// The numbers are in the machine's byte order, and a length of zero makes it free.
+//
+//	length (8) | draft (8) | offset (8) | to the end of the page | bytes
+type slot []byte
+
+func (s slot) length() *atomic.Int64 { return (*atomic.Int64)(unsafe.Pointer(&s[0])) }
+func (s slot) draft() ID             { return ID(binary.NativeEndian.Uint64(s[8:])) }
+func (s slot) offset() int64         { return int64(binary.NativeEndian.Uint64(s[16:])) }
+func (s slot) bytes() []byte         { return s[pageSize:][:s.length().Load()] }
+
+func (s slot) begin(draft ID, offset int64) {
+	binary.NativeEndian.PutUint64(s[8:], uint64(draft))
+	binary.NativeEndian.PutUint64(s[16:], uint64(offset))
+}
+
+// add reports whether p fitted. Its length counts only once its bytes are there.
+func (s slot) add(p []byte) bool {
+	room := s[pageSize+s.length().Load():]
+	if len(p) > len(room) {
+		return false
+	}
+	s.length().Add(int64(copy(room, p)))
+	return true
+}
+
+// spool is the slots that all drafts share. It takes memory only while there is a stream.
+type spool struct {
+	home Memory
+
+	mu       sync.Mutex
+	memory   []byte
+	free     chan slot
+	users    int
+	creating bool
+	idle     *time.Timer
+	failedAt time.Time
+}
+
+// take waits for a free slot. If there is no spool it returns nil, and has one made in the background.
+func (s *spool) take(spawn func(work func())) slot {
+	s.mu.Lock()
+	if s.memory == nil {
+		defer s.mu.Unlock()
+		if !s.creating && time.Since(s.failedAt) >= spoolLasts {
+			s.creating = true
+			spawn(s.create)
+		}
+		return nil
+	}
+	s.users++
+	free := s.free
+	s.mu.Unlock()
+	return <-free
+}
+
+func (s *spool) create() {
+	memory, err := s.home.Create(spoolSlots * slotStride)
+	clear(memory) // So that no writer waits for a page.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.creating = false; err != nil {
+		s.failedAt = time.Now()
+		return
+	}
+	s.memory, s.free, s.idle = memory, make(chan slot, spoolSlots), time.AfterFunc(spoolLasts, s.removeIfIdle)
+	for one := range slices.Chunk(memory, slotStride) {
+		s.free <- one
+	}
+}
+
+func (s *spool) giveBack(one slot) {
+	one.length().Store(0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free <- one
+	if s.users--; s.users == 0 {
+		s.idle.Reset(spoolLasts)
+	}
+}
+
+func (s *spool) removeIfIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.memory != nil && s.users == 0 {
+		s.idle.Stop()
+		s.home.Remove(s.memory)
+		s.memory = nil
+	}
+}
+
+// storeSpooled gives the drafts what a killed run had answered but not stored.
+// If the disk refuses, a draft stays as far as it had got.
+func (r *recovery) storeSpooled() {
+	if r.cfg.Memory == nil {
+		return
+	}
+	defer r.cfg.Memory.Remove(nil)
+	var slots []slot
+	for one := range slices.Chunk(r.cfg.Memory.Left(), slotStride) {
+		if len(one) == slotStride && uint64(slot(one).length().Load()) <= slotBytes {
+			slots = append(slots, one)
+		}
+	}
+	slices.SortFunc(slots, func(a, b slot) int { return cmp.Compare(a.offset(), b.offset()) })
+	for _, one := range slots {
+		i := slices.IndexFunc(r.reported, func(found Recovered) bool { return found.ID == one.draft() })
+		if i < 0 || r.reported[i].Draft == nil || r.reported[i].Broken || r.reported[i].Marked {
+			continue
+		}
+		d, data := r.reported[i].Draft, one.bytes()
+		if stored := d.Size() - one.offset(); stored >= 0 && stored < int64(len(data)) {
+			_ = d.writeNow(offline, data[stored:], d.Size())
+		}
+	}
+}
