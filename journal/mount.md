@@ -16,7 +16,8 @@ go-fuse's server starts a goroutine whenever none is reading, so requests finish
 
 - Opens, creates, renames, unlinks and attribute changes wait for every earlier RELEASE, so the core has no logic for an
   overtaken one. The kernel holds RELEASEs back once 1,024 are queued, which merged two saves, so after a crowd of them
-  these requests wait for the queue to empty.
+  these requests wait for the queue to empty. It also holds a handle's RELEASE until its read-ahead is answered, so they
+  wait for the reads of any handle that has a draft and has had a descriptor closed. Waiting in FLUSH would miss `munmap`.
 - `wait` and `status` get a barrier: the reader reports when it has seen the queue empty. The obvious barrier, a system
   call on our own mount, was rejected because a process killed during one can never exit.
 - The reader can poll for 200 µs after each request. It sleeps in `poll` otherwise, and so does its watchdog.
@@ -147,9 +148,8 @@ halts. The reader itself cannot be such a thread: it would starve while holding 
 | 64 MiB in 4 KiB writes | 1,386, 1,142, 1,130 | 952, 1,079, 1,670 |
 | 10,000 cached files | 872, 811, 885 | 766, 767, 822 |
 
-The host was starving the machine during the last run with it. Even the other two gained a tenth where the toy gained nearly half, and we
-did not find out why; how many replies it really takes on a quiet machine is the first thing to count. That does not pay for a second
-spinning processor, a link into Go's runtime, and code that cannot run under the race detector. It remains the only lead to the untar's goal.
+The host was starving the machine during the last run with it. Even the other two gained a tenth where the toy gained nearly half.
+[The third look](#a-third-look-the-gap) found why. The patch applies to `3a984e5`.
 
 ### Streams
 
@@ -168,15 +168,67 @@ What they gave, alternating with the first release, is in [the manual](../docs/p
 - **Large writes** went from 900-1,030 ms to 579-724. Offline they take 318-400, or 55% of native, against a floor of 150-200 and a
   `pwrite` of 200 that one file cannot spread over threads. The rest comes with three block servers on the same machine; we did not
   separate their share of memory bandwidth from that of the disk.
-- **Gathering is unproven.** Small writes took 1,130-1,386 ms just before it and 805-1,011 after, but in separate runs, and the first
-  release took 852-1,177 beside the latter. We expected about 450, since almost no work is left before the answer. So a round trip
-  through our loop costs about 50 µs where the toy's costs 23, and that gap is unexplained. It may be the relay's gap too.
-  If it cannot be closed, gathering should go: it lets a killed client lose a stream's last writes.
+- **Gathering was unproven.** Small writes took 1,130-1,386 ms just before it and 805-1,011 after, but in separate runs. We expected about 450.
+- Both let a killed client lose a stream's last 8 MiB, so both were taken out, and came back as [the spool](#the-spool).
 - **Cold reads** are unchanged, at about the 212 ms that `dd` itself spends.
 
 Splicing cannot help, as far as we know the kernel: it copies a program's own pages into the pipe. Passthrough would end verified reads.
 Larger requests need a machine-wide setting. Read-ahead of 16 or 32 MiB gained little (227-255 ms for a cold 512 MiB, against 243-281 at
 4 MiB in settled runs, and native's 139-165): `dd` alone spends 212 ms in the kernel, filling the mount's page cache and copying out of it.
+
+## A third look: the gap
+
+A round trip through our loop seemed to cost 50 µs where the toy's cost 23. We suspected Go: system-call entry, the watchdog's timer,
+hand-offs. **That guess was wrong.** Below are ms on the quiet machine (Linux 6.18), each run listed, with the number of times
+that the *program* changed processor. The toy is [mount-floor/nothing.c](mount-floor/nothing.c). Our variants were switches in one build.
+
+| 64 MiB in 4 KiB writes | ms | Moves |
+|---|---|---|
+| Toy, alone on the machine | 670, 497; beside a 1 ms timer 336, 274 | 1-9 |
+| Our loop, with writes answered unseen | 438, 387, 633, 516 | 233-461 |
+| The same, never yielding | 581, 550 | about 450 |
+| The same, also with raw system calls and a 20 ms watchdog | 557, 611 | about 460 |
+| Toy with 10 µs of work | 838, 719 | 5-6 |
+| Vouch, storing each write before its answer, which is 15-17 µs of work | 604, 841, 720 | 327-692 |
+
+So the loop costs what the toy's does, within the toy's own spread. The rest was work, which costs nearly twice its length: the
+program's processor halts for longer, and is slower to wake.
+
+An untar of 10,000 files, 5,239 and 5,258 ms while syncing and 4,742 paused, is 104,000 requests:
+
+| | ms | Can it go? |
+|---|---|---|
+| Waiting for the program to wake and ask again | 1,710-1,740 | Only by sharing its processor |
+| Sending replies: 13 µs each, nearly all the interrupt | 1,350-1,370 | The same |
+| Work: RELEASE 650, CREATE 600, WRITE 440, FLUSH 175, the rest 290 | 2,150-2,170 | In a profile on the busy machine, a third is system calls. Nothing else is over 12% (allocation), and most parts are under 3% |
+
+The toy takes 2,000-2,850 with no work, and 4,180-4,530 with 10 µs for each request, which is half of ours. The goal is 1,650.
+
+| Tried | Untar, ms | Verdict |
+|---|---|---|
+| Answer the next request before a RELEASE, which then overlaps a wake-up | 4,871, 5,672 | At most 20 µs a file on paper, and lost in the noise |
+| RELEASE on a goroutine of its own, with creates not waiting for it | 7,487, 12,383 | Worse: each costs a wake-up, then fights the reader for the core's lock |
+| The reader follows the program, and drops to the idle class to reply | 6,686, 16,712 | Worse, and only root can leave that class again |
+| The reader sleeps on the program's processor, and an idle-class thread there replies | 10,462, 12,008; toy 3,674, 4,810 | Worse: the scheduler moves the program away |
+| `/proc/PID/statm` to see if a closer is exiting | | 2.5 µs against 4.6. Not built |
+| Toy over io_uring, a thread on each processor | 1,454, 1,463; with work 2,751 | Needs `fuse.enable_uring`, which is off by default. Its queues have no common order, and we need RELEASE's |
+| Toy asleep in `read`, with this kernel's `fuse.wake_here` | 1,167 | Also machine-wide and off by default. A polling reader gains nothing from it (2,743) |
+
+Even those last two leave under 50 µs of work for each file, where the file system beneath us needs 30 to make one.
+
+**Why the relay failed.** Here the program changes processor about once a millisecond, and the relay is then on the wrong one.
+The toy's program stays put only when it is alone: beside an idle cluster it too moved 2,600-4,200 times in an untar, against 16-25.
+This machine's kernel packs light tasks onto few processors (`sched_vcpu_pack=15`), which we take to be the cause. With the program kept from moving:
+
+| ms, without and with the relay | Untar | 4 KiB writes | Cached small files |
+|---|---|---|---|
+| Nothing pinned | 5,239, 5,258 → 6,086, 5,942 | 851, 1,361 → 901, 941 | 838, 948 → 809, 810 |
+| The program on one processor | 6,230, 6,154 → 4,055, 4,144 | 940, 924 → 622, 890 | 883, 863 → 604, 547 |
+| The program on half the processors, Vouch on the others | 6,933, 6,655 → 4,284, 4,376 | 1,116, 1,440 → 744, 977 | 793, 797 → 828, 686 |
+
+So it can save a third in a virtual machine whose scheduler leaves programs alone. It stays out: it loses on the only machine that we
+can measure as it comes, it still meets no goal, and it costs a second spinning processor, a link into Go's runtime, and code that
+cannot run under the race detector. Real hardware, where an interrupt needs no host, was not measured.
 
 ## The write-back cache: built, not chosen
 
