@@ -42,10 +42,8 @@ long as the overload lasted. It has only 32 slots anyway, so it now just waits f
 
 A device whose commit was late sent an empty request, and moved if that was 100 ms slow. Under a general overload that
 holds for every device, and the new gateway had 800 ms to greet it. Now a gateway with a line refuses the empty request,
-which means "stay", and otherwise the new gateway's whole greeting must be less late than the empty request was. The
-cost: a gateway that is overloaded alone, say by a noisy neighbour, keeps its devices until it also falls silent.
-That happened in the 4× scale-out run, where saves on one starved gateway took up to 47 s. Sending devices from a gateway
-with a line to one without is the next step, and is not built.
+which means "stay", and otherwise the new gateway's whole greeting must be less late than the empty request was. That left a gateway that is overloaded alone
+with all its devices; [delivery-lag.md](delivery-lag.md) has what came next.
 
 ## Two faults that others' runs showed
 
@@ -84,3 +82,29 @@ devices. The profile is flat: socket writes 30%, encryption 9%, beats 10%, garba
   from 84% to 72% busy and p99 from 4.3 s to 266 ms in one pair of runs. In two more pairs, at loads that saturate it, there was no gain.
 - Longer gaps between beats were worked out and dropped. Keeping the 2.4 s failover, they would save about 3% of all processor
   time and leave a late beat only 500 ms before a device moves.
+- A later profile, of one gateway with 4,200 devices at its share of peak, is as flat: 0.59 cores, of which system calls 31%, beats 13%,
+  encryption 10% and garbage collection 7%. Nothing in it was worth a change.
+- Past capacity each new commit is sent once and refused, and with every server held to a quarter of a core the rate sags by a third at 2.5 times
+  capacity. Making a device's other commits wait out a refusal showed no gain (581 against 720 commits/s, one noisy run each) and was dropped.
+
+## A cold connection's window
+
+With a real 20 ms between two network namespaces (a TUN pair with 60,000-byte packets, BBR), a 1 MiB save took 314 ms at the median
+on idle processors. `--round-trip` had hidden this, since TCP does not see its delay. `ss` showed the senders limited by the receiver's window,
+which Linux opens only as data arrives, and most connections carry a large save too seldom to have opened it.
+
+| Option | Verdict |
+|---|---|
+| `SO_RCVBUF` | Capped at 208 KiB on most systems, and it turns off the growth that large transfers need |
+| A system setting | Nobody would set it on 120,000 devices |
+| **Raise `SO_RCVLOWAT` and lower it again, before connecting** | Chosen: 107 ms. The kernel grows the buffer to fit the mark and leaves it free to grow. It reserves no memory |
+
+The first try, with a mark of 1.5 MiB, also fixed a listener's window scale at 2 MiB. With 1,500-byte packets the sender's slow start should
+matter more, and this less; that was not measured.
+
+## Leaving a gateway that is failing
+
+The test of partial cuts failed now and then on a crowded machine. A race build, stopped 85% of the time, showed two faults in how devices move.
+A device told to leave had 0.9 s to greet another gateway, and running out counted as congestion, so it ignored the advice for 4 to 64 s.
+And devices with a late commit moved from the working gateway to the failing one, which had said so in its greeting. Advice now gets the whole 10 s,
+and such a greeting is declined. The slowest save in nine runs fell from 13.9 to 8.1 s. The test's own failure, at 24 s, did not recur in either nine.
