@@ -16,6 +16,7 @@ const (
 	smallCacheBytes   = 128 << 20
 	riderCacheBytes   = 256 << 20
 	passingCacheBytes = 192 << 20 // An upload's whole window, or a block is gone before it is announced.
+	owedCacheBytes    = 512 << 20
 	unusedTime        = 3 * time.Second
 	hotUnusedTime     = time.Hour
 	// crowd is how many subscribers here make a folder's large blocks worth keeping.
@@ -32,6 +33,7 @@ const (
 type cache struct {
 	small   *shelf // Whole small blocks, and patches under the base that they need.
 	riders  *shelf // Blocks and patches whose commit has not been published yet.
+	owed    *shelf // Riders that were left behind, which devices will ask for however busy the gateway is.
 	passing *shelf // Large blocks that few will fetch.
 	hot     *shelf // Large blocks that a crowd will.
 	flights singleflight.Group
@@ -57,13 +59,13 @@ type receipt struct {
 func newCache(hotBytes int) *cache {
 	receipts, _ := simplelru.NewLRU[receipt, time.Time](receiptCount, nil) // Fails only on a size below one.
 	return &cache{
-		small: newShelf(smallCacheBytes), riders: newShelf(riderCacheBytes),
+		small: newShelf(smallCacheBytes), riders: newShelf(riderCacheBytes), owed: newShelf(owedCacheBytes),
 		passing: newShelf(passingCacheBytes), hot: newShelf(hotBytes), receipts: receipts,
 	}
 }
 
 func (c *cache) get(key blockKey) *wire.Block {
-	for _, s := range []*shelf{c.small, c.passing, c.hot} {
+	for _, s := range []*shelf{c.small, c.owed, c.passing, c.hot} {
 		if block := s.get(key); block != nil {
 			return block
 		}
@@ -88,17 +90,26 @@ func (c *cache) expire(ctx context.Context) {
 		for _, s := range []*shelf{c.small, c.riders, c.passing} {
 			s.expire(unusedTime)
 		}
+		c.owed.expire(longestWait)
 		c.hot.expire(hotUnusedTime)
 	}
 }
 
-func (c *cache) addRider(folder uint64, block *wire.Block) {
+func keyOf(folder uint64, block *wire.Block) blockKey {
 	key := blockKey{folder: folder, hash: wire.Hash(block.Hash)}
-	c.riders.add(key, block)
-	if block.Patch != nil {
-		key.base = wire.Hash(block.Patch.Base)
+	copy(key.base[:], block.Patch.GetBase())
+	return key
+}
+
+func (c *cache) addRider(folder uint64, block *wire.Block) {
+	c.riders.add(blockKey{folder: folder, hash: wire.Hash(block.Hash)}, block)
+	c.small.add(keyOf(folder, block), block)
+}
+
+func (c *cache) owe(folder uint64, riders []*wire.Block) {
+	for _, block := range riders {
+		c.owed.add(keyOf(folder, block), block)
 	}
-	c.small.add(key, block)
 }
 
 // takeRiders returns what came with these revisions' commits. Each is taken

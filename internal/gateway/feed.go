@@ -76,14 +76,15 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 func (f *feed) fanOut(update *wire.Update, riders []*wire.Block) (sent int) {
 	author, bytes := soleAuthor(update.Revisions), wire.DataBytes(riders...)
 	var bare, laden rpc.Frame
-	lone := rpc.Lone(len(f.subscribers))
+	lone, owed := rpc.Lone(len(f.subscribers)), false
 	for _, sub := range f.subscribers {
 		if !sub.live {
 			continue
 		}
 		c, frame, carried := sub.session, &laden, bytes
-		if update.Blocks = riders; len(riders) == 0 || c.device.peer.Name == author || !c.mayCarry(bytes) {
-			frame, update.Blocks, carried = &bare, nil, 0
+		needed := len(riders) > 0 && c.device.peer.Name != author
+		if update.Blocks = riders; !needed || !c.mayCarry(bytes) {
+			frame, update.Blocks, carried, owed = &bare, nil, 0, owed || needed
 		}
 		if *frame == nil {
 			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
@@ -98,6 +99,9 @@ func (f *feed) fanOut(update *wire.Update, riders []*wire.Block) (sent int) {
 		} else {
 			sub.fallBack()
 		}
+	}
+	if owed {
+		f.shard.server.cache.owe(f.folder, riders)
 	}
 	return sent
 }
