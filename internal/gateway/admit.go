@@ -52,8 +52,15 @@ const (
 	logSlots        = 32
 	fetchSlots      = 128
 
-	shortRetry = 100 * time.Millisecond
-	busyRetry  = 250 * time.Millisecond
+	// storeWindow is how much content may be on its way to the block servers for commits. Worked on all
+	// at once, they would delay heartbeats and updates until devices took the gateway for dead.
+	storeWindow = 8 << 20
+	leastPlace  = 64 << 10
+
+	// longestWait leaves a request time for its work, within workTimeout.
+	longestWait = 20 * time.Second
+	shortRetry  = 100 * time.Millisecond
+	busyRetry   = 250 * time.Millisecond
 )
 
 // load is the work in progress.
@@ -67,23 +74,25 @@ type load struct {
 	strained            instant      // When it last sent devices away for lagging.
 	juries              juries
 	ops, content, large *valve
-	line                *line
+	stores, fetches     *line // For the block servers.
 	returns             appointments
 	background          *semaphore.Weighted
 	logs                *semaphore.Weighted // Apart from background, so that news waits behind no content.
-	fetches             *semaphore.Weighted
 }
 
 func newLoad() *load {
 	return &load{
-		ops: newValve(commitPolicy), content: newValve(contentPolicy), large: newValve(largePolicy), line: newLine(),
-		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots), fetches: semaphore.NewWeighted(fetchSlots),
+		ops: newValve(commitPolicy), content: newValve(contentPolicy), large: newValve(largePolicy), stores: newLine(storeWindow),
+		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots), fetches: newLine(fetchSlots),
 	}
 }
 
+// backlog is about how long work now waits for a turn with the block servers.
+func (l *load) backlog() time.Duration { return max(l.stores.delay(), l.fetches.delay()) }
+
 // commitDelay is about how long a commit now waits for its turn.
 func (l *load) commitDelay() time.Duration {
-	return l.ops.delay() + l.line.delay()
+	return l.ops.delay() + l.stores.delay()
 }
 
 func overloaded(retryAfter time.Duration, format string, args ...any) error {

@@ -20,6 +20,8 @@ const (
 	roomyLag, strainedLag = 300 * time.Millisecond, time.Second
 	// trialLag sizes the steps while the lag may be the devices' own, which handshakes would add to.
 	trialLag = 500 * time.Millisecond
+	// backlogLag is the most that a backlog counts for, since it outlasts its cause.
+	backlogLag = 1500 * time.Millisecond
 	// lostLag is when a gateway gives up all its devices.
 	lostLag = 4 * time.Second
 	// strainMemory keeps the others from filling a weak gateway up again at once.
@@ -32,7 +34,7 @@ func (s *Server) balance() {
 	var before time.Duration
 	for clock.Sleep(s.life, balanceInterval) {
 		roomy, inTouch := s.neighbours.roomy()
-		own := max(time.Duration(s.load.following.Load()), s.missed(inTouch))
+		own := max(time.Duration(s.load.following.Load()), s.missed(inTouch), min(s.load.backlog(), backlogLag))
 		lag := max(time.Duration(s.load.lag.Load()), own)
 		lasting := min(lag, 2*before) // One bad moment moves nobody.
 		if before = lag; s.load.devices.Load() <= balanceSlack || len(roomy) == 0 {

@@ -121,7 +121,7 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 // confirm does all the checks at once, and returns the blocks that the device has to send.
 func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
 	began := time.Now()
-	leave, err := s.load.line.enter(ctx, e.carried)
+	leave, err := s.load.stores.enter(ctx, placeFor(e.carried))
 	if err != nil && ctx.Err() != nil {
 		return nil, err
 	} else if err != nil {
@@ -154,6 +154,14 @@ func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, 
 		return append(missing, baseless...), err
 	}
 	return nil, storeErr
+}
+
+// placeFor returns a commit's share of storeWindow.
+func placeFor(blocks []*wire.Block) int64 {
+	if len(blocks) == 0 {
+		return 0
+	}
+	return int64(min(max(wire.DataBytes(blocks...), leastPlace), wire.MaxCarriedBytes))
 }
 
 func hashesOf(blocks []*wire.Block) []wire.Hash {

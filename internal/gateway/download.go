@@ -97,10 +97,11 @@ func (s *Server) fetch(ctx context.Context, key blockKey) (*wire.Block, error) {
 }
 
 func (s *Server) readWhole(ctx context.Context, key blockKey) (*wire.Block, error) {
-	if err := s.load.fetches.Acquire(ctx, 1); err != nil {
+	leave, err := s.load.fetches.enter(ctx, 1)
+	if err != nil {
 		return nil, err
 	}
-	defer s.load.fetches.Release(1)
+	defer leave()
 	data, err := s.blocks.Get(ctx, key.folder, key.hash)
 	if err != nil {
 		return nil, err

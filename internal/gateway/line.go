@@ -6,41 +6,25 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"vouch/internal/wire"
 )
 
-const (
-	// lineWindow is how much content may be on its way to the block servers for commits.
-	lineWindow = 8 << 20
-	leastPlace = 64 << 10
-	// longestWait leaves a commit time for its work, within workTimeout.
-	longestWait = 20 * time.Second
-)
-
-// line makes commits take turns at storing their content. Past capacity they
-// wait here, where they cost only memory. Worked on all at once, they would
-// delay heartbeats and updates until devices took the gateway for dead.
+// line lets a bounded amount of work go on at once, and knows how long the rest waits.
 type line struct {
-	window  *semaphore.Weighted
+	room    *semaphore.Weighted
 	waiting atomic.Int64
 	waited  atomic.Int64 // Nanoseconds, by the last to leave.
 }
 
-func newLine() *line { return &line{window: semaphore.NewWeighted(lineWindow)} }
+func newLine(room int64) *line { return &line{room: semaphore.NewWeighted(room)} }
 
-// enter waits for a turn to store these blocks.
-func (l *line) enter(ctx context.Context, blocks []*wire.Block) (leave func(), err error) {
-	if len(blocks) == 0 {
-		return func() {}, nil
-	}
-	place := int64(min(max(wire.DataBytes(blocks...), leastPlace), wire.MaxCarriedBytes))
-	if !l.window.TryAcquire(place) {
+// enter waits for a place of this size, for up to longestWait.
+func (l *line) enter(ctx context.Context, place int64) (leave func(), err error) {
+	if place > 0 && !l.room.TryAcquire(place) {
 		if err := l.wait(ctx, place); err != nil {
 			return nil, err
 		}
 	}
-	return func() { l.window.Release(place) }, nil
+	return func() { l.room.Release(place) }, nil
 }
 
 func (l *line) wait(ctx context.Context, place int64) error {
@@ -48,13 +32,13 @@ func (l *line) wait(ctx context.Context, place int64) error {
 	defer cancel()
 	began := time.Now()
 	l.waiting.Add(1)
-	err := l.window.Acquire(ctx, place)
+	err := l.room.Acquire(ctx, place)
 	l.waiting.Add(-1)
 	l.waited.Store(int64(time.Since(began)))
 	return err
 }
 
-// delay is about how long a commit now waits.
+// delay is about how long work now waits.
 func (l *line) delay() time.Duration {
 	if l.waiting.Load() == 0 {
 		return 0

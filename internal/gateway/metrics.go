@@ -52,7 +52,7 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices", "Connected devices.", func() int { return int(s.load.devices.Load()) })
 	gauge("devices_behind", "Connected devices that are catching up.", func() int { return len(s.lagging()) })
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
-	gauge("commits_in_line", "Commits waiting for a turn to store their content.", func() int { return int(s.load.line.waiting.Load()) })
+	gauge("commits_in_line", "Commits waiting for a turn to store their content.", func() int { return int(s.load.stores.waiting.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How late updates reach most devices, beyond their round trip.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
 	m := &metrics{
