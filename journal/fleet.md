@@ -72,6 +72,9 @@ real 20 ms away, and are reported apart.
 Playing every scenario on one set-up was considered and dropped. Set-up and checking take about a minute, and one scenario's
 backlog or full disk would have spoilt the next.
 
+Of 74 random workloads on the new rig, one raised a false alarm. A device saved the same single byte to two files, neither save
+kept its name, and the checker matched each to the other's revision. It now tries the name's stem before the content alone.
+
 ## Every scenario at its stated size
 
 Half an hour of machines, 142 core-hours. A rehearsal on five machines came first, and the cluster then grew. No run was lost to the rig.

@@ -109,6 +109,22 @@ func TestAnEmptySaveIsExcusedOnlyByALaterSaveOfTheSameFile(t *testing.T) {
 	require.False(t, superseded(Save{Kind: workload.Replace, Name: "new", Base: empty, Device: 1}))
 }
 
+func TestEqualBytesInMovedFilesAreMatchedByStem(t *testing.T) {
+	q := &inquiry{circumstances: &circumstances{History: &History{}}, Result: newResult(), folder: &Folder{
+		Log: []Revision{
+			{Seq: 1, ID: wire.ID{1}, File: 2, Name: "file1 (conflict).dat", Content: 7},
+			{Seq: 2, ID: wire.ID{2}, File: 3, Name: "file2-9.dat", Content: 7},
+		},
+		Saves: []Save{
+			{Kind: workload.Replace, Name: "file1.dat", Content: 7, Started: at(1), Finished: at(1)},
+			{Kind: workload.Replace, Name: "file2.dat", Content: 7, Started: at(2), Finished: at(2)},
+		},
+	}}
+	require.True(t, q.linkChains())
+	q.matchSaves()
+	require.Equal(t, []int{0, 1}, q.landed)
+}
+
 func TestAnAbsentMemberIsNeitherLateNorLast(t *testing.T) {
 	h, f := goodHistory()
 	f.Sightings[11].At = at(30_000)

@@ -45,11 +45,11 @@ func (q *inquiry) movedTo(from, to string) bool {
 
 // trace is what a save leaves in the log, by which a full device's is found.
 type trace struct {
-	device  int32
-	name    string
-	content Digest
-	mtime   int64
-	deleted bool
+	device     int32
+	name, stem string
+	content    Digest
+	mtime      int64
+	deleted    bool
 }
 
 func (e *entry) traces() []trace {
@@ -58,7 +58,8 @@ func (e *entry) traces() []trace {
 	}
 	traces := []trace{{device: e.Device, mtime: e.Mtime}}
 	if moved := e.previous == nil || e.previous.Name != e.Name; moved || e.wrote() {
-		traces = append(traces, trace{device: e.Device, name: e.Name, content: e.Content}, trace{device: e.Device, content: e.Content})
+		traces = append(traces, trace{device: e.Device, name: e.Name, content: e.Content},
+			trace{device: e.Device, stem: workload.Stem(e.Name), content: e.Content}, trace{device: e.Device, content: e.Content})
 	}
 	if e.previous != nil && e.previous.Name != e.Name {
 		traces = append(traces, trace{device: e.Device, name: e.Name})
@@ -66,18 +67,25 @@ func (e *entry) traces() []trace {
 	return traces
 }
 
-// traces gives the exact trace, then the one that is left if the file was
-// moved meanwhile, or the save became a conflict copy.
-func (s *Save) traces() [2]trace {
+// traces gives the exact trace, then those that are left if the file was moved meanwhile,
+// or the save became a conflict copy. The stem tells apart tiny files with equal bytes.
+func (s *Save) traces() [3]trace {
 	switch {
 	case s.Kind == workload.Delete:
-		return [2]trace{{device: s.Device, deleted: true, name: s.Name}, {device: s.Device, deleted: true}}
+		exact := trace{device: s.Device, deleted: true, name: s.Name}
+		return [3]trace{exact, exact, {device: s.Device, deleted: true}}
 	case s.Mtime != 0:
-		return [2]trace{{device: s.Device, mtime: s.Mtime}, {device: s.Device, mtime: s.Mtime}}
+		exact := trace{device: s.Device, mtime: s.Mtime}
+		return [3]trace{exact, exact, exact}
 	case s.Kind == workload.Rename:
-		return [2]trace{{device: s.Device, name: s.Name}, {device: s.Device, name: s.Name}}
+		exact := trace{device: s.Device, name: s.Name}
+		return [3]trace{exact, exact, exact}
 	default:
-		return [2]trace{{device: s.Device, name: s.Name, content: s.Content}, {device: s.Device, content: s.Content}}
+		return [3]trace{
+			{device: s.Device, name: s.Name, content: s.Content},
+			{device: s.Device, stem: workload.Stem(s.Name), content: s.Content},
+			{device: s.Device, content: s.Content},
+		}
 	}
 }
 
@@ -100,7 +108,7 @@ func (q *inquiry) matchSaves() {
 			}
 		}
 	}
-	for pass := range 2 {
+	for pass := range 3 {
 		// Of several saves with one trace, a revision belongs to the last that began before it.
 		for i := range slices.Backward(saves) {
 			save, candidates := &saves[i], byTrace[saves[i].traces()[pass]]
