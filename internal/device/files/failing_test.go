@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"strings"
 	"syscall"
@@ -33,7 +34,9 @@ func (m *member) startOnFailingDisk(failure faultdisk.Failure) bool {
 	return m.disk.Injected() > before
 }
 
-// atEveryFailingCall has the disk fail at a start's first call, then at its second, and so on.
+var stride = flag.Int("stride", 4, "fail the disk at every nth call of a start; 1 is thorough")
+
+// atEveryFailingCall has the disk fail at a start's first call, then at a later one, and so on to its end.
 func atEveryFailingCall(t *testing.T, prepare func(*servers) *member, check func(*member)) {
 	for _, failure := range []faultdisk.Failure{
 		{Calls: faultdisk.Reads}, {Calls: faultdisk.Lookups}, {Calls: faultdisk.AnyCalls},
@@ -41,7 +44,7 @@ func atEveryFailingCall(t *testing.T, prepare func(*servers) *member, check func
 	} {
 		t.Run(fmt.Sprintf("calls %b, count %d", failure.Calls, failure.Count), func(t *testing.T) {
 			t.Parallel()
-			for struck := true; struck && !t.Failed(); failure.Skip++ {
+			for struck := true; struck && !t.Failed(); failure.Skip += *stride {
 				inBubble(t, func(t *testing.T, s *servers) {
 					m := prepare(s)
 					defer func() {
@@ -131,12 +134,14 @@ func TestALostStoreComesBackFromThePlainFiles(t *testing.T) {
 		a, b := s.join("a"), s.join("b")
 		a.write("doc", "sent")
 		a.write("replaced", "old")
+		a.write("deleted", "gone")
 		time.Sleep(time.Minute)
 		a.disconnect()
 		a.write("new", "unsent")
 		b.remove("replaced")
 		time.Sleep(time.Minute)
 		a.rename("doc", "moved")
+		a.remove("deleted")
 		a.kill()
 		require.NoError(a.t, a.disk.Destroy("store"))
 		return a

@@ -1,8 +1,10 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"syscall"
@@ -14,6 +16,9 @@ import (
 
 // If the store is emptied, its bodies get their names back from files/. Left to reads
 // and the mirror, each would be fetched again, and its link taken for a stray.
+
+// noBody stands for one that nothing needs any more.
+const noBody = 0
 
 // relinker holds, by its plain file, each body that is to be linked back. Until that
 // is done, as on a full disk, files/ stands still and no save is given up.
@@ -68,7 +73,7 @@ func (c *Core) missingBodies(stored map[content.ID]uint64) map[string]lostBody {
 // findPlainCopies hashes only the files that may have moved or changed, since every read is verified.
 func (c *Core) findPlainCopies(missing map[string]lostBody, stored map[content.ID]uint64) (map[string]uint64, error) {
 	found, taken := map[string]uint64{}, map[uint64]bool{}
-	if len(missing) == 0 {
+	if len(missing) == 0 && len(stored) > 0 {
 		return found, nil
 	}
 	for _, inode := range stored {
@@ -88,8 +93,12 @@ func (c *Core) findPlainCopies(missing map[string]lostBody, stored map[content.I
 			unplaced = append(unplaced, name)
 		}
 	})
-	if err != nil || len(missing) == 0 {
-		return found, err
+	if err != nil {
+		return nil, err
+	}
+	changing := map[string]bool{}
+	for s := range c.marked {
+		changing[c.shownPath(s)] = true
 	}
 	wanted := map[contentKey][]uint64{}
 	for _, want := range missing {
@@ -104,6 +113,8 @@ func (c *Core) findPlainCopies(missing map[string]lostBody, stored map[content.I
 		}
 		if k := keyOf(manifest.Content); err == nil && len(wanted[k]) > 0 {
 			found[name], wanted[k] = wanted[k][0], wanted[k][1:]
+		} else if changing[name] { // It had just been replaced or deleted, and its link had yet to follow.
+			found[name] = noBody
 		}
 	}
 	return found, nil
@@ -129,8 +140,9 @@ func (c *Core) linkBack(found map[string]uint64) error {
 	if err := c.cfg.Disk.Mkdir(store, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	for name, body := range found {
-		if err := c.linkBody(name, content.ID(body)); err != nil && !isAbsence(err) {
+	// Those with no body go first: a start that follows a crash looks again only if some body is missing.
+	for _, name := range slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Compare(found[a], found[b]) }) {
+		if err := c.linkBody(name, content.ID(found[name])); err != nil && !isAbsence(err) {
 			return err
 		}
 	}
@@ -142,14 +154,15 @@ func (c *Core) linkBack(found map[string]uint64) error {
 }
 
 func (c *Core) linkBody(name string, body content.ID) error {
-	err := c.cfg.Disk.Link(name, content.Path(body))
-	if !errors.Is(err, fs.ErrExist) {
-		return err
+	if body != noBody {
+		if err := c.cfg.Disk.Link(name, content.Path(body)); !errors.Is(err, fs.ErrExist) {
+			return err // Unless a read has fetched the body meanwhile.
+		}
 	}
 	if linked, err := c.isLinked(name); linked || err != nil {
 		return err
 	}
-	// A read has fetched the body meanwhile. As a leftover's link, the plain file is at least no stray.
+	// As a leftover's link, the plain file is at least no stray.
 	return c.cfg.Disk.Link(name, content.Path(c.store.NewID()))
 }
 
