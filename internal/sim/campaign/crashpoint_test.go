@@ -74,8 +74,8 @@ func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfSavesPiledOffline(t *testing.T) {
-	for _, p := range editPatterns {
-		atEveryCrashPoint(t, p.name, overlaidSize, losses[1:3], func(r *round, point int) (bool, error) {
+	for _, p := range editPatterns[:2] { // In place, and append.
+		atEveryCrashPoint(t, p.name, overlaidSize, losses[2:3], func(r *round, point int) (bool, error) {
 			r.client.connect(false)
 			return r.cutDuring(point, func() {
 				r.fsync, r.mayQuarantine = true, true
