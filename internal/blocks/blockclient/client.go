@@ -46,7 +46,7 @@ type Client struct {
 	hedges    prometheus.Counter
 	abandoned prometheus.Counter
 
-	smallReads, largeReads readTimes
+	smallReads, largeReads, smallPolls timing
 
 	mu    sync.Mutex
 	peers map[string]*peer // By address.
@@ -63,6 +63,10 @@ func New(cfg Config) *Client {
 		hedges:    counter("hedges_total", "Times that a slow answer made the client ask one more server."),
 		abandoned: counter("abandoned_total", "Requests to a lagging server that were left for repair to finish."),
 		peers:     map[string]*peer{},
+
+		smallReads: timing{least: 25 * time.Millisecond, most: time.Second},
+		largeReads: timing{least: 250 * time.Millisecond, most: time.Second},
+		smallPolls: timing{least: 500 * time.Millisecond, most: 3 * time.Second},
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	return c

@@ -160,17 +160,17 @@ func TestWithoutAMapNothingIsPromised(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 }
 
-func TestReadsThatAreAllSlowAreNotHedged(t *testing.T) {
-	var times readTimes
+func TestRequestsThatAreAllSlowAreNotHedged(t *testing.T) {
+	times := timing{least: 25 * time.Millisecond, most: time.Second}
 	note := func(took time.Duration) {
 		for range 100 {
 			times.note(took)
 		}
 	}
 	note(time.Millisecond)
-	require.Equal(t, smallReadPatience, times.patience(smallReadPatience))
+	require.Equal(t, times.least, times.patience())
 	note(200 * time.Millisecond)
-	require.Greater(t, times.patience(smallReadPatience), 300*time.Millisecond)
+	require.Greater(t, times.patience(), 300*time.Millisecond)
 	note(time.Minute)
-	require.Equal(t, longestPatience, times.patience(smallReadPatience))
+	require.Equal(t, times.most, times.patience())
 }

@@ -10,12 +10,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// The least that a read waits before it also asks the next server.
-const (
-	smallReadPatience = 25 * time.Millisecond
-	largeReadPatience = 250 * time.Millisecond
-)
-
 // reading is news from one server: the block, a failure, or that the block is
 // large and on its way.
 type reading struct {
@@ -35,7 +29,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	news := make(chan reading, 2*len(peers))
-	patience := c.smallReads.patience(smallReadPatience)
+	patience := c.smallReads.patience()
 	hedge := time.NewTimer(patience)
 	defer hedge.Stop()
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
@@ -51,7 +45,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 		case r := <-news:
 			switch {
 			case r.large:
-				hedge.Reset(c.largeReads.patience(largeReadPatience))
+				hedge.Reset(c.largeReads.patience())
 			case r.err == nil:
 				return r.data, nil
 			default:
@@ -65,7 +59,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 			c.hedges.Inc()
 			peers[asked-1].slow.start(slowFor)
 			c.doubt(peers[asked-1])
-			patience = min(2*patience, longestPatience)
+			patience = min(2*patience, c.smallReads.most)
 			askNext()
 		case <-ctx.Done():
 			return nil, unavailable(ctx.Err())

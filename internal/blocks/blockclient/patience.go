@@ -5,27 +5,26 @@ import (
 	"time"
 )
 
-// longestPatience bounds what a paused server can cost one read.
-const longestPatience = time.Second
+// timing follows how long one kind of request takes, on any server. When all are slow
+// the cause is load, here or on the network, and asking one more server would only add to it.
+type timing struct {
+	least, most time.Duration // Bounds on the patience. The latter is what a paused server can cost.
 
-// readTimes follows how long reads take, from any server. When all are slow the cause
-// is load, here or on the network, and asking a second server would only add to it.
-type readTimes struct {
 	mu              sync.Mutex
 	mean, deviation time.Duration
 }
 
-func (t *readTimes) note(took time.Duration) {
-	const memory = 16 // Reads.
+func (t *timing) note(took time.Duration) {
+	const memory = 16 // Requests.
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.deviation += ((took - t.mean).Abs() - t.deviation) / memory
 	t.mean += (took - t.mean) / memory
 }
 
-// patience is how long a read has to take to be unusually slow.
-func (t *readTimes) patience(least time.Duration) time.Duration {
+// patience is how long a request has to take to be unusually slow.
+func (t *timing) patience() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return min(max(2*t.mean+4*t.deviation, least), longestPatience)
+	return min(max(2*t.mean+4*t.deviation, t.least), t.most)
 }

@@ -10,9 +10,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// patience is how long a poll waits before it brings in one more server.
-const patience = 500 * time.Millisecond
-
 // ballot is the state of one block in a poll.
 type ballot struct {
 	unasked                    []*peer
@@ -65,11 +62,14 @@ func (c *Client) run(ctx context.Context, p *poll) error {
 			c.leave(q)
 		}
 	}()
-	hedge := time.NewTimer(patience)
+	began, hedge := time.Now(), time.NewTimer(c.smallPolls.patience())
 	defer hedge.Stop()
 	for width := placement.Copies; ; {
 		questions, open := p.next(width)
 		if !open {
+			if len(asked) > 0 && asked[0].weight < wire.MaxInlineBytes && p.failure == nil {
+				c.smallPolls.note(time.Since(began))
+			}
 			return nil
 		}
 		for _, q := range questions {

@@ -85,8 +85,12 @@ func (r *remote) doubt() {
 	}
 	go func() {
 		defer r.racing.Store(false)
-		current := r.path.Load()
-		if winner := r.race(current); winner != nil && winner != current {
+		current, began := r.path.Load(), time.Now()
+		switch winner := r.race(current); {
+		case winner == nil || winner == current:
+		case r.answered.within(time.Since(began)): // The path was only slow, and leaving it would repeat every call.
+			winner.close()
+		default:
 			r.replace(current, winner)
 		}
 		clock.Sleep(r.client.life, racePause)
