@@ -96,7 +96,7 @@ func TestADownloadOnAWholeFileIsWholeWhateverItsBodyOnceWas(t *testing.T) {
 	earlier, err := r.Open(someName, Manifest{Content: base.Manifest().Content, Body: base.Manifest().Body, Partial: true})
 	require.NoError(t, err) // As recovery finds a version from before the file was filled in.
 	earlier.Close()
-	v, err := r.Download(r.ctx, someName, r.publish(overwritten(old, []byte("edit"), blockSize)), base, nil, nil)
+	v, err := r.Download(r.ctx, someName, r.publish(overwritten(old, []byte("edit"), blockSize)), base, nil)
 	require.NoError(t, err)
 	require.False(t, v.Manifest().Partial)
 }

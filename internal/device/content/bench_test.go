@@ -23,7 +23,7 @@ func realStore(b *testing.B) *Store {
 }
 
 func writeFile(b *testing.B, s *Store, size int, chunk []byte) *Version {
-	d, err := s.Create(someName, nil)
+	d, err := s.Create(someName)
 	for at := 0; at < size && err == nil; at += len(chunk) {
 		chunk[0]++
 		err = d.WriteAt(b.Context(), chunk, int64(at))
@@ -73,7 +73,7 @@ func BenchmarkEdit(b *testing.B) {
 	rand.Read(chunk)
 	base := writeFile(b, s, benchFileSize, chunk)
 	for block := 0; b.Loop(); block = (block + 1) % (benchFileSize / blockSize) {
-		d, err := s.Edit(someName, base, nil)
+		d, err := s.Edit(someName, base)
 		require.NoError(b, err)
 		require.NoError(b, d.WriteAt(b.Context(), chunk[:pageSize], blockStart(block)+100))
 		v, err := d.Seal()

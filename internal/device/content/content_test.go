@@ -136,7 +136,7 @@ func TestAPowerCutLeavesADraftAtItsLastSyncOrLater(t *testing.T) {
 		r.cutPower()
 		require.Len(t, r.recovered, 1)
 		found := r.recovered[0]
-		require.Equal(t, "note", string(found.Note))
+		require.Equal(t, someName, found.Name)
 		if found.Marked {
 			r.requireReads(synced, found.Draft)
 		} else {
@@ -225,7 +225,7 @@ func TestAPatchIsAppliedInPlaceWithoutAFetch(t *testing.T) {
 	content := contentOf(want)
 	patch := blockcodec.EncodePatch(content.BlockHash(0), want[:blockSize], contentOf(old).BlockHash(0), []*wire.Range{{Offset: 77, Length: 5}})
 	r.offline = true
-	v, err := r.Download(r.ctx, someName, content, base, []*wire.Block{patch}, nil)
+	v, err := r.Download(r.ctx, someName, content, base, []*wire.Block{patch})
 	require.NoError(t, err)
 	require.Len(t, r.file(draftPath(v.ID(), downloadSuffix)), pageSize)
 	require.Equal(t, base.Manifest().Body, r.apply(v).Body)
@@ -237,7 +237,7 @@ func TestADownloadRefusesWrongBytes(t *testing.T) {
 	r := newRig(t, 1)
 	content := r.publish(r.data(100))
 	r.servers[content.BlockHash(0)][3]++
-	_, err := r.Download(r.ctx, someName, content, nil, nil, nil)
+	_, err := r.Download(r.ctx, someName, content, nil, nil)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NoError(t, r.Tidy())
 	bodies, err := r.List()

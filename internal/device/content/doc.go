@@ -14,7 +14,7 @@
 //
 // Every draft, and every version made here, is in a journal outside the index
 // until it is discarded or retired. Until then Open reports it after each
-// restart, with the note that the caller attached. So the order is:
+// restart, with the names that the caller gave it. So the order is:
 //
 //  1. Seal or Download.
 //  2. Store.Sync, for many versions at once. They now survive a power cut.

@@ -28,7 +28,7 @@ type download struct {
 // patches, and the blocks of base (which may be nil), before it fetches. A
 // small change to a large base costs only the change, here and in Apply, which
 // then takes over the base's body.
-func (s *Store) Download(ctx context.Context, name Name, want *wire.Content, base *Version, inline []*wire.Block, note []byte) (*Version, error) {
+func (s *Store) Download(ctx context.Context, name Name, want *wire.Content, base *Version, inline []*wire.Block) (*Version, error) {
 	if want == nil {
 		want = &wire.Content{}
 	}
@@ -36,7 +36,7 @@ func (s *Store) Download(ctx context.Context, name Name, want *wire.Content, bas
 		base = nil
 	}
 	dl := &download{name: name, want: want, inline: inline, base: base}
-	state := &record.Draft{Label: name.label(note), Download: true}
+	state := &record.Draft{Label: name.label(), Download: true}
 	var err error
 	if base != nil {
 		defer base.Retain().Close()

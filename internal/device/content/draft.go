@@ -27,14 +27,14 @@ type Draft struct {
 }
 
 // Create starts an empty draft, for a new file or one truncated to nothing.
-func (s *Store) Create(name Name, note []byte) (*Draft, error) {
-	return s.beginWhole(&record.Draft{Label: name.label(note)})
+func (s *Store) Create(name Name) (*Draft, error) {
+	return s.beginWhole(&record.Draft{Label: name.label()})
 }
 
 // Edit starts a draft that reads as base. Its cost does not follow base's size.
 // The draft keeps base open.
-func (s *Store) Edit(name Name, base *Version, note []byte) (*Draft, error) {
-	state := &record.Draft{Label: name.label(note), Base: base.Manifest().frozen()}
+func (s *Store) Edit(name Name, base *Version) (*Draft, error) {
+	state := &record.Draft{Label: name.label(), Base: base.Manifest().frozen()}
 	if base.content.Size > smallFile {
 		return s.beginOverlay(state, base)
 	}

@@ -105,7 +105,7 @@ func (m *model) download() {
 		want = resized(want, m.position())
 	}
 	m.offline = false
-	v, err := m.Download(m.ctx, someName, m.publish(want), m.latest.Version, nil, nil)
+	v, err := m.Download(m.ctx, someName, m.publish(want), m.latest.Version, nil)
 	require.NoError(m.t, err)
 	m.offline = true
 	m.replace(&save{Version: v, want: want, base: m.latest.want})

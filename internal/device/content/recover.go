@@ -83,18 +83,6 @@ func (r *recovery) run() error {
 	return nil
 }
 
-// settleEarlier makes up for entries that were torn or rotten. The sync that settled an edit
-// covered the earlier ones of its body, and applying one of those again would undo it.
-func settleEarlier(drafts []*record.Replayed) {
-	settled := map[uint64]bool{}
-	for _, draft := range slices.Backward(drafts) {
-		if body := draft.Sealed.GetBody(); draft.Applied {
-			draft.Settled = draft.Settled || settled[body]
-			settled[body] = draft.Settled
-		}
-	}
-}
-
 func (r *recovery) restore(replayed *record.Replayed) error {
 	state, wasSealed := replayed.Draft, replayed.Sealed != nil
 	base, baseLost := r.baseOf(state)
@@ -122,7 +110,7 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 		r.freeze(v)
 	}
 	unwanted := state.Sealed == nil && (state.Download || broken && !v.leftAnything())
-	found := Recovered{ID: v.ID(), Name: v.name, Note: state.Label.GetNote(), Download: state.Download, Order: state.Order, Body: v.body.id}
+	found := Recovered{ID: v.ID(), Name: v.name, Download: state.Download, Order: state.Order, Body: v.body.id}
 	for _, label := range state.Former {
 		found.Former = append(found.Former, nameOf(label))
 	}
@@ -342,7 +330,7 @@ func (s *Store) Reclaim(name Name, id ID, want *wire.Content) (*Version, error) 
 	}
 	layout := &record.Layout{Size: int64(want.Size)}
 	state := &record.Draft{
-		Id: uint64(id), Label: name.label(nil), Current: layout, Synced: layout, Clean: true,
+		Id: uint64(id), Label: name.label(), Current: layout, Synced: layout, Clean: true,
 		Sealed: manifest.frozen(), Applied: true, Settled: true,
 	}
 	s.Vouch(id)

@@ -119,14 +119,14 @@ func (r *rig) publish(data []byte) *wire.Content {
 }
 
 func (r *rig) create(data []byte) *Draft {
-	d, err := r.Create(someName, []byte("note"))
+	d, err := r.Create(someName)
 	require.NoError(r.t, err)
 	require.NoError(r.t, d.WriteAt(r.ctx, data, 0))
 	return d
 }
 
 func (r *rig) edit(base *Version, data []byte, offset int64) *Draft {
-	d, err := r.Edit(someName, base, nil)
+	d, err := r.Edit(someName, base)
 	require.NoError(r.t, err)
 	require.NoError(r.t, d.WriteAt(r.ctx, data, offset))
 	return d

@@ -25,7 +25,7 @@ type staged struct {
 
 // Stage starts an empty one. End it with Finish or Discard.
 func (s *Store) Stage(name Name) (*Stage, error) {
-	draft, err := s.beginWhole(&record.Draft{Label: name.label(nil), Download: true})
+	draft, err := s.beginWhole(&record.Draft{Label: name.label(), Download: true})
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func (d *Draft) sync(mark bool) error {
 	return err
 }
 
-// Sync makes versions and their notes durable, with a few fsyncs however many they are.
+// Sync makes versions and their names durable, with a few fsyncs however many they are.
 func (s *Store) Sync(versions ...*Version) error {
 	// No order is needed here: recovery verifies a version until an entry says that it was synced.
 	var group errgroup.Group

@@ -91,7 +91,6 @@ func (id ID) MayBeWork() bool { return id&workBit != 0 }
 type Recovered struct {
 	ID   ID
 	Name Name
-	Note []byte // As last set before the crash; after a power cut, at least as of the last sync.
 	// Former is the names that it had before.
 	Former []Name
 	// Version was sealed or downloaded, and its bytes reached the disk.
@@ -105,7 +104,7 @@ type Recovered struct {
 	Synced bool // The draft was synced at some point.
 	Marked bool // The draft ends in a Mark: seal it.
 	// Broken means that the record vouches for nothing, and the draft can only be
-	// set aside. Name and Note are empty if they were lost too.
+	// set aside. Name is empty if that was lost too.
 	Broken bool
 	rotten bool // Entries were lost that had been synced, so its size says nothing.
 }
@@ -125,8 +124,8 @@ func manifestOf(f *record.Frozen) Manifest {
 	return Manifest{Content: &wire.Content{Size: f.Size, Hashes: f.Hashes}, Body: ID(f.Body), Record: f.Sums, Partial: f.Partial}
 }
 
-func (n Name) label(note []byte) *record.Label {
-	return &record.Label{Folder: n.Folder, File: n.File, Path: []byte(n.Path), Note: note}
+func (n Name) label() *record.Label {
+	return &record.Label{Folder: n.Folder, File: n.File, Path: []byte(n.Path)}
 }
 
 func nameOf(label *record.Label) Name {

@@ -80,7 +80,7 @@ func (v *Version) Rename(name Name) {
 	v.store.mu.Lock()
 	v.name = name
 	v.store.mu.Unlock()
-	v.store.journal.Insist(&record.Entry{Id: uint64(v.ID()), Label: name.label(nil)})
+	v.store.journal.Insist(&record.Entry{Id: uint64(v.ID()), Label: name.label()})
 }
 
 func (v *Version) log(entry *record.Entry) error {

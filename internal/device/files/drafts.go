@@ -175,11 +175,11 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 	var err error
 	switch {
 	case blank:
-		draft, err = c.store.Create(name, nil)
+		draft, err = c.store.Create(name)
 	case n.version == nil:
 		err = syscall.EIO
 	default:
-		draft, err = c.store.Edit(name, n.version, nil)
+		draft, err = c.store.Edit(name, n.version)
 	}
 	if err != nil {
 		return err

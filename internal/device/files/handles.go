@@ -60,7 +60,7 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 		return Attr{}, 0, syscall.EDQUOT
 	}
 	// The draft comes first, so that a full disk leaves no name behind.
-	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)}, nil)
+	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)})
 	if err != nil {
 		return Attr{}, 0, asErrno(err)
 	}

@@ -161,5 +161,5 @@ func (c *Core) downloadRevision(ctx context.Context, k key, t *transfer) (*conte
 			return stage.Finish(ctx, t.name, t.want, nil)
 		}
 	}
-	return c.store.Download(ctx, t.name, t.want, t.base, t.inline, nil)
+	return c.store.Download(ctx, t.name, t.want, t.base, t.inline)
 }

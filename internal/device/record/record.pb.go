@@ -98,7 +98,6 @@ type Label struct {
 	Folder        uint64                 `protobuf:"fixed64,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`
 	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Note          []byte                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,13 +149,6 @@ func (x *Label) GetFile() uint64 {
 func (x *Label) GetPath() []byte {
 	if x != nil {
 		return x.Path
-	}
-	return nil
-}
-
-func (x *Label) GetNote() []byte {
-	if x != nil {
-		return x.Note
 	}
 	return nil
 }
@@ -641,12 +633,11 @@ const file_record_proto_rawDesc = "" +
 	"\x06blocks\x18\x04 \x03(\v2 .vouch.record.Layout.BlocksEntryR\x06blocks\x1a9\n" +
 	"\vBlocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"[\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"M\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04path\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\fR\x04note\"v\n" +
+	"\x04path\x18\x03 \x01(\fR\x04pathJ\x04\b\x04\x10\x05\"v\n" +
 	"\x06Frozen\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\x06R\x04body\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

@@ -81,7 +81,7 @@ func TestCompactionKeepsOnlyLiveDrafts(t *testing.T) {
 	medium := faultdisk.New(faultdisk.Memory(), 1)
 	journal := Resume(medium.Boot(), "journal", nil, 0)
 	for id := uint64(1); id <= 5; id++ {
-		require.NoError(t, journal.Begin(&Draft{Id: id, Current: &Layout{}, Label: &Label{Note: make([]byte, 1<<20)}}))
+		require.NoError(t, journal.Begin(&Draft{Id: id, Current: &Layout{}, Label: &Label{Path: make([]byte, 1<<20)}}))
 		journal.Forget(id - 1)
 	}
 	require.NoError(t, journal.Compact())

@@ -60,11 +60,6 @@ func (m *Label) CloneVT() *Label {
 		copy(tmpBytes, rhs)
 		r.Path = tmpBytes
 	}
-	if rhs := m.Note; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Note = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,9 +243,6 @@ func (this *Label) EqualVT(that *Label) bool {
 		return false
 	}
 	if string(this.Path) != string(that.Path) {
-		return false
-	}
-	if string(this.Note) != string(that.Note) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -555,13 +547,6 @@ func (m *Label) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Note) > 0 {
-		i -= len(m.Note)
-		copy(dAtA[i:], m.Note)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Note)))
-		i--
-		dAtA[i] = 0x22
 	}
 	if len(m.Path) > 0 {
 		i -= len(m.Path)
@@ -1109,10 +1094,6 @@ func (m *Label) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Note)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1596,40 +1577,6 @@ func (m *Label) UnmarshalVT(dAtA []byte) error {
 			m.Path = append(m.Path[:0], dAtA[iNdEx:postIndex]...)
 			if m.Path == nil {
 				m.Path = []byte{}
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Note", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Note = append(m.Note[:0], dAtA[iNdEx:postIndex]...)
-			if m.Note == nil {
-				m.Note = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -1,0 +1,90 @@
+package files
+
+import (
+	"context"
+	"slices"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+)
+
+// errand is a draft, an open version or a bare body on its way to quarantine.
+type errand struct {
+	*entry.Aside
+	id        uint64 // Of a draft or a bare body.
+	draft     *content.Draft
+	version   *content.Version
+	ifDamaged bool   // The version is kept only if it fails a check.
+	then      func() // Runs, with the core locked, once it is safely there.
+}
+
+func (c *Core) addErrand(job *errand) {
+	c.errands = append(c.errands, job)
+	c.attend.raise()
+}
+
+// rememberErrand adds one that outlasts a restart.
+func (c *Core) rememberErrand(job *errand) {
+	value, _ := job.MarshalVT()
+	c.index.Put(asideTable.key(job.id), value)
+	c.addErrand(job)
+}
+
+func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
+	if version := c.openWhole(e); version != nil {
+		c.addErrand(&errand{Aside: aside, version: version})
+	}
+}
+
+// runErrands copies to quarantine. What fails, as on a full disk, stays on the list.
+func (c *Core) runErrands() error {
+	c.errandMu.Lock()
+	defer c.errandMu.Unlock()
+	var jobs []*errand
+	c.locked(func() { jobs = slices.Clone(c.errands) })
+	var failure error
+	for _, job := range jobs {
+		if err := c.runErrand(job); err != nil {
+			failure = err
+			continue
+		}
+		c.locked(func() {
+			c.errands = slices.DeleteFunc(c.errands, func(other *errand) bool { return other == job })
+			c.index.Delete(asideTable.key(job.id))
+			if job.then != nil {
+				job.then()
+			}
+			c.announceChange()
+		})
+	}
+	c.locked(func() { c.errandError = failure })
+	return failure
+}
+
+func (c *Core) runErrand(job *errand) (err error) {
+	switch {
+	case job.draft != nil:
+		job.draft.Rename(content.Name{Path: job.Path})
+		_, err = job.draft.SetAside(job.Reason)
+	case job.id != 0:
+		if _, err = c.quarantine.Move(job.Path, job.Reason, content.Path(content.ID(job.id))); isAbsence(err) {
+			return nil // An earlier try moved it.
+		}
+	case job.ifDamaged:
+		err = job.version.SetAsideIfDamaged(withoutFetch(context.Background()), job.Reason)
+	case job.version != nil:
+		_, err = job.version.SetAside(job.Reason)
+	}
+	if err == nil && job.version != nil {
+		job.version.Close()
+	}
+	return err
+}
+
+func (c *Core) errandsInBackground() {
+	err := c.runErrands()
+	c.locked(func() { c.runningErrands = false })
+	if err == nil {
+		c.attend.raise()
+	}
+}
