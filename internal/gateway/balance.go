@@ -34,10 +34,13 @@ func (s *Server) balance() {
 	var before time.Duration
 	for clock.Sleep(s.life, balanceInterval) {
 		roomy, inTouch := s.neighbours.roomy()
-		own := max(time.Duration(s.load.following.Load()), s.missed(inTouch), min(s.load.backlog(), backlogLag))
+		following := time.Duration(s.load.following.Load())
+		own := max(following, s.missed(inTouch), min(s.load.backlog(), backlogLag))
 		lag := max(time.Duration(s.load.lag.Load()), own)
 		lasting := min(lag, 2*before) // One bad moment moves nobody.
-		if before = lag; s.load.devices.Load() <= balanceSlack || len(roomy) == 0 {
+		// A few devices are left alone, unless the whole fleet's commits would wait for them.
+		few := s.load.devices.Load() == 0 || s.load.devices.Load() <= balanceSlack && following <= loneLag
+		if before = lag; few || len(roomy) == 0 {
 			continue
 		}
 		moves := planMoves(int(s.load.devices.Load()), roomy)

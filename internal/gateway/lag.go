@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"vouch/internal/clock"
@@ -78,50 +76,12 @@ func lagsOf(standings map[string]*wire.Standing) (lags []time.Duration) {
 	return lags
 }
 
-// loneLag is how far one gateway may lag with no effect on the others.
+// loneLag is how far one gateway may lag before the others take any account of it.
 const loneLag = 2500 * time.Millisecond
 
 // clusterLag lets one gateway lag further than most may, so that it can first try sending devices away.
 func clusterLag(lags []time.Duration) time.Duration {
 	const discount = 4
-	return max(median(lags), (slices.Max(lags)-loneLag)/discount)
-}
-
-// median takes the lower of two middle values.
-func median[T cmp.Ordered](values []T) T {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
-}
-
-// followDelay is how long a shard's events take to get here, beyond the quickest. That needs no common clock.
-type followDelay struct {
-	mu       sync.Mutex
-	quickest time.Duration // Of this process's clock less the leader's.
-	known    bool
-	last     time.Duration
-}
-
-func (d *followDelay) note(event *wire.ShardEvent) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if event.Started || event.SentNs == 0 {
-		d.known = false
-		return
-	}
-	transit := clock.Steady() - time.Duration(event.SentNs)
-	if !d.known || transit < d.quickest {
-		d.quickest, d.known = transit, true
-	}
-	d.last = transit - d.quickest
-}
-
-// take returns the last event's delay, or zero if none came in this interval:
-// a silent shard is a matter for watchFreshness.
-func (d *followDelay) take() (delay time.Duration) {
-	const drift = steerInterval / 1000 // More than two clocks' rates differ.
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.quickest += drift
-	delay, d.last = d.last, 0
-	return delay
+	slices.Sort(lags)
+	return max(lags[(len(lags)-1)/2], (lags[len(lags)-1]-loneLag)/discount)
 }

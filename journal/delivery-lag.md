@@ -1,0 +1,83 @@
+# Keeping updates on time past capacity
+
+## The problem
+
+Promise 4 broke at full peak, at 4× scale-out and beside a 1 GiB file. Admission felt only the storing of content, and delivery is ten times the
+bytes. Every queue was bounded, but in bytes: 8 MiB for each of thousands of devices is minutes.
+
+Four reproductions on five shared cores, with other work on the machine throughout, so only large differences mean anything:
+
+| Name | Set-up |
+|---|---|
+| Full link | 3,000 devices and 300 saves/s offer 1 GB/s to a loopback that `tc` caps at 300 MB/s, and which drops what does not fit |
+| Starved gateway | One of three is held to 12% of a core, a third of what it needs |
+| Thin gateway | One of three has 60 Mbit/s coming in |
+| Starved machine | A gateway and its 1,000 devices share 60% of a core through a doubling of the load |
+
+On the full link the release had 16,000 memberships late, the worst by 140 s (25 s of load; later runs have 12 s).
+
+## Measuring the lag
+
+| Option | Verdict |
+|---|---|
+| Our own queues, with `TCP_NOTSENT_LOWAT` to keep the kernel's short | Not built. It sees neither the network, nor the receiver's kernel, nor its callbacks |
+| A revision's time against the gateway's clock | One wrong clock would stop all commits. Shard events carry a steady clock instead, and only the excess over the quickest counts |
+| An acknowledgment for every update | Not built: a packet and a wake-up for each delivery |
+| **An echo behind a sample of updates** | Chosen. At full peak, 5% of deliveries had one. An old device refuses the call, in order, which serves as well |
+
+What the sample had to become, one failure at a time:
+
+- **Answers alone** were blind just when it mattered: for 14 s nobody answered, so the lag read zero and the backlog was let out. An unanswered echo
+  now counts by its age, if the device's kernel is acknowledging. Otherwise a building's power cut would stop the fleet.
+- **"Acknowledging"** at first meant a recent ACK. A connection whose packets our own queue kept dropping had none, and looked switched off.
+- **One device for each commit** missed the members of large folders, who are most deliveries. It is now drawn by delivery.
+- **The median** stayed at 300 ms on the full link while the last member waited 4 s, because small packets got through and large ones did not.
+  The upper quartile now counts too, but for at most four times the median, so a slow minority cannot speak.
+- **Devices short of processor time** had commits held for a harmless lag: p50 980 ms where it would have been about 400. Raising the target to 750 ms
+  left 1,200 memberships late on the full link. So time after the echo has reached the device's kernel counts at half.
+
+## Acting on it
+
+Riders are bounded for each device by what it has shown that it takes in a second. That alone protects news from a slow device's own content, but not
+from everyone's: 2 MiB for each of 3,000 devices is 20 s of that link. So three valves close in turn: large blocks, commits, small content. Small content is last
+because a shed rider comes back as a fetch, which costs more.
+
+A valve's limit follows both the lag and its growth. A model of a queue that hears of its lag 750 ms late chose the gains, and is now a test.
+
+| In the model, offered twice its capacity | Worst lag | Carried |
+|---|---|---|
+| Opening by a quarter each 250 ms while the lag is small | 3.0 s, again and again | 89% |
+| Opening quickly only up to two thirds of the last rate that lagged | 1.3 s, once | 100% |
+
+A sudden step of k times capacity still costs about k seconds, since that much is sent before anything is known.
+
+Holding back is wrong when it cures nothing, as when most of a gateway's devices are frozen. After 6 to 12 s of almost no commits the slow devices
+are excused until they are prompt again. Raising their baseline instead would have ratcheted up under a real overload.
+
+## One machine stopped the fleet
+
+The first version let any gateway that lagged 2 s hold everyone's commits, and counted fetches waiting at the content valve as lag. In a burst at full size,
+one saturated machine took the fleet from 139,000 arrivals a second to 5,600 for 15 s, and stayed saturated. It told 2,500 devices a second to move; they
+were on the same machine, had under a second for a handshake, and nearly all gave up. The backlog never drained: 335,000 saves took over 10 s, and three revisions were late.
+
+Now one gateway counts only past 4.3 s, at a quarter, and its waiting fetches not at all. Moves get time to finish, and are few unless the gateway's own lag
+shows that it is at fault. The second burst, on more machines and before the change to waiting fetches, held no commits and passed the checker.
+
+It still missed the goal. One gateway's link was full: its news was on time, but its fetches waited 10 s for the block servers, and nothing counted that.
+These came after the fleet runs, and have run only on one machine:
+
+- Waiting for the block servers now sends devices away. Thin gateway: saves over 10 s fell from 5,730 to 402 of 11,803, and p99 from 61 to 16 s.
+- Shed riders stay cached for 20 s, not 3, or they were read back from the block servers. Its share was not measured.
+
+## Where it stands
+
+- The full link is marginal: some runs pass, and others leave up to a few hundred memberships late by up to 3 s.
+- The starved gateway passes, and its devices have left within about 15 s.
+- **The starved machine fails:** 21 memberships late, the worst by 29 s. The worst are devices whose own callbacks cannot keep up with a busy folder. Others
+  waited up to 17 s on a gateway that they were too starved to leave. Stopping the fleet might have saved them, and is what the first burst showed the price of.
+- A gateway that lags over 4.3 s behind the shards, with devices that can reach no other, slows everyone for as long as that lasts.
+- A device's first 2 MiB of riders and 4 MiB of fetches go ahead of its news before its speed is known, so by arithmetic a link under 5 Mbit/s can be late.
+  Cutting frames into pieces that news can pass would cure that, and needs a new protocol version.
+
+At full peak, before the changes for the burst, no commit was held in five minutes, and 0.02% of riders were shed. The 99th percentile of each step was
+under 50 ms for following a shard, 100 ms for storing, 100 ms for the shard, 100 ms for a delivery, and 500 ms for finding content that had missed its ride.
