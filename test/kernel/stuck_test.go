@@ -3,9 +3,11 @@
 package kernel
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -56,4 +58,30 @@ func TestASlowReadHoldsUpNeitherOtherNoticesNorAKill(t *testing.T) {
 		return len(threads) == 0 && len(read) == 1
 	}, time.Minute, 10*time.Millisecond)
 	require.Error(t, <-read)
+}
+
+// A starting client opens a file in its own mount, and so waits for itself.
+func TestAClientThatIsKilledAsItMountsEnds(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	dev := bed.Device(1)
+	bed.Shutdown(dev.Name)
+	defer mount.Clear(dev.State, dev.Mount) //nolint:errcheck // It frees the client if the test fails.
+	mounted := func() bool {
+		table, _ := os.ReadFile("/proc/self/mounts")
+		return bytes.Contains(table, []byte(dev.Mount))
+	}
+	for round := range 60 {
+		require.NoError(t, mount.Clear(dev.State, dev.Mount))
+		client := exec.Command(testbed.Program, "device", "--state", dev.State)
+		require.NoError(t, client.Start())
+		for deadline := time.Now().Add(time.Minute); !mounted(); {
+			require.True(t, time.Now().Before(deadline), "it never mounted")
+		}
+		time.Sleep(time.Duration(round*round) * 2 * time.Microsecond)
+		require.NoError(t, client.Process.Kill())
+		ended := make(chan error, 1)
+		go func() { ended <- client.Wait() }()
+		require.Eventually(t, func() bool { return len(ended) == 1 }, 20*time.Second, time.Millisecond, "round %d", round)
+	}
 }

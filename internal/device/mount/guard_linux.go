@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,7 +15,7 @@ import (
 // that waits for the device. It keeps the connection open meanwhile, so neither ever
 // ends. Only another process can break that: a shell, which hears of the death and
 // writes to the connection's abort file.
-const guardScript = `trap '' HUP INT TERM; trap 'echo 1; exit' USR1; read -r _`
+const guardScript = `trap '' HUP INT TERM; trap 'echo 1; exit' USR1; echo >&2; read -r _`
 
 // guard watches over the mount on dir until done is closed.
 func guard(dir string, started chan<- error, done <-chan struct{}) {
@@ -29,23 +30,25 @@ func guard(dir string, started chan<- error, done <-chan struct{}) {
 	}
 	defer abort.Close()
 	shell.Stdout = abort
-	input, err := shell.StdinPipe()
-	if err == nil {
-		err = shell.Start()
+	input, inputErr := shell.StdinPipe()
+	armed, armedErr := shell.StderrPipe()
+	if err := errors.Join(inputErr, armedErr, shell.Start()); err != nil {
+		started <- err
+		return
 	}
-	if started <- err; err == nil {
-		<-done
-		_, _ = input.Close(), shell.Wait()
-	}
+	_, err = armed.Read(make([]byte, 1))
+	started <- err
+	<-done
+	_, _ = input.Close(), shell.Wait()
 }
 
 // openAbort opens the file that ends a mount's connection, and never a later one with its number.
 func openAbort(dir string) (*os.File, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(dir, &stat); err != nil {
+	var stat unix.Statx_t // Without asking the mount, which nobody serves yet.
+	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%d/abort", unix.Minor(stat.Dev))
+	name := fmt.Sprintf("%d/abort", stat.Dev_minor)
 	if os.Geteuid() != 0 {
 		return os.OpenFile(connections+name, os.O_WRONLY, 0)
 	}

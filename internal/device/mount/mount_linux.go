@@ -54,9 +54,16 @@ func (m *Mount) Serve(core *files.Core) error {
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", m.dir, err)
 	}
+	// Before anything waits on the mount, this process included.
+	started := make(chan error)
+	m.guards.Go(func() { guard(m.dir, started, m.closed) })
+	if err := <-started; err != nil {
+		slog.Warn("if this device is killed, programs that use its mount may hang until it is started again", "error", err)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.processes, m.invalidator)); err != nil {
 		cancel()
+		close(m.closed)
 		return errors.Join(err, detach(m.dir), unix.Close(device))
 	}
 	m.cancel = cancel
@@ -65,11 +72,6 @@ func (m *Mount) Serve(core *files.Core) error {
 		return errors.Join(fmt.Errorf("use %s: %w", m.dir, err), m.Close())
 	}
 	widenReadAhead(m.dir)
-	started := make(chan error)
-	m.guards.Go(func() { guard(m.dir, started, m.closed) })
-	if err := <-started; err != nil {
-		slog.Warn("if this device is killed, programs that use its mount may hang until it is started again", "error", err)
-	}
 	return nil
 }
 
