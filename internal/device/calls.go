@@ -38,9 +38,19 @@ const (
 	CallProbe      local.Call[local.None, time.Duration]     = "probe"
 )
 
+const statusPatience = 2 * time.Second
+
 func (d *Device) calls() local.Mux {
 	mux := local.Mux{}
-	query(d, mux, CallStatus, func(context.Context, local.None, *local.Stream) (Status, error) { return d.Status(), nil })
+	CallStatus.Handle(mux, func(ctx context.Context, _ local.None, _ *local.Stream) (Status, error) {
+		// The kernel hears of no change in a directory while a lookup there waits, and the status must say why it does.
+		ctx, cancel := context.WithTimeout(ctx, statusPatience)
+		defer cancel()
+		_ = d.settleMount(ctx)
+		status := d.Status()
+		_ = d.settleMount(ctx)
+		return status, nil
+	})
 	query(d, mux, CallConflicts, func(context.Context, local.None, *local.Stream) ([]files.Conflict, error) {
 		return d.core.Conflicts(), nil
 	})

@@ -233,14 +233,18 @@ func (d *Device) Wait(ctx context.Context) error {
 // settled runs a command so that it sees every file closed before it, and
 // applications see its effects as soon as it returns.
 func (d *Device) settled(ctx context.Context, command func() error) error {
-	if d.mount == nil {
-		return command()
-	}
-	if err := d.mount.Settle(ctx); err != nil {
+	if err := d.settleMount(ctx); err != nil {
 		return err
 	}
 	err := command()
-	return cmp.Or(err, d.mount.Settle(ctx))
+	return cmp.Or(err, d.settleMount(ctx))
+}
+
+func (d *Device) settleMount(ctx context.Context) error {
+	if d.mount == nil {
+		return nil
+	}
+	return d.mount.Settle(ctx)
 }
 
 // Status is what `vouch status` shows.

@@ -308,3 +308,23 @@ func TestADeviceStartsOnADiskThatIsEmptyAndFull(t *testing.T) {
 		r.requireEverywhere("report", want)
 	})
 }
+
+func TestStatusAnswersWhileALookupWaitsForARebuild(t *testing.T) {
+	r := newRig(t, "ext4")
+	want := r.share("report", smallSize)
+	r.Kill("dev1")
+	require.NoError(t, os.RemoveAll(filepath.Join(r.mountedAt, "index")))
+	r.fill()
+	r.Restart("dev1")
+	require.Eventually(t, func() bool { _, err := os.Stat(r.sick.Path("")); return err == nil }, testbed.Patience, 10*time.Millisecond)
+	lookedUp := make(chan error)
+	go func() { _, err := os.Stat(r.sick.Path("report")); lookedUp <- err }()
+	for i := range 3 { // The kernel is told of each, which needs the directory that the lookup holds.
+		r.healthy.Write(fmt.Sprint("news ", i), "text")
+		r.healthy.Wait()
+	}
+	require.Contains(t, r.sick.Run("status").Stdout, "the index was lost")
+	require.NoError(t, os.Remove(filepath.Join(r.mountedAt, "filler")))
+	require.NoError(t, <-lookedUp, "it had not given up before the status came")
+	r.requireEverywhere("report", want)
+}

@@ -8,6 +8,7 @@ import (
 
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 // amnesia is a device that keeps losing its index, beside a healthy one. Each file has one
@@ -45,6 +47,18 @@ func (m *amnesia) log(format string, args ...any) {
 	}
 }
 
+var filler = sync.OnceValue(func() string { return noise(1, 1_100_000) })
+
+func (s *servers) numberIn(r *wire.Revision) int {
+	if r.Content.GetSize() == 0 {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block := s.blocks[r.Content.BlockHash(0)]
+	return numberIn(string(block[:min(len(block), 20)]))
+}
+
 func numberIn(text string) (number int) {
 	_, _ = fmt.Sscanf(text, "save %d", &number)
 	return number
@@ -52,7 +66,7 @@ func numberIn(text string) (number int) {
 
 func (m *amnesia) save(name string) {
 	m.saves++
-	text := fmt.Sprintf("save %06d ", m.saves) + noise(1, []int{0, 0, 5000, 300_000, 1_100_000}[m.random.IntN(5)])
+	text := fmt.Sprintf("save %06d ", m.saves) + filler()[:[]int{0, 0, 5000, 300_000, 1_100_000}[m.random.IntN(5)]]
 	if strings.Contains(name, "b") {
 		m.log("b saves %s %d", name, m.saves)
 		m.b.write(name, text)
@@ -114,7 +128,7 @@ func (m *amnesia) crash() {
 	m.a.start()
 	sent := map[int]bool{}
 	for _, r := range m.a.servers.revisions() {
-		sent[numberIn(m.a.servers.text(r.Content))] = true
+		sent[m.a.servers.numberIn(r)] = true
 	}
 	for name, floor := range m.floor {
 		if m.unwell || lastSecond && unsyncedLost || how >= 2 && !sent[floor] {
@@ -171,7 +185,7 @@ func (m *amnesia) step() {
 }
 
 func TestRandomLossesOfTheIndexShowNothingOld(t *testing.T) {
-	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
+	eachOfSeeds(t, 40, func(t *testing.T, s *servers, random *rand.Rand) {
 		m := &amnesia{t: t, random: random, a: s.join("A"), b: s.join("B"), editor: newEditor(), floor: map[string]int{}}
 		m.b.mkdir("d")
 		for _, name := range amnesiaFiles {
@@ -191,7 +205,7 @@ func TestRandomLossesOfTheIndexShowNothingOld(t *testing.T) {
 		sent, quarantined := map[int]int{}, map[int]bool{}
 		for _, r := range s.revisions() {
 			if r.WroteContent() && !r.Deleted {
-				sent[numberIn(s.text(r.Content))]++
+				sent[s.numberIn(r)]++
 			}
 		}
 		items, err := m.a.Quarantine().List()

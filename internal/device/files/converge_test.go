@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -23,11 +24,15 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
 	trace     = flag.Bool("steps", false, "log every step of the random tests")
-	seeds     = flag.Uint64("seeds", 150, "how many seeds each random test tries")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds each random test tries, instead of its usual number")
 )
 
 func eachSeed(t *testing.T, scenario func(t *testing.T, s *servers, random *rand.Rand)) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	eachOfSeeds(t, 150, scenario)
+}
+
+func eachOfSeeds(t *testing.T, usual uint64, scenario func(t *testing.T, s *servers, random *rand.Rand)) {
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seeds, usual); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			inBubble(t, func(t *testing.T, s *servers) {
