@@ -99,6 +99,9 @@ file to its backup, the move was sent, the new file had no history, and deleting
 wait for stale programs would only have moved the limit, and 10 s caps it. Now the move is taken back when that process fills the name. If the file was deleted, or its backup's
 name is ignored, its content is written back ahead of the save, from blocks that the servers retain.
 
+A program can also become stale *during* the pause: its own unsent save loses, or an edit follows its move. So the exit is noted for any
+process that has read the file, and whatever sync then puts at that name counts as unseen.
+
 At first every deletion by a stale process followed no revision, so that the servers dropped it. That was simpler, but a file manager
 or a script that had once read an older revision had to delete twice. It remains only for a file that it had moved, or that has another name after a restart, because
 the note of the move is in memory and the view is not: after a restart between the steps, the colleague's revision stays under the

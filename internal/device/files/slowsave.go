@@ -10,21 +10,28 @@ import (
 // that the program never saw survives. So when the program fills the name again,
 // that revision comes back to it, and the save is a conflict copy.
 
-// staleExit is a file that a process took from its name without having seen it.
-type staleExit struct {
+// exit is the last file that a process took from its name, having read or saved it at some time.
+type exit struct {
 	key
-	from  spot
-	saved *entry.Stored // Nil unless the servers have it, or will.
+	from   spot
+	filled bool // The process has since put another file there.
+	saved  *entry.Stored
+	unseen bool // The process had not seen that, and the servers have it or will.
 }
 
 // noteExit runs before a process moves or deletes a file.
 func (c *Core) noteExit(p Process, e *file) {
-	if c.staleView(p, e) == nil {
-		return
+	if v := c.viewers[p]; v.of(e.key) != nil && e.Kind == wire.Kind_FILE && e.Agreed != nil {
+		v.exit = exit{key: e.key, from: spotOf(e.folder, e.Place), saved: e.Saved.CloneVT(), unseen: e.Unsent == nil && c.staleView(p, e) != nil}
 	}
-	v := c.viewers[p]
-	if v.exit = (staleExit{key: e.key, from: spotOf(e.folder, e.Place)}); e.Unsent == nil {
-		v.exit.saved = e.Saved.CloneVT()
+}
+
+// outdateExits runs once sync has given a file a name. Whoever emptied that name may be about to save there.
+func (c *Core) outdateExits(e *file, s spot) {
+	for _, v := range c.viewers {
+		if v.exit.from == s && !v.exit.filled && v.of(e.key).parent() == nil && !entry.SameContent(v.exit.saved.GetContent(), e.Remote.GetContent()) {
+			c.setView(v, e.key, noRevision)
+		}
 	}
 }
 
@@ -40,11 +47,11 @@ func (c *Core) staleView(p Process, e *file) *view {
 // move could not be taken back, as when the client restarted in between.
 func (c *Core) noteUnlink(p Process, e *file) {
 	v, w := c.viewers[p], c.staleView(p, e)
-	switch {
-	case w == nil:
-	case w.name == nameHash(e.folder, e.Place) || v.exit.key != e.key && v.lostNames[w.name] != e.id:
+	movedIt := v != nil && v.exit.key == e.key && v.exit.from != spotOf(e.folder, e.Place)
+	mayHave := w != nil && w.name != nameHash(e.folder, e.Place) && v.lostNames[w.name] == e.id
+	if !movedIt && !mayHave {
 		c.noteExit(p, e)
-	case !w.overruled: // A person who insists has their way.
+	} else if w != nil && !w.overruled { // A person who insists has their way.
 		c.unseen[e.key] = w
 	}
 }
@@ -63,17 +70,16 @@ func (c *Core) parentOfDeletion(e *file) []byte {
 // a slow save, a moved file becomes the place's leaver again, as in a quick one.
 func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	v := c.viewers[p]
-	if v == nil || v.exit.folder == nil || v.exit.from != spotOf(f, place) {
+	if v == nil || v.exit.filled || v.exit.from != spotOf(f, place) {
 		return
 	}
-	exit := v.exit
-	e, w := c.get(exit.key), v.of(exit.key)
-	if v.exit = (staleExit{}); w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
+	e, w := c.get(v.exit.key), v.of(v.exit.key)
+	if v.exit.filled = true; w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
 		return
 	}
 	w.overruled = false
 	if e == nil || e.Place == nil {
-		c.undelete(exit, e, place)
+		c.undelete(v.exit, e, place)
 		return
 	}
 	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
@@ -88,16 +94,16 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 
 // undelete queues the deleted content ahead of the save, which then finds its name taken.
 // The servers still have the blocks. e is nil if the index has forgotten the file.
-func (c *Core) undelete(exit staleExit, e *file, place *wire.Place) {
-	if exit.saved == nil {
+func (c *Core) undelete(gone exit, e *file, place *wire.Place) {
+	if !gone.unseen || gone.saved == nil {
 		return
 	}
 	if e != nil {
 		delete(c.unseen, e.key)
 		c.publish(e, true) // Its deletion comes first.
 	}
-	c.push(exit.folder, &entry.Queued{Entry: exit.id, Op: &wire.Op{
-		Id: c.newOpID(), Verb: wire.Op_WRITE, File: exit.id, Parent: noRevision, Kind: wire.Kind_FILE,
-		Place: place, Attributes: exit.saved.Attributes, Content: exit.saved.Content,
+	c.push(gone.folder, &entry.Queued{Entry: gone.id, Op: &wire.Op{
+		Id: c.newOpID(), Verb: wire.Op_WRITE, File: gone.id, Parent: noRevision, Kind: wire.Kind_FILE,
+		Place: place, Attributes: gone.saved.Attributes, Content: gone.saved.Content,
 	}})
 }

@@ -115,3 +115,52 @@ func TestARestartInTheMidstOfAStaleSaveKeepsTheBackup(t *testing.T) {
 		require.NotContains(t, requireSame(a, b), "doc~")
 	})
 }
+
+func TestARevisionThatArrivesInTheMidstOfASlowSaveSurvivesIt(t *testing.T) {
+	// Each runs before the editor reads, and returns what happens during one of its pauses.
+	for name, start := range map[string]func(a, b *member) func(){
+		"an unsent save loses": func(a, b *member) func() {
+			a.disconnect()
+			a.write("doc", "unsent")
+			b.write("doc", "theirs")
+			b.wait()
+			return a.connect
+		},
+		"an edit follows the move": func(_, b *member) func() {
+			b.disconnect()
+			b.write("doc", "theirs")
+			return b.connect
+		},
+	} {
+		for _, way := range []string{"move", "delete"} {
+			for when := range 2 {
+				t.Run(fmt.Sprint(name, ", ", way, ", pause ", when), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) {
+						a, b := s.join("a"), s.join("b")
+						a.write("doc", "5")
+						settle(a, b)
+						meanwhile, editor := start(a, b), a.as(newEditor())
+						pause := func(which int) {
+							if time.Sleep(time.Second); which == when {
+								meanwhile()
+							}
+							time.Sleep(time.Minute)
+						}
+						if editor.read("doc"); way == "move" {
+							editor.rename("doc", "doc~")
+						} else {
+							editor.remove("doc")
+						}
+						pause(0)
+						editor.write("doc", "mine")
+						if pause(1); way == "move" {
+							editor.remove("doc~")
+						}
+						settle(a, b)
+						require.Subset(t, contents(requireSame(a, b)), []string{"theirs", "mine"}, s.story())
+					})
+				})
+			}
+		}
+	}
+}

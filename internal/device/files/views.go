@@ -242,6 +242,9 @@ func (c *Core) noteArrival(e *file) {
 		}
 	}
 	c.departed.Remove(s)
+	if e.Kind == wire.Kind_FILE {
+		c.outdateExits(e, s)
+	}
 }
 
 // passViews runs when the servers have taken one file for another.
