@@ -10,26 +10,40 @@ import (
 // that the program never saw survives. So when the program fills the name again,
 // that revision comes back to it, and the save is a conflict copy.
 
-// exit is the last file that a process took from its name, having read or saved it at some time.
+// exit is a file that a process took from its name, having read or saved it at some time.
 type exit struct {
 	key
-	from   spot
-	filled bool // The process has since put another file there.
-	saved  *entry.Stored
-	unseen bool // The process had not seen that, and the servers have it or will.
+	from       spot
+	content    *wire.Content
+	attributes *wire.Attributes
+	unseen     bool // The process had not seen that content, and the servers have it or will.
+}
+
+// exits are one process's. There is at most one for each of its views.
+type exits struct {
+	byFile   map[key]*exit
+	unfilled map[spot]*exit // The process has put nothing there since.
 }
 
 // noteExit runs before a process moves or deletes a file.
 func (c *Core) noteExit(p Process, e *file) {
-	if v := c.viewers[p]; v.of(e.key) != nil && e.Kind == wire.Kind_FILE && e.Agreed != nil {
-		v.exit = exit{key: e.key, from: spotOf(e.folder, e.Place), saved: e.Saved.CloneVT(), unseen: e.Unsent == nil && c.staleView(p, e) != nil}
+	v := c.viewers[p]
+	if v.of(e.key) == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Saved == nil {
+		return
 	}
+	if v.exits.byFile == nil {
+		v.exits = exits{map[key]*exit{}, map[spot]*exit{}}
+	} else if earlier := v.exits.byFile[e.key]; earlier != nil && v.exits.unfilled[earlier.from] == earlier {
+		delete(v.exits.unfilled, earlier.from)
+	}
+	gone := &exit{e.key, spotOf(e.folder, e.Place), e.Saved.Content, e.Saved.Attributes, e.Unsent == nil && c.staleView(p, e) != nil}
+	v.exits.byFile[e.key], v.exits.unfilled[gone.from] = gone, gone
 }
 
 // outdateExits runs once sync has given a file a name. Whoever emptied that name may be about to save there.
 func (c *Core) outdateExits(e *file, s spot) {
 	for _, v := range c.viewers {
-		if v.exit.from == s && !v.exit.filled && v.of(e.key).parent() == nil && !entry.SameContent(v.exit.saved.GetContent(), e.Remote.GetContent()) {
+		if gone := v.exits.unfilled[s]; gone != nil && v.of(e.key).parent() == nil && !entry.SameContent(gone.content, e.Remote.GetContent()) {
 			c.setView(v, e.key, noRevision)
 		}
 	}
@@ -47,7 +61,7 @@ func (c *Core) staleView(p Process, e *file) *view {
 // move could not be taken back, as when the client restarted in between.
 func (c *Core) noteUnlink(p Process, e *file) {
 	v, w := c.viewers[p], c.staleView(p, e)
-	movedIt := v != nil && v.exit.key == e.key && v.exit.from != spotOf(e.folder, e.Place)
+	movedIt := v != nil && v.exits.byFile[e.key] != nil && v.exits.byFile[e.key].from != spotOf(e.folder, e.Place)
 	mayHave := w != nil && w.name != nameHash(e.folder, e.Place) && v.lostNames[w.name] == e.id
 	if !movedIt && !mayHave {
 		c.noteExit(p, e)
@@ -70,16 +84,18 @@ func (c *Core) parentOfDeletion(e *file) []byte {
 // a slow save, a moved file becomes the place's leaver again, as in a quick one.
 func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	v := c.viewers[p]
-	if v == nil || v.exit.filled || v.exit.from != spotOf(f, place) {
+	if v == nil || v.exits.unfilled[spotOf(f, place)] == nil {
 		return
 	}
-	e, w := c.get(v.exit.key), v.of(v.exit.key)
-	if v.exit.filled = true; w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
+	gone := v.exits.unfilled[spotOf(f, place)]
+	delete(v.exits.unfilled, gone.from)
+	e, w := c.get(gone.key), v.of(gone.key)
+	if w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
 		return
 	}
 	w.overruled = false
 	if e == nil || e.Place == nil {
-		c.undelete(v.exit, e, place)
+		c.undelete(gone, e, place)
 		return
 	}
 	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
@@ -94,8 +110,8 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 
 // undelete queues the deleted content ahead of the save, which then finds its name taken.
 // The servers still have the blocks. e is nil if the index has forgotten the file.
-func (c *Core) undelete(gone exit, e *file, place *wire.Place) {
-	if !gone.unseen || gone.saved == nil {
+func (c *Core) undelete(gone *exit, e *file, place *wire.Place) {
+	if !gone.unseen {
 		return
 	}
 	if e != nil {
@@ -104,6 +120,6 @@ func (c *Core) undelete(gone exit, e *file, place *wire.Place) {
 	}
 	c.push(gone.folder, &entry.Queued{Entry: gone.id, Op: &wire.Op{
 		Id: c.newOpID(), Verb: wire.Op_WRITE, File: gone.id, Parent: noRevision, Kind: wire.Kind_FILE,
-		Place: place, Attributes: gone.saved.Attributes, Content: gone.saved.Content,
+		Place: place, Attributes: gone.attributes, Content: gone.content,
 	}})
 }

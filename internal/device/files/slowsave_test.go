@@ -164,3 +164,37 @@ func TestARevisionThatArrivesInTheMidstOfASlowSaveSurvivesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralSlowSavesOfOneProgramMayOverlap(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor, names := a.as(newEditor()), []string{"deleted", "moved", "unsent"}
+		for _, name := range names {
+			editor.write(name, "old")
+		}
+		settle(a, b)
+		b.write("deleted", "theirs")
+		b.write("moved", "theirs")
+		settle(b, a)
+		a.disconnect()
+		editor.write("unsent", "loser")
+		b.write("unsent", "theirs")
+		b.wait()
+		editor.remove("deleted")
+		editor.rename("moved", "moved~")
+		editor.rename("unsent", "unsent~")
+		a.connect()
+		time.Sleep(time.Minute)
+		for _, name := range names {
+			editor.write(name, "my "+name)
+			_ = editor.tryRemoveAll(name + "~")
+		}
+		settle(a, b)
+		tree := requireSame(a, b)
+		for _, name := range names {
+			require.Equal(t, "theirs", tree[name], name)
+			require.Contains(t, contents(tree), "my "+name)
+		}
+		require.Len(t, tree, 2*len(names), tree)
+	})
+}

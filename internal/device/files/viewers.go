@@ -28,7 +28,7 @@ type viewer struct {
 	files       map[viewKey]*view
 	lostNames   map[uint64]uint64 // Its files, by the hash of a name that they no longer had when the client started.
 	reread      *reread
-	exit        exit
+	exits       exits
 	saving      key
 	savingUntil time.Time
 }
