@@ -144,15 +144,7 @@ func (v *Version) applyToNewBody() error {
 	s.mu.Lock()
 	b := s.body(v.ID())
 	s.mu.Unlock()
-	file, err := s.cfg.Disk.OpenFile(Path(b.id), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := v.copyTo(file); err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), s.cfg.Disk.SyncDir(bodiesDir)); err != nil {
+	if err := v.copyToBody(b.id); err != nil {
 		return err
 	}
 	if err := v.log(&record.Entry{Apply: true, Settle: true, Sealed: v.frozenIn(b)}); err != nil {
@@ -170,6 +162,19 @@ func (v *Version) applyToNewBody() error {
 	b.partial.Store(v.Manifest().Partial)
 	v.becomeFlat(b, false)
 	return nil
+}
+
+func (v *Version) copyToBody(id ID) error {
+	fsys := v.store.cfg.Disk
+	file, err := fsys.OpenFile(Path(id), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := v.copyTo(file); err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), fsys.SyncDir(bodiesDir))
 }
 
 // copyTo writes out all that is on this disk, unverified and without the network.

@@ -19,3 +19,14 @@ func (v *Version) Fork() error {
 	}
 	return v.log(&record.Entry{Fork: true})
 }
+
+// CopyOut durably copies an applied version whose body has moved on into a new body.
+// It returns zero if the body still holds it.
+func (v *Version) CopyOut() (ID, error) {
+	defer v.Retain().Close()
+	if !v.isFlat() || v.isCurrent() {
+		return 0, nil
+	}
+	id := v.store.NewID()
+	return id, v.copyToBody(id)
+}

@@ -210,3 +210,31 @@ func TestARebuildKnowsAFileThatWasMovedAwayForASave(t *testing.T) {
 		})
 	}
 }
+
+func TestAQueuedSaveLeavesTheBodyThatAForgottenOneEdited(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, queued := s.join("a"), noise(1, 2_000_000)
+		a.disconnect()
+		a.write("doc", queued)
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.patchDoc(0, "forgotten")
+		time.Sleep(time.Second)
+		a.write("doc", "forgotten too")
+		time.Sleep(time.Second)
+		require.NoError(t, a.disk.Restore(backup))
+		a.stop()
+		a.start()
+		a.holdUploads = true
+		a.connect()
+		time.Sleep(time.Second)
+		a.disconnect()
+		a.holdUploads = false
+		a.connect()
+		a.wait()
+		require.Equal(t, briefly(queued), briefly(a.readPlain("files/shared/doc")))
+		require.Empty(t, a.scrub().Damaged)
+		require.Equal(t, 2, a.Status().Quarantined)
+	})
+}
