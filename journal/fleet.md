@@ -29,7 +29,7 @@ Three runs, with 750 devices:
 
 The overwrite: with its index rolled back, a device showed an old revision to an application, then learned of its *own* later one. The client took that for a restore by the same person, which makes no conflict, and let the application's save replace it. Only real restores are exempt now. Four small runs on one machine did not show it; the long recovery of a crowded machine opened the window.
 
-The lower priority was a change to the rig, and did not stop the load generator from running late. Full devices need machines apart from the light ones before this scenario can say anything about other devices' latency.
+The lower priority was a change to the simulator, and did not stop the load generator from running late. Full devices need machines apart from the light ones before this scenario can say anything about other devices' latency.
 
 ## Full size, on 249 cores
 
@@ -53,11 +53,11 @@ grew from 0.1 s to 2 s over the run. With each server confined to one core, 1×,
 ## Making the simulator cheaper than what it measures
 
 Two things were known from those runs: the machines were busy for 164 cores of which tunnels took 94, and a run could not say
-where a save had waited. So the next attempt began with the rig.
+where a save had waited. So the next attempt began with the simulator.
 
 | Problem | Options | Result |
 |---|---|---|
-| Light devices fetched whole blocks for want of a patch's base: 0.8 block reads for each commit | A larger cache (peak writes 127 GB). Deriving content from the plan, which cannot know which save won a race. **Content in 1 KiB pieces that each begin with their seed**, so that any block, edited or not, reduces to a few numbers | 1 to 2% of arrivals are fetched. The rig also became stricter: a device may use only a base that its own file held, where it could use any recent block of its process |
+| Light devices fetched whole blocks for want of a patch's base: 0.8 block reads for each commit | A larger cache (peak writes 127 GB). Deriving content from the plan, which cannot know which save won a race. **Content in 1 KiB pieces that each begin with their seed**, so that any block, edited or not, reduces to a few numbers | 1 to 2% of arrivals are fetched. That lightens the load, so later figures are not like for like with earlier ones. In one way it is stricter: a device may use only a base that its own file held, where it could use any recent block of its process |
 | Heaps grew with history | The block cache is gone, and a revision is kept as two objects where it was nine | About 1 GB for 4,000 devices. The profile is the protocol client's own: TLS 23%, decoding and hashing 16%, collection 12% |
 | One application made all of a full device's saves, about 100 a second | Keeping full devices out of busy folders would hide a real case. **Sixteen applications, in turn for each file**. Turns go by a stem that names keep through renames, or a reader could meet its neighbour's half-written file under a new name | The busiest device needs 146 a second, and twice that in the burst |
 | That device still fell 90 s behind | The profile showed ext4 without a journal searching past recently deleted inodes, under the fault disk's one lock | On tmpfs it kept up. Its syncs were always simulated, so nothing measured is lost |
@@ -72,13 +72,13 @@ real 20 ms away, and are reported apart.
 Playing every scenario on one set-up was considered and dropped. Set-up and checking take about a minute, and one scenario's
 backlog or full disk would have spoilt the next.
 
-Of 74 random workloads on the new rig, one raised a false alarm. A device saved the same single byte to two files, neither save
+Of 74 random workloads on the new simulator, one raised a false alarm. A device saved the same single byte to two files, neither save
 kept its name, and the checker matched each to the other's revision. It now tries the name's stem before the content alone.
 
 ## Every scenario at its stated size
 
-Half an hour of machines, 142 core-hours. A rehearsal on five machines came first, and the cluster then grew. No run was lost to the rig.
-The rig, the layout, the gateways ([overload.md](overload.md)) and the cores all changed since the last attempt, so the gain cannot be shared out among them.
+The runs took half an hour. None was lost to the simulator. A rehearsal on five machines came first, and the cluster then grew.
+The simulator, the layout, the gateways ([delivery-lag.md](delivery-lag.md)) and the cores all changed since the last attempt, so the gain cannot be shared out among them.
 
 | Run | Result | What followed |
 |---|---|---|
@@ -93,7 +93,8 @@ folder of 50 has a member on most machines.
 
 ## Open
 
-- **A gateway that is late with content, but not with updates,** should send devices away. That is the burst's miss, as measured.
+- **A gateway that is late with content, but not with updates,** was the burst's miss. It now sends devices away
+  ([delivery-lag.md](delivery-lag.md#one-machine-stopped-the-fleet)), but the burst has not been run since.
 - **A full device in a very busy folder** sends about 20 ops in each commit, and its commits took seconds once it fell behind. With no
   fault at all, 1% of that folder's saves wait 1 to 2 s to show on it, apparently behind its own unsent changes to the same file.
   Half of its lock waiting is for index and journal syncs, where a caller whose data is already durable queues behind newcomers.
