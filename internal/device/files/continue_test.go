@@ -2,10 +2,13 @@ package files_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
 )
 
 func TestAnEditorContinuesTheConflictCopyOfSavesThatWereQueuedAtACrash(t *testing.T) {
@@ -127,4 +130,24 @@ func TestAnEditorContinuesTheConflictCopyThatItsNewFileBecame(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEditorContinuesTheConflictCopyOfAFileThatWasReplacedWhileOpen(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "5")
+		settle(b, a)
+		a.as(editor).read("doc")
+		for round := range 2 { // The second starts from the copy.
+			f := a.as(editor).open("doc", os.O_WRONLY)
+			b.write("doc", fmt.Sprint("theirs ", round))
+			settle(b, a)
+			_, err := a.SetAttr(t.Context(), editor, f.node, files.Change{Size: new(int64(0)), Handle: f.handle})
+			require.NoError(t, err)
+			f.write("mine").close()
+			a.wait()
+			a.as(editor).replace("doc", "my last")
+			require.Equal(t, []string{"my last", fmt.Sprint("theirs ", round)}, contents(requireSame(a, b)))
+		}
+	})
 }

@@ -187,15 +187,14 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 	if n.work != nil {
 		c.endWork(n).Discard()
 	}
-	var parent []byte
-	if n.orphan.where() != nil {
-		parent = n.orphan.parent
+	replaced := n.orphan
+	if replaced.where() != nil {
 		c.adoptOrphan(n)
 	}
 	c.beginWork(n, p, h, draft, attributes)
 	n.work.baseSize = int64(saved.GetContent().GetSize())
-	if parent != nil {
-		n.work.Parent = parent
+	if replaced.where() != nil && replaced.parent != nil {
+		n.work.Parent = c.parentForReplaced(n, replaced, cmp.Or(p, h.opener), blank)
 	}
 	return nil
 }

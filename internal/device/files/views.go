@@ -288,21 +288,36 @@ func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []
 	return parent
 }
 
+// parentForReplaced is parentFor a file that lost its name to a revision while it was open. The save
+// has an entry of its own by now, and its writer's next save under the old name follows it.
+func (c *Core) parentForReplaced(n *node, replaced *orphan, p Process, whole bool) []byte {
+	named := key{n.folder, replaced.entry}
+	stale := c.viewers[p].of(named).parent()
+	if stale == nil {
+		return replaced.parent
+	}
+	if c.promised[c.entryOf(n).key] = (promisedView{c.viewers[p], named, n.work.Op}); whole {
+		return stale // It may be continuing a conflict copy already.
+	}
+	return replaced.parent
+}
+
 // promise moves a stale view on to op, if and when that is really queued.
 func (c *Core) promise(v *viewer, k key, op []byte) {
-	c.promised[k] = promisedView{v, op}
+	c.promised[k] = promisedView{v, k, op}
 }
 
 type promisedView struct {
 	viewer *viewer
+	of     key
 	op     []byte
 }
 
 // keepPromise is called as each content op is queued.
 func (c *Core) keepPromise(k key, op []byte) {
 	if promised, ok := c.promised[k]; ok && bytes.Equal(promised.op, op) {
-		if promised.viewer.of(k).parent() != nil {
-			c.setView(promised.viewer, k, op)
+		if promised.viewer.of(promised.of).parent() != nil {
+			c.setView(promised.viewer, promised.of, op)
 		}
 		delete(c.promised, k)
 	}
