@@ -127,8 +127,9 @@ a burst. A device that had just written 100,000 files took 1.3 to 3.5 s to come 
 | Rewrite the journal once half of its drafts are forgotten | It went by size alone, so after a backlog it replayed 100,000 finished drafts: 0.9 s |
 | Decode each entry once, and log no new name for a file that has kept its own | A quarter of the rest |
 
-What cannot be bounded is saves that are not sent yet. With 100,000 of those, written offline, the mount took 2.4 s on a busy
-machine (3.4 before). Mounting first would need every call to wait for its own entry's recovery, and that was not built.
+What cannot be bounded is saves that are not sent yet. With 100,000 of those, written offline, the mount took 2.4 to 3.4 s on a busy
+machine (3.4 to 4.3 before), spread evenly over the journal, the queue and the entries. Mounting first would need every call to
+wait for its own entry's recovery. Dropping such saves from the journal would take away their second record. Neither was built.
 
 Each file that the kernel still has cached costs about 280 bytes more. After a burst the runtime keeps several MiB of
 its own tables, in proportion to the largest heap that it has had.

@@ -67,3 +67,12 @@ place gives it a body of its own if anything else still stands on the old one.
   instead of renaming them.
 - A disk too full to write the index could never be freed, because deletions waited for the index. On ENOSPC they
   now go ahead. (Found by reading, not by the test.)
+
+## What the independent check found
+
+- **A download kept no fallback.** The old revision was put among the earlier saves, and dropped again two lines later, when
+  retiring its node saved the entry. A power cut in the next 50 ms then left the name absent until the device reconnected.
+  Our own tests looked only after it had.
+- **The client froze for 20 s.** A write fetched a block under its draft's lock, `stat` waited for that lock under the core's, and
+  the connection waited for the core, so the block was never read. Making the size atomic would have cured one caller of
+  five. Instead an operation that meets a missing block gives up its lock, fetches, and starts over with the block in hand.

@@ -97,6 +97,10 @@ A third of the first figure was the collector and the scheduler, so garbage cost
 thread in place of four gave the same as the last row, but a real device has its cores to itself. What is left is flat: 17 ms
 to start the process, and 5 to 10 each for the index, the two listings and the quarantine of torn files.
 
+Those are single runs. On a real mount the gain is smaller, since mounting and the handshake are a larger share: three
+alternate runs at a load of over 200 gave 141 to 150 ms before and 103 to 131 after. With 100,000 files a stale index now
+costs 0.9 s. A lost one still costs 21 s, since none of this touches the snapshot or the hashing.
+
 ## Found on the way
 
 - A body that was filled on demand had its bytes synced but not its name. Its link under `files/` could outlive it and
@@ -183,6 +187,9 @@ absence, a conflict or a needless quarantine is plain. Its first 5,000 seeds fou
   predecessor, and the next save became a conflict copy. The journal of drafts is now a second witness.
 - An eviction on a full disk removed a link that the unwritten index still expected. After a restart `files/` was marked
   complete without it. A start that finds `files.current` missing now checks every link.
+
+Later seeds found a fault in the fix for stale ops: a colleague's touch of an earlier queued save passed for an edit, so the
+last save was released and its predecessor shown. Each op now knows what the one before it holds.
 
 Restoring a backup from before an earlier loss can send saves that are in quarantine by then, perhaps as a conflict copy. They
 were never sent, so that is right, and the test leaves it out.
