@@ -203,7 +203,9 @@ func (c *checker) checkError(e *event, name string) {
 	lacking := c.rotted(e.Node, name, time.Time{}, e.End) || c.onDemand(e.Node) ||
 		c.struck(e.Node, append([]record.FaultKind{record.FullDisk}, setBack...), c.lastWait(e.Node, e.Start), e.End)
 	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
-	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e))
+	// A backup that was a rotten, unsent save has no good revision to go back to.
+	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost)
 	c.demand(Available, e.succeeded() || full || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
 }
 
