@@ -50,7 +50,7 @@ Its first form made 170,000 saves in about 50 runs. All of these are fixed.
 Most showed once in several thousand saves. They need two ordinary things at once, such as a save and somebody
 else's `wait`, which is why the commands run at random beside the load and not between its steps.
 
-The product then passed, and the check was made stricter and wider. These are fixed too, except the last three.
+The product then passed, and the check was made stricter and wider. These are fixed too.
 
 | Addition | Finding | Broke |
 |---|---|---|
@@ -67,14 +67,51 @@ The product then passed, and the check was made stricter and wider. These are fi
 | None, only more runs | An edit and a rename that arrived together showed the old bytes under the new name | Order |
 | | A save lost to rot blocked calls for 17 s, as one paused gateway held up the search for a block. The rule for `wait` came of this | Time |
 | | `wait` returned 0 before the bytes that a rebuild had to fetch were there | `wait` |
-| | The first finding of this table came back by another road, on a device that started on a full disk. Open | Order |
-| | Saves that rotted unsent took over 10 s to be given up, while servers failed in turn. Open | Time |
-| Stories | One `restore` in 1,200 failed with "this device does not hold the block". Open | Faults cost only time |
+| | The first finding of this table came back by another road, on a device that started on a full disk | Order |
+| | Saves that rotted unsent took over 10 s to be given up, while servers failed in turn | Time |
+| Stories | One `restore` in 1,200 failed with "this device does not hold the block" | Faults cost only time |
 
 The wrong guess was that a passing check said much. The first form had only short-lived programs and no full
 disks or faults during recovery, and passed on a build that had most of the faults above. None of the findings was traced to a
 metadata or block server. New ones were still coming at about one run in seven at the end, most needing two or three
 faults on one device within seconds, so more runs will find more there.
+
+## Making the rare common
+
+Waiting for a one-in-fifty run to fail again is no way to fix anything, and most findings needed two or three faults on
+one device within seconds. But a device met one fault in 12 s, none while it was down, and its users were locked out while it
+started on a full disk. So `-often` now prefers chosen kinds and strikes three devices in every slot, disks rot
+while the client is down, and a full disk, a partition or throttling outlasts the start. Its first four runs found the freeze
+and the forgotten name below. An absence after a power cut showed once; `-often power-cut,dead-disk,partition,kill` then
+gave six in one run, and `-often narrow,kill,rot` brought back the unkillable client at the first try.
+
+The list of promises was also made afresh and held against the rules and each allowance. What had no rule got one.
+
+| Addition | Finding | Broke |
+|---|---|---|
+| Saves by `RENAME_EXCHANGE` | Each published a file that nobody made, `exchange-ID`, and a crash could leave it there for good | No poison |
+| Throttled clients | A stale editor that took over 400 ms to move away and write anew deleted a colleague's unread save. A clock decided a right answer | One chain |
+| | `open` gave ESTALE when its node was replaced twice before the client answered | No errors without a fault |
+| Narrow links | A page invalidation waited in the kernel for a slow read. SIGKILL could not end that thread, so the mount stayed wedged | Time, for ever |
+| `-often` | A write that had to fetch a block held a lock that every call needed, for 20 s offline. No rule objected, since the device was "disturbed"; a look at the longest calls did. The rule for `status` came of this | Time |
+| | A file on demand was absent offline after a rollback, since only the old index was asked whether there were such files | Order |
+| | Rot in an acknowledged base, a power cut and a full disk made a healthy edit count as lost | Real work |
+| | The client exited at start on a full xfs disk after a power cut | Time |
+| A power cut excuses only 3 s | A file a minute old was absent offline, if its latest download was cut | Order |
+| A crash excuses no second conflict copy | Three ways to start one, after a kill or a lost index | An editor continues its copy |
+| No healthy revision is quarantined | A repaired file was quarantined again. A quarantined item shared an inode with the store, and a repair changed it. Stale links were taken for strays | Real work |
+| A lost `store` | All of `files/` went to quarantine, though the manual said that it is linked back | Real work |
+| | With 88 saves unsent, giving them up took over five minutes, and healthy saves queued behind | Time |
+
+Nothing came of the dead disks, the listener, the rule that one server acknowledges nothing, the rule for `log`, or the new stories.
+Again no finding was traced to a metadata server or a block server's disk. The rules that paid were those for harmless things: a needless
+quarantine or copy loses nothing, and twice led to a fault that could.
+
+The ninety days were played with real clocks, on separate machines after a run, since Go reads the time without the C
+library and time namespaces leave the date alone. It needs machines whose date may be set, so it is a recipe and no test.
+
+Stronger overload was considered and left to the fleet. A gateway's queue holds 4,096 commits and its lag needs 16 devices;
+eight real mounts reach neither. Starving both gateways of the processor tests what devices do meanwhile, and no more.
 
 ## Where the check was wrong
 
@@ -92,7 +129,13 @@ its time: one early allowance for held files also hid the first finding above.
 | Every killed writer's bytes reach quarantine | Unsynced stores to a mapping never reach a client that dies first | Those are not demanded. A second reader agreed |
 | Losing `STATE/views` costs nothing | The manual says that running programs then make conflict copies | The loss is recorded, and excuses only a program that read before it. A second reader agreed |
 | A draft never excuses an absence | A device deleted a name, a killed writer left a draft there, and offline `discard` went back to the absence | A wait that overlaps a draft does not settle the device's own deletion. A second reader agreed |
-| A client always starts | Not with no directories and no room to make them. It says so and exits | That pair of faults is not injected |
+| A file that a program did not find is dated by its last revision | A touch is a later revision of bytes that were there | The rule looks through touches. A second reader agreed |
+| A revision under a backup's name is no save | A colleague's edit follows a slow move there | It counts, and must stay visible. A second reader agreed |
+| Only the device that evicts has files on demand | So has one whose disk was full | EIO offline is allowed until the next `wait`. A second reader agreed |
+| A held draft stays under its name until it is accepted | Not if its base is replaced just then | The miss is allowed, and the bytes are demanded in quarantine. A second reader agreed |
+| A draft is gone once `discard` has been tried | Not on a dead disk, where commands fail and the mount goes on | The agent keeps the file until the client stops |
+| A whole revision in quarantine is always needless | It may be a failed save's untouched draft, or an unsynced save whose seal a power cut took | Those two are known by their bytes. A second reader agreed |
+| A forgotten name is never absent | With its link removed too, nothing on the disk names it. The manual said both, and now says this | Allowed until the device has caught up. A second reader agreed |
 
 Three changes were wrong the other way, and second readers said so. Two exempted a device that is rebuilding its index,
 from the 10 s and from ENOENT; they were then counted without failing a run, and are now gone. The third voided every
