@@ -206,7 +206,7 @@ func (c *checker) checkError(e *event, name string) {
 	// A backup that was a rotten, unsent save has no good revision to go back to.
 	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
 	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost)
-	c.demand(Available, e.succeeded() || full || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
+	c.demand(Available, e.succeeded() || full || c.inheritsError(e) || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
 }
 
 // refused reports whether e is an accept that found no draft under its name.
@@ -219,6 +219,26 @@ func (c *checker) overtaken(e *event) bool {
 	return slices.ContainsFunc(states[max(base, 0)+1:], func(s state) bool {
 		return s.shape != e.Save.Base && s.revision.Device != e.Node && s.revision.Time.Before(e.End.Add(c.skew))
 	})
+}
+
+// inheritsError reports whether e's fsync was told of a full disk that an earlier save's mapped
+// pages had met. Linux keeps such an error with the file until some fsync has seen it, on any file system.
+func (f *facts) inheritsError(e *event) bool {
+	if e.Save == nil || !e.Save.Fsync || e.Err != "no space left on device" {
+		return false
+	}
+	for _, before := range slices.Backward(f.family[record.Family(e.Save.Path)]) {
+		if before.Node != e.Node || !before.Start.Before(e.Start) {
+			continue
+		}
+		if before.Save.Fsync {
+			return false
+		}
+		if before.Save.Pattern == record.Mapped && f.struck(e.Node, []record.FaultKind{record.FullDisk}, before.Start, before.End.Add(exiting)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *facts) onDemand(node string) bool {

@@ -36,7 +36,7 @@ var All = []Story{
 	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
 	{record.Drafts, twoWriters}, {record.Attributes, ignoring}, {record.Damage, damage}, {record.Databases, databases}, {record.Unaided, unaided},
-	{record.Damage, lostIndex},
+	{record.Damage, lostIndex}, {record.Collisions, slowEditors},
 }
 
 // Last writes End, once all else has arrived.
