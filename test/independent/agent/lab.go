@@ -23,7 +23,7 @@ func (a *agent) image() string { return a.layout.Data + ".memory/image" }
 // makeDisk mounts a new image, ext4 or xfs. It is in memory, so that sixteen machines do not queue for one real disk.
 func (a *agent) makeDisk() error {
 	memory := a.layout.Data + ".memory"
-	if err := errors.Join(os.MkdirAll(a.layout.Data, 0o755), os.MkdirAll(memory, 0o755), unix.Mount("tmpfs", memory, "tmpfs", 0, "")); err != nil {
+	if err := errors.Join(os.MkdirAll(a.layout.Data, 0o755), os.MkdirAll(memory, 0o755), unix.Mount("tmpfs", memory, "tmpfs", 0, ""), freshMemory()); err != nil {
 		return err
 	}
 	if a.hasXFS() {
@@ -31,6 +31,9 @@ func (a *agent) makeDisk() error {
 	}
 	return errors.Join(system("mkfs.ext4", "-q", "-m", "0", "-J", "size=16", "-E", "lazy_itable_init=1", a.image(), "8G"), a.mountDisk())
 }
+
+// freshMemory gives a lab machine an empty /dev/shm, as a boot does. The client keeps the tail of a large write there.
+func freshMemory() error { return unix.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "") }
 
 // hasXFS is true of every third machine, and the seed says which.
 func (a *agent) hasXFS() bool {

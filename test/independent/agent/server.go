@@ -167,7 +167,7 @@ func (a *agent) crash(ctx context.Context, dice *rand.Rand, kind record.FaultKin
 	defer a.process.stop(syscall.SIGKILL)
 	switch kind {
 	case record.PowerCut:
-		return errors.Join(a.process.signal(syscall.SIGSTOP), a.stopDisk())
+		return errors.Join(a.process.signal(syscall.SIGSTOP), a.stopDisk(), freshMemory())
 	case record.DeadDisk:
 		defer sleep(ctx, upTo(dice, 2*time.Second))
 		return a.stopDisk()
