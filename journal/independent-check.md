@@ -125,19 +125,19 @@ its time: one early allowance for held files also hid the first finding above.
 | `wait` vouches for every file | Not for one that is held | A wait that overlaps a draft does not count for that file. The one before it does |
 | Content in any revision is published | A backup copy can reach the servers just before its device loses its disk, and the save itself never | Only a real name, or a file still visible at the end, counts |
 | Clocks on separate machines agree within 100 ms | A revision was dated 60 ms before its save began | The documented `-skew` is 250 ms. On one machine it is 0 |
-| Rot gives EIO for at most 10 s | If it struck an unsent save, no good copy may exist, and an old disk can bring that save back | EIO is allowed until a `wait` returns, but only for unsent bytes. A second reader agreed |
-| Every killed writer's bytes reach quarantine | Unsynced stores to a mapping never reach a client that dies first | Those are not demanded. A second reader agreed |
-| Losing `STATE/views` costs nothing | The manual says that running programs then make conflict copies | The loss is recorded, and excuses only a program that read before it. A second reader agreed |
-| A draft never excuses an absence | A device deleted a name, a killed writer left a draft there, and offline `discard` went back to the absence | A wait that overlaps a draft does not settle the device's own deletion. A second reader agreed |
-| A file that a program did not find is dated by its last revision | A touch is a later revision of bytes that were there | The rule looks through touches. A second reader agreed |
-| A revision under a backup's name is no save | A colleague's edit follows a slow move there | It counts, and must stay visible. A second reader agreed |
-| Only the device that evicts has files on demand | So has one whose disk was full | EIO offline is allowed until the next `wait`. A second reader agreed |
-| A held draft stays under its name until it is accepted | Not if its base is replaced just then | The miss is allowed, and the bytes are demanded in quarantine. A second reader agreed |
+| Rot gives EIO for at most 10 s | If it struck an unsent save, no good copy may exist, and an old disk can bring that save back | EIO is allowed until a `wait` returns, but only for unsent bytes |
+| Every killed writer's bytes reach quarantine | Unsynced stores to a mapping never reach a client that dies first | Those are not demanded |
+| Losing `STATE/views` costs nothing | The manual says that running programs then make conflict copies | The loss is recorded, and excuses only a program that read before it |
+| A draft never excuses an absence | A device deleted a name, a killed writer left a draft there, and offline `discard` went back to the absence | A wait that overlaps a draft does not settle the device's own deletion |
+| A file that a program did not find is dated by its last revision | A touch is a later revision of bytes that were there | The rule looks through touches |
+| A revision under a backup's name is no save | A colleague's edit follows a slow move there | It counts, and must stay visible |
+| Only the device that evicts has files on demand | So has one whose disk was full | EIO offline is allowed until the next `wait` |
+| A held draft stays under its name until it is accepted | Not if its base is replaced just then | The miss is allowed, and the bytes are demanded in quarantine |
 | A draft is gone once `discard` has been tried | Not on a dead disk, where commands fail and the mount goes on | The agent keeps the file until the client stops |
-| A whole revision in quarantine is always needless | It may be a failed save's untouched draft, or an unsynced save whose seal a power cut took | Those two are known by their bytes. A second reader agreed |
-| A forgotten name is never absent | With its link removed too, nothing on the disk names it. The manual said both, and now says this | Allowed until the device has caught up. A second reader agreed |
+| A whole revision in quarantine is always needless | It may be a failed save's untouched draft, or an unsynced save whose seal a power cut took | Those two are known by their bytes |
+| A forgotten name is never absent | With its link removed too, nothing on the disk names it. The manual said both, and now says this | Allowed until the device has caught up |
 
-Three changes were wrong the other way, and second readers said so. Two exempted a device that is rebuilding its index,
+Three changes were wrong the other way, as a later reading showed. Two exempted a device that is rebuilding its index,
 from the 10 s and from ENOENT; they were then counted without failing a run, and are now gone. The third voided every
 wait since the previous *read* of a held file, and now starts from the failed save. Going through the other allowances in
 the same spirit removed five more: saves merging, rot in bytes that were already sent, any quarantined item standing for a
