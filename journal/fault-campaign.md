@@ -63,10 +63,10 @@ item survives a cut. And it lets a save with no fsync vanish in any crash, as th
   result is that application's bytes on the last good revision, and the person has been told.
 - It blamed one round for rot that the round before had left in a superseded save.
 - It took a move and a create for one save however far apart they were, which a loaded machine stretched past the settling time.
-  We first excused gaps over 300 ms, which a second reader rightly called weaker. Now the campaign stops the client's
+  We first excused gaps over 300 ms, which was weaker. Now the campaign stops the client's
   stopwatch between the two, and nothing is excused.
 
-Another reader checked these corrections and found two wider than their reasons. Both were narrowed.
+On review, two of these corrections were wider than their reasons. Both were narrowed.
 
 One "correction" was a mistake. The checker owed every fsynced save its own revision, and we excused saves made offline on
 top of rot. The checker had been right: see [unhashed-saves.md](unhashed-saves.md).
@@ -152,6 +152,10 @@ are now ten. Unsent saves keep their ten minutes, since network storage can lose
 | An item in quarantine healed itself | It shared an inode with a body, which an older index named again |
 | 157 good files quarantined | `store/` was removed, and reads got there before the scrub, which the campaign always ran first |
 | Edits taken for rot | The index was restored together with its witness |
+| All of a folder unlinked from `files/` | One failed `Lstat` of its directory. The same pattern, which our reading had missed |
+| An unsent save given up after ten minutes | The whole disk was failing. Found by reading |
+| A torn download taken for an orphaned save | Our cure for the swept-up save. One bit of a body's id now says whether an application wrote it |
+| A plain file with forgotten bytes | A queued save stood on a body that a forgotten one had edited. Once in about 500,000 faults |
 | `wait` for 12 s, then for minutes | Each save piled on a lost one paid two pauses in turn. Then gateways rationed the searches for blocks that nobody has, and the repair loop used up the ration |
 
 Our wrong guesses: that the slow `wait` was one back-off (the fix for that left the ration), and that a quarantine of a

@@ -72,6 +72,7 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a killed writer has not finished", "files/drafts.go", "if closer.Killed {", "if false {", "writer killed", Poisoned},
 		{"a failed write spoils a save", "files/drafts.go", `w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())`, "", "failing disk", Poisoned},
 		{"recovery seals only what is marked", "files/recover.go", "case found.Marked:", "case true:", "client killed", Poisoned},
+		{"a passing error is no evidence", "patient/patient.go", "return with(fsys, os.O_RDONLY,", "return true || with(fsys, os.O_RDONLY,", "then a failing disk", FalseAlarm},
 		{"a doubtful index is rebuilt", "files/rebuild.go", "if condition == index.Sound && !c.inDoubt() {", "if true {", "index fault", Refetched},
 	} {
 		t.Run(defence.name, func(t *testing.T) {
