@@ -16,7 +16,7 @@ var (
 	// commitPolicy is for ops. It follows the lag of every gateway.
 	commitPolicy = policy{work: "commits", target: 450 * time.Millisecond, floor: 10, headroom: 100_000}
 	// contentPolicy is for bytes of small blocks, whether they ride or are fetched.
-	contentPolicy = policy{work: "content", target: time.Second, floor: 16 << 20, headroom: 512 << 20}
+	contentPolicy = policy{work: "content", target: 600 * time.Millisecond, floor: 16 << 20, headroom: 512 << 20}
 )
 
 // steer measures how late updates are, and holds work back to match, until the gateway stops.
