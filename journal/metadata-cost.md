@@ -1,7 +1,7 @@
 # What a commit costs the metadata servers
 
-**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: met, narrowly: 0.44 to 0.50 of
-etcd 3.7's at 8,000 commits a second, for 5.5 ms more than etcd at the median.** The final figures are under [Rounds](#rounds).
+**Goal.** At most half the CPU of a three-node etcd doing compare-and-swap. **Result: on the line: 0.44 to 0.51 of
+etcd 3.7's over six runs at 8,000 commits a second, for 5.5 ms more than etcd at the median.** The last figures are under [Rounds](#rounds).
 The sections before it are how the first release got to 0.62.
 
 **Method.** `go run ./test/metabench cost --length 5s --etcd PATH`, with `GOMAXPROCS=8`, on an otherwise idle
@@ -125,3 +125,17 @@ whole at 2,500. So more servers for the same load also means less waiting.
 **Wrong guess.** Sorted keys were meant to make the memtable cheap, but Pebble's skip list starts again from the top whenever the
 next key is not adjacent, so inserting is still about a tenth. **Not tried:** counting blocks with a merge operator, which saves
 one lookup in three but changes the stored format; and sending a round at once to only one follower.
+
+**Looking for margin, and finding none.** Measured again with 10 s runs, after events began to share packets and with a generator
+that no longer caps the saves in flight at 256:
+
+| | CPU for each commit, µs | Of etcd 3.7.4's in that round | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Up to 10 ms (kept) | 327, 307, 318 | 0.51, 0.48, 0.48 | 9.2, 9.2, 9.3 | 22.8, 17.8, 18.2 |
+| Up to 6 ms | 347, 351, 351 | 0.54, 0.54, 0.53 | 6.7, 6.7, 6.6 | 13.1, 12.9, 12.8 |
+| etcd 3.7.4 | 645, 645, 661 | | 3.4, 3.3, 3.4 | 10.7, 9.7, 10.3 |
+
+Those two points put the rounds' own cost at about 50 µs of the 317, so neither a longer pause nor sending to one follower at a time
+can give much. The rest is paid for each commit, three times over, and has no peak: the memtable's skip list 15%, flushes and compactions
+12%, scouting 11%, allocation 11%. Fewer keys for each commit than today's six would cut the first two, and needs a new stored format.
+On a starved machine the ratio was 0.83, because a queue makes etcd batch too.

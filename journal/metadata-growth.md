@@ -29,3 +29,16 @@ capped it at 4 MiB; later ones took no longer than at 1 million. The machine was
 **What went wrong.** The first run to 100 million, at a low priority on an overloaded machine, kept up its rate with a median of
 0.8 s, which said nothing about the server. A run on an idle machine was stopped by our own time limit before it got there: 32 cores
 loaded no faster than 8, and we did not find out why.
+
+**The tail, a second time.** The benchmark had two faults. Its 256 clients could not offer 8,000 a second once a commit took 32 ms, so a short
+stall became a queue in the generator: that gave a median of 1.7 s at 100 million. And it measured the sizes many minutes apart, on a
+machine whose load changed. It now keeps each size, and measures copies in turn. No idle machine was to be had for the 40 minutes of loading. On
+a busy one, six rounds gave these p99s, in ms:
+
+| 1 million | 87 | 161 | 51 | 63 | 27 | 267 |
+|---|---|---|---|---|---|---|
+| **10 million** | 81 | 127 | 60 | 63 | 57 | 153 |
+| **100 million** | 667 | 137 | 73 | 38 | 601 | 1,012 |
+
+What certainly grows is CPU, by 1.6 to 1.9 times in calm rounds: a third of it at 100 million is scouting, and a quarter is the applier finding
+each file's head, both mostly in blocks that miss Pebble's cache. So the largest size runs out of processor first. Compaction stayed at 12%.

@@ -29,8 +29,22 @@ rough, and counts of system calls are the better evidence.
 | Reads were repeated after a fixed 25 ms, on one more server each time | 857,000 hedges in the full run. A server without the block answers at once, so a read of over 75 ms asked them all | Patience follows the mean and spread of recent reads, and doubles |
 | Each change of interest went to every gateway alone | By arithmetic, 280,000 packets when one of 30 gateways fails | Changes gather for 20 ms after the first |
 
-Content that missed its ride was not the trouble. The full run's 0.8 block reads for each commit match, by arithmetic, light devices that lacked
+The full run's 0.8 block reads for each commit match, by arithmetic, light devices that lacked
 a patch's base: 15% of saves on 7 gateways each. They now hold it. A relay is no longer queued behind 2 MiB of others, where it would come too late to ride.
+We concluded that lost rides were not the trouble. On separate machines 10 to 25% of small arrivals then had to be fetched, against 1 to 3% on one.
+A relay is one TCP stream with no quorum to hide a stall, which is our guess at the cause; it was not confirmed.
+
+## A starved gateway blames the others
+
+With a quarter of a core each and twice its capacity offered, the 4× cluster still broke promise 4, in three runs of three. A gateway whose own
+run queue is a second long sees every server as slow. It sent each store to a fourth block server, which then handed the copy over, and it
+left working paths for detours, each of which repeats every call and every follow. A store's patience now adapts like a read's, between 0.5 and 3 s,
+and a detour never replaces a path that has answered since the race began.
+
+| One run each | Detours | Copies handed over | Commits/s in the last step | Promise 4 |
+|---|---|---|---|---|
+| Before | 30 | 9,311 | 1,671 | Broken, by 0.7 s |
+| After | 0 | 3,805 | 2,475 | Kept |
 
 ## Sharing packets without a timer
 
