@@ -17,7 +17,9 @@ func (c *checker) checkSaves() {
 	// heirs are the changes that took effect, by the content that their writers had seen.
 	heirs := map[content.Shape][]*event{}
 	for _, e := range c.saves {
-		if !e.Save.Killed && (c.published[e.Save.Result] || visible[e.Save.Result] || e.Save.Result == content.Absent) {
+		// A slow move-away save is a move, a new file and a deletion, of which the new file may be lost alone.
+		removes := e.Save.Result == content.Absent || e.Save.Pattern == record.MoveAway && e.succeeded() && e.End.Sub(e.Start) > momentary
+		if !e.Save.Killed && (c.published[e.Save.Result] || visible[e.Save.Result] || removes) {
 			for _, shape := range c.lineage(e) {
 				heirs[shape] = append(heirs[shape], e)
 			}
