@@ -71,8 +71,10 @@ These came after the fleet runs, and have run only on one machine:
 
 ## Where it stands
 
-- The full link is marginal: some runs pass, and others leave up to a few hundred memberships late by up to 3 s.
-- The starved gateway passes, and its devices have left within about 15 s.
+- **The full link is marginal.** With the final settings, three runs of three passed with a queue limited in bytes. With one limited in packets, one run had
+  two memberships late, by 2.2 s, and two were too slow to drain before the run was given up, on a machine at a load over 200. With the content valve's target at 1 s, not
+  600 ms, three runs had 264, 178 and 1 late. The lower target came after the fleet runs, which had 800 ms and, for the second burst, 1.5 s.
+- The starved gateway passed in its last three runs, and most of its devices had left within 15 s. It, the thin gateway and the starved machine were last run with a higher content target.
 - **The starved machine fails:** 21 memberships late, the worst by 29 s. The worst are devices whose own callbacks cannot keep up with a busy folder. Others
   waited up to 17 s on a gateway that they were too starved to leave. Stopping the fleet might have saved them, and is what the first burst showed the price of.
 - A gateway that lags over 4.3 s behind the shards, with devices that can reach no other, slows everyone for as long as that lasts.
