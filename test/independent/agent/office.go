@@ -31,7 +31,9 @@ func (a *agent) playOffice(ctx context.Context) error {
 			node := NewDevice(program, name, a.layout.Data, a.node.Mount)
 			p := a.newProcess(node)
 			running = append(running, p)
-			device := story.Device{Name: name, State: node.State, Mount: node.Mount, Stop: func() { p.stop(syscall.SIGTERM) }}
+			device := story.Device{Name: name, State: node.State, Mount: node.Mount}
+			device.Stop = func() { p.stop(syscall.SIGTERM) }
+			device.Kill = func() { p.stop(syscall.SIGKILL) }
 			device.Start = func() error {
 				return errors.Join(p.start(), eventually(ctx, name, func() error {
 					_, err := os.Stat(filepath.Join(node.Mount, folders[0]))

@@ -29,6 +29,7 @@ func collisions(t *telling, ann, bob user) {
 		{"edit-move", write(f, "bob"), move(f, "b/h"), "b/g=0, b/h=bob"},
 		{"move-edit", move(f, "b/h"), write(f, "ann"), "b/g=0, b/h=ann"},
 		{"edit-move-directory", write(f, "bob"), move("a", "c"), "b/g=0, c/f.txt=bob"},
+		{"copy-move", write("b/h", "0"), move(f, "b/h"), "b/g=0, b/h=0"},
 		{"edit-delete", write(f, "bob"), remove("a"), "a/f.txt=bob, b/g=0"},
 		{"new-delete", write("a/n", "bob"), remove("a"), "a/n=bob, b/g=0"},
 		{"delete-edit", remove("a"), write(f, "ann"), "a/f.txt=ann, b/g=0"},

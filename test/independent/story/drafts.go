@@ -87,3 +87,32 @@ func twoWriters(t *telling, ann, bob user) {
 	t.claim("the save leaves with its last writer", "pair=1.22", bob.tree(""))
 	t.claim("as one revision", 2, len(bob.log("pair")))
 }
+
+// killedClient follows "What survives" in docs/integrity.md, and a lasting pause in docs/using.md.
+func killedClient(t *telling, ann, _ user) {
+	guest, ann := t.guest(ann)
+	defer guest.Stop()
+	guest.vouch("pause", "--persist")
+	synced := got(os.Create(guest.at("synced")))
+	got(synced.WriteString("work"))
+	must(errors.Join(synced.Sync(), synced.Close()))
+	text, large := noise(13<<20+999), got(os.Create(guest.at("large")))
+	defer large.Close()
+	for piece := range slices.Chunk([]byte(text), 256<<10) {
+		got(large.Write(piece))
+	}
+	guest.Kill()
+	must(guest.Start())
+
+	t.claim("a file is held as far as it was written", brief([]byte(text)), guest.read("large"))
+	_, _ = guest.try("wait", "--timeout", "1s")
+	t.sync(ann)
+	t.claim("the pause outlasts the restart", "file=1", ann.tree(""))
+	guest.vouch("resume")
+	t.sync(guest, ann)
+	t.claim("the synced save arrives, and the held file does not", "file=1, synced=work", ann.tree(""))
+	t.claim("as one revision", 1, len(ann.log("synced")))
+	guest.vouch("accept", guest.at("large"))
+	t.sync(guest, ann)
+	t.claim("until it is accepted", brief([]byte(text)), ann.read("large"))
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -115,6 +116,30 @@ func attributes(t *telling, ann, bob user) {
 	t.refused("a rename between folders", syscall.EXDEV, os.Rename(ann.at("script"), other.at("moved")))
 	t.sync(ann, bob)
 	t.claim("folders are apart", "script=other", bob.in(other.dir).tree(""))
+}
+
+// symbolicLinks follows "Links are never followed by sync" in docs/using.md, as links and directories take each other's names.
+func symbolicLinks(t *telling, ann, bob user) {
+	outside := bob.State + "." + t.name
+	must(os.Mkdir(outside, 0o755))
+	must(os.WriteFile(filepath.Join(outside, "kept"), []byte("outside"), 0o644))
+	ann.write("was-directory/kept", "1")
+	must(os.Symlink(outside, ann.at("was-link")))
+	t.sync(ann, bob)
+
+	bob.vouch("pause")
+	bob.write("was-directory/new", "bob")
+	ann.remove("was-directory")
+	must(os.Symlink(outside, ann.at("was-directory")))
+	ann.remove("was-link")
+	ann.write("was-link/kept", "ann")
+	t.sync(ann)
+	bob.vouch("resume")
+	t.sync(bob, ann)
+	t.claim("a directory takes a link's name", "kept=ann", bob.tree("was-link"))
+	found := slices.DeleteFunc(got(filepath.Glob(ann.at("was-directory*/new"))), func(name string) bool { return string(got(os.ReadFile(name))) != "bob" })
+	t.claim("a new file outlives the link that took its directory's name", 1, len(found))
+	t.claim("nothing is written or removed through a link", "kept=outside", user{t, Device{Mount: outside}, ""}.tree(""))
 }
 
 // ignoring follows "Ignored files" in docs/using.md.

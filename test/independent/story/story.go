@@ -36,7 +36,7 @@ var All = []Story{
 	{record.History, history}, {record.Collisions, collisions}, {record.Drafts, drafts}, {record.History, rewind},
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
 	{record.Drafts, twoWriters}, {record.Attributes, ignoring}, {record.Damage, damage}, {record.Databases, databases}, {record.Unaided, unaided},
-	{record.Damage, lostIndex}, {record.Collisions, slowEditors},
+	{record.Damage, lostIndex}, {record.Collisions, slowEditors}, {record.Drafts, killedClient}, {record.Attributes, symbolicLinks},
 }
 
 // Last writes End, once all else has arrived.
@@ -49,7 +49,7 @@ var Last = Story{record.History, func(t *telling, ann, bob user) {
 // Device is a running device.
 type Device struct {
 	Name, State, Mount string
-	Stop               func()
+	Stop, Kill         func()
 	Start              func() error
 }
 
