@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/disk"
+	"vouch/internal/sim/faultdisk"
 )
 
 // mirror is where a client keeps the folder's plain files.
@@ -57,6 +58,7 @@ type setAside struct {
 // machine is what a client runs on.
 type machine struct {
 	disk      disk.FS
+	shm       faultdisk.Shm
 	servers   *servers
 	clock     clock.Clock
 	stopwatch clock.Clock

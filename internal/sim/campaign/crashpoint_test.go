@@ -2,6 +2,7 @@ package campaign
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,6 +71,29 @@ func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestAKillOrPowerCutAfterEveryDiskOperationOfAStream(t *testing.T) {
+	atEveryCrashPoint(t, "power cut", copiedSize, losses[1:2], (*round).cutInStream)
+	atEveryCrashPoint(t, "kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		return r.killInStream(point), nil
+	})
+	atEveryCrashPoint(t, "kill in the recovery from a kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		r.killInStream(1)
+		return r.killDuringRecovery(point), nil
+	})
+	atEveryCrashPoint(t, "power cut in the recovery from a kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+		r.killInStream(1)
+		r.answered = nil
+		return r.cutDuringRecovery(point)
+	})
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+		atEveryCrashPoint(t, errno.Error(), copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
+			return r.failInStream(func() func() {
+				return r.fail(faultdisk.Failure{Calls: faultdisk.Changes, Err: errno, Skip: point - 1})
+			}), nil
+		})
 	}
 }
 

@@ -75,7 +75,7 @@ func (e *episode) boot() error {
 	e.disk = e.medium.Boot()
 	fsys := e.disk
 	started, err := e.start(machine{
-		disk: fsys, servers: e.servers, random: rand.NewChaCha8([32]byte(e.bytes(32))),
+		disk: fsys, shm: e.medium.Shm(), servers: e.servers, random: rand.NewChaCha8([32]byte(e.bytes(32))),
 		clock:   func() time.Time { return time.Now().Add(time.Duration(e.skew.Load())) },
 		logger:  slog.New(slog.NewTextHandler(e, nil)),
 		powered: e.medium.Running, stopwatch: e.stopwatch.now,
@@ -143,7 +143,9 @@ type round struct {
 	redoHidesIt   bool // A recovery applies recent edits again, which may mend the damage unseen.
 	evicted       bool
 	evidence      []byte // Damaged bytes that quarantine must hold, unless a save replaced them.
-	maxFetches    int    // Negative for no limit.
+	answered      []byte // Writes that a killed client had answered, until they turn up.
+	heldMustRead  bool
+	maxFetches    int // Negative for no limit.
 	faults        int
 }
 
@@ -255,6 +257,10 @@ func (r *round) finish() {
 	maps.DeleteFunc(r.neverSent, func(d digest, _ bool) bool { return r.check.old[d] })
 	for _, p := range r.servers.since(r.judged) {
 		delete(r.neverSent, digestOf(p.data))
+		r.noteKept(p.data)
+	}
+	if r.answered != nil {
+		r.breach(Lost, "%d bytes were written before the client was killed, and are not all kept", len(r.answered))
 	}
 	if fetched := r.servers.takeFetched(); r.maxFetches >= 0 && fetched > r.maxFetches {
 		r.breach(Refetched, "%d blocks were fetched, and %d would do", fetched, r.maxFetches)
@@ -296,6 +302,7 @@ func (r *round) inspectQuarantine() error {
 		} else {
 			r.check.told = true
 		}
+		r.noteKept(item.data)
 		kept = kept || bytes.Contains(item.data, r.evidence)
 	}
 	if !kept {
@@ -330,7 +337,10 @@ func (r *round) releaseHeld() error {
 		}
 		r.check.told = true
 		data, readErr := r.readUnchecked(name)
-		if readErr == nil && !r.failedWrite { // A write that failed may have stored any part.
+		if r.noteKept(data); readErr != nil && r.heldMustRead {
+			r.breach(Unrepaired, "%s is held, and cannot be read: %v", name, readErr)
+		}
+		if readErr == nil && (!r.failedWrite || r.heldMustRead) { // A write that failed may have stored any part.
 			r.check.read(name, data)
 		}
 		if readErr != nil || len(data) < 16 || r.random.IntN(2) == 0 {
@@ -382,14 +392,14 @@ func difference(got, want []byte) string {
 	return fmt.Sprintf("%d bytes for %d, and %d of them wrong from offset %d", len(got), len(want), count, first)
 }
 
-// trim keeps the folder small, and every file long enough to edit.
+// trim keeps the folder and its files small, and every file long enough to edit.
 func (e *episode) trim(sizes []int) error {
 	heads := e.servers.files()
 	names := slices.Sorted(maps.Keys(heads))
 	e.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	left := 0
 	for _, name := range names {
-		if left < len(sizes) && len(heads[name].data) >= 16 && path.Ext(name) == ".bin" {
+		if size := len(heads[name].data); left < len(sizes) && 16 <= size && size <= 4*slices.Max(sizes) && path.Ext(name) == ".bin" {
 			left++
 		} else {
 			e.servers.save(peerName, name, nil)

@@ -42,6 +42,9 @@ var singleFaults = []fault{
 	{"failing disk in recovery", (*round).failingDiskInRecovery},
 	{"failing disk in a repair", (*round).failingDiskInRepair},
 	{"trouble with files on demand", (*round).onDemand},
+	{"stream cut short", (*round).streamCutShort},
+	{"stream with a damaged spool", (*round).damagedSpool},
+	{"stream with a stale spool", (*round).staleSpool},
 }
 
 func (r *round) sometimes() bool { return r.random.IntN(2) == 0 }

@@ -133,8 +133,8 @@ func (w *writer) do(next []byte, call func() error) {
 		w.err = w.step()
 	}
 	if w.err == nil {
-		w.data, w.check.unfinished[digestOf(next)] = next, true
-		w.stages[digestOf(next)] = true
+		stage := digestOf(next)
+		w.data, w.check.unfinished[stage], w.stages[stage] = next, true, true
 		w.err = call()
 		w.failedWrite = w.failedWrite || w.err != nil
 	}

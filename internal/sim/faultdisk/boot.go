@@ -42,6 +42,10 @@ func (b *boot) doOrFail(call Call, name string, act, failed func() error) error 
 	if call&Changes != 0 {
 		if b.ops++; b.ops == b.cutAt {
 			b.cutPower()
+		} else if b.ops == b.killAt {
+			b.kill()
+		}
+		if b.current != b {
 			return pathError(name, syscall.EIO)
 		}
 	}

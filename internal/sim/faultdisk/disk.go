@@ -52,6 +52,8 @@ type Disk struct {
 	loss     Loss
 	ops      int
 	cutAt    int
+	killAt   int
+	shm      []byte
 	injected int
 	broken   error
 }
@@ -93,7 +95,7 @@ func (d *Disk) kill() {
 		f.handle.release()
 	}
 	clear(d.current.open)
-	d.current = nil
+	d.current, d.shm = nil, copyPages(d.shm) // Its goroutines go on with the original.
 }
 
 // CutPower kills the program and takes back some of what was unsynced. It
@@ -108,7 +110,7 @@ func (d *Disk) CutPower() error {
 
 func (d *Disk) cutPower() {
 	d.kill()
-	d.cutAt = 0
+	d.cutAt, d.shm = 0, nil
 	d.injected++
 	loss := d.loss
 	if loss == LoseAny {
@@ -126,6 +128,16 @@ func (d *Disk) CutPowerAfter(n int) {
 	d.cutAt = 0
 	if n > 0 {
 		d.cutAt = d.ops + n
+	}
+}
+
+// KillAfter is like CutPowerAfter, for a Kill.
+func (d *Disk) KillAfter(n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.killAt = 0
+	if n > 0 {
+		d.killAt = d.ops + n
 	}
 }
 
