@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"vouch/internal/wire"
@@ -26,6 +27,7 @@ type behind struct {
 	mu      sync.Mutex // Orders the writes, and keeps out new ones while someone waits.
 	run     int64      // Bytes written since anything else was asked of the draft.
 	last    *batch     // Nil if there is none to wait for.
+	entry   uint64     // The draft's last in the journal before that batch's stream began.
 	roomy   bool
 	end     atomic.Int64 // Of the latest write, until it has been waited for.
 	failure atomic.Pointer[error]
@@ -35,6 +37,7 @@ type behind struct {
 type batch struct {
 	mu     sync.Mutex
 	slot   slot
+	tally  tally
 	full   bool
 	closed chan struct{} // Once it is full.
 	stored chan struct{}
@@ -44,8 +47,8 @@ type batch struct {
 func (b *batch) add(p []byte) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	added := !b.full && b.slot.add(p)
-	if !added || len(b.slot.bytes()) >= gatherBytes {
+	added := !b.full && b.slot.add(&b.tally, p)
+	if !added || b.tally.length >= gatherBytes {
 		b.close()
 	}
 	return added
@@ -71,7 +74,7 @@ func (d *Draft) writeBehind(p []byte, offset int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// The journal always hears of a write before any is spooled, so a mark never hides one.
-	streams := b.run >= streamAfter && d.v.store.cfg.Memory != nil && b.failure.Load() == nil
+	streams := b.run >= streamAfter && d.v.store.cfg.Memory != nil && !d.Spoiled()
 	if b.run += int64(len(p)); !streams || len(p) == 0 || len(p) > slotBytes || !d.continues(offset, len(p)) {
 		return false
 	}
@@ -109,19 +112,17 @@ func (d *Draft) beginBatch(p []byte, offset int64) bool {
 	if next.slot == nil {
 		return false
 	}
-	next.slot.begin(d.ID(), offset)
+	if previous == nil {
+		b.entry = s.journal.LastEntry(uint64(d.ID()))
+	}
+	next.tally = next.slot.begin(d.ID(), offset, b.entry)
 	next.add(p)
 	started := s.spawn(d.v, func() {
 		defer close(next.stored)
 		defer s.spool.giveBack(next.slot)
 		defer time.AfterFunc(gatherFor, next.hurry).Stop()
-		if <-next.closed; previous != nil {
-			<-previous.stored
-		}
-		if b.failure.Load() != nil {
-			return
-		}
-		if err := d.writeNow(offline, next.slot.bytes(), offset); err != nil {
+		<-next.closed
+		if err := d.storeBatch(next, previous, offset); err != nil {
 			b.failure.Store(new(fmt.Errorf("%w: an earlier write failed: %w", ErrDamaged, err)))
 		}
 	})
@@ -132,6 +133,26 @@ func (d *Draft) beginBatch(p []byte, offset int64) bool {
 	b.last = next
 	return true
 }
+
+// storeBatch works from a checked copy, since the spool is a file like any other, and can be damaged.
+func (d *Draft) storeBatch(b, previous *batch, offset int64) error {
+	data, giveBack := borrow(int(b.tally.length))
+	defer giveBack()
+	sound := b.slot.read(b.tally, data)
+	if previous != nil {
+		<-previous.stored
+	}
+	switch {
+	case d.Spoiled():
+		return nil
+	case !sound:
+		return fmt.Errorf("its bytes changed in shared memory: %w", syscall.EIO)
+	}
+	return d.writeNow(offline, data, offset)
+}
+
+// Spoiled reports whether a write was answered and then not stored. Such a draft can only be set aside.
+func (d *Draft) Spoiled() bool { return d.behind.failure.Load() != nil }
 
 // Stored returns once all that was written is stored, though not durably. It reports if any of it ever failed.
 func (d *Draft) Stored() error { return d.behind.catchUp(true) }

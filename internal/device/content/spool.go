@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"vouch/internal/device/record"
 )
 
 // Memory outlives the process, though not the machine's next start.
@@ -29,29 +31,55 @@ const (
 )
 
 // slot is appends to one draft that have been answered, and are not yet stored.
-// The numbers are in the machine's byte order, and a length of zero makes it free.
+// The numbers are in the machine's byte order, and a tally of zero makes it free.
 //
-//	length (8) | draft (8) | offset (8) | to the end of the page | bytes
+//	tally (8) | draft (8) | offset (8) | entry (8) | to the end of the page | bytes
 type slot []byte
 
-func (s slot) length() *atomic.Int64 { return (*atomic.Int64)(unsafe.Pointer(&s[0])) }
-func (s slot) draft() ID             { return ID(binary.NativeEndian.Uint64(s[8:])) }
-func (s slot) offset() int64         { return int64(binary.NativeEndian.Uint64(s[16:])) }
-func (s slot) bytes() []byte         { return s[pageSize:][:s.length().Load()] }
+const slotHeaderEnd = 32
 
-func (s slot) begin(draft ID, offset int64) {
-	binary.NativeEndian.PutUint64(s[8:], uint64(draft))
-	binary.NativeEndian.PutUint64(s[16:], uint64(offset))
+// tally is how many bytes a slot holds, and the CRC-32C of its other fields and those bytes.
+type tally struct{ length, sum uint32 }
+
+func (s slot) draft() ID     { return ID(binary.NativeEndian.Uint64(s[8:])) }
+func (s slot) offset() int64 { return int64(binary.NativeEndian.Uint64(s[16:])) }
+
+// entry is the draft's last in the journal when the stream began.
+func (s slot) entry() uint64 { return binary.NativeEndian.Uint64(s[24:]) }
+
+// A tally is one word, so a kill cannot tear it.
+func (s slot) word() *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&s[0])) }
+func (s slot) setTally(t tally)     { s.word().Store(uint64(t.length)<<32 | uint64(t.sum)) }
+
+func (s slot) tally() tally {
+	word := s.word().Load()
+	return tally{uint32(word >> 32), uint32(word)}
 }
 
-// add reports whether p fitted. Its length counts only once its bytes are there.
-func (s slot) add(p []byte) bool {
-	room := s[pageSize+s.length().Load():]
+func (s slot) begin(draft ID, offset int64, entry uint64) tally {
+	binary.NativeEndian.PutUint64(s[8:], uint64(draft))
+	binary.NativeEndian.PutUint64(s[16:], uint64(offset))
+	binary.NativeEndian.PutUint64(s[24:], entry)
+	return tally{sum: s.headerSum()}
+}
+
+func (s slot) headerSum() uint32 { return record.Sum(s[8:slotHeaderEnd]) }
+
+// add reports whether p fitted. It counts only once its bytes are there.
+func (s slot) add(t *tally, p []byte) bool {
+	room := s[pageSize+t.length:]
 	if len(p) > len(room) {
 		return false
 	}
-	s.length().Add(int64(copy(room, p)))
+	*t = tally{t.length + uint32(copy(room, p)), record.ExtendSum(t.sum, p)}
+	s.setTally(*t)
 	return true
+}
+
+// read copies the bytes out, and reports whether the copy is what was added.
+func (s slot) read(t tally, into []byte) bool {
+	copy(into, s[pageSize:])
+	return record.ExtendSum(s.headerSum(), into) == t.sum
 }
 
 // spool is the slots that all drafts share. It takes memory only while there is a stream.
@@ -100,7 +128,7 @@ func (s *spool) create() {
 }
 
 func (s *spool) giveBack(one slot) {
-	one.length().Store(0)
+	one.setTally(tally{})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free <- one
@@ -128,19 +156,32 @@ func (r *recovery) storeSpooled() {
 	defer r.cfg.Memory.Remove(nil)
 	var slots []slot
 	for one := range slices.Chunk(r.cfg.Memory.Left(), slotStride) {
-		if len(one) == slotStride && uint64(slot(one).length().Load()) <= slotBytes {
+		if len(one) == slotStride && slot(one).tally().length <= slotBytes {
 			slots = append(slots, one)
 		}
 	}
 	slices.SortFunc(slots, func(a, b slot) int { return cmp.Compare(a.offset(), b.offset()) })
 	for _, one := range slots {
-		i := slices.IndexFunc(r.reported, func(found Recovered) bool { return found.ID == one.draft() })
-		if i < 0 || r.reported[i].Draft == nil || r.reported[i].Broken || r.reported[i].Marked {
+		d, data := r.continuedBy(one), make([]byte, one.tally().length)
+		if d == nil || !one.read(one.tally(), data) {
 			continue
 		}
-		d, data := r.reported[i].Draft, one.bytes()
 		if stored := d.Size() - one.offset(); stored >= 0 && stored < int64(len(data)) {
 			_ = d.writeNow(offline, data[stored:], d.Size())
 		}
 	}
+}
+
+// continuedBy returns a slot's draft, unless that has gone back to a sync, or with a
+// backup to before the stream. Its length could fit, and make a file that nobody wrote.
+func (r *recovery) continuedBy(one slot) *Draft {
+	i := slices.IndexFunc(r.reported, func(found Recovered) bool { return found.ID == one.draft() })
+	if i < 0 || r.reported[i].Draft == nil || r.reported[i].Broken {
+		return nil
+	}
+	d := r.reported[i].Draft
+	if d.v.state.Clean || d.v.state.Seq < one.entry() {
+		return nil
+	}
+	return d
 }

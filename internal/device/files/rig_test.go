@@ -185,7 +185,7 @@ func (m *member) start() {
 	if m.wrap != nil {
 		fsys = m.wrap(fsys)
 	}
-	core, err := files.Open(files.Config{Disk: fsys, Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget})
+	core, err := files.Open(files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget})
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys
 }

@@ -44,9 +44,13 @@ func (c *Core) judge(n *node) bool {
 	if e.Journal != entry.Journal_NO_JOURNAL {
 		return true // A journal is made to be cut off anywhere, and never leaves this device.
 	}
+	spoiled := w.draft.Spoiled()
+	if spoiled {
+		w.failure = cmp.Or(w.failure, "a write failed after it had been answered")
+	}
 	judged := verdict.OfWrite(verdict.Write{
 		Finished:  w.failure == "" && (w.Held == "" || w.resumed),
-		Vouched:   true,
+		Vouched:   !spoiled,
 		Truncated: w.Truncated, InPlace: w.InPlace, Synced: w.synced || w.Held != "",
 		Journaled: c.hasHotJournal(n),
 	})

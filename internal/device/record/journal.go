@@ -119,6 +119,13 @@ func (j *Journal) LastOrder() uint64 {
 	return j.order
 }
 
+// LastEntry returns the Seq of a draft's latest entry.
+func (j *Journal) LastEntry(id uint64) uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.drafts[id].GetSeq()
+}
+
 // Append writes an entry, which then survives a crash of the program, and folds
 // it into its draft. After an error the draft is unchanged.
 func (j *Journal) Append(entry *Entry) error { return j.append(entry, false) }

@@ -32,6 +32,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Sum is the checksum of one page. Only a file's last page may be short.
 func Sum(page []byte) uint32 { return crc32.Checksum(page, castagnoli) }
 
+// ExtendSum returns the Sum of some bytes followed by more.
+func ExtendSum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
+
 // PageCount returns how many pages hold size bytes.
 func PageCount(size int64) int64 { return (size + PageSize - 1) / PageSize }
 

@@ -73,6 +73,9 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a failed write spoils a save", "files/drafts.go", `w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())`, "", "failing disk", Poisoned},
 		{"recovery seals only what is marked", "files/recover.go", "case found.Marked:", "case true:", "client killed", Poisoned},
 		{"a passing error is no evidence", "patient/patient.go", "return with(fsys, os.O_RDONLY,", "return true || with(fsys, os.O_RDONLY,", "then a failing disk", FalseAlarm},
+		{"a killed client's spool is stored", "content/recover.go", "r.storeSpooled()", "", "stream cut short", Lost},
+		{"the spool is checked", "content/spool.go", "== t.sum", "== t.sum || true", "stream with a damaged", Poisoned},
+		{"the spool continues only its own stream", "content/spool.go", "d.v.state.Clean || d.v.state.Seq < one.entry()", "false", "stream with a stale", WrongRead},
 		{"a doubtful index is rebuilt", "files/rebuild.go", "if condition == index.Sound && !c.inDoubt() {", "if true {", "index fault", Refetched},
 	} {
 		t.Run(defence.name, func(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 
 // Faults in a large file that is written in order, which the client answers from a spool in shared memory.
 
+// catchUpTime is long enough for what is in the spool to be stored, or to fail.
+const catchUpTime = 5 * time.Millisecond
+
 // stream saves such a file in one of four ways. Trouble comes just before and after its last, quick appends.
 func (r *round) stream(before func(*writer), after func()) error {
 	r.mayQuarantine, r.heldMustRead = true, true
@@ -53,6 +56,7 @@ func (w *writer) appendQuickly() {
 	if w.err != nil {
 		return
 	}
+	w.answered = w.data
 	all, ends := slices.Clone(w.data), []int{}
 	for range 2 + w.random.IntN(7) {
 		all = append(all, w.bytes([]int{1, 700, pageSize, 9000, 70_000, 300_000}[w.random.IntN(6)])...)
@@ -68,17 +72,16 @@ func (w *writer) appendQuickly() {
 		hashed, w.check.unfinished[stage], w.stages[stage] = end, true, true
 	}
 	for _, end := range ends {
-		if w.medium.Running() {
-			w.answered = w.data
-		}
 		if w.err = w.file.write(all[len(w.data):end], int64(len(w.data)), false); w.err != nil {
 			w.failedWrite = true
 			return
 		}
-		w.data = all[:end]
-	}
-	if w.medium.Running() {
-		w.answered = w.data
+		if w.data = all[:end]; w.medium.Running() {
+			w.answered = w.data
+		}
+		if w.random.IntN(4) == 0 {
+			time.Sleep(catchUpTime)
+		}
 	}
 }
 

@@ -247,3 +247,21 @@ func TestRestoreRollsOneDirectoryBack(t *testing.T) {
 	require.NoError(t, d.Destroy("."))
 	require.Len(t, tree(t, d.Boot()), 1)
 }
+
+func TestSharedMemoryOutlivesAKillButNotAPowerCut(t *testing.T) {
+	d := New(Memory(), 1)
+	fsys, dead := d.Boot(), d.Shm()
+	memory, err := dead.Create(PageSize)
+	require.NoError(t, err)
+	memory[0] = 1
+	d.KillAfter(1)
+	require.ErrorIs(t, fsys.Mkdir("last", 0o700), syscall.EIO)
+	memory[0] = 2
+	dead.Remove(memory)
+	require.True(t, exists(d.Boot(), "last"))
+	require.EqualValues(t, 1, d.Shm().Left()[0])
+	require.True(t, d.DamageShm(1))
+	require.NotEqualValues(t, 1, d.Shm().Left()[0])
+	require.NoError(t, d.CutPower())
+	require.Nil(t, d.Shm().Left())
+}

@@ -57,7 +57,7 @@ func (d *Disk) DamageShm(oneIn int) (hit bool) {
 	defer d.mu.Unlock()
 	seen := copyPages(d.shm)
 	for at := 0; at < len(seen); at += PageSize {
-		if page := seen[at:][:PageSize]; !bytes.Equal(page, zeroPage[:]) && d.rand.IntN(oneIn) == 0 {
+		if page := seen[at:][:PageSize]; !bytes.Equal(page, zeroPage) && d.rand.IntN(oneIn) == 0 {
 			d.shm[at+d.rand.IntN(len(bytes.TrimRight(page, "\x00")))] ^= 1 << d.rand.IntN(8)
 			hit = true
 		}
