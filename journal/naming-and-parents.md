@@ -103,9 +103,24 @@ A program can also become stale *during* the pause: its own unsent save loses, o
 process that has read the file, and whatever sync then puts at that name counts as unseen.
 
 At first every deletion by a stale process followed no revision, so that the servers dropped it. That was simpler, but a file manager
-or a script that had once read an older revision had to delete twice. It remains only for a file that it had moved, or that has another name after a restart, because
-the note of the move is in memory and the view is not: after a restart between the steps, the colleague's revision stays under the
-backup's name. After a restart between a *deletion* and the write, it is only in history.
+or a script that had once read an older revision had to delete twice. It remains for a file that it had moved, and wherever the exit could not be recorded.
+
+Exits were at first kept in memory, so a restart between a deletion and the write left the colleague's revision only in history.
+
+| Option | Verdict |
+|---|---|
+| The servers revive the deleted content when a stale write follows its own device's deletion | No state on the device. But replicas of two versions would decide one op differently during an upgrade. Not built |
+| Ask the servers' history for the content when the name is filled | The save may be made offline, so the queue needs an op that waits for its content. Not built |
+| Keep exits in the index, or among the views | Each is lost in faults that the programs survive. Not built |
+| **A second file of slots, with the unseen content's hashes spread over further slots** | Chosen. One unsynced write for each exit, and one when the servers have the name again |
+
+Crossing every way to save with every mishap, at every step, showed five more of the kind:
+
+- A program that was unsure, after the loss of the views, was made stale only by a write, so its slow deletion left no exit.
+- The note that a backup's deletion follows no revision lived in memory for the 400 ms. That deletion is now queued at once.
+- Content that was brought back counted as this device's own, which an unsure program may replace. Its op id now says otherwise.
+- A view took the file's present name whenever it turned stale, and so forgot the name that its program would save under.
+- After a restart, a file that was *moved* to such a name did not make the program stale, though a new one did.
 
 ### Views that outlive the client
 

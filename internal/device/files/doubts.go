@@ -22,7 +22,7 @@ var noRevision = make([]byte, wire.IDSize)
 func (c *Core) loadViewers() {
 	var broad []*viewer
 	sent := map[viewfile.Slot]viewfile.Record{}
-	c.viewFile = viewfile.Open(c.cfg.Disk, func(slot viewfile.Slot, record viewfile.Record) bool {
+	c.viewFile = viewfile.Open(c.cfg.Disk, viewfile.ViewsName, func(slot viewfile.Slot, record viewfile.Record) bool {
 		v := c.survivor(Process(record.Process), record.Started)
 		switch {
 		case v == nil:
@@ -50,7 +50,8 @@ func (c *Core) loadViewers() {
 			c.setFlags(v, viewfile.Unsure)
 		}
 	}
-	whole := c.viewFile.Whole()
+	c.loadExits()
+	whole, exitsWhole := c.viewFile.Whole(), c.exitFile.Whole()
 	if !whole && (c.inDoubt() || c.index.Get(viewFileTable.key()) != nil) {
 		for _, p := range c.cfg.Processes.Running() {
 			c.setFlags(c.viewerOf(p), viewfile.Unsure)
@@ -59,6 +60,9 @@ func (c *Core) loadViewers() {
 	c.moveViewsFromIndex()
 	if c.reviewViewers(); !whole {
 		c.viewFile.Sync()
+	}
+	if !exitsWhole {
+		c.exitFile.Sync()
 	}
 	c.index.Put(viewFileTable.key(), present)
 }
@@ -149,8 +153,7 @@ func (c *Core) advanceViews(o *op) {
 
 // noteShown runs as sync gives an entry a revision's content.
 func (c *Core) noteShown(e *file, revision *wire.Revision) {
-	// A touch or a move carries whatever content the file had by then. A restore's id is not the core's.
-	wroteHere := c.isOwnOpID(revision.ContentId) || revision.Device == c.cfg.Device && revision.WroteContent()
+	wroteHere := c.wroteHere(revision)
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && !wroteHere
 	if wroteHere && revision.ConflictOf != 0 {
 		c.noteCopyShown(e.folder, revision)
@@ -159,13 +162,19 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 		return
 	}
 	for v := range c.survivors {
-		w := v.of(e.key)
-		if w == nil {
-			if v.lostNames[nameHash(e.folder, e.Place)] != 0 { // It read another file of this name.
-				c.setView(v, e.key, noRevision)
-			}
-		} else if seen := w.revision[:]; w.doubted && !bytes.Equal(seen, revision.Id) && !bytes.Equal(seen, revision.ContentId) {
-			c.setView(v, e.key, seen)
+		if w := v.of(e.key); w != nil && w.doubted && !bytes.Equal(w.revision[:], revision.Id) && !bytes.Equal(w.revision[:], revision.ContentId) {
+			c.setView(v, e.key, w.revision[:])
+		}
+	}
+	c.outdateNamesakes(e)
+}
+
+// outdateNamesakes runs when another device's file has a name. Those who read a different
+// file under it before the restart have not seen this one.
+func (c *Core) outdateNamesakes(e *file) {
+	for v := range c.survivors {
+		if v.of(e.key) == nil && v.lostNames[nameHash(e.folder, e.Place)] != 0 {
+			c.setView(v, e.key, noRevision)
 		}
 	}
 }

@@ -352,9 +352,11 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 		return err
 	}
 	c.touch(c.parent(e))
-	c.noteUnlink(p, e)
+	atOnce := c.noteUnlink(p, e)
 	c.lingerIfLastChance(e)
-	c.unlink(e)
+	if c.unlink(e); atOnce {
+		c.publish(e, true)
+	}
 	return nil
 }
 

@@ -157,6 +157,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		}
 		e.Place, e.Refused = place, ""
 		c.save(e)
+		c.noteName(p, e)
 		c.reviewJournal(e)
 		c.publish(e, replacesEqual)
 		return

@@ -2,6 +2,7 @@ package files
 
 import (
 	"vouch/internal/device/entry"
+	"vouch/internal/device/viewfile"
 	"vouch/internal/wire"
 )
 
@@ -10,40 +11,27 @@ import (
 // that the program never saw survives. So when the program fills the name again,
 // that revision comes back to it, and the save is a conflict copy.
 
-// exit is a file that a process took from its name, having read or saved it at some time.
-type exit struct {
-	key
-	from       spot
-	content    *wire.Content
-	attributes *wire.Attributes
-	unseen     bool // The process had not seen that content, and the servers have it or will.
-}
-
-// exits are one process's. There is at most one for each of its views.
-type exits struct {
-	byFile   map[key]*exit
-	unfilled map[spot]*exit // The process has put nothing there since.
-}
-
 // noteExit runs before a process moves or deletes a file.
 func (c *Core) noteExit(p Process, e *file) {
+	c.suspect(p, e)
 	v := c.viewers[p]
 	if v.of(e.key) == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Saved == nil {
 		return
 	}
-	if v.exits.byFile == nil {
-		v.exits = exits{map[key]*exit{}, map[spot]*exit{}}
-	} else if earlier := v.exits.byFile[e.key]; earlier != nil && v.exits.unfilled[earlier.from] == earlier {
-		delete(v.exits.unfilled, earlier.from)
-	}
-	gone := &exit{e.key, spotOf(e.folder, e.Place), e.Saved.Content, e.Saved.Attributes, e.Unsent == nil && c.staleView(p, e) != nil}
-	v.exits.byFile[e.key], v.exits.unfilled[gone.from] = gone, gone
+	gone := &exit{viewKey: e.viewed(), viewer: v, from: nameHash(e.folder, e.Place), content: e.Saved.Content, unseen: c.unseenBy(p, e)}
+	c.addExit(gone)
+	c.storeExit(gone)
 }
 
 // outdateExits runs once sync has given a file a name. Whoever emptied that name may be about to save there.
-func (c *Core) outdateExits(e *file, s spot) {
+func (c *Core) outdateExits(e *file) {
 	for _, v := range c.viewers {
-		if gone := v.exits.unfilled[s]; gone != nil && v.of(e.key).parent() == nil && !entry.SameContent(gone.content, e.Remote.GetContent()) {
+		if len(v.exits.unfilled) == 0 {
+			continue
+		}
+		gone, w := v.exits.unfilled[nameHash(e.folder, e.Place)], v.of(e.key)
+		shownBefore := e.folder.Rebuilding && (w != nil || c.wroteHere(e.Remote)) // A doubted view judges for itself.
+		if gone != nil && w.parent() == nil && !shownBefore && (gone.content == nil || !entry.SameContent(gone.content, e.Remote.GetContent())) {
 			c.setView(v, e.key, noRevision)
 		}
 	}
@@ -57,17 +45,39 @@ func (c *Core) staleView(p Process, e *file) *view {
 	return w
 }
 
-// noteUnlink keeps a stale process from deleting its backup. That matters if the
-// move could not be taken back, as when the client restarted in between.
-func (c *Core) noteUnlink(p Process, e *file) {
+// noteUnlink keeps a stale process from deleting its backup, in case the move cannot be taken
+// back, or anything that its exit would not bring back after a crash. It reports whether
+// that deletion must be queued at once, since nothing else would remember it.
+func (c *Core) noteUnlink(p Process, e *file) (atOnce bool) {
+	c.suspect(p, e)
 	v, w := c.viewers[p], c.staleView(p, e)
-	movedIt := v != nil && v.exits.byFile[e.key] != nil && v.exits.byFile[e.key].from != spotOf(e.folder, e.Place)
-	mayHave := w != nil && w.name != nameHash(e.folder, e.Place) && v.lostNames[w.name] == e.id
-	if !movedIt && !mayHave {
-		c.noteExit(p, e)
-	} else if w != nil && !w.overruled { // A person who insists has their way.
-		c.unseen[e.key] = w
+	if v == nil {
+		return false
 	}
+	gone := v.exits.byFile[e.viewed()]
+	movedIt := gone != nil && gone.from != nameHash(e.folder, e.Place)
+	mayHave := gone == nil && v.flags&viewfile.LostExits != 0
+	midSave := movedIt && v.exits.unfilled[gone.from] == gone
+	if !movedIt {
+		c.noteExit(p, e)
+	} else if midSave {
+		gone.unseen = c.unseenBy(p, e) // An edit may have followed the move.
+		c.storeExit(gone)
+	}
+	kept := c.exitFile.Whole()
+	if w == nil || w.overruled || !movedIt && !mayHave && kept { // A person who insists has their way.
+		return false
+	}
+	c.unseen[e.key] = w
+	return !midSave || !kept
+}
+
+// unseenBy returns what an exit keeps of a file, or nil if the process has seen it or it is unsent.
+func (c *Core) unseenBy(p Process, e *file) *wire.Op {
+	if e.Unsent != nil || e.Saved == nil || c.staleView(p, e) == nil {
+		return nil
+	}
+	return &wire.Op{Content: e.Saved.Content, Attributes: e.Saved.Attributes}
 }
 
 // parentOfDeletion returns what a deletion follows.
@@ -84,18 +94,27 @@ func (c *Core) parentOfDeletion(e *file) []byte {
 // a slow save, a moved file becomes the place's leaver again, as in a quick one.
 func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	v := c.viewers[p]
-	if v == nil || v.exits.unfilled[spotOf(f, place)] == nil {
+	if v == nil || len(v.exits.unfilled) == 0 {
 		return
 	}
-	gone := v.exits.unfilled[spotOf(f, place)]
+	gone := v.exits.unfilled[nameHash(f, place)]
+	if gone == nil {
+		return
+	}
 	delete(v.exits.unfilled, gone.from)
-	e, w := c.get(gone.key), v.of(gone.key)
+	c.refilling[gone.from] = gone
+	k := key{f, gone.file}
+	e := c.get(k)
+	if e.exists() {
+		c.suspect(p, e)
+	}
+	w := v.of(k)
 	if w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
 		return
 	}
 	w.overruled = false
 	if e == nil || e.Place == nil {
-		c.undelete(gone, e, place)
+		c.undelete(k, gone.unseen, place)
 		return
 	}
 	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
@@ -109,17 +128,17 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 }
 
 // undelete queues the deleted content ahead of the save, which then finds its name taken.
-// The servers still have the blocks. e is nil if the index has forgotten the file.
-func (c *Core) undelete(gone *exit, e *file, place *wire.Place) {
-	if !gone.unseen {
+// The servers still have the blocks.
+func (c *Core) undelete(k key, unseen *wire.Op, place *wire.Place) {
+	if unseen == nil {
 		return
 	}
-	if e != nil {
+	if e := c.get(k); e != nil {
 		delete(c.unseen, e.key)
 		c.publish(e, true) // Its deletion comes first.
 	}
-	c.push(gone.folder, &entry.Queued{Entry: gone.id, Op: &wire.Op{
-		Id: c.newOpID(), Verb: wire.Op_WRITE, File: gone.id, Parent: noRevision, Kind: wire.Kind_FILE,
-		Place: place, Attributes: gone.attributes, Content: gone.content,
+	c.push(k.folder, &entry.Queued{Entry: k.id, Op: &wire.Op{
+		Id: c.newBroughtBackID(), Verb: wire.Op_WRITE, File: k.id, Parent: noRevision, Kind: wire.Kind_FILE,
+		Place: place, Attributes: unseen.Attributes, Content: unseen.Content,
 	}})
 }

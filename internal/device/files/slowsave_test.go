@@ -1,11 +1,15 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/sim/faultdisk"
 )
 
 // staleEditor has read "5" from doc, which b has since replaced with "6".
@@ -21,7 +25,8 @@ func staleEditor(s *servers) (a, b, editor *member) {
 	return a, b, editor
 }
 
-func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
+// slowSaves are the ways to save doc that first take the old file from its name.
+func slowSaves() map[string]func(editor *member, text string, pause func()) {
 	ways := map[string]func(editor *member, text string, pause func()){
 		"delete and create": func(editor *member, text string, pause func()) {
 			editor.remove("doc")
@@ -32,7 +37,7 @@ func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
 	ways["move, delete and create"] = func(editor *member, text string, pause func()) {
 		editor.rename("doc", "doc~")
 		pause()
-		editor.remove("doc~")
+		_ = editor.tryRemoveAll("doc~")
 		time.Sleep(time.Millisecond)
 		editor.write("doc", text)
 	}
@@ -43,11 +48,15 @@ func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
 				pause()
 				save(editor, "doc", text)
 				pause()
-				editor.remove(backup)
+				_ = editor.tryRemoveAll(backup) // A lost index may have undone the move.
 			}
 		}
 	}
-	for way, save := range ways {
+	return ways
+}
+
+func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
+	for way, save := range slowSaves() {
 		for _, pause := range []time.Duration{0, time.Second, time.Hour} {
 			for _, offline := range []bool{false, true} {
 				t.Run(fmt.Sprint(way, ", pause ", pause, ", offline ", offline), func(t *testing.T) {
@@ -98,21 +107,121 @@ func TestARestartAfterAStaleSaveStillBringsBackWhatItDeleted(t *testing.T) {
 	})
 }
 
-func TestARestartInTheMidstOfAStaleSaveKeepsTheBackup(t *testing.T) {
+func TestNoMishapInTheMidstOfAStaleSaveLosesAColleaguesRevision(t *testing.T) {
+	for way, save := range slowSaves() {
+		for name, mishap := range mishaps {
+			for _, when := range []string{"before", "at once", "once sent", "after", "before the edit"} {
+				if when == "before the edit" && !strings.HasPrefix(way, "move") {
+					continue
+				}
+				t.Run(fmt.Sprint(way, ", ", name, ", ", when), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) { crashInSlowSave(t, s, save, mishap, when) })
+				})
+			}
+		}
+	}
+}
+
+func crashInSlowSave(t *testing.T, s *servers, save func(*member, string, func()), mishap func(*member, *faultdisk.Snapshot) error, when string) {
+	a, b := s.join("a"), s.join("b")
+	a.write(".vouchignore", "*.ignored\n")
+	a.write("doc", "5")
+	settle(a, b)
+	time.Sleep(time.Minute)
+	oldIndex, err := a.disk.Snapshot("index")
+	require.NoError(t, err)
+	editor := a.as(newEditor())
+	editor.read("doc")
+	if when == "before the edit" {
+		b.disconnect()
+	}
+	b.write("doc", "6")
+	time.Sleep(time.Minute)
+	crash := func() {
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Settle(), mishap(a, oldIndex)))
+		a.comeBack()
+		a.kill()
+		a.comeBack()
+		b.connect()
+		time.Sleep(time.Minute)
+		editor.Core = a.Core
+	}
+	if when == "before" {
+		crash()
+	}
+	pauses := 0
+	save(editor, "mine", func() {
+		if pauses++; when != "at once" {
+			time.Sleep(time.Minute)
+		}
+		if pauses == 1 && when != "before" && when != "after" {
+			crash()
+		}
+	})
+	if when == "after" {
+		crash()
+		editor.write("doc", "mine") // It may have gone with the index, and so may the deletion.
+		_ = editor.tryRemoveAll("doc.ignored")
+	}
+	time.Sleep(time.Minute)
+	tree := requireSame(a, b)
+	require.Equal(t, "6", tree["doc"], s.story())
+	require.Contains(t, contents(tree), "mine")
+	require.NoError(t, a.Audit())
+}
+
+func TestAStaleProgramKeepsItsBackupOnceIfItsExitsAreLost(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b, editor := staleEditor(s)
 		editor.rename("doc", "doc~")
 		settle(a, b)
 		a.kill()
+		require.NoError(t, a.disk.Destroy("exits"))
 		a.comeBack()
 		editor = a.as(editor.process)
 		editor.write("doc", "mine")
 		editor.remove("doc~")
-		settle(a, b)
+		a.kill()
+		a.comeBack()
 		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine"})
-		editor.remove("doc~")
+		for range 2 {
+			a.as(editor.process).remove("doc~")
+			if settle(a, b); requireSame(a, b)["doc~"] == "" {
+				return
+			}
+		}
+		t.Fatal("a person who insists must have their way")
+	})
+}
+
+func TestAStaleDeletionThatTheDiskCannotRememberIsUndone(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		a.disk.Fill(0)
+		editor.remove("doc")
+		a.disk.Heal()
+		time.Sleep(time.Second)
+		a.kill()
+		a.comeBack()
+		a.as(editor.process).write("doc", "mine")
+		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine"})
+	})
+}
+
+func TestAFinishedSlowSaveBringsNothingBackAfterARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.remove("doc")
 		settle(a, b)
-		require.NotContains(t, requireSame(a, b), "doc~")
+		editor.write("doc", "mine")
+		time.Sleep(time.Minute)
+		b.remove("doc")
+		settle(b, a)
+		a.kill()
+		a.comeBack()
+		a.as(editor.process).write("doc", "mine again")
+		require.NotContains(t, contents(requireSame(a, b)), "6")
 	})
 }
 

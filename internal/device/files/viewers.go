@@ -44,9 +44,9 @@ type view struct {
 	// what the name shows, and this is what the servers had then.
 	revision  wire.ID
 	stale     bool
-	doubted   bool // The index that kept it up to date was lost: see doubts.go.
-	overruled bool // Its process has deleted the file once, in vain.
-	name      uint64
+	doubted   bool   // The index that kept it up to date was lost: see doubts.go.
+	overruled bool   // Its process has deleted the file once, in vain.
+	name      uint64 // A hash of the name that the process knows the file by.
 	slot      viewfile.Slot
 	// sent is the last save that left while the view was fresh, until its outcome is known.
 	sent     wire.ID
@@ -117,7 +117,9 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 		next.sent = w.sent
 	}
 	if e := c.get(k); e.exists() {
-		next.name = nameHash(e.folder, e.Place)
+		if parent == nil || w.name == 0 {
+			next.name = nameHash(e.folder, e.Place)
+		}
 		if parent == nil {
 			parent = c.acknowledged(e)
 		}
@@ -125,6 +127,15 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 	if copy(next.revision[:], parent); next != *w {
 		*w = next
 		c.storeView(v, k.viewed(), w)
+	}
+}
+
+// noteName runs when a process itself has put a file at its name.
+func (c *Core) noteName(p Process, e *file) {
+	v := c.viewers[p]
+	if w := v.of(e.key); w != nil && e.Place != nil && w.name != nameHash(e.folder, e.Place) {
+		w.name = nameHash(e.folder, e.Place)
+		c.storeView(v, e.viewed(), w)
 	}
 }
 
@@ -176,9 +187,7 @@ func (c *Core) reviewViewers() {
 		c.liveViewer(p)
 	}
 	c.pruneAt = 256 + 2*len(c.viewers)
-	if c.viewFile.Whole() {
-		return
-	}
+	c.mendExits()
 	c.viewFile.Mend(func() {
 		for _, v := range c.viewers {
 			c.storeRecord(v, &v.slot, viewfile.Record{Flags: v.flags})
@@ -202,10 +211,10 @@ func (c *Core) liveViewer(p Process) *viewer {
 	delete(c.viewers, p)
 	delete(c.survivors, v)
 	v.alive = false
+	c.forgetExits(v)
 	c.viewFile.Free(v.slot)
 	for _, w := range v.files {
-		c.viewFile.Free(w.slot)
-		c.viewFile.Free(w.sentSlot)
+		c.viewFile.Free(w.slot, w.sentSlot)
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type views struct {
 	viewers        map[Process]*viewer
 	survivors      map[*viewer]struct{} // Those that a restart left with doubted views or lost names.
 	viewFile       *viewfile.File
+	exitFile       *viewfile.File
+	refilling      map[uint64]*exit // By name: exits that the next op answered there ends.
 	pruneAt        int
 	viewClock      uint64 // Counts remote replacements, from one.
 	forgottenUntil uint64 // The switches before this are no longer listed.
@@ -74,7 +76,7 @@ func newViews() views {
 	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
 	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
 	return views{
-		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, pruneAt: 256, viewClock: 1,
+		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, refilling: map[uint64]*exit{}, pruneAt: 256, viewClock: 1,
 		promised: map[key]promisedView{}, unseen: map[key]*view{}, finishing: map[key]int{}, restores: restores, departed: departed, births: births,
 	}
 }
@@ -243,7 +245,10 @@ func (c *Core) noteArrival(e *file) {
 	}
 	c.departed.Remove(s)
 	if e.Kind == wire.Kind_FILE {
-		c.outdateExits(e, s)
+		c.outdateExits(e)
+	}
+	if e.Saved.GetForeign() {
+		c.outdateNamesakes(e)
 	}
 }
 
@@ -267,6 +272,7 @@ func (c *Core) parentFor(e *file, op []byte, born uint64, writers ...Process) []
 			c.noteView(p, e.key)
 			return nil
 		case c.liveViewer(p) != nil:
+			c.noteName(p, e)
 			c.promise(c.viewers[p], e.key, op)
 			return w.parent()
 		}

@@ -106,6 +106,30 @@ func TestNoMishapLetsAnEditorOverwriteWhatItNeverSaw(t *testing.T) {
 	}
 }
 
+func TestANameThatChangesHandsAcrossARestartIsNotOverwritten(t *testing.T) {
+	for name, arrive := range map[string]func(b *member){
+		"created": func(b *member) { b.write("doc", "theirs") },
+		"moved":   func(b *member) { b.rename("other", "doc") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterEachMishap(t, func(t *testing.T, a, b *member, crash func(func()), save func(*member, string, string)) {
+				editor := newEditor()
+				a.as(editor).read("doc")
+				b.write("other", "theirs")
+				b.rename("doc", "old")
+				settle(b, a)
+				b.write("old", "edited")
+				settle(b, a)
+				crash(func() {})
+				arrive(b)
+				settle(b, a)
+				save(a.as(editor), "doc", "mine")
+				require.Subset(t, contents(requireSame(a, b)), []string{"edited", "theirs", "mine"})
+			})
+		})
+	}
+}
+
 func TestNoMishapGivesOnePersonAConflict(t *testing.T) {
 	afterEachMishap(t, func(t *testing.T, a, _ *member, crash func(func()), save func(*member, string, string)) {
 		editor := newEditor()

@@ -24,8 +24,11 @@ import (
 	"vouch/internal/wire"
 )
 
-// Name is the file's name in the state directory.
-const Name = "views"
+// The files' names in the state directory.
+const (
+	ViewsName = "views"
+	ExitsName = "exits"
+)
 
 const (
 	magic     = "vouch views 1\n"
@@ -47,6 +50,11 @@ const (
 	// Sent marks a second record for a file: a save that the servers may have. Its Name
 	// is the start of the first record's Revision, and it is void once that has changed.
 	Sent
+	// LostExits is about a whole process: the record of what it moved and deleted was lost.
+	LostExits
+	// Filled and Part are for the file of exits.
+	Filled
+	Part
 )
 
 // Record is what one process has read of one file, or with no file, its own flags.
@@ -66,6 +74,7 @@ type Slot int64
 // File is the open file. Its caller keeps calls apart.
 type File struct {
 	disk disk.FS
+	name string
 	file disk.File // Nil unless it is whole.
 	free []Slot
 	end  Slot
@@ -73,9 +82,9 @@ type File struct {
 
 // Open calls keep for each record, and frees the slots of those that it declines.
 // A file that is missing, damaged or of another version is not Whole.
-func Open(fsys disk.FS, keep func(Slot, Record) bool) *File {
-	f := &File{disk: fsys, end: 1}
-	file, err := fsys.OpenFile(Name, os.O_RDWR, 0)
+func Open(fsys disk.FS, name string, keep func(Slot, Record) bool) *File {
+	f := &File{disk: fsys, name: name, end: 1}
+	file, err := fsys.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return f
 	}
@@ -104,7 +113,10 @@ func (f *File) Whole() bool { return f.file != nil }
 
 // Mend makes a file that is not whole anew, if the disk allows. The caller puts every record again.
 func (f *File) Mend(putAll func()) {
-	file, err := f.disk.OpenFile(Name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if f.Whole() {
+		return
+	}
+	file, err := f.disk.OpenFile(f.name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return
 	}
@@ -132,10 +144,12 @@ func (f *File) Put(slot *Slot, record Record) {
 	f.write(*slot, record.encode())
 }
 
-// Free gives back the slot of a process that has ended. Its record may stay: Open is told to decline it.
-func (f *File) Free(slot Slot) {
-	if slot != 0 {
-		f.free = append(f.free, slot)
+// Free gives back the slots of a process that has ended. Their records may stay: Open is told to decline them.
+func (f *File) Free(slots ...Slot) {
+	for _, slot := range slots {
+		if slot != 0 {
+			f.free = append(f.free, slot)
+		}
 	}
 }
 
@@ -158,7 +172,7 @@ func (f *File) write(slot Slot, data []byte) {
 
 // spoil removes the file, which works on a full disk too.
 func (f *File) spoil() {
-	_, _ = f.file.Close(), f.disk.Remove(Name)
+	_, _ = f.file.Close(), f.disk.Remove(f.name)
 	f.file = nil
 }
 

@@ -1,0 +1,122 @@
+package files
+
+import (
+	"vouch/internal/device/viewfile"
+	"vouch/internal/wire"
+)
+
+// exit is a file that a process took from its name, having read or saved it at some time. The
+// client may restart in the midst of a slow save (slowsave.go), so exits are kept like views.
+type exit struct {
+	viewKey
+	viewer  *viewer
+	from    uint64        // A nameHash.
+	content *wire.Content // After a restart, known only if unseen.
+	// unseen has the content and attributes if the process had not seen them, and the servers have them or will.
+	unseen *wire.Op
+	filled bool // The servers have something at that name again, so no crash can leave it empty.
+	slots  []viewfile.Slot
+}
+
+// exits are one process's. There is at most one for each of its views.
+type exits struct {
+	byFile   map[viewKey]*exit
+	unfilled map[uint64]*exit // By name. The process has put nothing there since.
+}
+
+func (c *Core) addExit(gone *exit) {
+	v := gone.viewer
+	if v.exits.byFile == nil {
+		v.exits = exits{map[viewKey]*exit{}, map[uint64]*exit{}}
+	} else if earlier := v.exits.byFile[gone.viewKey]; earlier != nil {
+		gone.slots = earlier.slots
+		c.stopAwaiting(earlier)
+	}
+	if v.exits.byFile[gone.viewKey] = gone; gone.filled {
+		return
+	}
+	if other := v.exits.unfilled[gone.from]; other != nil {
+		c.closeExit(other)
+	}
+	v.exits.unfilled[gone.from] = gone
+}
+
+func (c *Core) stopAwaiting(gone *exit) {
+	for _, byName := range []map[uint64]*exit{gone.viewer.exits.unfilled, c.refilling} {
+		if byName[gone.from] == gone {
+			delete(byName, gone.from)
+		}
+	}
+}
+
+func (c *Core) closeExit(gone *exit) {
+	gone.filled, gone.unseen = true, nil
+	c.stopAwaiting(gone)
+	c.storeExit(gone)
+}
+
+// noteRefilled hears of each op that the servers have answered.
+func (c *Core) noteRefilled(o *op) {
+	if len(c.refilling) == 0 || o.Op.Verb == wire.Op_DELETE {
+		return
+	}
+	if gone := c.refilling[nameHash(o.folder, o.Op.Place)]; gone != nil && c.at(o.folder, o.Op.Place) != nil {
+		c.closeExit(gone)
+	}
+}
+
+func (c *Core) storeExit(gone *exit) {
+	if v := gone.viewer; v.alive {
+		unseen, _ := gone.unseen.MarshalVT()
+		gone.slots = c.exitFile.PutExit(gone.slots, viewfile.Exit{
+			Process: uint32(v.process), Started: v.started, Folder: gone.folder, File: gone.file, Name: gone.from, Filled: gone.filled, Unseen: unseen,
+		})
+	}
+}
+
+// mendExits stores whatever the disk had refused.
+func (c *Core) mendExits() {
+	c.exitFile.Mend(func() {
+		for _, v := range c.viewers {
+			for _, gone := range v.exits.byFile {
+				c.storeExit(gone)
+			}
+		}
+	})
+}
+
+func (c *Core) forgetExits(v *viewer) {
+	for _, gone := range v.exits.byFile {
+		c.stopAwaiting(gone)
+		c.exitFile.Free(gone.slots...)
+	}
+}
+
+// loadExits runs once the views are back.
+func (c *Core) loadExits() {
+	var found []*exit
+	running := func(p uint32, started uint64) bool { return c.survivor(Process(p), started) != nil }
+	c.exitFile = viewfile.OpenExits(c.cfg.Disk, running, func(stored viewfile.Exit, slots []viewfile.Slot) {
+		gone := &exit{viewKey: viewKey{stored.Folder, stored.File}, viewer: c.viewers[Process(stored.Process)], from: stored.Name, filled: stored.Filled, slots: slots}
+		if held := new(wire.Op); stored.Unseen != nil && held.UnmarshalVT(stored.Unseen) == nil {
+			gone.unseen, gone.content = held, held.Content
+		}
+		found = append(found, gone)
+	})
+	for _, gone := range found {
+		v := gone.viewer
+		if c.addExit(gone); !gone.filled {
+			c.refilling[gone.from] = gone // The process may have filled it just before the crash.
+		}
+		if gone.unseen != nil && v.files[gone.viewKey] == nil {
+			w := &view{stale: true, name: gone.from}
+			c.recallView(v, gone.viewKey, w)
+			c.storeView(v, gone.viewKey, w)
+		}
+	}
+	if !c.exitFile.Whole() {
+		for _, v := range c.viewers {
+			c.setFlags(v, viewfile.LostExits)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package viewfile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/disk"
+	"vouch/internal/wire"
+)
+
+// A second file of the same form lists the files that running programs have moved or deleted.
+// An exit takes one record, whose Revision holds the length and the checksum of Unseen, and
+// one more, flagged Part and numbered by its Name, for each 16 bytes of that.
+
+// Exit is a file that a process took from its name.
+type Exit struct {
+	Process uint32
+	Started uint64
+	Folder  uint64
+	File    uint64
+	Name    uint64 // A hash of the place that it left.
+	Filled  bool   // The servers have something at that place again.
+	Unseen  []byte // What the file held, if the process had not seen that.
+}
+
+// OpenExits returns the exits of the processes that are running, each with its slots.
+func OpenExits(fsys disk.FS, running func(process uint32, started uint64) bool, keep func(Exit, []Slot)) *File {
+	type placed struct {
+		Record
+		slot Slot
+	}
+	groups := map[Record][]placed{}
+	f := Open(fsys, ExitsName, func(slot Slot, r Record) bool {
+		if !running(r.Process, r.Started) {
+			return false
+		}
+		of := Record{Process: r.Process, Started: r.Started, Folder: r.Folder, File: r.File}
+		groups[of] = append(groups[of], placed{r, slot})
+		return true
+	})
+	for _, group := range groups {
+		slices.SortFunc(group, func(a, b placed) int {
+			return cmp.Or(cmp.Compare(a.Flags&Part, b.Flags&Part), cmp.Compare(a.Name, b.Name))
+		})
+		var slots []Slot
+		var data []byte
+		for _, p := range group {
+			slots, data = append(slots, p.slot), append(data, p.Revision[:]...)
+		}
+		head := group[0]
+		if head.Flags&Part != 0 {
+			f.erase(slots)
+			continue
+		}
+		exit := Exit{head.Process, head.Started, head.Folder, head.File, head.Name, head.Flags&Filled != 0, nil}
+		data = data[wire.IDSize:]
+		if data = data[:min(order.Uint64(head.Revision[:]), uint64(len(data)))]; len(data) > 0 && summary(data) == head.Revision {
+			exit.Unseen = data
+		}
+		keep(exit, slots)
+	}
+	return f
+}
+
+// PutExit stores an exit in the slots of the last one of that process and file, and returns those that it has now.
+func (f *File) PutExit(slots []Slot, exit Exit) []Slot {
+	head := Record{Process: exit.Process, Started: exit.Started, Folder: exit.Folder, File: exit.File, Name: exit.Name, Revision: summary(exit.Unseen)}
+	if exit.Filled {
+		head.Flags = Filled
+	}
+	records := []Record{head}
+	for chunk := range slices.Chunk(exit.Unseen, wire.IDSize) {
+		part := head
+		part.Flags, part.Name, part.Revision = Part, uint64(len(records)), wire.ID{}
+		copy(part.Revision[:], chunk)
+		records = append(records, part)
+	}
+	slots = append(slots, make([]Slot, max(0, len(records)-len(slots)))...)
+	for i, record := range records {
+		f.Put(&slots[i], record)
+	}
+	f.erase(slots[len(records):])
+	return slots[:len(records)]
+}
+
+func summary(data []byte) wire.ID {
+	return wire.ID(order.AppendUint64(order.AppendUint64(nil, uint64(len(data))), xxh3.Hash(data)))
+}
+
+// erase frees the slots of a process that is still running.
+func (f *File) erase(slots []Slot) {
+	for _, slot := range slots {
+		f.write(slot, make([]byte, slotBytes))
+		f.Free(slot)
+	}
+}
