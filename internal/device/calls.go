@@ -57,7 +57,7 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
 		return d.Quarantine().List()
 	})
-	query(d, mux, CallLimits, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
+	CallLimits.Handle(mux, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)
 	})
 	order(d, mux, CallLog, func(ctx context.Context, request LogRequest, s *local.Stream) error {

@@ -324,6 +324,7 @@ func TestStatusAnswersWhileALookupWaitsForARebuild(t *testing.T) {
 		r.healthy.Wait()
 	}
 	require.Contains(t, r.sick.Run("status").Stdout, "the index was lost")
+	r.sick.Run("limit").OK()
 	require.NoError(t, os.Remove(filepath.Join(r.mountedAt, "filler")))
 	require.NoError(t, <-lookedUp, "it had not given up before the status came")
 	r.requireEverywhere("report", want)
