@@ -18,13 +18,15 @@ import (
 // could tell from being out of date. So the ops that do not leave at once are also listed outside
 // the index, one to a line. The list is never sent: it only says what a lost index undid (undone.go).
 const (
-	waitingName = "waiting"
+	waitingName    = "waiting"
+	waitingVersion = 1
 	// Until then an op is taken to be on its way, so a connected device rarely writes the list.
 	waitingAfter = time.Second
 )
 
 // waitingOp is a line of the list.
 type waitingOp struct {
+	Version    int // Absent from the first lists, which are of version 1.
 	Folder     uint64
 	ID         []byte
 	Verb       wire.Op_Verb
@@ -90,7 +92,7 @@ func (c *Core) describeWaiting(f *folder, after uint64) (lines [][]byte, last ui
 	inChunks(c, ops, func(o *op) {
 		k := keyOf(o.Op.Content)
 		w := waitingOp{
-			Folder: f.Id, ID: o.Op.Id, Verb: o.Op.Verb, Kind: o.Op.Kind, Path: []byte(c.pathWithin(f, o.Op.Place, whereabouts)),
+			Version: waitingVersion, Folder: f.Id, ID: o.Op.Id, Verb: o.Op.Verb, Kind: o.Op.Kind, Path: []byte(c.pathWithin(f, o.Op.Place, whereabouts)),
 			Size: k.size, Hashes: k.hashes[:], Target: o.Op.Content.GetLinkTarget(),
 		}
 		if o.From != nil {
@@ -102,11 +104,11 @@ func (c *Core) describeWaiting(f *folder, after uint64) (lines [][]byte, last ui
 	return lines, after
 }
 
-// readWaiting leaves out the lines that a crash or rot has spoilt.
+// readWaiting leaves out the lines that a crash or rot has spoilt, and those of a later version.
 func (c *Core) readWaiting(f *folder) (ops []waitingOp, _ error) {
 	lines, err := c.readLines(waitingName)
 	for _, line := range lines {
-		if w := (waitingOp{}); json.Unmarshal(line, &w) == nil && w.Folder == f.Id && len(w.ID) == wire.IDSize && len(w.Hashes) == wire.HashSize {
+		if w := (waitingOp{}); json.Unmarshal(line, &w) == nil && w.Version <= waitingVersion && w.Folder == f.Id && len(w.ID) == wire.IDSize && len(w.Hashes) == wire.HashSize {
 			ops = append(ops, w)
 		}
 	}
