@@ -6,12 +6,14 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 const appending = os.O_WRONLY | os.O_APPEND
@@ -348,5 +350,21 @@ func TestSaveOnAFallbackDoesNotReplaceTheSaveThatWentMissing(t *testing.T) {
 		a.replace("doc", "second")
 		a.connect()
 		require.Equal(t, []string{"first", "second"}, contents(requireSame(a)))
+	})
+}
+
+func TestCloseReportsAWriteThatFailedBehindItsWriter(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "saved")
+		a.wait()
+		f := a.open("doc", overwrite).write(noise(1, wire.BlockSize)).write("makes the spool")
+		synctest.Wait()
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "store", Count: 1})
+		f.write("is answered, and then fails")
+		require.ErrorIs(t, a.Flush(f.handle, files.Closer{Process: f.process}), syscall.EIO)
+		a.Release(f.handle)
+		require.Equal(t, tree{"doc": "saved"}, requireSame(a))
+		require.Equal(t, 1, a.Status().Quarantined)
 	})
 }
