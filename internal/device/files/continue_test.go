@@ -151,3 +151,36 @@ func TestAnEditorContinuesTheConflictCopyOfAFileThatWasReplacedWhileOpen(t *test
 		}
 	})
 }
+
+func TestAnEditOfAFileThatWasReplacedWhileOpenAndThenDeletedBringsItBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc.txt", "5")
+		settle(b, a)
+		f := a.open("doc.txt", os.O_WRONLY)
+		b.write("doc.txt", "6")
+		settle(b, a)
+		a.disconnect()
+		f.write("mine").close()
+		b.remove("doc.txt")
+		b.wait()
+		a.connect()
+		require.Equal(t, tree{"doc.txt": "mine"}, requireSame(a, b))
+		require.NoError(t, a.Audit())
+	})
+}
+
+func TestAStaleSaveKeepsItsNameForAMomentEvenAgainstADeletion(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.write("doc", "mine")
+		time.Sleep(100 * time.Millisecond)
+		b.remove("doc")
+		time.Sleep(time.Second)
+		b.write("doc", "new")
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(t, "mine", a.read("doc"))
+		a.write("doc", "mine, edited")
+		require.Equal(t, []string{"*.ignored\n", "mine, edited", "new"}, contents(requireSame(a, b)))
+	})
+}

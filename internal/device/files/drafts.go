@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"syscall"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
 
@@ -197,38 +195,6 @@ func (c *Core) startDraft(n *node, p Process, h *handle, blank bool) error {
 		n.work.Parent = c.parentForReplaced(n, replaced, cmp.Or(p, h.opener), blank)
 	}
 	return nil
-}
-
-func (o *orphan) where() *wire.Place {
-	if o == nil {
-		return nil
-	}
-	return o.place
-}
-
-// adoptOrphan finds a name for a node that is written after a remote revision
-// replaced it. The servers make its save a conflict copy, under a name of theirs.
-func (c *Core) adoptOrphan(n *node) {
-	place := n.orphan.place
-	if !c.get(key{n.folder, place.Directory}).exists() {
-		place = placeIn(wire.RootDirectory, string(place.Name))
-	}
-	e := c.add(key{n.folder, c.newID()}, n.kind)
-	e.Place, e.Inode = c.freePlace(n.folder, place), n.inode
-	n.orphan, n.names = nil, []uint64{e.id}
-	c.byEntry[e.key] = n
-	c.save(e)
-	c.invalidate(n.folder, e.Place)
-}
-
-// freePlace returns place, or one beside it with a conflict name, that nothing has or has just left.
-func (c *Core) freePlace(f *folder, place *wire.Place) *wire.Place {
-	note := fmt.Sprintf("conflict from %s %s", c.cfg.Device, c.cfg.Clock().Format("2006-01-02 150405"))
-	free := place
-	for i := 1; c.at(f, free) != nil || c.leaver(f, free) != nil; i++ {
-		free = placeIn(place.Directory, plan.Suffixed(string(place.Name), fmt.Sprint(note, " ", i)))
-	}
-	return free
 }
 
 func (c *Core) beginWork(n *node, p Process, h *handle, draft *content.Draft, attributes *wire.Attributes) {

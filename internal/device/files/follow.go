@@ -70,7 +70,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 			c.block(e, child.id, false)
 			return false
 		}
-		if c.awaitsSnapshot(e) || c.awaitsSuccessor(e) {
+		if c.finishing[e.key] > 0 || c.awaitsSnapshot(e) || c.awaitsSuccessor(e) {
 			return false
 		}
 		c.noteDeparture(e)

@@ -152,6 +152,9 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
 		}
+		if verb == wire.Op_WRITE && e.Agreed == nil {
+			request.Place = intendedPlace(e.Place)
+		}
 		if e.Unsent.Parent != nil || c.openInOffice(e) {
 			c.letSaveFinish(e.key)
 		}

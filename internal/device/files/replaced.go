@@ -1,0 +1,52 @@
+package files
+
+import (
+	"fmt"
+	"regexp"
+
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+func (o *orphan) where() *wire.Place {
+	if o == nil {
+		return nil
+	}
+	return o.place
+}
+
+// adoptOrphan finds a name for a node that is written after a remote revision
+// replaced it. The servers make its save a conflict copy, under a name of theirs.
+func (c *Core) adoptOrphan(n *node) {
+	place := n.orphan.place
+	if !c.get(key{n.folder, place.Directory}).exists() {
+		place = placeIn(wire.RootDirectory, string(place.Name))
+	}
+	e := c.add(key{n.folder, c.newID()}, n.kind)
+	e.Place, e.Inode = c.freePlace(n.folder, place), n.inode
+	n.orphan, n.names = nil, []uint64{e.id}
+	c.byEntry[e.key] = n
+	c.save(e)
+	c.invalidate(n.folder, e.Place)
+}
+
+// freePlace returns place, or one beside it with a conflict name, that nothing has or has just left.
+func (c *Core) freePlace(f *folder, place *wire.Place) *wire.Place {
+	note := fmt.Sprintf("conflict from %s %s", c.cfg.Device, c.cfg.Clock().Format("2006-01-02 150405"))
+	free := place
+	for i := 1; c.at(f, free) != nil || c.leaver(f, free) != nil; i++ {
+		free = placeIn(place.Directory, plan.Suffixed(string(place.Name), fmt.Sprint(note, " ", i)))
+	}
+	return free
+}
+
+// freeNote matches what freePlace adds. The servers' notes have neither seconds nor a number.
+var freeNote = regexp.MustCompile(` \(conflict from [^)]* \d{6} \d+\)`)
+
+// intendedPlace undoes freePlace. If the file that the save lost to has been deleted since, it comes back there.
+func intendedPlace(place *wire.Place) *wire.Place {
+	if name := freeNote.ReplaceAll(place.Name, nil); wire.CheckName(name) == nil {
+		return &wire.Place{Directory: place.Directory, Name: name}
+	}
+	return place
+}
