@@ -348,6 +348,13 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.command("dev2", 50, record.Command{Name: "status", Status: &record.Status{}}).End = at(61)
 		}},
 		{"edits are deleted with a backup", Visible, func(s *story) { s.follow(); s.revise("r6", "e1", backupName, content.Absent) }},
+		{"a backup's conflict copy is deleted unread", Visible, func(s *story) {
+			s.follow()
+			s.save("dev2", 52, 8, second, "0000000000000008*4")
+			s.revise("c1", "", "a (conflict from dev2).bak5", "0000000000000008*4")
+			s.log[len(s.log)-1].Device = "dev2"
+			s.revise("c2", "c1", "a (conflict from dev2).bak5", content.Absent)
+		}},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func (c *checker) buildHistory() {
 		if record.IsDirectory(r.name) {
 			continue
 		}
-		if r.shape != content.Absent && (!scratch(r.name) || r.followed()) {
+		if r.shape != content.Absent && (!scratch(r.name) || r.followed() || c.lostBehindBackup(r)) {
 			c.published[r.shape] = true
 		}
 		if r.parent != nil && (r.Deleted || r.parent.name != r.name) {
@@ -88,6 +89,16 @@ func (r *revision) followed() bool {
 		mover = mover.parent
 	}
 	return strings.Contains(r.name, record.BackupMark) && mover.parent != nil && mover.Device != r.Device && mover.shape != r.shape
+}
+
+// lostBehindBackup reports whether r is the conflict copy of an edit that followed its file in that way.
+// A backup's name ends in the id of the save that made it.
+func (f *facts) lostBehindBackup(r *revision) bool {
+	edit := f.author[r.shape]
+	return edit != nil && edit.Node == r.Device && strings.Contains(r.name, "conflict") &&
+		slices.ContainsFunc(f.family[record.Family(r.name)], func(mover *event) bool {
+			return mover.Node != r.Device && strings.HasSuffix(r.name, fmt.Sprintf("%s%x", record.BackupMark, mover.Save.ID))
+		})
 }
 
 // lineage lists what the writer of save had seen: its base, and the bases of
