@@ -136,6 +136,10 @@ be sent: it is unhashed, behind a rotten save, or a reader's. If the file has ch
 lose anyway. So it is given to no entry, the entry follows the tree, and the op's outcome arrives like anyone's revision.
 A touch is not such a change, or the device would show what its own last save replaced.
 
+Later the check found the same with a *new* file that had lost its name in a race. The tree had not gone past its ops, since it held
+one of them, but under a conflict name, and a save behind it that could not be hashed kept the old name for 8 s. An entry is now
+released whenever its name is another file's.
+
 The same reading found that `files/` was not asked about a save that the stale index held to be too new for it. On a
 full disk that state lasts, so it now applies only to saves of this run.
 

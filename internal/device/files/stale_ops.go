@@ -62,9 +62,17 @@ func (c *Core) isOvertaken(e *file, ops []*op) bool {
 	if usedSinceStart := e.Draft != nil || !ops[len(ops)-1].saved.IsZero(); usedSinceStart || e.isDir() {
 		return false
 	}
+	if id, claimed := c.claims[spotOf(e.folder, e.Place)]; claimed {
+		if rival := c.get(key{e.folder, id}); !rival.Vacated() && len(c.queued[rival.key]) == 0 {
+			return true
+		}
+	}
 	if e.Remote == nil {
-		rival, claimed := c.claims[spotOf(e.folder, e.Place)]
-		return claimed && c.get(key{e.folder, rival}).Agreed == nil && len(c.queued[key{e.folder, rival}]) == 0
+		return false
+	}
+	knewPlace := func(o *op) bool { return o.Op.Place.EqualVT(e.Remote.Place) || o.From.EqualVT(e.Remote.Place) }
+	if lostName := e.Remote.ConflictOf != 0 && !slices.ContainsFunc(ops, knewPlace); lostName {
+		return true
 	}
 	return !slices.ContainsFunc(ops, func(o *op) bool { return o.accountsFor(e.Remote) })
 }

@@ -121,6 +121,48 @@ func TestAStaleQueueThatCannotBeSentYetShowsTheNewestSave(t *testing.T) {
 	}
 }
 
+func TestAStaleQueueDoesNotKeepANameThatIsAnotherFilesNow(t *testing.T) {
+	large := noise(1, 2*megabyte)
+	// Each runs once the first save of "new" is on the servers, and a second cannot be sent.
+	for name, c := range map[string]struct {
+		raced bool
+		later func(b *member)
+		shown string
+	}{
+		"it lost a race":                {true, func(*member) {}, "theirs"},
+		"to a file that is gone":        {true, func(b *member) { b.remove("new") }, ""},
+		"it was moved, and one created": {false, func(b *member) { b.rename("new", "moved"); b.wait(); b.write("new", "theirs") }, "theirs"},
+		"it was moved, and one moved":   {false, func(b *member) { b.rename("new", "moved"); b.wait(); b.rename("other", "new") }, "other"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("A"), s.join("B")
+				a.write("other", "other")
+				rollBack := a.queueInBackup(func() {
+					a.write("new", "first")
+					a.write("new", large)
+				})
+				if c.raced {
+					b.write("new", "theirs")
+					b.wait()
+				}
+				a.connectWithoutUploads()
+				time.Sleep(time.Minute)
+				rollBack()
+				b.wait()
+				c.later(b)
+				b.wait()
+				a.start()
+				a.connectWithoutUploads()
+				require.Equal(t, briefly(c.shown), briefly(a.tree()["new"]))
+				a.resumeUploads()
+				require.Contains(t, contents(requireSame(a, b)), large)
+				require.NoError(t, a.Audit())
+			})
+		})
+	}
+}
+
 func TestATouchOfAnEarlierQueuedSaveDoesNotHideTheLastOne(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b, large := s.join("A"), s.join("B"), noise(1, 2*megabyte)
