@@ -165,6 +165,29 @@ Three of the second faults needed the checker to ask less. Applying an edit agai
 its bytes are not demanded in quarantine. Tampering is synced first, or the cut would undo it. And a bad sector under an
 unsent save is not combined with a lost index, since the ten minutes outlast a round.
 
+## The spool
+
+A stream's appends are answered from shared memory ([why](mount.md#the-spool)). That came after the campaign, which ran without it.
+The simulated disk now has such memory: a kill freezes a copy of it, and a power cut empties it. Three new faults each write a real
+stream of over 4 MiB. They cost about 35 ms of processor time for each fault, so they are not mixed into every kind.
+
+| Fault | Before | Cure |
+|---|---|---|
+| A kill, a cut, or a failing or full disk, at each operation and in recovery | Nothing in 366 faults. After a kill the checker demands every write that was answered | |
+| Flipped bits in the spool | All of 12 devices failed within three rounds: six uploaded the damage, five held it, and a damaged length crashed one | A CRC from the writer's buffer, in one word with the length |
+| A spool beside a restored backup, or a draft that rot took back to its fsync | All of 52 devices held a file that nobody wrote: the old bytes with the new tail | A slot names the journal entry that its stream began after, and never continues a draft that ends in a sync |
+| An error behind the writer, and then another write | Held, with every read failing. Found by reading: the campaign's scrub tidied it away first | It is torn |
+
+The spool had been reasoned about as the process's own memory, whose faults we cannot detect. But it is a file with a name, it outlives
+the process, and page sums were taken from it and not from the program's buffer.
+
+| Where to check | Verdict |
+|---|---|
+| Only at the next start | Leaves the upload of damage |
+| In place, before the slot is stored | The slot then waits behind a slow disk, unguarded |
+| Page sums taken at the write, and handed down to the store | One pass instead of three. But a stream need not start on a page, and a short last page's sum must change in one step with the length. Not built |
+| **In a private copy, while the slot before is being stored** | Chosen |
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
