@@ -149,7 +149,10 @@ func (c *Core) finishRebuild() error {
 	}
 	c.refill()
 	// Tidying first lets go of the bodies that the journal still named.
-	if err := errors.Join(c.store.Tidy(), c.sweepLeftovers()); err != nil {
+	if err := c.store.Tidy(); err != nil {
+		return err
+	}
+	if _, err := c.sweepLeftovers(); err != nil {
 		return err
 	}
 	c.locked(func() {

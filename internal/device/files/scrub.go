@@ -75,7 +75,7 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 		}
 	}
 	c.locked(c.hearDamage)
-	err = errors.Join(err, ctx.Err(), c.runErrands(), c.sweepLeftovers(), c.index.Rewrite(), c.store.Rewrite(), c.settle(false))
+	err = errors.Join(err, ctx.Err(), c.runErrands(), c.finishScrub())
 	c.locked(func() {
 		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirrorError)
 	})
@@ -228,7 +228,7 @@ func (s *scrub) resume() {
 			s.locked(func() { s.index.Put(scrubTable.in(f), encodeCount(after)) })
 		}
 	}
-	if err := errors.Join(s.auditMirror(), s.sweepLeftovers(), s.index.Rewrite(), s.store.Rewrite()); err != nil {
+	if err := errors.Join(s.auditMirror(), s.finishScrub()); err != nil {
 		s.cfg.Logger.Warn("cannot finish the background scrub", "error", err)
 		return
 	}
@@ -240,15 +240,22 @@ func (s *scrub) resume() {
 	})
 }
 
-// sweepLeftovers frees the bodies that nothing uses, which crashes leave behind.
-func (c *Core) sweepLeftovers() error {
+// finishScrub renews the records. It frees leftovers at once, since a rebuild would have to take them for lost work.
+func (c *Core) finishScrub() error {
+	found, err := c.sweepLeftovers()
+	return errors.Join(err, c.index.Rewrite(), c.store.Rewrite(), c.settle(found))
+}
+
+// sweepLeftovers makes garbage of the bodies that nothing uses, which crashes leave behind.
+func (c *Core) sweepLeftovers() (found bool, err error) {
 	stored, err := c.store.List()
 	c.findLeftovers(stored, func() {
 		for body := range c.leftovers {
+			found = found || c.index.Get(garbageTable.key(body)) == nil
 			c.index.Put(garbageTable.key(body), present)
 		}
 	})
-	return err
+	return found, err
 }
 
 // findLeftovers fills c.leftovers, and calls then with the core locked. A body

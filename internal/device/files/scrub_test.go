@@ -173,3 +173,19 @@ func TestALinkThatCannotBeMadeLeavesNoOldOneToBecomeAStray(t *testing.T) {
 		require.Empty(t, a.quarantined())
 	})
 }
+
+func TestAScrubFreesWhatAPowerCutLeftOfAForgottenDraft(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const leftover = "store/0000000000000123"
+		a := s.join("A")
+		a.write("doc", "saved")
+		time.Sleep(time.Minute)
+		file, err := a.fs.OpenFile(leftover, os.O_RDWR|os.O_CREATE, 0o600)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("torn"), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+		a.scrub()
+		_, err = a.fs.Lstat(leftover)
+		require.ErrorIs(t, err, os.ErrNotExist)
+	})
+}
