@@ -46,7 +46,6 @@ func storeFiles(b *testing.B, device testbed.Device) {
 		})
 	}
 	require.NoError(b, writers.Wait())
-	device.Wait()
 }
 
 // BenchmarkRestart kills a device that has just stored many files, and times its return until a new
@@ -56,6 +55,7 @@ func BenchmarkRestart(b *testing.B) {
 	bed := testbed.Start(b, 1)
 	device := bed.Device(1)
 	storeFiles(b, device)
+	device.Wait()
 	saveOnce := func() {
 		device.Wait()
 		device.Write("after the crash", time.Now().String())
@@ -98,6 +98,34 @@ func BenchmarkRestart(b *testing.B) {
 	}
 }
 
+// BenchmarkRestartUnsent kills a paused device whose files are all unsent, and times its return
+// until one of them has been read. At the end it resumes, and every file must be acknowledged.
+func BenchmarkRestartUnsent(b *testing.B) {
+	bed := testbed.Start(b, 1)
+	device := bed.Device(1)
+	device.Run("pause", "--persist").OK()
+	storeFiles(b, device)
+	device.Write("last", "before the crash")
+	var slowest time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		time.Sleep(5 * time.Second)
+		bed.Kill("dev1")
+		b.StartTimer()
+		start := time.Now()
+		bed.Restart("dev1")
+		for data := []byte(nil); string(data) != "before the crash"; time.Sleep(time.Millisecond) {
+			data, _ = os.ReadFile(device.Path("last"))
+		}
+		slowest = max(slowest, time.Since(start))
+	}
+	b.ReportMetric(float64(slowest.Milliseconds()), "worst-ms")
+	require.Greater(b, device.Status().Pending, *fileCount)
+	device.Run("resume").OK()
+	device.Run("wait", "--timeout", "10m").OK()
+	require.Zero(b, device.Status().Quarantined)
+}
+
 // installed builds a program that will be read from the disk, as after a boot.
 func installed(b *testing.B, name string) string {
 	program := filepath.Join(b.TempDir(), name)
@@ -117,7 +145,7 @@ func BenchmarkRebuild(b *testing.B) {
 	bed := testbed.Start(b, 2)
 	device, peer := bed.Device(1), bed.Device(2)
 	storeFiles(b, device)
-	peer.Wait()
+	bed.Sync()
 	change := func() (name, text string) {
 		for range changes {
 			name, text = documentName(rand.IntN(*fileCount)), string(randomBytes(4000))
