@@ -76,3 +76,23 @@ place gives it a body of its own if anything else still stands on the old one.
 - **The client froze for 20 s.** A write fetched a block under its draft's lock, `stat` waited for that lock under the core's, and
   the connection waited for the core, so the block was never read. Making the size atomic would have cured one caller of
   five. Instead an operation that meets a missing block gives up its lock, fetches, and starts over with the block in hand.
+
+## A restart with everything unsent
+
+Recovery costs what was in flight, and offline that can be everything. With 100,000 unsent files the mount takes 2.4 s
+(`BenchmarkRestartUnsent`), against a goal of 1 s. One profile of the core's start, on four cores:
+
+| Step | s |
+|---|---|
+| Read the index, 49 MB | 0.12 |
+| Replay the journal of drafts, 18 MB, make its versions, and write it again | 0.67 |
+| Load the queue | 0.38 |
+| Match each entry with its version, record it, and see what it needs | 0.99 |
+
+No function has a tenth of it, and switching the collector off gained nothing.
+
+| Option | Verdict |
+|---|---|
+| Let a queued op borrow its applied body, so the journal can forget it | About half. But the journal is what names unsent work after the index is lost. Not built |
+| Mount first, and recover each entry when it is first used | Meets the goal. But every path through the core would have to know of entries that are not yet judged. Not built |
+| **Leave it** | 23 µs for each unsent file, and none once they are sent |
