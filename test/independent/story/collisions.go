@@ -1,6 +1,7 @@
 package story
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,6 +69,25 @@ func collisions(t *telling, ann, bob user) {
 
 // slowEditors plays the saves of a stale program in the same section, with a pause between their steps.
 func slowEditors(t *telling, ann, bob user) {
+	saveSlowly(t, ann, bob, func() { time.Sleep(time.Second) })
+}
+
+// interruptedEditors has the client killed in that pause, and half of the time its index lost.
+func interruptedEditors(t *telling, ann, _ user) {
+	guest, ann := t.guest(ann)
+	defer guest.Stop()
+	saveSlowly(t, ann, guest, func() {
+		t.sync(guest)
+		guest.Kill()
+		if rand.IntN(2) == 0 {
+			must(os.RemoveAll(filepath.Join(guest.State, "index")))
+		}
+		must(guest.Start())
+		t.sync(guest)
+	})
+}
+
+func saveSlowly(t *telling, ann, bob user, pause func()) {
 	names := []string{"deleted", "moved", "unsent"}
 	for _, name := range names {
 		ann.write(name, "0")
@@ -87,7 +107,7 @@ func slowEditors(t *telling, ann, bob user) {
 	bob.move("moved", "moved~")
 	bob.move("unsent", "unsent~")
 	bob.vouch("resume")
-	time.Sleep(time.Second)
+	pause()
 	for _, name := range names {
 		must(os.WriteFile(bob.at(name), []byte("bob"), 0o644))
 		bob.remove(name + "~")
@@ -96,6 +116,6 @@ func slowEditors(t *telling, ann, bob user) {
 	tree := strings.Split(ann.tree(""), ", ")
 	for _, name := range names {
 		t.claim(name+" keeps the colleague's save", true, slices.Contains(tree, name+"=ann"))
-		t.claim(name+" has the editor's beside it", true, slices.Contains(tree, name+" (conflict from bob)=bob"))
+		t.claim(name+" has the editor's beside it", true, slices.Contains(tree, name+" (conflict from "+bob.Name+")=bob"))
 	}
 }

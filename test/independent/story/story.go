@@ -37,6 +37,7 @@ var All = []Story{
 	{record.OnDemand, onDemand}, {record.Attributes, attributes}, {record.Permissions, permissions}, {record.Revocation, revocation},
 	{record.Drafts, twoWriters}, {record.Attributes, ignoring}, {record.Damage, damage}, {record.Databases, databases}, {record.Unaided, unaided},
 	{record.Damage, lostIndex}, {record.Collisions, slowEditors}, {record.Drafts, killedClient}, {record.Attributes, symbolicLinks},
+	{record.Collisions, interruptedEditors},
 }
 
 // Last writes End, once all else has arrived.
@@ -193,7 +194,7 @@ func brief(data []byte) string {
 	return string(data)
 }
 
-var conflictDate = regexp.MustCompile(`(conflict from \w+) [^)]*`)
+var conflictDate = regexp.MustCompile(`(conflict from [\w-]+) [^)]*`)
 
 // tree lists the files under dir as "path=content", with no dates in conflict names.
 func (u user) tree(dir string) string {
