@@ -26,7 +26,7 @@ import (
 
 var (
 	runs   = flag.Int("runs", 3, "how many times to time each piece of work")
-	only   = flag.String("only", "", "time only the work that matches this `pattern`")
+	only   = flag.String("only", "", "time only the work that matches this `pattern`, and what shares its files")
 	paused = flag.Bool("paused", false, "also time each build offline, when no server shares the machine with the work")
 	// programs are the builds to time.
 	programs []string
@@ -37,8 +37,20 @@ type place struct {
 	name    string
 	dir     string
 	backing string // Where its files lie on the disk.
-	// prepare precedes the timed step, and settle follows every step. Either may be nil.
-	prepare, settle func(context.Context) error
+	// These are set for a Vouch mount.
+	program, state string
+	paused         bool
+}
+
+func (p place) vouch(ctx context.Context, args ...string) error {
+	return exec.CommandContext(ctx, p.program, append(args, "--state", p.state)...).Run()
+}
+
+func (p place) settle(ctx context.Context) error {
+	if p.program == "" {
+		return nil
+	}
+	return errors.Join(p.vouch(ctx, "resume"), p.vouch(ctx, "wait", "--timeout", "5m"))
 }
 
 func main() {
@@ -93,16 +105,18 @@ func report(ctx context.Context, chosen *regexp.Regexp, inputs string, places []
 	defer table.Flush()
 	fmt.Fprintln(table, "\tms in each run\tspeed against native\tagainst loopback")
 	for _, w := range workloads {
-		if !chosen.MatchString(w.name) {
+		if !slices.ContainsFunc(w.steps, func(s step) bool { return chosen.MatchString(s.name) }) {
 			continue
 		}
-		times, err := w.measure(ctx, inputs, places)
+		all, err := w.measure(ctx, inputs, places)
 		if err != nil {
-			return fmt.Errorf("%s: %w", w.name, err)
+			return err
 		}
-		fmt.Fprintln(table, w.name)
-		for i, p := range places {
-			fmt.Fprintf(table, "  %s\t%.0f\t%.2f\t%.2f\n", p.name, times[i], times[i].speedAgainst(times[0]), times[i].speedAgainst(times[1]))
+		for i, times := range all {
+			fmt.Fprintln(table, w.steps[i].name)
+			for j, p := range places {
+				fmt.Fprintf(table, "  %s\t%.0f\t%.2f\t%.2f\n", p.name, times[j], times[j].speedAgainst(times[0]), times[j].speedAgainst(times[1]))
+			}
 		}
 	}
 	return nil
@@ -121,19 +135,13 @@ func (s series) speedAgainst(other series) float64 {
 	return ratios[len(ratios)/2]
 }
 
-func mounted(program string, device demo.Device, offline bool) place {
-	vouch := func(ctx context.Context, args ...string) error {
-		return exec.CommandContext(ctx, program, append(args, "--state", device.State)...).Run()
-	}
+func mounted(program string, device demo.Device, paused bool) place {
 	p := place{
 		name: filepath.Base(program), dir: filepath.Join(device.Mount, demo.Folder), backing: filepath.Join(device.State, "files", demo.Folder),
-		settle: func(ctx context.Context) error {
-			return errors.Join(vouch(ctx, "resume"), vouch(ctx, "wait", "--timeout", "5m"))
-		},
+		program: program, state: device.State, paused: paused,
 	}
-	if offline {
+	if paused {
 		p.name += ", paused"
-		p.prepare = func(ctx context.Context) error { return vouch(ctx, "pause") }
 	}
 	return p
 }
