@@ -23,6 +23,7 @@ func guard(dir string, started chan<- error, done <-chan struct{}) {
 	defer runtime.UnlockOSThread()
 	shell := exec.Command("/bin/sh", "-c", guardScript, "vouch-guard")
 	shell.Dir, shell.SysProcAttr = "/", &syscall.SysProcAttr{Pdeathsig: syscall.SIGUSR1, Setsid: true}
+	shell.Env = []string{} // Where sh is bash, TMOUT would end its wait.
 	abort, err := openAbort(dir)
 	if err != nil {
 		started <- err
