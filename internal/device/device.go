@@ -164,7 +164,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 		if err != nil {
 			return err
 		}
-		coreConfig.Disk, coreConfig.Memory, d.closers = dir, shm.For(d.state), append(d.closers, dir.Close)
+		coreConfig.Disk, coreConfig.Memory, d.closers = dir, shm.For(d.state, d.Name()), append(d.closers, dir.Close)
 	}
 	if d.state != "" && !cfg.Unmounted {
 		d.mount = mount.New(d.state, d.mountDir)

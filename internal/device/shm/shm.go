@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,9 +17,12 @@ import (
 // File is a content.Memory in the system's directory of shared memory.
 type File struct{ path string }
 
-// For names the memory of the device in a state directory.
-func For(state string) File {
-	return File{fmt.Sprintf("/dev/shm/vouch-v1-%d-%.32s", os.Geteuid(), wire.Sum([]byte(state)))}
+// For names a device's memory. Its state's path is not enough, since containers may share both that and /dev/shm.
+func For(state, device string) File {
+	if resolved, err := filepath.EvalSymlinks(state); err == nil {
+		state = resolved
+	}
+	return File{fmt.Sprintf("/dev/shm/vouch-v1-%d-%.32s", os.Geteuid(), wire.Sum([]byte(state+"\x00"+device)))}
 }
 
 // Create returns zeroed memory.
