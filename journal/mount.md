@@ -230,6 +230,19 @@ So it can save a third in a virtual machine whose scheduler leaves programs alon
 can measure as it comes, it still meets no goal, and it costs a second spinning processor, a link into Go's runtime, and code that
 cannot run under the race detector. Real hardware, where an interrupt needs no host, was not measured.
 
+## The spool
+
+A stream's appends are answered once they are in 8 MiB of `/dev/shm`, and stored behind the writer. That memory outlives a killed
+client, whose next start stores what is left. A power cut empties it, as it does the page cache. If it cannot be made, each write is
+stored before its answer. [The fault campaign](fault-campaign.md#the-spool) added its checksums. A later reading asked who else can reach it:
+
+| Case | Outcome |
+|---|---|
+| Another user makes a file or a link at its name | Never read or written. Large writes are then slower |
+| A restart through a link to the state | The spool was missed, so the held file lacked its tail. The name now comes from the real path |
+| Two containers with one `/dev/shm` and one state path | Each removed the other's. The name now includes the device's. Draft ids are random, so no bytes crossed |
+| A killed client that never starts again | 8 MiB stay, private, until the machine restarts |
+
 ## The write-back cache: built, not chosen
 
 [mount-writeback.patch](mount-writeback.patch) lets the kernel gather writes. Busy machine, three runs each:
@@ -264,6 +277,9 @@ later notice, and so `status`.
 | The kernel's request time-out | From Linux 6.14 only, and it would also end a mount whose client was merely paused |
 | The next start aborts the connection | Kept, but somebody has to start it |
 | **A shell that gets a signal at the client's death, and writes to the abort file** | Chosen. It costs one sleeping process |
+
+The shell gets no environment: where `sh` is bash, `TMOUT` ends a `read`. It shares the client's control group, so whatever kills
+all of that leaves the next start to abort the connection.
 
 A notice that waits for a read is now left behind, once the node's attributes are dropped.
 
