@@ -50,6 +50,6 @@ func TestAKilledClientKeepsAllOfAStreamThatItAnswered(t *testing.T) {
 		bed.Restart(dev.Name)
 		dev.Wait()
 		require.True(t, dev.Read(name) == string(data))
-		require.Nil(t, shm.For(dev.State).Left())
+		require.Nil(t, shm.For(dev.State, dev.Name).Left())
 	}
 }
