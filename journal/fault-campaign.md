@@ -188,6 +188,12 @@ the process, and page sums were taken from it and not from the program's buffer.
 | Page sums taken at the write, and handed down to the store | One pass instead of three. But a stream need not start on a page, and a short last page's sum must change in one step with the length. Not built |
 | **In a private copy, while the slot before is being stored** | Chosen |
 
+## The last pass
+
+| Finding | Cause | Cure |
+|---|---|---|
+| Seed 940, in the default run once the streams had reshuffled it: a needless quarantine with no name | A power cut left the torn body of a save that no record named. Two scrubs found it, but only noted it in the index for the next tidy, which crashes kept off. Then the index rotted, the journal had a torn tail, and the rebuild had to take it for lost work | A scrub frees such bodies before it returns. Between the cut and the next scrub the same two faults would still put it in quarantine. That is right: a torn tail and a zeroed last page look alike |
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
