@@ -58,12 +58,6 @@ type ledger struct {
 // maxLoaded entries are kept decoded: enough for a commit and its directories.
 const maxLoaded = 2 * wire.MaxCommitOps
 
-// bodyUses counts the users of a body that this transaction touched.
-type bodyUses struct {
-	before, after uint64
-	known         uint64 // It had at least this many, touched or not.
-}
-
 func newLedger() ledger { return ledger{loaded: map[key]*file{}, bodies: map[uint64]bodyUses{}} }
 
 // peek returns an entry as of the last transaction, or nil.
@@ -244,61 +238,6 @@ func needsRecovery(e *file) bool {
 
 func isConflict(e *entry.Entry) bool {
 	return e.ConflictOf != 0 && bytes.Contains(e.Place.GetName(), []byte("conflict"))
-}
-
-func bodiesOf(e *entry.Entry) []uint64 {
-	var bodies []uint64
-	for _, stored := range e.Copies() {
-		if stored.Body != 0 && !slices.Contains(bodies, stored.Body) {
-			bodies = append(bodies, stored.Body)
-		}
-	}
-	return bodies
-}
-
-// useBodies notes that one user went from some bodies to others. Whoever shares
-// a body that has a single user must save that user in the same transaction, or call joinBody.
-func (c *Core) useBodies(before, after []uint64) {
-	for _, body := range before {
-		uses := c.bodies[body]
-		uses.before++
-		c.bodies[body] = uses
-	}
-	for _, body := range after {
-		uses := c.bodies[body]
-		uses.after++
-		c.bodies[body] = uses
-	}
-}
-
-// joinBody precedes the use of a body that may be somebody else's. The shared
-// table does not tell a single user from none, but the garbage table does.
-func (c *Core) joinBody(body uint64) {
-	if c.index.Get(garbageTable.key(body)) == nil {
-		uses := c.bodies[body]
-		uses.known = 1
-		c.bodies[body] = uses
-	}
-}
-
-func (c *Core) countBodies() {
-	for body, uses := range c.bodies {
-		delete(c.leftovers, body)
-		if uses.before == uses.after {
-			continue
-		}
-		count := max(decodeCount(c.index.Get(sharedTable.key(body))), uses.before, uses.known) + uses.after - uses.before
-		if count > 1 {
-			c.index.Put(sharedTable.key(body), encodeCount(count))
-		} else {
-			c.index.Delete(sharedTable.key(body))
-		}
-		c.setFlag(garbageTable.key(body), count == 0)
-	}
-	if len(c.bodies) > chunk {
-		c.bodies = map[uint64]bodyUses{}
-	}
-	clear(c.bodies)
 }
 
 func blockKey(f *folder, hash wire.Hash) []byte {

@@ -303,3 +303,33 @@ func (c *Core) dropPages(e *file) {
 		c.cfg.Kernel.DropPages(n.id)
 	}
 }
+
+// DirectoriesOf returns the directories in which the kernel may be looking a node up.
+func (c *Core) DirectoriesOf(number Node) (directories []Node) {
+	c.mu.Lock()
+	defer c.unlock()
+	n := c.byNumber[number]
+	if n == nil || n.lookups == 0 {
+		return nil
+	}
+	for _, e := range c.entriesOf(n) {
+		if e.isRoot() {
+			directories = append(directories, Root)
+		} else if directory := c.byEntry[key{e.folder, e.Place.GetDirectory()}]; directory != nil {
+			directories = append(directories, directory.id)
+		}
+	}
+	return directories
+}
+
+// current returns a node unless sync has given its name to another. The kernel
+// answers ESTALE by looking the name up again.
+func (c *Core) current(number Node) (*node, error) {
+	n, err := c.node(number)
+	if err == nil && n.orphan != nil && !n.lingers() && (n.orphan.place != nil || len(n.handles) == 0) {
+		return nil, syscall.ESTALE
+	}
+	return n, err
+}
+
+var rootAttr = Attr{Node: Root, Inode: uint64(Root), Mode: fs.ModeDir | 0o755, Links: 1, Mtime: time.Unix(0, 0), Ctime: time.Unix(0, 0)}

@@ -2,7 +2,6 @@ package files
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -10,7 +9,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
 )
 
 const (
@@ -26,18 +24,6 @@ const (
 	// A start after a crash takes about 20 µs for each version that was not tidied away.
 	maxSpent = 8192
 )
-
-// tracked is a version that the content store's journal still holds.
-type tracked struct {
-	version   *content.Version
-	holders   []key // The entries that name it.
-	ops       int
-	overlay   bool // It came without a body of its own.
-	recovered bool // An earlier run made it.
-	applied   bool
-	retired   bool
-	unhashed  error // Why it still has stand-ins for hashes.
-}
 
 // settler makes changes durable, in an order that a power cut cannot harm:
 //
@@ -57,69 +43,6 @@ type settler struct {
 
 func newSettler() settler {
 	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal(), roundMu: new(sync.Mutex)}
-}
-
-// track takes in a new version, and describes it for an entry.
-func (c *Core) track(version *content.Version) *entry.Stored {
-	manifest := version.Manifest()
-	t := &tracked{version: version, overlay: manifest.Body != version.ID()}
-	c.tracked[uint64(version.ID())] = t
-	c.unapplied = append(c.unapplied, t)
-	if t.overlay && !version.OnRemovedBody() {
-		c.joinBody(uint64(manifest.Body))
-	}
-	c.unsettled.raise()
-	if content.Unhashed(manifest.Content) {
-		c.awaitHashes(t)
-	}
-	return &entry.Stored{
-		Content: manifest.Content, Body: uint64(manifest.Body), Record: manifest.Record, Partial: manifest.Partial,
-		Version: uint64(version.ID()), Fresh: true,
-	}
-}
-
-func (c *Core) trackVersions(e *file, old *entry.Entry) {
-	for _, stored := range old.Copies() {
-		if t := c.tracked[stored.Version]; t != nil {
-			t.holders = slices.DeleteFunc(t.holders, func(k key) bool { return k == e.key })
-		}
-	}
-	for _, stored := range e.Copies() {
-		if t := c.tracked[stored.Version]; t != nil && !slices.Contains(t.holders, e.key) {
-			t.holders = append(t.holders, e.key)
-		}
-	}
-	if e.Place == nil || old.Place.EqualVT(e.Place) && old.Saved.GetVersion() == e.Saved.GetVersion() || old.Draft.GetId() == e.Saved.GetVersion() {
-		return
-	}
-	// Keep the name that quarantine would show in step with a rename.
-	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil && old.Place != nil {
-		n.work.draft.Rename(c.nameOf(e))
-	} else if t := c.tracked[e.Saved.GetVersion()]; t != nil && !t.retired && e.Saved.CtimeNs != 0 {
-		t.version.Rename(c.nameOf(e))
-	}
-}
-
-func (c *Core) reviewVersion(t *tracked) {
-	if t.applied && t.ops == 0 && !t.retired {
-		c.spent[t] = struct{}{}
-	}
-}
-
-func (c *Core) nameOf(e *file) content.Name {
-	return content.Name{Folder: e.folder.Id, File: e.id, Path: c.path(e)}
-}
-
-// openSaved opens an entry's last finished save.
-func (c *Core) openSaved(e *file) (*content.Version, error) {
-	saved := e.Saved
-	if saved == nil {
-		return nil, fmt.Errorf("%s has no finished save", c.path(e))
-	}
-	if t := c.tracked[saved.Version]; t != nil && !t.retired {
-		return t.version.Retain(), nil
-	}
-	return c.store.Open(c.nameOf(e), content.Manifest{Content: saved.Content, Body: content.ID(saved.Body), Record: saved.Record, Partial: saved.Partial})
 }
 
 func (c *Core) settleLoop() {
@@ -270,97 +193,5 @@ func (c *Core) applyVersions() error {
 func (c *Core) sharesBody(t *tracked) bool {
 	return len(t.holders) == 0 || slices.ContainsFunc(bodiesOf(c.get(t.holders[0]).Entry), func(body uint64) bool {
 		return decodeCount(c.index.Get(sharedTable.key(body))) > uint64(len(t.holders))
-	})
-}
-
-func (c *Core) noteApplied(t *tracked) {
-	t.applied = true
-	manifest := t.version.Manifest()
-	if t.overlay && manifest.Body == t.version.ID() {
-		c.useBodies([]uint64{uint64(manifest.Body)}, nil) // So that its new body is garbage if no entry keeps it.
-	}
-	c.editHolders(t, func(stored *entry.Stored) {
-		stored.Fresh, stored.Content, stored.Body, stored.Record = false, manifest.Content, uint64(manifest.Body), manifest.Record
-	})
-	c.reviewVersion(t)
-}
-
-func (c *Core) editHolders(t *tracked, edit func(*entry.Stored)) {
-	for _, k := range t.holders {
-		e := c.get(k)
-		for _, stored := range e.Copies() {
-			if stored.Version == uint64(t.version.ID()) {
-				edit(stored)
-			}
-		}
-		c.save(e)
-	}
-}
-
-// freeInHaste makes room on a disk too full to record that files were deleted,
-// which would otherwise stay full for good.
-func (c *Core) freeInHaste(garbage []uint64) {
-	c.locked(func() {
-		for _, t := range c.tracked { // Applied or not: that too may be waiting for room.
-			if !t.retired && t.ops == 0 && len(t.holders) == 0 {
-				t.retired, c.spent[t] = true, struct{}{}
-				t.version.Retire()
-			}
-		}
-	})
-	c.removeGarbage(garbage)
-	_ = c.store.SyncAll() // A link that outlived its body would look like a stray. This needs no room.
-	c.store.FreeNow()
-}
-
-func (c *Core) tidy(garbage []uint64) error {
-	var spent []*tracked
-	c.locked(func() {
-		for t := range c.spent {
-			spent = append(spent, t)
-		}
-	})
-	err := errors.Join(c.index.Sync(), c.index.Check())
-	if c.setAnchor(c.index.Testimony()); err == nil && len(c.mirrored) > 0 {
-		err = c.store.SyncAll()
-	}
-	if err != nil {
-		return err
-	}
-	inChunks(c, spent, func(t *tracked) {
-		if !t.retired && t.ops > 0 {
-			delete(c.spent, t) // A rename has queued it again.
-		} else if !t.retired {
-			t.retired = true
-			t.version.Retire()
-		}
-	})
-	c.removeGarbage(garbage)
-	if err := c.store.Tidy(); err != nil {
-		return err
-	}
-	inChunks(c, spent, func(t *tracked) {
-		if t.retired {
-			c.editHolders(t, func(stored *entry.Stored) { stored.Version = 0 })
-			delete(c.spent, t)
-			delete(c.tracked, uint64(t.version.ID()))
-		}
-	})
-	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
-	c.forgetMirrored()
-	c.locked(c.freeMaps)
-	var calm bool
-	c.locked(func() { calm = len(c.tracked) == 0 })
-	if calm {
-		c.index.Pack()
-	}
-	return nil
-}
-
-func (c *Core) removeGarbage(bodies []uint64) {
-	inChunks(c, bodies, func(body uint64) {
-		if c.index.Get(garbageTable.key(body)) != nil && c.index.Get(asideTable.key(body)) == nil {
-			c.store.Remove(content.ID(body))
-		}
 	})
 }

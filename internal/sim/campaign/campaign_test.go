@@ -64,12 +64,12 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		breach                           Breach
 	}{
 		{"reads are verified", "content/body.go", " && sums.Match(within/pageSize, pages)", "", "rot", WrongRead},
-		{"a draft is checked against what was written", "content/version.go", " || !layout.Match(run.Offset, part)", "", "rot in unsaved", Poisoned},
+		{"a draft is checked against what was written", "content/read.go", " || !layout.Match(run.Offset, part)", "", "rot in unsaved", Poisoned},
 		{"a close after an fsync leaves a mark", "content/sync.go", "return d.sync(true)", "return d.sync(false)", "client killed", Lost},
 		{"an fsync reaches the bytes", "content/sync.go", "group.Go(side.sync)", "_ = side", "client killed", Lost},
 		{"bad bytes are kept", "content/repair.go", "if rotten {", "if false {", "rot", Silent},
 		{"a scrub reads past the cache", "content/check.go", "errors.Join(err, file.DropCache())", "errors.Join(err, file.WriteOut(0, 0))", "rot", Unrepaired},
-		{"a killed writer has not finished", "files/drafts.go", "if closer.Killed {", "if false {", "writer killed", Poisoned},
+		{"a killed writer has not finished", "files/closing.go", "if closer.Killed {", "if false {", "writer killed", Poisoned},
 		{"a failed write spoils a save", "files/drafts.go", `w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())`, "", "failing disk", Poisoned},
 		{"recovery seals only what is marked", "files/recover.go", "case found.Marked:", "case true:", "client killed", Poisoned},
 		{"a passing error is no evidence", "patient/patient.go", "return with(fsys, os.O_RDONLY,", "return true || with(fsys, os.O_RDONLY,", "then a failing disk", FalseAlarm},

@@ -1,0 +1,194 @@
+package content
+
+import (
+	"context"
+	"os"
+
+	"vouch/internal/device/record"
+	"vouch/internal/disk"
+)
+
+// WriteAt records and stores all of p. It first verifies the rest of any page
+// that it changes in part. After an error the range may be unreadable.
+//
+// In the midst of a stream it may return once the bytes are in Config.Memory. A
+// failure to store them then fails every later call, and Seal with ErrDamaged.
+func (d *Draft) WriteAt(ctx context.Context, p []byte, offset int64) error {
+	if d.writeBehind(p, offset) {
+		return nil
+	}
+	if err := d.behind.catchUp(false); err != nil {
+		return err
+	}
+	return d.writeNow(ctx, p, offset)
+}
+
+func (d *Draft) writeNow(ctx context.Context, p []byte, offset int64) error {
+	end := offset + int64(len(p))
+	return d.change(ctx, offset, end, func(ctx context.Context) error {
+		sequential := offset == d.next || offset >= d.v.state.Current.Size
+		if err := d.write(ctx, p, offset); err != nil {
+			return err
+		}
+		if d.next = end; sequential {
+			for block := int(offset / blockSize); blockStart(block+1) <= end; block++ {
+				d.hashEarly(block)
+			}
+		}
+		return nil
+	})
+}
+
+func (d *Draft) write(ctx context.Context, p []byte, offset int64) error {
+	for len(p) > 0 {
+		n := min(len(p), int(blockSize-offset%blockSize))
+		if err := d.padLastPage(ctx, pageFloor(offset)); err != nil {
+			return err
+		}
+		if err := d.writeInBlock(ctx, p[:n], offset); err != nil {
+			return err
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+	return nil
+}
+
+// padLastPage extends a short last page towards size, since a sum covers exactly its page's bytes.
+func (d *Draft) padLastPage(ctx context.Context, size int64) error {
+	old := d.v.state.Current.Size
+	if padding := min(size, pageCeiling(old)) - old; padding > 0 {
+		return d.writeInBlock(ctx, zeroPage[:padding], old)
+	}
+	return nil
+}
+
+func (d *Draft) writeInBlock(ctx context.Context, p []byte, offset int64) error {
+	end := offset + int64(len(p))
+	size := max(end, d.v.state.Current.Size)
+	from, to := pageFloor(offset), min(pageCeiling(end), size)
+	if from == offset && to == end {
+		return d.store(p, offset, size)
+	}
+	pages, giveBack := borrow(int(to - from))
+	defer giveBack()
+	head, tail := pages[:offset-from], pages[end-from:]
+	clear(head)
+	if _, err := d.read(ctx, head, from); err != nil {
+		return err
+	}
+	if _, err := d.read(ctx, tail, end); err != nil {
+		return err
+	}
+	copy(pages[len(head):], p)
+	return d.store(pages, offset, size)
+}
+
+// store writes whole pages of one block, the first of which holds the byte at changed.
+func (d *Draft) store(pages []byte, changed, size int64) error {
+	sums := record.SumPages(pages)
+	start, count := pageFloor(changed), int(record.PageCount(int64(len(pages))))
+	change := &record.Change{Size: size, Offset: changed, Pages: make([]byte, 0, 8*count)}
+	for first := 0; first < count; {
+		side, last := d.sideFor(start/pageSize+int64(first), changed), first
+		for ; last < count && d.sideFor(start/pageSize+int64(last), changed) == side; last++ {
+			change.Pages = record.AppendPage(change.Pages, side, sums[last])
+		}
+		d.v.hasSide[side-record.SideA] = d.v.state.Overlay || side == record.SideB
+		if _, err := d.v.side(side).open(os.O_CREATE); err != nil {
+			return err
+		}
+		d.v.written[side-record.SideA] = true
+		d.scattered = d.scattered || side == record.SideB
+		if err := d.v.side(side).write(pages[first*pageSize:min(last*pageSize, len(pages))], start+int64(first)*pageSize); err != nil {
+			return err
+		}
+		first = last
+	}
+	return d.record(change, start+int64(len(pages)))
+}
+
+// sideFor picks where to write a page so that its synced bytes stay as they are.
+func (d *Draft) sideFor(page, changed int64) record.Source {
+	state := d.v.state
+	synced, _ := state.Synced.Page(page)
+	if synced < record.SideA {
+		return record.SideA
+	}
+	if current, _ := state.Current.Page(page); current == synced && changed >= state.Synced.Size {
+		return synced // An append.
+	}
+	return record.SideA + record.SideB - synced
+}
+
+// record logs a change to the bytes before end.
+func (d *Draft) record(change *record.Change, end int64) error {
+	d.forgetHashes(min(change.Offset, d.v.state.Current.Size), end) // Growth lengthens the last block.
+	return d.v.log(&record.Entry{Change: change})
+}
+
+// Truncate sets the length. Growth takes no space.
+func (d *Draft) Truncate(ctx context.Context, size int64) error {
+	if err := d.Stored(); err != nil {
+		return err
+	}
+	return d.change(ctx, size, size, func(ctx context.Context) error { return d.truncate(ctx, size) })
+}
+
+func (d *Draft) truncate(ctx context.Context, size int64) error {
+	old := d.v.state.Current.Size
+	if size == old {
+		return nil
+	}
+	d.scattered = true
+	if size > old {
+		if err := d.padLastPage(ctx, size); err != nil {
+			return err
+		}
+		return d.record(&record.Change{Size: size, Offset: old}, old+1)
+	}
+	d.forgetHashes(size, old)
+	err := d.shorten(ctx, size)
+	if err == nil {
+		d.scrap(func(body disk.File) error { return body.Truncate(size) })
+	}
+	return err
+}
+
+func (d *Draft) shorten(ctx context.Context, size int64) error {
+	if size%pageSize == 0 {
+		return d.record(&record.Change{Size: size, Offset: size}, size)
+	}
+	last := make([]byte, size%pageSize)
+	if _, err := d.read(ctx, last, pageFloor(size)); err != nil {
+		return err
+	}
+	return d.store(last, pageFloor(size), size)
+}
+
+// PunchHole zeroes a range, keeping the length.
+func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
+	if err := d.Stored(); err != nil {
+		return err
+	}
+	return d.change(ctx, offset, offset+length, func(ctx context.Context) error {
+		size := d.v.state.Current.Size
+		end := min(offset+length, size)
+		if offset >= end {
+			return nil
+		}
+		from := min(pageCeiling(offset), end)
+		to := max(pageFloor(end), from)
+		if err := d.write(ctx, zeroPage[:from-offset], offset); err != nil {
+			return err
+		}
+		if err := d.write(ctx, zeroPage[:end-to], to); err != nil || from == to {
+			return err
+		}
+		d.scattered = true
+		err := d.record(&record.Change{Size: size, Offset: from, Holes: (to - from) / pageSize}, to)
+		if err == nil {
+			d.scrap(func(body disk.File) error { return body.PunchHole(from, to-from) })
+		}
+		return err
+	})
+}

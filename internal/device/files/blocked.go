@@ -1,0 +1,98 @@
+package files
+
+import (
+	"vouch/internal/wire"
+)
+
+// An entry that cannot take its remote place waits for the one in its way.
+
+// hasWay reports whether an entry can take a place. If not, it is tried again when that may have changed.
+func (c *Core) hasWay(e *file, place *wire.Place) bool {
+	parent := c.get(key{e.folder, place.Directory})
+	if !parent.exists() || !parent.isDir() {
+		c.block(e, place.Directory, false)
+		return false
+	}
+	if e.isDir() && c.within(parent, e) {
+		for between := parent; between != e; between = c.parent(between) {
+			c.block(e, between.id, false)
+		}
+		return false
+	}
+	if leaver := c.leaver(e.folder, place); leaver != nil {
+		c.block(e, leaver.id, false) // A save may be about to put it back.
+		return false
+	}
+	occupant := c.at(e.folder, place)
+	if occupant == nil {
+		return true
+	}
+	_, settling := c.due[occupant.key]
+	busy := settling || len(c.queued[occupant.key]) > 0 || occupant.Draft != nil || occupant.Landed != 0 || c.inUse(occupant)
+	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
+	if busy || !onlyHere {
+		c.block(e, occupant.id, true)
+		return false
+	}
+	return true
+}
+
+// clearWay empties a place that an entry can take, and is about to.
+func (c *Core) clearWay(e *file, place *wire.Place) {
+	switch occupant := c.at(e.folder, place); {
+	case occupant == nil:
+	case occupant.isDir() && e.isDir() && !c.within(e, occupant):
+		c.absorb(e, occupant)
+	default:
+		c.displace(occupant)
+	}
+}
+
+// displace moves an entry aside, here only.
+func (c *Core) displace(e *file) { c.relocate(e, c.freePlace(e.folder, e.Place)) }
+
+// block has an entry wait for another to change. If they wait in a circle, as
+// after a swap, one of them steps aside.
+func (c *Core) block(e *file, blocker uint64, byName bool) {
+	behind := c.incoming[e.key]
+	behind.blocker, behind.byName = blocker, byName
+	c.incoming[e.key] = behind
+	waitsFor := key{e.folder, blocker}
+	if c.blocked[waitsFor] == nil {
+		c.blocked[waitsFor] = map[uint64]struct{}{}
+	}
+	c.blocked[waitsFor][e.id] = struct{}{}
+	if len(c.blocked[e.key]) == 0 {
+		return // No circle, and a long chain is spared a search for each of its files.
+	}
+
+	var inTheWay uint64
+	for range len(c.incoming) {
+		if behind.byName {
+			inTheWay = behind.blocker
+		}
+		if behind.blocker == e.id && inTheWay != 0 {
+			if occupant := c.get(key{e.folder, inTheWay}); occupant.exists() {
+				c.displace(occupant)
+			}
+			c.again = append(c.again, e)
+			return
+		}
+		if behind.blocker == 0 || behind.blocker == e.id {
+			return
+		}
+		behind = c.incoming[key{e.folder, behind.blocker}]
+	}
+}
+
+func (c *Core) wakeBlocked(k key) {
+	if waiting := c.blocked[k]; waiting != nil {
+		delete(c.blocked, k)
+		for id := range waiting {
+			if behind, ok := c.incoming[key{k.folder, id}]; ok {
+				c.incoming[key{k.folder, id}] = arrival{seq: behind.seq}
+			}
+			c.revisit(c.get(key{k.folder, id}))
+		}
+	}
+}

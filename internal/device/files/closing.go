@@ -1,0 +1,165 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+
+	"vouch/internal/device/content"
+)
+
+// Sync makes a file durable as it stands, with its name.
+func (c *Core) Sync(number Handle) error {
+	h, err := c.handle(number)
+	if err != nil {
+		return err
+	}
+	n := h.node
+	n.writing.RLock()
+	defer n.writing.RUnlock()
+	var w *work
+	var version *content.Version
+	var changes uint64
+	c.locked(func() {
+		if w = n.work; w != nil {
+			changes = w.changes
+			c.saveWork(n)
+		} else if t := c.tracked[c.savedOf(n).GetVersion()]; t != nil && !t.applied && !t.retired {
+			version = t.version.Retain()
+		}
+	})
+	switch {
+	case w != nil:
+		err = together(w.draft.Sync, c.index.Sync)
+		c.locked(func() {
+			if err != nil {
+				w.failure = cmp.Or(w.failure, "saving it to disk failed: "+err.Error())
+			} else {
+				w.synced, w.syncedChanges = true, changes
+			}
+		})
+	case version != nil:
+		defer version.Close()
+		err = together(func() error { return c.store.Sync(version) }, c.index.Sync)
+	default:
+		err = c.index.Sync()
+	}
+	return asErrno(err)
+}
+
+// together overlaps two waits for the disk.
+func together(a, b func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- b() }()
+	return errors.Join(a(), <-done)
+}
+
+// SyncDir makes every change of names durable.
+func (c *Core) SyncDir(Node) error { return asErrno(c.index.Sync()) }
+
+// Flush is each close of a descriptor. It waits for the disk only after a Sync,
+// to mark the draft as a finished save.
+func (c *Core) Flush(number Handle, closer Closer) error {
+	c.mu.Lock()
+	h := c.handles[number]
+	if h != nil {
+		h.flushed = true
+	}
+	if h == nil || h.node.work == nil || !h.writable() && !h.wrote {
+		c.mu.Unlock()
+		return nil
+	}
+	n := h.node
+	marks, draft := c.noteClose(h, closer), n.work.draft
+	c.unlock()
+	if !marks {
+		return asErrno(draft.Stored()) // The last chance to report a write that failed behind its writer.
+	}
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	var w *work
+	c.locked(func() {
+		if n.work != nil && c.noteClose(h, closer) {
+			w = n.work
+		}
+	})
+	if w == nil {
+		return nil
+	}
+	// Attributes and the name may have changed since the Sync.
+	return asErrno(together(w.draft.Mark, c.index.Sync))
+}
+
+// MayEndSave reports whether a program may have let go of a handle whose release would end a save.
+func (c *Core) MayEndSave(number Handle) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.handles[number]
+	return h != nil && h.flushed && h.node.work != nil && (h.wrote || h.writable())
+}
+
+// Release is the end of a handle, and seals the save that it finishes. It waits
+// for neither the disk nor the network.
+func (c *Core) Release(number Handle) {
+	c.mu.Lock()
+	h := c.handles[number]
+	if h == nil {
+		c.mu.Unlock()
+		return
+	}
+	n := h.node
+	c.dropHandle(number)
+	ends := n.work != nil && c.noteRelease(h)
+	if !ends {
+		c.letGo(n)
+	}
+	if n.database {
+		c.revisit(c.entryOf(n))
+	}
+	c.unlock()
+	if ends {
+		_ = c.conclude(n, false)
+	}
+}
+
+// noteClose takes the evidence of a close, and reports whether the draft is now
+// a finished save that its application has synced.
+func (c *Core) noteClose(h *handle, closer Closer) bool {
+	n, w := h.node, h.node.work
+	wrote := slices.Contains(w.writers, closer.Process) || w.mapped && closer.Process == h.opener
+	if closer.Killed {
+		// A child that was to fill a file which its parent emptied counts too.
+		if wrote || h.wrote && w.Truncated && w.draft.Size() == 0 {
+			w.failure = cmp.Or(w.failure, "the program writing it was killed")
+		}
+		h.killed = h.killed || wrote || closer.Process == h.opener
+		return false
+	}
+	h.closed = h.closed || wrote
+	othersWrite := slices.ContainsFunc(n.handles, func(other *handle) bool {
+		return other != h && (other.wrote && !other.closed || w.mapped && other.writable())
+	})
+	return wrote && w.synced && w.syncedChanges == w.changes && w.failure == "" && (w.Held == "" || w.resumed || n.database) &&
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n)
+}
+
+// noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.
+func (c *Core) noteRelease(h *handle) bool {
+	n, w := h.node, h.node.work
+	if !h.wrote && !h.writable() {
+		return false
+	}
+	if w.mapped && c.cfg.Processes.Killed(h.opener) {
+		w.failure = cmp.Or(w.failure, "the program writing it was killed")
+	}
+	// SQLite recovers a database whenever it opens one.
+	if w.Held != "" && n.database {
+		w.resumed = h.access() == os.O_RDWR && !h.killed
+	}
+	return !c.writersRemain(n)
+}
+
+func (c *Core) writersRemain(n *node) bool {
+	return n.beingWritten() || n.openForWriting() && (n.work.mapped || c.hasHotJournal(n))
+}

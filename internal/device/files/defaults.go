@@ -1,0 +1,55 @@
+package files
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+func (cfg Config) withDefaults() Config {
+	if cfg.Processes == nil {
+		cfg.Processes = nobody{}
+	}
+	if cfg.Kernel == nil {
+		cfg.Kernel = nobody{}
+	}
+	if cfg.Observer == nil {
+		cfg.Observer = nobody{}
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	if cfg.Stopwatch == nil {
+		cfg.Stopwatch = time.Now
+	}
+	if cfg.Random == nil {
+		cfg.Random = rand.Reader
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	return cfg
+}
+
+// nobody stands in for the optional parts of a Config.
+type nobody struct{}
+
+func (nobody) Started(Process) (uint64, bool) { return 0, true }
+
+func (nobody) Running() []Process { return nil }
+
+func (nobody) Killed(Process) bool { return false }
+
+func (nobody) InvalidateName(Node, string) {}
+
+func (nobody) InvalidateNode(Node) {}
+
+func (nobody) DropPages(Node) {}
+
+func (nobody) Learned(uint64, *wire.Revision) {}
+
+func (nobody) Snapshotted(uint64, *wire.Cursor) {}
+
+func (nobody) Shown(uint64, *wire.Revision) {}

@@ -1,0 +1,135 @@
+package files
+
+import (
+	"syscall"
+
+	"vouch/internal/wire"
+)
+
+// Lookup finds a name in a directory.
+func (c *Core) Lookup(directory Node, name string) (Attr, error) {
+	return c.lookup(directory, name, false)
+}
+
+// LookupAgain is Lookup for an open that has had ESTALE. The kernel would pass a
+// second one on to the program, so this node stays openable until it is forgotten.
+func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
+	return c.lookup(directory, name, true)
+}
+
+func (c *Core) lookup(directory Node, name string, again bool) (Attr, error) {
+	c.mu.Lock()
+	defer c.unlock()
+	if directory == Root {
+		f, err := c.knownFolder(name)
+		if err != nil {
+			return Attr{}, err
+		}
+		return c.lookedUp(c.get(f.root())), nil
+	}
+	c.awaitNames(c.folderOf(directory))
+	e, err := c.child(directory, name)
+	if err != nil {
+		return Attr{}, err
+	}
+	n := c.nodeOf(e)
+	n.lastChance = n.lastChance || again
+	return c.countLookup(n), nil
+}
+
+// folderOf returns nil for the root.
+func (c *Core) folderOf(number Node) *folder {
+	if n := c.byNumber[number]; n != nil {
+		return n.folder
+	}
+	return nil
+}
+
+// Resolve looks up a whole path, and counts one lookup of its last node.
+func (c *Core) Resolve(path string) (Attr, error) {
+	if path == "" {
+		return c.GetAttr(Root)
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	e, err := c.findKnown(path)
+	if err != nil {
+		return Attr{}, err
+	}
+	return c.lookedUp(e), nil
+}
+
+func (c *Core) child(directory Node, name string) (*file, error) {
+	parent, err := c.directory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(name) > wire.MaxNameBytes {
+		return nil, syscall.ENAMETOOLONG
+	}
+	return c.knownAt(parent.folder, placeIn(parent.id, name))
+}
+
+// firstCookie leaves the lower ones for "." and "..".
+const firstCookie = 3
+
+// ReadDir offers the names after a cookie (zero at first) until add returns
+// false. With lookup set, each accepted entry counts one lookup; without, its
+// Attr.Node is zero. add runs with the core locked. There is no "." or "..".
+func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEntry) bool) error {
+	c.mu.Lock()
+	defer c.unlock()
+	if err := c.awaitListing(directory, after < firstCookie); err != nil {
+		return err
+	}
+	offer := func(e *file, name string, cookie uint64) bool {
+		lookup := lookup && (e.isRoot() || c.mayShow(e.folder, e.Place))
+		n := c.byEntry[e.key]
+		if n == nil && !lookup && e.Link == 0 {
+			return add(DirEntry{name, cookie, describeEntry(e)})
+		}
+		n = c.nodeOf(e)
+		defer c.letGo(n)
+		attr := c.attrOf(n)
+		if !lookup {
+			attr.Node = 0
+		}
+		accepted := add(DirEntry{name, cookie, attr})
+		if accepted && lookup {
+			n.lookups, n.left = n.lookups+1, nil
+		}
+		return accepted
+	}
+	if directory == Root {
+		for i, f := range c.all {
+			if cookie := uint64(i + firstCookie); cookie > after && !offer(c.get(f.root()), f.Name, cookie) {
+				break
+			}
+		}
+		return nil
+	}
+	parent, err := c.directory(directory)
+	if err != nil {
+		return err
+	}
+	for k := range c.index.From(nameTable.in(parent.folder, parent.id), nameTable.in(parent.folder, parent.id, after+1)) {
+		if e := c.get(key{parent.folder, lastPart(k)}); !offer(e, string(e.Place.Name), cookieIn(k)) {
+			break
+		}
+	}
+	return nil
+}
+
+// Readlink returns a symbolic link's target.
+func (c *Core) Readlink(number Node) (string, error) {
+	c.mu.Lock()
+	defer c.unlock()
+	n, err := c.node(number)
+	if err != nil {
+		return "", err
+	}
+	if n.kind != wire.Kind_SYMLINK {
+		return "", syscall.EINVAL
+	}
+	return string(c.savedOf(n).GetContent().GetLinkTarget()), nil
+}

@@ -1,0 +1,57 @@
+package files
+
+import (
+	"syscall"
+
+	"vouch/internal/device/entry"
+)
+
+// Unlink removes a name that is not a directory's.
+func (c *Core) Unlink(p Process, directory Node, name string) error {
+	return c.remove(p, directory, name, false)
+}
+
+// Rmdir removes an empty directory.
+func (c *Core) Rmdir(directory Node, name string) error { return c.remove(0, directory, name, true) }
+
+func (c *Core) remove(p Process, directory Node, name string, isDir bool) error {
+	c.mu.Lock()
+	defer c.unlock()
+	e, err := c.child(directory, name)
+	if err != nil {
+		return err
+	}
+	if err := c.removable(e, isDir); err != nil {
+		return err
+	}
+	c.touch(c.parent(e))
+	atOnce := c.noteUnlink(p, e)
+	c.lingerIfLastChance(e)
+	if c.unlink(e); atOnce {
+		c.publish(e, true)
+	}
+	return nil
+}
+
+func (c *Core) removable(e *file, isDir bool) error {
+	switch {
+	case !e.folder.Writer:
+		return syscall.EROFS
+	case isDir && !e.isDir():
+		return syscall.ENOTDIR
+	case !isDir && e.isDir():
+		return syscall.EISDIR
+	case isDir && c.anyChild(e.key) != nil:
+		return syscall.ENOTEMPTY
+	}
+	return nil
+}
+
+// unlink takes an entry's name. It keeps its last save until the deletion is
+// published, in case this is the first step of saving it anew.
+func (c *Core) unlink(e *file) {
+	c.disown(e)
+	e.Place, e.Journal = nil, entry.Journal_NO_JOURNAL
+	delete(c.due, e.key) // Each step of a save gets the whole time to be followed by the next.
+	c.save(e)
+}

@@ -1,0 +1,91 @@
+package files
+
+import (
+	"time"
+)
+
+// upkeepLoop does what waits for a time or has to be tried again. It sleeps while there is none.
+func (c *Core) upkeepLoop() {
+	var retryAt time.Time
+	for {
+		var retry bool
+		var timer <-chan time.Time
+		c.publishDue(false)
+		c.locked(func() {
+			c.hearDamage()
+			c.endLingering()
+			if len(c.wanted) == 0 {
+				for _, donor := range c.donors {
+					donor.Close()
+				}
+				c.donors = nil
+			}
+			if retry = c.retryNow || !time.Now().Before(retryAt); retry {
+				c.retryNow, retryAt = false, time.Now().Add(retryDelay)
+				c.retry()
+			}
+			if len(c.errands) > 0 && (retry || c.errandError == nil) && !c.runningErrands {
+				c.runningErrands = true
+				c.spawn(c.errandsInBackground)
+			}
+			c.rebuildWhenReady()
+			if c.wakeAt = c.nextDeadline(retryAt); !c.wakeAt.IsZero() {
+				timer = time.After(c.wakeAt.Sub(c.cfg.Stopwatch()))
+			}
+		})
+		select {
+		case <-timer:
+		case <-c.attend:
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// nextDeadline returns when, by the stopwatch, upkeep next has work, or zero. Waking
+// any later would leave that work to whatever else happens to wake it, such as a read.
+func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
+	consider := func(deadline time.Time) {
+		if first.IsZero() || deadline.Before(first) {
+			first = deadline
+		}
+	}
+	for _, deadline := range c.due {
+		consider(deadline)
+	}
+	now := c.cfg.Stopwatch()
+	if len(c.lingering) > 0 {
+		consider(now.Add(time.Until(c.lingering[0].lingerUntil)))
+	}
+	if c.troubled() {
+		consider(now.Add(time.Until(retryAt)))
+	}
+	return first
+}
+
+func (c *Core) troubled() bool {
+	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed) > 0 || c.inDoubt()
+}
+
+// retry has another go at whatever failed.
+func (c *Core) retry() {
+	for k := range c.damaged {
+		if e := c.get(k); !e.exists() || e.Saved == nil || e.Saved.Partial {
+			delete(c.damaged, k) // Those bytes are gone.
+			c.announceChange()
+		} else if c.connected.Load() {
+			c.wantRepair(e)
+		}
+	}
+	if c.connected.Load() {
+		for k := range c.stalled {
+			if e := c.get(k); e != nil {
+				c.want(k, e.Remote.GetContent())
+			} else {
+				delete(c.stalled, k)
+			}
+		}
+	}
+	c.retryMarks()
+	c.retryHashing()
+}
