@@ -152,6 +152,7 @@ type Entry struct {
 	Journal          Journal                `protobuf:"varint,19,opt,name=journal,proto3,enum=vouch.entry.Journal" json:"journal,omitempty"`
 	Database         bool                   `protobuf:"varint,20,opt,name=database,proto3" json:"database,omitempty"`                 // It starts with SQLite's header.
 	OnlyCopy         bool                   `protobuf:"varint,21,opt,name=only_copy,json=onlyCopy,proto3" json:"only_copy,omitempty"` // The servers may have lost the saved content.
+	Intended         *wire.Place            `protobuf:"bytes,22,opt,name=intended,proto3" json:"intended,omitempty"`                  // Until its first op: the name that its writer opened, which a revision has taken.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -331,6 +332,13 @@ func (x *Entry) GetOnlyCopy() bool {
 		return x.OnlyCopy
 	}
 	return false
+}
+
+func (x *Entry) GetIntended() *wire.Place {
+	if x != nil {
+		return x.Intended
+	}
+	return nil
 }
 
 // Stored is finished content and where its bytes are.
@@ -884,7 +892,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xe0\x05\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\x8a\x06\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -909,7 +917,8 @@ const file_entry_proto_rawDesc = "" +
 	"\x04keep\x18\x12 \x01(\x0e2\x11.vouch.entry.KeepR\x04keep\x12.\n" +
 	"\ajournal\x18\x13 \x01(\x0e2\x14.vouch.entry.JournalR\ajournal\x12\x1a\n" +
 	"\bdatabase\x18\x14 \x01(\bR\bdatabase\x12\x1b\n" +
-	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\"\xa8\x02\n" +
+	"\tonly_copy\x18\x15 \x01(\bR\bonlyCopy\x12(\n" +
+	"\bintended\x18\x16 \x01(\v2\f.vouch.PlaceR\bintended\"\xa8\x02\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1016,19 +1025,20 @@ var file_entry_proto_depIdxs = []int32{
 	5,  // 7: vouch.entry.Entry.unsent:type_name -> vouch.entry.Unsent
 	0,  // 8: vouch.entry.Entry.keep:type_name -> vouch.entry.Keep
 	1,  // 9: vouch.entry.Entry.journal:type_name -> vouch.entry.Journal
-	13, // 10: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
-	14, // 11: vouch.entry.Stored.content:type_name -> vouch.Content
-	11, // 12: vouch.entry.Agreed.place:type_name -> vouch.Place
-	13, // 13: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
-	15, // 14: vouch.entry.Queued.op:type_name -> vouch.Op
-	11, // 15: vouch.entry.Queued.from:type_name -> vouch.Place
-	3,  // 16: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
-	16, // 17: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 10: vouch.entry.Entry.intended:type_name -> vouch.Place
+	13, // 11: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
+	14, // 12: vouch.entry.Stored.content:type_name -> vouch.Content
+	11, // 13: vouch.entry.Agreed.place:type_name -> vouch.Place
+	13, // 14: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
+	15, // 15: vouch.entry.Queued.op:type_name -> vouch.Op
+	11, // 16: vouch.entry.Queued.from:type_name -> vouch.Place
+	3,  // 17: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
+	16, // 18: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

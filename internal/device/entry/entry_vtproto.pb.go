@@ -69,6 +69,13 @@ func (m *Entry) CloneVT() *Entry {
 		copy(tmpBytes, rhs)
 		r.Settled = tmpBytes
 	}
+	if rhs := m.Intended; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Place }); ok {
+			r.Intended = vtpb.CloneVT()
+		} else {
+			r.Intended = proto.Clone(rhs).(*model.Place)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -397,6 +404,13 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.OnlyCopy != that.OnlyCopy {
 		return false
 	}
+	if equal, ok := interface{}(this.Intended).(interface{ EqualVT(*model.Place) bool }); ok {
+		if !equal.EqualVT(that.Intended) {
+			return false
+		}
+	} else if !proto.Equal(this.Intended, that.Intended) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -696,6 +710,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Intended != nil {
+		if vtmsg, ok := interface{}(m.Intended).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Intended)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.OnlyCopy {
 		i--
@@ -1638,6 +1676,16 @@ func (m *Entry) SizeVT() (n int) {
 	if m.OnlyCopy {
 		n += 3
 	}
+	if m.Intended != nil {
+		if size, ok := interface{}(m.Intended).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Intended)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2437,6 +2485,50 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyCopy = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Intended", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Intended == nil {
+				m.Intended = &model.Place{}
+			}
+			if unmarshal, ok := interface{}(m.Intended).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Intended); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

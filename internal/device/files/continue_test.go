@@ -153,21 +153,23 @@ func TestAnEditorContinuesTheConflictCopyOfAFileThatWasReplacedWhileOpen(t *test
 }
 
 func TestAnEditOfAFileThatWasReplacedWhileOpenAndThenDeletedBringsItBack(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.write("doc.txt", "5")
-		settle(b, a)
-		f := a.open("doc.txt", os.O_WRONLY)
-		b.write("doc.txt", "6")
-		settle(b, a)
-		a.disconnect()
-		f.write("mine").close()
-		b.remove("doc.txt")
-		b.wait()
-		a.connect()
-		require.Equal(t, tree{"doc.txt": "mine"}, requireSame(a, b))
-		require.NoError(t, a.Audit())
-	})
+	for _, name := range []string{"doc.txt", "doc (conflict from a 2027-01-06 055000 1).txt"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write(name, "5")
+			settle(b, a)
+			f := a.open(name, os.O_WRONLY)
+			b.write(name, "6")
+			settle(b, a)
+			a.disconnect()
+			f.write("mine").close()
+			b.remove(name)
+			b.wait()
+			a.connect()
+			require.Equal(t, tree{name: "mine"}, requireSame(a, b))
+			require.NoError(t, a.Audit())
+		})
+	}
 }
 
 func TestAStaleSaveKeepsItsNameForAMomentEvenAgainstADeletion(t *testing.T) {

@@ -72,7 +72,7 @@ func Open(cfg Config) (*Core, error) {
 	c.ledger, c.folders, c.nodes, c.views = newLedger(), newFolders(), newNodes(), newViews()
 	c.outbox, c.inbox, c.settler, c.mirror = newOutbox(), newInbox(), newSettler(), newMirror()
 	c.health, c.space = newHealth(), newSpace(cfg.Budget)
-	c.inJournal = map[content.ID]bool{}
+	c.inJournal, c.adoptMu, c.sweepMu = map[content.ID]bool{}, newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
 
 	var condition index.Condition
@@ -215,6 +215,15 @@ func (r *lockedReader) Read(p []byte) (int, error) {
 	defer r.mu.Unlock()
 	return r.source.Read(p)
 }
+
+// longLock is a mutex for a holder that may sleep, as it does on a failing disk. Those who
+// wait for a sync.Mutex would stop a simulated clock, and the holder would never wake.
+type longLock chan struct{}
+
+func newLongLock() longLock { return make(longLock, 1) }
+
+func (l longLock) Lock()   { l <- struct{}{} }
+func (l longLock) Unlock() { <-l }
 
 // signal wakes one goroutine, now or when it next listens.
 type signal chan struct{}

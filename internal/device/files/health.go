@@ -25,7 +25,7 @@ type health struct {
 	errands        []*errand
 	errandError    error
 	runningErrands bool
-	errandMu       *sync.Mutex // Taken before the core's lock.
+	errandMu       longLock // Taken before the core's lock.
 	notices        []Problem
 	repaired       int
 	strays         int
@@ -41,7 +41,7 @@ type health struct {
 func newHealth() health {
 	return health{
 		damaged: map[key]error{}, refusals: map[key]struct{}{}, hotJournals: map[key]*wire.Place{},
-		errandMu: new(sync.Mutex), attend: newSignal(),
+		errandMu: newLongLock(), attend: newSignal(),
 	}
 }
 

@@ -152,8 +152,8 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
 		}
-		if verb == wire.Op_WRITE && e.Agreed == nil {
-			request.Place = intendedPlace(e.Place)
+		if verb == wire.Op_WRITE && e.Intended != nil {
+			request.Place = e.Intended // If the file that it lost to has been deleted since, it comes back there.
 		}
 		if e.Unsent.Parent != nil || c.openInOffice(e) {
 			c.letSaveFinish(e.key)
@@ -162,7 +162,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 			queued.Blocks = e.Unsent.Blocks
 			queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}
 		}
-		e.Unsent, e.AttributesUnsent = nil, false
+		e.Unsent, e.AttributesUnsent, e.Intended = nil, false, nil
 		c.keepPromise(e.key, request.Id)
 	}
 	delete(c.unseen, e.key)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path"
-	"sync"
 	"time"
 
 	"vouch/internal/clock"
@@ -29,9 +28,9 @@ var errNotCaughtUp = errors.New("the folder has not caught up yet")
 // rebuilds is what the rebuilds of all folders share.
 type rebuilds struct {
 	rebuildRunning bool
-	rebuildFailed  bool       // Since it connected.
-	lastProgress   time.Time  // While in doubt: when it connected, or the names last came nearer to being known.
-	adoptMu        sync.Mutex // One folder is hashed at a time. Taken before sweepMu.
+	rebuildFailed  bool      // Since it connected.
+	lastProgress   time.Time // While in doubt: when it connected, or the names last came nearer to being known.
+	adoptMu        longLock  // One folder is hashed at a time. Taken before sweepMu.
 	orphansLikely  bool
 	inJournal      map[content.ID]bool // While in doubt, the bodies that the journal named at the start.
 }

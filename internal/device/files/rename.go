@@ -155,7 +155,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if replacesEqual && e.Unsent == nil && !e.isDir() {
 			e.Unsent = &entry.Unsent{Op: c.newOpID()} // A deletion elsewhere beats a move, but not a write.
 		}
-		e.Place, e.Refused = place, ""
+		e.Place, e.Intended, e.Refused = place, nil, ""
 		c.save(e)
 		c.noteName(p, e)
 		c.reviewJournal(e)

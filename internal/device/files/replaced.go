@@ -2,7 +2,6 @@ package files
 
 import (
 	"fmt"
-	"regexp"
 
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
@@ -23,7 +22,7 @@ func (c *Core) adoptOrphan(n *node) {
 		place = placeIn(wire.RootDirectory, string(place.Name))
 	}
 	e := c.add(key{n.folder, c.newID()}, n.kind)
-	e.Place, e.Inode = c.freePlace(n.folder, place), n.inode
+	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), place, n.inode
 	n.orphan, n.names = nil, []uint64{e.id}
 	c.byEntry[e.key] = n
 	c.save(e)
@@ -38,15 +37,4 @@ func (c *Core) freePlace(f *folder, place *wire.Place) *wire.Place {
 		free = placeIn(place.Directory, plan.Suffixed(string(place.Name), fmt.Sprint(note, " ", i)))
 	}
 	return free
-}
-
-// freeNote matches what freePlace adds. The servers' notes have neither seconds nor a number.
-var freeNote = regexp.MustCompile(` \(conflict from [^)]* \d{6} \d+\)`)
-
-// intendedPlace undoes freePlace. If the file that the save lost to has been deleted since, it comes back there.
-func intendedPlace(place *wire.Place) *wire.Place {
-	if name := freeNote.ReplaceAll(place.Name, nil); wire.CheckName(name) == nil {
-		return &wire.Place{Directory: place.Directory, Name: name}
-	}
-	return place
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +28,7 @@ const (
 
 // auditor is the state of the long jobs that compare the disk with the index.
 type auditor struct {
-	sweepMu   sync.Mutex          // One search for leftovers at a time. Taken before the core's lock.
+	sweepMu   longLock            // One search for leftovers at a time. Taken before the core's lock.
 	leftovers map[uint64]struct{} // Bodies in which that search has found no use yet.
 }
 

@@ -3,7 +3,6 @@ package files
 import (
 	"errors"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -38,11 +37,11 @@ type settler struct {
 	unsettled signal
 	diskError error // From the last round.
 
-	roundMu *sync.Mutex // One round at a time. Taken before the core's lock.
+	roundMu longLock // One round at a time. Taken before the core's lock.
 }
 
 func newSettler() settler {
-	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal(), roundMu: new(sync.Mutex)}
+	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal(), roundMu: newLongLock()}
 }
 
 func (c *Core) settleLoop() {
