@@ -38,7 +38,7 @@ func (f *workloadFlags) add(cmd *cobra.Command) {
 
 func (f *workloadFlags) load(path string, machines int) (workload.Workload, error) {
 	if !(f.scale > 0 && f.scale <= 1e6) {
-		return workload.Workload{}, cliutil.Usagef("--scale must be above 0, not %g", f.scale)
+		return workload.Workload{}, cliutil.Usagef("--scale must be above 0 and at most a million, not %g", f.scale)
 	}
 	if f.roundTrip < 0 || f.roundTrip > time.Second {
 		return workload.Workload{}, cliutil.Usagef("--round-trip must be from 0 to 1s, not %v", f.roundTrip)
