@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"vouch/internal/blocks"
 	"vouch/internal/gateway"
@@ -156,11 +157,12 @@ func (g *gatewayNode) count(name string) (sum int) {
 	return sum
 }
 
-// cable is a node's network. It counts bytes, and can stall or refuse some addresses.
+// cable is a node's network. It counts bytes, and can be slow, or stall or refuse some addresses.
 type cable struct {
 	sent, received atomic.Int64
 	stalled        atomic.Pointer[func(address string) bool]
 	only           atomic.Pointer[string]
+	speed          atomic.Pointer[rate.Limiter] // In bytes, for all its connections and both ways.
 }
 
 func (c *cable) stall(which func(address string) bool) { c.stalled.Store(&which) }
@@ -186,17 +188,41 @@ func (c *cabled) wait() {
 	}
 }
 
+const packetBytes = 4096
+
+// packet returns as much of b as may cross at once.
+func (c *cable) packet(b []byte) []byte {
+	if c.speed.Load() == nil {
+		return b
+	}
+	return b[:min(len(b), packetBytes)]
+}
+
+func (c *cable) carry(bytes int) {
+	if speed := c.speed.Load(); speed != nil {
+		time.Sleep(speed.ReserveN(time.Now(), min(bytes, packetBytes)).Delay())
+	}
+}
+
 func (c *cabled) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+	n, err := c.Conn.Read(c.cable.packet(b))
+	c.cable.carry(n)
 	c.wait()
 	c.cable.received.Add(int64(n))
 	return n, err
 }
 
-func (c *cabled) Write(b []byte) (int, error) {
-	c.wait()
-	c.cable.sent.Add(int64(len(b)))
-	return c.Conn.Write(b)
+func (c *cabled) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		packet := c.cable.packet(b[written:])
+		c.cable.carry(len(packet))
+		c.wait()
+		c.cable.sent.Add(int64(len(packet)))
+		var n int
+		n, err = c.Conn.Write(packet)
+		written += n
+	}
+	return written, err
 }
 
 func (c *cabled) Close() error {

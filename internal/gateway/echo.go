@@ -49,13 +49,21 @@ func allowanceAfter(allowance int, e *echo, took time.Duration) int {
 	return min(max(allowance, within(e.last), leastAllowance), mostAllowance)
 }
 
+// allowance needs the trail's lock.
+func (c *session) allowance() int {
+	if c.hello.Load().GetNarrow() {
+		return leastAllowance
+	}
+	return c.trail.allowance
+}
+
 // mayCarry reports whether so much content may ride with an update. If not, the device fetches it at its own pace.
 func (c *session) mayCarry(bytes int) bool {
 	t := &c.trail
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := c.server.metrics
-	if t.bytes+bytes > t.allowance || !c.server.load.content.try(bytes) {
+	if t.bytes+bytes > c.allowance() || !c.server.load.content.try(bytes) {
 		m.ridersShed.Inc()
 		return false
 	}
@@ -70,7 +78,7 @@ func (c *session) follow(carried int) {
 	t, drawn := &c.trail, c.server.load.juries.draw()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.echo == nil && (drawn || t.bytes >= min(echoBytes, t.allowance/4) || t.allowance < firstAllowance && time.Since(t.answered) > rideTime) {
+	if t.echo == nil && (drawn || t.bytes >= min(echoBytes, c.allowance()/4) || t.allowance < firstAllowance && time.Since(t.answered) > rideTime) {
 		c.ask(carried)
 	}
 	if !drawn {

@@ -94,13 +94,15 @@ func serveFolder[Request, Reply any, P interface {
 }
 
 func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
-	if most := int64(s.cfg.Limits.Connections - s.cfg.Limits.Connections/4); s.load.devices.Load() >= most {
+	arriving := c.hello.Load() == nil
+	if most := int64(s.cfg.Limits.Connections - s.cfg.Limits.Connections/4); arriving && s.load.devices.Load() >= most {
 		return nil, s.refuse("connections", "the gateway is at its limit of %d devices", most)
 	}
-	if s.load.strained.age() < 2*balanceInterval {
+	if arriving && s.load.strained.age() < 2*balanceInterval {
 		return nil, s.refuse("lag", "the gateway is sending devices to others")
 	}
-	if c.hello.Swap(&wire.HelloRequest{Build: strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])}) == nil {
+	build := strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)])
+	if c.hello.Swap(&wire.HelloRequest{Build: build, Narrow: request.Narrow}) == nil {
 		s.load.devices.Add(1)
 		s.metrics.greetings.Inc()
 		context.AfterFunc(c.conn.Context(), func() { s.load.devices.Add(-1) })

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,23 +34,54 @@ type lane struct {
 	busy   int
 }
 
-// transfer makes a call that moves about this many bytes.
-func transfer[Request, Reply any](ctx context.Context, n *connection, bytes int, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
-	if bytes <= bulkBytes {
+// cargo is about how many bytes a call moves each way.
+type cargo struct{ up, down int }
+
+// lane is the one for such cargo on a narrow link.
+func (c cargo) lane(lanes []lane) *lane {
+	switch {
+	case c.up > bulkBytes:
+		return &lanes[0]
+	case c.down > bulkBytes:
+		return &lanes[1]
+	case c.up > 0:
+		return &lanes[2]
+	}
+	return &lanes[3]
+}
+
+func leastBusy(lanes []lane) *lane {
+	best := &lanes[0]
+	for i := range lanes {
+		if lanes[i].busy < best.busy {
+			best = &lanes[i]
+		}
+	}
+	return best
+}
+
+// transfer makes a call that moves content.
+func transfer[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
+	if n.narrow.Load() {
+		return transferApart(ctx, n, load, method, request)
+	}
+	if max(load.up, load.down) <= bulkBytes {
+		n.sending.Add(int64(load.up))
+		defer n.sending.Add(-int64(load.up))
 		return method.Do(ctx, n.Conn, request)
 	}
-	taken := n.bulk.take(n)
+	taken := n.bulk.take(n, leastBusy)
 	defer n.bulk.release(taken)
 	return method.Do(ctx, taken.client, request)
 }
 
-// take returns the least busy lane. Lanes dial on first use.
-func (p *bulkPool) take(n *connection) *lane {
+// take returns a lane, which dials on first use.
+func (p *bulkPool) take(n *connection, choose func([]lane) *lane) *lane {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lanes == nil {
 		dialer := n.client.cfg.Dialer
-		dialer.KeepAlive, dialer.OnSilence = bulkKeepAlive, nil
+		dialer.KeepAlive, dialer.OnSilence, dialer.OnMidFrame = bulkKeepAlive, nil, nil
 		lanes := make([]lane, bulkLanes)
 		for i := range lanes {
 			lanes[i].client = dialer.Client(n.address, identity.Gateway, nil)
@@ -57,30 +89,29 @@ func (p *bulkPool) take(n *connection) *lane {
 		p.lanes, p.idle = lanes, time.AfterFunc(bulkIdle, p.closeIfIdle)
 		p.stop = context.AfterFunc(n.Context(), func() { closeLanes(lanes) })
 	}
-	best := &p.lanes[0]
-	for i := range p.lanes {
-		if p.lanes[i].busy < best.busy {
-			best = &p.lanes[i]
-		}
-	}
-	best.busy++
-	return best
+	chosen := choose(p.lanes)
+	chosen.busy++
+	return chosen
 }
 
-func (p *bulkPool) release(l *lane) {
+// release reports whether every lane is now idle.
+func (p *bulkPool) release(l *lane) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l.busy--
 	p.idle.Reset(bulkIdle)
+	return !p.busy()
+}
+
+func (p *bulkPool) busy() bool {
+	return slices.ContainsFunc(p.lanes, func(l lane) bool { return l.busy > 0 })
 }
 
 func (p *bulkPool) closeIfIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i := range p.lanes {
-		if p.lanes[i].busy > 0 {
-			return
-		}
+	if p.busy() {
+		return
 	}
 	p.stop()
 	closeLanes(p.lanes)

@@ -17,7 +17,7 @@ const enrolTimeout = 5 * time.Second
 func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
 		defer time.AfterFunc(slowCommit, n.checkPace).Stop()
-		return transfer(ctx, n, request.SizeVT(), wire.GatewayCommit, request)
+		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayCommit, request)
 	})
 	if err == nil && len(reply.Missing) == 0 && len(reply.Outcomes) != len(request.Ops) {
 		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(request.Ops), len(reply.Outcomes))
@@ -33,7 +33,7 @@ func (c *Client) Missing(ctx context.Context, request *wire.MissingRequest) (*wi
 // Put stores blocks ahead of their commit.
 func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 	_, err := retry(ctx, c, func(n *connection) (*wire.Empty, error) {
-		return transfer(ctx, n, request.SizeVT(), wire.GatewayPut, request)
+		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayPut, request)
 	})
 	return err
 }

@@ -30,6 +30,9 @@ type connection struct {
 	address string
 	doubted chan reason
 	pacing  atomic.Bool
+	probing atomic.Bool
+	narrow  atomic.Bool  // Content travels apart, and the gateway has been told.
+	sending atomic.Int64 // Bytes of content in unanswered requests.
 	bulk    bulkPool
 	welcome *wire.Welcome // Guarded by client.mu.
 }
@@ -152,8 +155,9 @@ func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *c
 		return
 	}
 	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1)}
+	n.narrow.Store(c.narrowness.on.Load())
 	conn.Session.Store(n)
-	if _, err := wire.GatewayHello.Do(ctx, conn, &wire.HelloRequest{Build: c.cfg.Build}); err != nil {
+	if err := n.hello(ctx); err != nil {
 		conn.Close()
 		failed <- failure{address, err}
 		return

@@ -61,7 +61,8 @@ type Client struct {
 	inbox         inbox
 	pace          pace
 
-	fetches fetchWindow
+	fetches    fetchWindow
+	narrowness narrowness
 }
 
 // Status is how the link stands.
@@ -78,6 +79,11 @@ func New(cfg Config) *Client {
 	cfg.Dialer.OnSilence = func(conn *rpc.Conn) {
 		if n, ok := conn.Session.Load().(*connection); ok {
 			n.doubt()
+		}
+	}
+	cfg.Dialer.OnMidFrame = func(conn *rpc.Conn) {
+		if n, ok := conn.Session.Load().(*connection); ok {
+			go n.checkClog()
 		}
 	}
 	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}, fetches: fetchWindow{room: semaphore.NewWeighted(windowBytes)}}

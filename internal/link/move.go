@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
-	"vouch/internal/wire"
 )
 
 const (
@@ -61,7 +60,7 @@ func (p pace) settle() time.Duration {
 
 // urges reports whether to try again before having settled, because staying achieves nothing.
 func (p pace) urges(why reason, silent bool) bool {
-	return silent && p.strikes < silenceStrikes || why.failing && p.strikes < mostStrikes
+	return silent && p.strikes < silenceStrikes || (why.failing || why.clogged) && p.strikes < mostStrikes
 }
 
 func (c *Client) currentPace() pace {
@@ -80,6 +79,7 @@ func (c *Client) timeGreeting(took time.Duration, accepted bool) {
 type reason struct {
 	address string        // A gateway that may do better, or "" for any.
 	failing bool          // This one says that it cannot serve the device.
+	clogged bool          // Only a new connection will do, to this gateway if to no other.
 	lag     time.Duration // If set, this one works but is so slow, and another has to be quicker.
 }
 
@@ -124,7 +124,10 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 	if why.address == "" || silent {
 		addresses = c.gatewaysExcept(n.address)
 	}
-	if silent || why.failing || why.address != "" { // A handshake that is given up has cost as much.
+	if why.clogged {
+		addresses = append(addresses, n.address)
+	}
+	if silent || why.failing || why.clogged || why.address != "" { // A handshake that is given up has cost as much.
 		patience = greetTimeout
 	} else if why.lag > 0 {
 		patience = c.currentPace().quickest + why.lag
@@ -158,15 +161,13 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 // if an empty request takes longer than a whole greeting once did. An overloaded
 // gateway refuses that request, since its neighbours will be no better off.
 func (n *connection) checkPace() {
-	if !n.pacing.CompareAndSwap(false, true) {
+	if n.narrow.Load() || !n.pacing.CompareAndSwap(false, true) {
 		return
 	}
 	defer time.AfterFunc(paceInterval, func() { n.pacing.Store(false) })
-	ctx, cancel := context.WithTimeout(n.Context(), firstSettle)
-	defer cancel()
-	began := time.Now()
-	_, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
-	if lag := time.Since(began); rpc.CodeOf(err) != rpc.Overloaded && lag > n.client.currentPace().quickest+slowMargin {
+	if lag, stuck, err := n.probe(); stuck && n.sending.Load() > clogBytes {
+		n.clogged()
+	} else if rpc.CodeOf(err) != rpc.Overloaded && lag > n.client.currentPace().quickest+slowMargin {
 		n.consider(reason{lag: lag})
 	}
 }

@@ -28,7 +28,7 @@ type fetchWindow struct {
 // get fetches a block of about size bytes.
 func (n *connection) get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
 	if size > bulkBytes {
-		return transfer(ctx, n, size, wire.GatewayGet, request)
+		return transfer(ctx, n, cargo{down: size}, wire.GatewayGet, request)
 	}
 	w := &n.client.fetches
 	slowness := w.slowness.Load()
@@ -39,7 +39,7 @@ func (n *connection) get(ctx context.Context, request *wire.GetBlockRequest, siz
 	}
 	defer w.room.Release(place)
 	began := time.Now()
-	block, err := wire.GatewayGet.Do(ctx, n.Conn, request)
+	block, err := transfer(ctx, n, cargo{down: size}, wire.GatewayGet, request)
 	if err == nil {
 		w.slowness.CompareAndSwap(slowness, slownessAfter(slowness, time.Since(began)))
 	}

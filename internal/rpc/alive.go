@@ -17,12 +17,18 @@ var (
 
 // watch ends a silent connection. Counting ticks, not time, means that pausing
 // this process blames no peer.
-func (c *Conn) watch(tick time.Duration, onSilence func(*Conn)) {
+func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
 	limit := int32(silentTicks)
 	if onSilence != nil {
 		limit = reprievedTicks
 	}
 	c.repeat(&c.watchdog, tick, func() time.Duration {
+		if c.socket.midFrame.Swap(false) { // On a slow link, one TLS record can take several ticks.
+			c.ticks.Store(0)
+			if onMidFrame != nil {
+				onMidFrame(c)
+			}
+		}
 		switch silent := c.ticks.Add(1) - 1; {
 		case silent >= limit:
 			c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))

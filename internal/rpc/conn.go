@@ -60,6 +60,7 @@ func handshake(ctx context.Context, secured *tls.Conn, mux *Mux) (*Conn, error) 
 		mux = &Mux{}
 	}
 	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, mux: mux, handshake: time.Since(began)}
+	c.socket.midFrame.Store(false)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }

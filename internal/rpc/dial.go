@@ -29,6 +29,8 @@ type Dialer struct {
 	// OnSilence, if set, is called after those three instead, and the connection
 	// gets as long again and more to come back to life. It must not block.
 	OnSilence func(*Conn)
+	// OnMidFrame, if set, is called at each tick that finds a frame partly received, and still arriving. It must not block.
+	OnMidFrame func(*Conn)
 }
 
 // Dial connects to a server of the given role. mux receives what the server
@@ -42,7 +44,7 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	if err != nil {
 		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
 	}
-	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence)
+	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence, d.OnMidFrame)
 	go conn.read()
 	return conn, nil
 }

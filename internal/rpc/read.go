@@ -36,6 +36,7 @@ func (c *Conn) read() {
 			<-c.ctx.Done()
 			return
 		}
+		c.socket.midFrame.Store(false)
 	}
 }
 

@@ -62,7 +62,7 @@ func accept(ctx context.Context, secured *tls.Conn, mux *Mux, readers *sync.Wait
 			return
 		}
 	}
-	conn.watch(serverKeepAlive, nil)
+	conn.watch(serverKeepAlive, nil, nil)
 	// A fresh goroutine sheds the large stack that the handshake grew.
 	readers.Go(func() {
 		defer context.AfterFunc(ctx, conn.Close)()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -23,6 +24,7 @@ type socket struct {
 
 	readAhead bool // Much more is known to be coming. Only the reading goroutine uses these two.
 	in        *bufio.Reader
+	midFrame  atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
 
 	mu    sync.Mutex // TLS may write an alert while it reads.
 	out   *bufio.Writer
@@ -31,6 +33,7 @@ type socket struct {
 }
 
 func (s *socket) Read(b []byte) (int, error) {
+	defer s.midFrame.Store(true)
 	if s.in == nil {
 		if !s.readAhead {
 			return s.Conn.Read(b)

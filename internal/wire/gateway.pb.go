@@ -24,9 +24,11 @@ const (
 )
 
 // HelloRequest opens a device's main connection. Bulk connections send none.
+// It is sent again if it changes.
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Narrow        bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"` // The device's link is slow, so updates should carry little content.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +68,13 @@ func (x *HelloRequest) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *HelloRequest) GetNarrow() bool {
+	if x != nil {
+		return x.Narrow
+	}
+	return false
 }
 
 // Welcome is pushed after a hello, and again whenever it changes.
@@ -1527,9 +1536,10 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"$\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\rcontrol.proto\"<\n" +
 	"\fHelloRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"K\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
+	"\x06narrow\x18\x02 \x01(\bR\x06narrow\"K\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\"&\n" +

@@ -28,6 +28,7 @@ func (m *HelloRequest) CloneVT() *HelloRequest {
 	}
 	r := new(HelloRequest)
 	r.Build = m.Build
+	r.Narrow = m.Narrow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -633,6 +634,9 @@ func (this *HelloRequest) EqualVT(that *HelloRequest) bool {
 		return false
 	}
 	if this.Build != that.Build {
+		return false
+	}
+	if this.Narrow != that.Narrow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1495,6 +1499,16 @@ func (m *HelloRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Narrow {
+		i--
+		if m.Narrow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
@@ -2909,6 +2923,9 @@ func (m *HelloRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Narrow {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3514,6 +3531,26 @@ func (m *HelloRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Narrow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7003,6 +7040,26 @@ func (m *HelloRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Build = stringValue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Narrow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

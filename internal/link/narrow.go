@@ -1,0 +1,81 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// clogTime is how long an empty request may wait behind content.
+	clogTime = 2 * time.Second
+	// clogBytes is the least upload that can explain such a wait.
+	clogBytes = 64 << 10
+	// narrowMemory is how long a link counts as narrow after it was last slow.
+	narrowMemory = time.Minute
+)
+
+// narrowness is whether the link is too slow for content and updates to share a connection.
+// Nobody knows until it clogs, and what is queued by then can be dropped only with the connection.
+type narrowness struct {
+	on     atomic.Bool
+	slowAt atomic.Pointer[time.Time]
+}
+
+func (w *narrowness) noteSlow() { w.slowAt.Store(new(time.Now())) }
+
+// probe times an empty request. It is stuck if a gateway that is not silent has not answered in clogTime.
+func (n *connection) probe() (took time.Duration, stuck bool, err error) {
+	ctx, cancel := context.WithTimeout(n.Context(), clogTime)
+	defer cancel()
+	began := time.Now()
+	_, err = wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
+	return time.Since(began), errors.Is(err, context.DeadlineExceeded) && !n.Silent(), err
+}
+
+// checkClog runs when a frame is found half received, which on a fast link is rare.
+func (n *connection) checkClog() {
+	if !n.probing.CompareAndSwap(false, true) {
+		return
+	}
+	defer n.probing.Store(false)
+	if _, stuck, _ := n.probe(); stuck {
+		n.clogged()
+	}
+}
+
+func (n *connection) clogged() {
+	n.client.narrowness.noteSlow()
+	if n.narrow.Load() {
+		return
+	}
+	if !n.client.narrowness.on.Swap(true) {
+		n.client.cfg.Logger.Info("updates are waiting behind content, which will travel apart while the link is slow")
+	}
+	n.consider(reason{clogged: true})
+}
+
+// transferApart keeps a narrow link's main connection free of content. Each direction and
+// size has a lane, so that a small save waits for no download and no large file.
+func transferApart[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
+	w, began := &n.client.narrowness, time.Now()
+	taken := n.bulk.take(n, load.lane)
+	reply, err := method.Do(ctx, taken.client, request)
+	idle := n.bulk.release(taken)
+	if time.Since(began) > slowFetch {
+		w.noteSlow()
+	} else if idle && time.Since(*w.slowAt.Load()) > narrowMemory && n.narrow.Swap(false) {
+		w.on.Store(false)
+		go func() { _ = n.hello(n.Context()) }() // If this fails, content only goes on missing its ride.
+	}
+	return reply, err
+}
+
+func (n *connection) hello(ctx context.Context) error {
+	_, err := wire.GatewayHello.Do(ctx, n.Conn, &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load()})
+	return err
+}

@@ -1,0 +1,51 @@
+package link
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/identity"
+	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
+)
+
+func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
+	var mux rpc.Mux
+	hellos, onMain := make(chan bool, 100), make(chan bool, 1)
+	wire.GatewayHello.Handle(&mux, func(_ context.Context, conn *rpc.Conn, hello *wire.HelloRequest) (*wire.Empty, error) {
+		conn.Session.Store(hello)
+		hellos <- hello.Narrow
+		return &wire.Empty{}, nil
+	})
+	wire.GatewayGet.Handle(&mux, func(_ context.Context, conn *rpc.Conn, _ *wire.GetBlockRequest) (*wire.Block, error) {
+		onMain <- conn.Session.Load() != nil
+		return &wire.Block{}, nil
+	})
+	trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
+	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+	c := New(Config{Gateways: []string{listener.Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
+	c.narrowness.noteSlow()
+	c.narrowness.on.Store(true)
+	var running sync.WaitGroup
+	running.Go(func() { c.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	fetchesOnMain := func() bool {
+		_, err := c.Get(t.Context(), &wire.GetBlockRequest{}, 100)
+		require.NoError(t, err)
+		return <-onMain
+	}
+
+	require.True(t, <-hellos)
+	require.False(t, fetchesOnMain())
+	require.False(t, fetchesOnMain())
+	for !fetchesOnMain() {
+		c.narrowness.slowAt.Store(new(time.Now().Add(-2 * narrowMemory)))
+	}
+	require.False(t, <-hellos)
+}
