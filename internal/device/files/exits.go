@@ -74,7 +74,6 @@ func (c *Core) storeExit(gone *exit) {
 	}
 }
 
-// mendExits stores whatever the disk had refused.
 func (c *Core) mendExits() {
 	c.exitFile.Mend(func() {
 		for _, v := range c.viewers {

@@ -125,6 +125,7 @@ func (c *Core) settle(tidying bool) error {
 		}
 	}
 	c.locked(func() {
+		c.mendViews()
 		c.vouchForMirror(err == nil && !doubtful)
 		if err != nil || tidying {
 			c.diskError = err

@@ -181,12 +181,17 @@ func (c *Core) storeRecord(v *viewer, slot *viewfile.Slot, record viewfile.Recor
 	}
 }
 
-// reviewViewers forgets the processes that have ended, and stores whatever the disk had refused.
+// reviewViewers forgets the processes that have ended.
 func (c *Core) reviewViewers() {
 	for p := range c.viewers {
 		c.liveViewer(p)
 	}
 	c.pruneAt = 256 + 2*len(c.viewers)
+	c.mendViews()
+}
+
+// mendViews stores whatever the disk had refused.
+func (c *Core) mendViews() {
 	c.mendExits()
 	c.viewFile.Mend(func() {
 		for _, v := range c.viewers {

@@ -494,3 +494,25 @@ func TestATouchThatOutlivesARottenIndexDoesNotMakeAnothersContentOwn(t *testing.
 		})
 	}
 }
+
+func TestViewsThatAFullDiskRefusedAreStoredSoonAfterItHasRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "5")
+		settle(b, a)
+		a.kill()
+		require.NoError(t, a.disk.Destroy("views"))
+		a.disk.Fill(0)
+		a.start()
+		a.disk.Heal()
+		a.as(editor).read("doc")
+		a.as(editor).write("doc", "mine")
+		time.Sleep(time.Second)
+		a.kill()
+		b.write("doc", "6")
+		b.wait()
+		a.comeBack()
+		a.as(editor).replace("doc", "mine again")
+		require.Equal(t, []string{"6", "mine again"}, contents(requireSame(a, b)))
+	})
+}
