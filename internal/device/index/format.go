@@ -42,7 +42,7 @@ var order = binary.LittleEndian
 var ErrVersion = errors.New("the index has an unknown format version")
 
 // stamp places an index in time. A rebuilt index starts a new lineage.
-type stamp struct{ lineage, position uint64 }
+type stamp struct{ lineage, position, run uint64 }
 
 func appendFrame(to []byte, kind byte, seed int64, parts ...[]byte) []byte {
 	start := len(to)
@@ -140,7 +140,7 @@ func readImage(r *frameReader) (*image, error) {
 	if version := order.Uint32(header); version != formatVersion {
 		return nil, fmt.Errorf("%w: %d", ErrVersion, version)
 	}
-	im := &image{stamp: stamp{order.Uint64(header[4:]), order.Uint64(header[12:])}}
+	im := &image{stamp: stamp{lineage: order.Uint64(header[4:]), position: order.Uint64(header[12:])}}
 	for range order.Uint64(header[20:]) {
 		pairs, ok := r.next(pageFrame, r.offset)
 		if !ok {
@@ -169,15 +169,24 @@ func readImage(r *frameReader) (*image, error) {
 }
 
 // The witness is one header frame that holds the last stamp known to be durable.
+// Earlier versions wrote no run.
+//
+//	version:4 lineage:8 position:8 run:8
 func encodeWitness(at stamp) []byte {
-	return appendFrame(nil, headerFrame, 0, order.AppendUint64(order.AppendUint64(order.AppendUint32(nil, formatVersion), at.lineage), at.position))
+	payload := order.AppendUint32(nil, formatVersion)
+	for _, field := range []uint64{at.lineage, at.position, at.run} {
+		payload = order.AppendUint64(payload, field)
+	}
+	return appendFrame(nil, headerFrame, 0, payload)
 }
 
 // readWitness returns nil unless the witness is sound.
 func readWitness(r *frameReader) (*stamp, error) {
 	payload, ok := r.next(headerFrame, 0)
-	if !ok || len(payload) != 20 {
+	if !ok || len(payload) < 20 {
 		return nil, nil
 	}
-	return &stamp{order.Uint64(payload[4:]), order.Uint64(payload[12:])}, nil
+	var fields [24]byte
+	copy(fields[:], payload[4:])
+	return &stamp{order.Uint64(fields[:]), order.Uint64(fields[8:]), order.Uint64(fields[16:])}, nil
 }

@@ -53,6 +53,7 @@ const (
 type Index struct {
 	disk     disk.FS
 	preceded bool
+	run      uint64
 
 	guard  sync.Locker
 	table  table
@@ -84,18 +85,18 @@ type copyFile struct {
 	probeAt int64
 }
 
-// Open loads the index. lineage, a random number, names a new one. It fails with
+// Open loads the index. id, a random number, names this run and any new lineage. It fails with
 // ErrVersion, or if the disk cannot be read for now: an index taken for lost would send
 // unsent saves to quarantine. Damage shows in the condition, and a full disk at Sync.
-func Open(fsys disk.FS, guard sync.Locker, lineage uint64, told Testimony) (*Index, Condition, error) {
-	x := &Index{disk: fsys, guard: guard, stamp: stamp{lineage: lineage}}
+func Open(fsys disk.FS, guard sync.Locker, id uint64, told Testimony) (*Index, Condition, error) {
+	x := &Index{disk: fsys, guard: guard, run: id, stamp: stamp{lineage: id}}
 	seen, err := readFrames(fsys, witnessName, readWitness)
 	if err != nil {
 		return nil, Absent, err
 	}
 	x.preceded = seen != nil
 	current := func(im *image) bool {
-		return !told.isAheadOf(im.stamp) && (seen == nil || im.stamp.lineage == seen.lineage && im.stamp.position >= seen.position)
+		return !told.isAheadOf(im.stamp) && (seen == nil || im.follows(*seen))
 	}
 	best, err := readFrames(fsys, mainName, readImage)
 	if err != nil {
@@ -115,8 +116,9 @@ func Open(fsys disk.FS, guard sync.Locker, lineage uint64, told Testimony) (*Ind
 		return x, Absent, nil
 	}
 	x.table, x.stamp = best.table, best.stamp
+	x.stamp.run = x.table.lastRun()
 	if !current(best) {
-		x.stamp.lineage = lineage
+		x.stamp.lineage = id
 		return x, Stale, nil
 	}
 	if appendable {
@@ -209,7 +211,10 @@ func (x *Index) Commit() bool {
 		return false
 	}
 	x.mu.Lock()
-	x.stamp.position++
+	if x.stamp.position++; x.stamp.run != x.run {
+		x.noteRun()
+		x.stamp.run = x.run
+	}
 	x.unwritten = appendFrame(x.unwritten, changeFrame, int64(x.stamp.lineage), order.AppendUint64(nil, x.stamp.position), x.change)
 	x.mu.Unlock()
 	if x.change = x.change[:0]; cap(x.change) > 64<<10 {

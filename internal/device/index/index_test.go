@@ -75,6 +75,7 @@ func (r *rig) contents() map[string]string {
 		require.Equal(r.t, value, r.Get(key))
 		found[string(key)], last = string(value), string(key)
 	}
+	delete(found, "\xffruns")
 	return found
 }
 
@@ -155,6 +156,33 @@ func TestRollbackAndLossAreNoticed(t *testing.T) {
 	require.NoError(t, r.disk.Destroy("index"))
 	require.Equal(t, index.Absent, r.open())
 	require.Empty(t, r.contents())
+}
+
+func TestAnIndexFromAHistoryThatABackupUndidIsNoticed(t *testing.T) {
+	r := newRig(t, 1)
+	r.changeAndSync(10)
+	whole, err := r.disk.Snapshot(".")
+	require.NoError(t, err)
+	r.changeAndSync(50)
+	undone := r.backUp()
+	require.NoError(t, r.disk.Restore(whole))
+	require.Equal(t, index.Sound, r.open())
+	r.changeAndSync(1)
+	require.Equal(t, index.Sound, r.open())
+	require.NoError(t, r.Close()) // A run with no change still testifies for the one before.
+	require.NoError(t, r.disk.Restore(undone))
+	require.Equal(t, index.Stale, r.open())
+}
+
+func TestAWitnessMayLagByManyRuns(t *testing.T) {
+	r := newRig(t, 1)
+	for run := range 60 {
+		if run == 40 {
+			r.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "index.witness"})
+		}
+		r.changeAndSync(1)
+		r.requireSoundAfterCut()
+	}
 }
 
 func TestRunningIndexOutlivesItsFiles(t *testing.T) {

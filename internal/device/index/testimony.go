@@ -17,7 +17,7 @@ func (x *Index) Testimony() Testimony {
 	if x.durable == 0 {
 		return ""
 	}
-	return Testimony(base64.RawURLEncoding.EncodeToString(encodeWitness(stamp{x.stamp.lineage, x.durable})))
+	return Testimony(base64.RawURLEncoding.EncodeToString(encodeWitness(stamp{lineage: x.stamp.lineage, position: x.durable})))
 }
 
 // isAheadOf says nothing of another lineage, since the caller's copy may be the older.

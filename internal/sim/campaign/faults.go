@@ -35,6 +35,7 @@ var singleFaults = []fault{
 	{"index fault", (*round).indexFault},
 	{"index fault with unsaved work", (*round).indexFaultWithUnsaved},
 	{"backup restored", (*round).backupRestored},
+	{"index of an undone history", (*round).indexOfAnUndoneHistory},
 	{"edits from both sides", (*round).editsFromBothSides},
 	{"disk missing", (*round).diskMissing},
 	{"wrong times", (*round).wrongTimes},

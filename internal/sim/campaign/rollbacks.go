@@ -111,6 +111,36 @@ func (r *round) backupRestored() error {
 	return err
 }
 
+// indexOfAnUndoneHistory restores the whole device, works on, and then restores a later backup of only the index.
+func (r *round) indexOfAnUndoneHistory() error {
+	r.check.fragile, r.check.soleCopyHarmed, r.mayQuarantine = true, true, true
+	if err := r.boot(); err != nil {
+		return err
+	}
+	whole, err := r.medium.Snapshot(".")
+	for range 3 {
+		r.mustWork(r.anyFile(), savePatterns)
+		err = errors.Join(err, r.catchUp())
+	}
+	r.halt()
+	undone, indexErr := r.medium.Snapshot("index")
+	if err := errors.Join(err, indexErr); err != nil {
+		return err
+	}
+	if err := errors.Join(r.medium.Restore(whole), r.boot()); err != nil {
+		return err
+	}
+	r.faults += 2
+	r.tell("the device is restored, and stays offline")
+	r.fsync = true
+	err = r.run(savePatterns[0], r.anyFile()) // A new file, since the others may be out of date.
+	if r.sometimes() {
+		r.halt()
+	}
+	r.tell("the index is restored from the later backup")
+	return errors.Join(err, r.medium.Restore(undone))
+}
+
 func (r *round) diskMissing() error {
 	r.faults++
 	gone := [][]string{{"."}, {"files"}, {"files", "store"}, {"store"}, {"files", "index"}}[r.random.IntN(5)]
