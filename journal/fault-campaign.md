@@ -194,6 +194,7 @@ the process, and page sums were taken from it and not from the program's buffer.
 |---|---|---|
 | Seed 940, in the default run once the streams had reshuffled it: a needless quarantine with no name | A power cut left the torn body of a save that no record named. Two scrubs found it, but only noted it in the index for the next tidy, which crashes kept off. Then the index rotted, the journal had a torn tail, and the rebuild had to take it for lost work | A scrub frees such bodies before it returns. Between the cut and the next scrub the same two faults would still put it in quarantine. That is right: a torn tail and a zeroed last page look alike |
 | Seed 12001153: one needless fetch. Made into a fault of its own, **it destroyed an fsynced save without a word** on all of 183 devices | The whole device was restored, witness and all, and went on. Then only the index was restored, from a later backup. It had the same lineage and a higher position, so it passed as sound, and the new save as one that it had finished with | The index lists the last 32 runs that changed it, and the witness names the latest. A new lineage at each start would need no list, but would rewrite the index each time |
+| Restoring random subsets of the state directory over unsent work: a save swept up in 17 of about 2,800 rounds | The index, the journal and the plain file all went back. Leftover bodies were only looked into if the journal was damaged, and an old one is whole | The anchor says how far the journal had got. Looking into them in every rebuild would be simpler, but would quarantine what any power cut left, and read the folder's whole history. With kills added, 98 of about 6,300 such rounds still lose a save unnoticed. All restore both records. In those that we read, the restore also overwrote the bytes or their plain file, or the client had not tidied since the backup. The manual lists that |
 
 ## Limits
 

@@ -46,12 +46,13 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	return s, r.reported, nil
 }
 
-// JournalIsWhole reports whether the journal names all that was in flight, as far as its bytes can tell.
-func JournalIsWhole(fsys disk.FS) (bool, error) {
+// JournalIsWhole reports whether the journal names all that was in flight, as far as its
+// bytes can tell. reached is a LastOrder that the caller kept elsewhere.
+func JournalIsWhole(fsys disk.FS, reached uint64) (bool, error) {
 	if store, err := patient.Lstat(fsys, bodiesDir); store == nil {
 		return true, err
 	}
-	return record.IsWhole(fsys, journalName)
+	return record.IsWhole(fsys, journalName, reached)
 }
 
 func (r *recovery) run() error {

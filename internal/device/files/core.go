@@ -81,7 +81,7 @@ func Open(cfg Config) (*Core, error) {
 	if err := c.readAnchor(); err != nil {
 		return nil, err
 	}
-	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), c.anchored); err != nil {
+	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), c.anchored.testimony()); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	if err := c.suspectOrphans(condition); err != nil {

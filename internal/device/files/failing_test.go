@@ -171,6 +171,28 @@ func TestASaveOutlivesBothItsRecords(t *testing.T) {
 	})
 }
 
+func TestASaveOutlivesARollbackOfBothItsRecords(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		time.Sleep(time.Minute)
+		oldIndex, indexErr := a.disk.Snapshot("index")
+		oldDrafts, draftsErr := a.disk.Snapshot("drafts")
+		a.write("doc", "sent")
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.open("doc", overwrite).write("unsent").sync().close()
+		a.kill()
+		require.NoError(t, errors.Join(indexErr, draftsErr, a.disk.Restore(oldIndex), a.disk.Restore(oldDrafts)))
+		a.start()
+		a.connect()
+		a.wait()
+		items, err := a.Quarantine().List()
+		require.NoError(t, err)
+		require.Len(t, items, 1)
+		require.Equal(t, "unsent", a.readPlain(strings.TrimPrefix(items[0].File, "/memory/")))
+	})
+}
+
 func TestARebuildRemembersAnEditedBodyAcrossItsAttempts(t *testing.T) {
 	sent := noise(1, 300_000)
 	atEveryFailingCall(t, func(s *servers) *member {

@@ -11,7 +11,7 @@ import (
 )
 
 // Until it is linked under files/, a save is named only by the index and the journal
-// of drafts. If both are harmed at once it is an orphan among the leftover bodies, so
+// of drafts. If both are harmed or rolled back it is an orphan among the leftover bodies, so
 // a rebuild then asks the servers about those before it sweeps them up.
 
 // orphansName is an empty file that says so, since a start writes the journal anew.
@@ -22,7 +22,7 @@ func (c *Core) suspectOrphans(condition index.Condition) error {
 	if condition == index.Sound {
 		return nil
 	}
-	if whole, err := content.JournalIsWhole(c.cfg.Disk); whole || err != nil {
+	if whole, err := content.JournalIsWhole(c.cfg.Disk, c.anchored.lastOrder()); whole || err != nil {
 		return err
 	}
 	c.orphansLikely = true

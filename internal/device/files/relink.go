@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"vouch/internal/device/content"
-	"vouch/internal/device/index"
 	"vouch/internal/device/patient"
 )
 
@@ -24,7 +23,7 @@ const noBody = 0
 // is done, as on a full disk, files/ stands still and no save is given up.
 type relinker struct {
 	lostBodies map[string]uint64 // Changed under both roundMu and the core's lock.
-	anchored   index.Testimony   // Empty if there is no anchor. Guarded by roundMu.
+	anchored   anchor            // Guarded by roundMu.
 }
 
 // recoverStore runs during recovery, with the core locked.

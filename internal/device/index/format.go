@@ -169,13 +169,14 @@ func readImage(r *frameReader) (*image, error) {
 }
 
 // The witness is one header frame that holds the last stamp known to be durable.
-// Earlier versions wrote no run.
+// A testimony has no run, and nor does the witness of an earlier version.
 //
 //	version:4 lineage:8 position:8 run:8
 func encodeWitness(at stamp) []byte {
 	payload := order.AppendUint32(nil, formatVersion)
-	for _, field := range []uint64{at.lineage, at.position, at.run} {
-		payload = order.AppendUint64(payload, field)
+	payload = order.AppendUint64(order.AppendUint64(payload, at.lineage), at.position)
+	if at.run != 0 {
+		payload = order.AppendUint64(payload, at.run)
 	}
 	return appendFrame(nil, headerFrame, 0, payload)
 }

@@ -51,14 +51,15 @@ func Read(fsys disk.FS, name string) (drafts []*Replayed, lastOrder uint64, err 
 	return Replay(data)
 }
 
-// IsWhole reports whether the journal called name exists, and holds nothing but sound frames.
-func IsWhole(fsys disk.FS, name string) (bool, error) {
+// IsWhole reports whether the journal called name exists, holds nothing but sound frames, and has reached an order.
+func IsWhole(fsys disk.FS, name string, reached uint64) (bool, error) {
 	data, err := readAll(fsys, name)
 	sound := 0
 	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
 		sound += len(frame)
 	}
-	return data != nil && sound == len(data), err
+	_, lastOrder, _ := Replay(data) // Read reports the error.
+	return data != nil && sound == len(data) && lastOrder >= reached, err
 }
 
 // readAll returns nil if there is no journal.
