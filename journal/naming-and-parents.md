@@ -122,6 +122,18 @@ Crossing every way to save with every mishap, at every step, showed five more of
 - A view took the file's present name whenever it turned stale, and so forgot the name that its program would save under.
 - After a restart, a file that was *moved* to such a name did not make the program stale, though a new one did.
 
+`TestRandomSlowSavesOverwriteNothingUnseen` then put a colleague's edits, disconnections and mishaps between any two steps of three
+saves. It lost a revision in 16 of 2,000 seeds, in four ways:
+
+| What happened | Now |
+|---|---|
+| A colleague created the name during the pause, so nothing was brought back | The deleted content comes back all the same, as a conflict copy |
+| The index was lost with the op that would have brought it back | The exit keeps that op, and a rebuild sends it again |
+| An edit had followed the move, and the *next* save's backup replaced it | That backup becomes the conflict copy |
+| An unsure program moved this device's own content, which left no exit, and an edit followed | The move gives it a view |
+
+Letting no stale program delete anything would replace most of this code. We kept it for the person who deletes once and means it.
+
 ### Views that outlive the client
 
 Views began in memory only, so an editor that stayed open across a restart could overwrite a revision. Next, those of

@@ -207,6 +207,7 @@ func (c *Core) beginWork(n *node, p Process, h *handle, draft *content.Draft, at
 		if h.flags&os.O_APPEND != 0 {
 			c.noteView(p, e.key)
 		}
+		c.recallExit(p, e.folder, e.Place)
 		c.suspect(p, e)
 		w.Parent = c.parentFor(e, w.Op, 0, p)
 	}

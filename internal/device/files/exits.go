@@ -1,6 +1,9 @@
 package files
 
 import (
+	"bytes"
+
+	"vouch/internal/device/entry"
 	"vouch/internal/device/viewfile"
 	"vouch/internal/wire"
 )
@@ -13,10 +16,13 @@ type exit struct {
 	from    uint64        // A nameHash.
 	content *wire.Content // After a restart, known only if unseen.
 	// unseen has the content and attributes if the process had not seen them, and the servers have them or will.
+	// Once the process has written the name again, it is the whole op that brings them back.
 	unseen *wire.Op
 	filled bool // The servers have something at that name again, so no crash can leave it empty.
 	slots  []viewfile.Slot
 }
+
+func (gone *exit) isComingBack() bool { return gone.unseen.GetId() != nil }
 
 // exits are one process's. There is at most one for each of its views.
 type exits struct {
@@ -32,10 +38,11 @@ func (c *Core) addExit(gone *exit) {
 		gone.slots = earlier.slots
 		c.stopAwaiting(earlier)
 	}
-	if v.exits.byFile[gone.viewKey] = gone; gone.filled {
+	other := v.exits.unfilled[gone.from]
+	if v.exits.byFile[gone.viewKey] = gone; gone.filled || other != nil && gone.isComingBack() {
 		return
 	}
-	if other := v.exits.unfilled[gone.from]; other != nil {
+	if other != nil && !other.isComingBack() {
 		c.closeExit(other)
 	}
 	v.exits.unfilled[gone.from] = gone
@@ -60,8 +67,23 @@ func (c *Core) noteRefilled(o *op) {
 	if len(c.refilling) == 0 || o.Op.Verb == wire.Op_DELETE {
 		return
 	}
-	if gone := c.refilling[nameHash(o.folder, o.Op.Place)]; gone != nil && c.at(o.folder, o.Op.Place) != nil {
+	gone := c.refilling[nameHash(o.folder, o.Op.Place)]
+	if gone != nil && (bytes.Equal(gone.unseen.GetId(), o.Op.Id) || !gone.isComingBack() && c.at(o.folder, o.Op.Place) != nil) {
 		c.closeExit(gone)
+	}
+}
+
+// undeleteAgain queues what a lost index may have been about to bring back. The servers know a replay.
+func (c *Core) undeleteAgain(f *folder) {
+	for _, v := range c.viewers {
+		for _, gone := range v.exits.byFile {
+			if gone.folder != f.Id || !gone.isComingBack() {
+				continue
+			}
+			if e := c.get(key{f, gone.file}); e == nil || !e.Alive() {
+				c.push(f, &entry.Queued{Entry: gone.file, Op: gone.unseen.CloneVT()})
+			}
+		}
 	}
 }
 

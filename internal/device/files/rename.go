@@ -60,7 +60,7 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	if e.Kind == wire.Kind_FILE && c.viewers[p].of(e.key).parent() == nil {
 		c.recallExit(p, e.folder, place)
 	}
-	c.noteExit(p, e)
+	c.noteMove(p, e)
 	c.move(p, e, place)
 	return nil
 }
@@ -168,11 +168,15 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 			c.noteSwitch(heir.key) // It may have come meanwhile.
 		}
 	}
+	unseenBackup := c.isUnseenBackup(p, heir)
 	e.Place, heir.Place = nil, place
 	c.save(e)
 	c.transfer(e, heir)
 	c.reviewJournal(heir)
 	switch {
+	case !isSave && heir.Unsent != nil && unseenBackup:
+		heir.setStaleParent(noRevision) // The next backup must not bury an edit that followed the last one.
+		c.viewers[p].of(heir.key).overruled = false
 	case !isSave:
 	case heir.Draft != nil:
 		n := c.nodeOf(heir)

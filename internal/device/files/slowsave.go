@@ -11,9 +11,17 @@ import (
 // that the program never saw survives. So when the program fills the name again,
 // that revision comes back to it, and the save is a conflict copy.
 
-// noteExit runs before a process moves or deletes a file.
-func (c *Core) noteExit(p Process, e *file) {
+// noteMove runs before a process moves a file. One that may have read it gets a view, since an edit may follow the move.
+func (c *Core) noteMove(p Process, e *file) {
 	c.suspect(p, e)
+	if v := c.viewers[p]; v != nil && v.flags&(viewfile.Unsure|viewfile.ReadAll) != 0 && v.of(e.key) == nil && e.Kind == wire.Kind_FILE {
+		c.setView(v, e.key, nil)
+	}
+	c.noteExit(p, e)
+}
+
+// noteExit records that a process takes a file from its name.
+func (c *Core) noteExit(p Process, e *file) {
 	v := c.viewers[p]
 	if v.of(e.key) == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Saved == nil {
 		return
@@ -109,12 +117,15 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 		c.suspect(p, e)
 	}
 	w := v.of(k)
-	if w.parent() == nil || c.at(f, place) != nil || c.leaver(f, place) != nil {
+	if w.parent() == nil || e != nil && c.leaver(f, place) == e {
 		return
 	}
 	w.overruled = false
-	if e == nil || e.Place == nil {
-		c.undelete(k, gone.unseen, place)
+	if !e.exists() {
+		c.undelete(k, gone, place)
+		return
+	}
+	if c.at(f, place) != nil || c.leaver(f, place) != nil {
 		return
 	}
 	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
@@ -129,16 +140,27 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 
 // undelete queues the deleted content ahead of the save, which then finds its name taken.
 // The servers still have the blocks.
-func (c *Core) undelete(k key, unseen *wire.Op, place *wire.Place) {
-	if unseen == nil {
+func (c *Core) undelete(k key, gone *exit, place *wire.Place) {
+	if gone.unseen == nil {
 		return
 	}
 	if e := c.get(k); e != nil {
 		delete(c.unseen, e.key)
 		c.publish(e, true) // Its deletion comes first.
 	}
-	c.push(k.folder, &entry.Queued{Entry: k.id, Op: &wire.Op{
+	gone.unseen = &wire.Op{
 		Id: c.newBroughtBackID(), Verb: wire.Op_WRITE, File: k.id, Parent: noRevision, Kind: wire.Kind_FILE,
-		Place: place, Attributes: unseen.Attributes, Content: unseen.Content,
-	}})
+		Place: place, Attributes: gone.unseen.Attributes, Content: gone.unseen.Content,
+	}
+	c.storeExit(gone)
+	c.push(k.folder, &entry.Queued{Entry: k.id, Op: gone.unseen.CloneVT()})
+}
+
+// isUnseenBackup reports whether a process moved a file to its name, and has not seen what it holds now.
+func (c *Core) isUnseenBackup(p Process, e *file) bool {
+	if c.suspect(p, e); c.staleView(p, e) == nil {
+		return false
+	}
+	gone := c.viewers[p].exits.byFile[e.viewed()]
+	return gone != nil && gone.from != nameHash(e.folder, whereabouts(e))
 }

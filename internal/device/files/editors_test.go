@@ -1,0 +1,94 @@
+package files_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+)
+
+// An editor saves in every way while a colleague edits, and its client crashes, between any two of its steps.
+func TestRandomSlowSavesOverwriteNothingUnseen(t *testing.T) {
+	eachOfSeeds(t, 300, playSlowSaves)
+}
+
+func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
+	a, b := s.join("a"), s.join("b")
+	a.write(".vouchignore", "*.ignored\n")
+	a.write("doc", "first")
+	settle(a, b)
+	time.Sleep(time.Minute)
+	oldIndex, err := a.disk.Snapshot("index")
+	require.NoError(t, err)
+	editor, unseen := a.as(newEditor()), map[string]bool{}
+	editor.read("doc")
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	pause := func() {
+		for range random.IntN(4) {
+			event := pick("edit", "edit", "wait", "wait", "blink", "crash", "a", "b")
+			switch t.Log(event); event {
+			case "edit":
+				text := fmt.Sprint("theirs ", random.Uint32())
+				colleague := b.as(newEditor())
+				old, _ := colleague.tryRead("doc")
+				colleague.write("doc", text)
+				delete(unseen, old)
+				unseen[text] = true
+				t.Log(old, "->", text)
+			case "wait":
+				time.Sleep(time.Minute)
+			case "blink":
+				time.Sleep(10 * time.Millisecond)
+			case "crash":
+				mishap := pick(slices.Sorted(maps.Keys(mishaps))...)
+				t.Log(mishap)
+				a.kill()
+				require.NoError(t, errors.Join(a.disk.Settle(), mishaps[mishap](a, oldIndex)))
+				a.comeBack()
+				editor.Core = a.Core
+			default:
+				if m := map[string]*member{"a": a, "b": b}[event]; m.online.Load() {
+					m.disconnect()
+				} else {
+					m.connect()
+				}
+			}
+		}
+	}
+	for i := range 3 {
+		pause()
+		backup := pick("", "doc~", "doc.ignored", "none")
+		t.Log("save with backup", backup)
+		moved := false
+		switch backup {
+		case "":
+			_ = editor.tryRemoveAll("doc")
+		case "none":
+		default:
+			moved = editor.tryRename("doc", backup, files.Replace) == nil
+		}
+		pause()
+		t.Log("write")
+		if random.IntN(2) == 0 {
+			editor.write("doc", fmt.Sprint("mine ", i))
+		} else {
+			editor.replace("doc", fmt.Sprint("mine ", i))
+		}
+		if pause(); moved {
+			t.Log("remove the backup")
+			_ = editor.tryRemoveAll(backup)
+		}
+	}
+	a.connect()
+	b.connect()
+	time.Sleep(time.Minute)
+	settle(a, b)
+	require.Subset(t, contents(b.tree()), slices.Collect(maps.Keys(unseen)), "%q", s.story())
+}
