@@ -281,6 +281,10 @@ later notice, and so `status`.
 The shell gets no environment: where `sh` is bash, `TMOUT` ends a `read`. It shares the client's control group, so whatever kills
 all of that leaves the next start to abort the connection.
 
+**The guard had a gap.** The independent check killed a starting client, which never ended. It had open the file with which it declines
+polling, so its last thread sent a FLUSH and waited for itself. The guard's signal comes when one particular thread ends, and when that
+was the last, it never came. With the file held open for longer, 5 kills in 200 hung. That file now needs no FLUSH (from Linux 5.16), and none in 1,000 did.
+
 A notice that waits for a read is now left behind, once the node's attributes are dropped.
 
 A third race was real: a rename moves the kernel's cached entry away from the name that a waiting notice is for. Notices now

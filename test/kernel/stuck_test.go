@@ -85,3 +85,18 @@ func TestAClientThatIsKilledAsItMountsEnds(t *testing.T) {
 		require.Eventually(t, func() bool { return len(ended) == 1 }, 20*time.Second, time.Millisecond, "round %d", round)
 	}
 }
+
+// If it is killed with that file open, its last thread closes it, and there is nobody left to answer.
+func TestClosingTheFileThatAStartingClientOpensNeedsNoAnswer(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	dev := bed.Device(1)
+	fd, err := syscall.Open(filepath.Join(dev.Mount, ".go-fuse-epoll-hack"), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	bed.Signal(dev.Name, syscall.SIGSTOP)
+	defer bed.Signal(dev.Name, syscall.SIGCONT)
+	time.Sleep(time.Second) // Its threads stop a moment after the signal.
+	closed := make(chan error, 1)
+	go func() { closed <- syscall.Close(fd) }()
+	require.Eventually(t, func() bool { return len(closed) == 1 }, 20*time.Second, time.Millisecond)
+}

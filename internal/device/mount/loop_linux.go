@@ -209,6 +209,7 @@ func isSlow(header *fuse.InHeader) bool {
 func (l *loop) answer(b buffer, size int) []byte {
 	request, reply := b.request()[:size], b.reply()
 	n, _ := l.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	spareFlush(request, reply)
 	return reply[:n]
 }
 

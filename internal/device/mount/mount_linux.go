@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -83,18 +82,6 @@ func widenReadAhead(dir string) {
 	if unix.Stat(dir, &stat) == nil {
 		_ = os.WriteFile(fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(stat.Dev), unix.Minor(stat.Dev)), []byte(kibibytes), 0)
 	}
-}
-
-// declinePolling makes the kernel learn now that files here cannot be polled.
-// Go asks with its scheduler held, which would deadlock a process that opens a
-// file in its own mount. go-fuse serves this name for the purpose.
-func declinePolling(dir string) error {
-	fd, err := unix.Open(filepath.Join(dir, ".go-fuse-epoll-hack"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-	return unix.Close(fd)
 }
 
 // Settle returns once the core has heard of every file closed before the call,
