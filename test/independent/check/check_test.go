@@ -355,6 +355,13 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.log[len(s.log)-1].Device = "dev2"
 			s.revise("c2", "c1", "a (conflict from dev2).bak5", content.Absent)
 		}},
+		{"so is one beside a backup that an old disk forgot", Visible, func(s *story) {
+			s.follow()
+			s.fault("dev1", 52, record.OldDisk)
+			s.save("dev1", 53, 8, second, "0000000000000008*4")
+			s.revise("c1", "", "a (conflict from dev1).bak5", "0000000000000008*4")
+			s.revise("c2", "c1", "a (conflict from dev1).bak5", content.Absent)
+		}},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"

@@ -92,12 +92,13 @@ func (r *revision) followed() bool {
 }
 
 // lostBehindBackup reports whether r is the conflict copy of an edit that followed its file in that way.
-// A backup's name ends in the id of the save that made it.
+// A backup's name ends in the id of the save that made it. To a device with an old disk, its forgotten saves are another's.
 func (f *facts) lostBehindBackup(r *revision) bool {
 	edit := f.author[r.shape]
 	return edit != nil && edit.Node == r.Device && strings.Contains(r.name, "conflict") &&
 		slices.ContainsFunc(f.family[record.Family(r.name)], func(mover *event) bool {
-			return mover.Node != r.Device && strings.HasSuffix(r.name, fmt.Sprintf("%s%x", record.BackupMark, mover.Save.ID))
+			other := mover.Node != r.Device || f.struck(r.Device, []record.FaultKind{record.OldDisk}, mover.End, edit.Start) && mover.End.Before(edit.Start)
+			return other && strings.HasSuffix(r.name, fmt.Sprintf("%s%x", record.BackupMark, mover.Save.ID))
 		})
 }
 
