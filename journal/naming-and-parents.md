@@ -123,7 +123,7 @@ Crossing every way to save with every mishap, at every step, showed five more of
 - After a restart, a file that was *moved* to such a name did not make the program stale, though a new one did.
 
 `TestRandomSlowSavesOverwriteNothingUnseen` then put a colleague's edits, disconnections and mishaps between any two steps of three
-saves. It lost a revision in 16 of 2,000 seeds, in four ways:
+saves. It lost a revision in 16 of 2,000 seeds, and once those were fixed, in 7 of the next 6,000:
 
 | What happened | Now |
 |---|---|
@@ -131,6 +131,8 @@ saves. It lost a revision in 16 of 2,000 seeds, in four ways:
 | The index was lost with the op that would have brought it back | The exit keeps that op, and a rebuild sends it again |
 | An edit had followed the move, and the *next* save's backup replaced it | That backup becomes the conflict copy |
 | An unsure program moved this device's own content, which left no exit, and an edit followed | The move gives it a view |
+| An edit undid the deletion of a backup, and the program's view of it stayed fresh | A file that comes back changed makes it stale |
+| The second save's deletion of that backup passed for a person who insists | Only a second deletion with no move or save in between does |
 
 Letting no stale program delete anything would replace most of this code. We kept it for the person who deletes once and means it.
 

@@ -176,7 +176,6 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	switch {
 	case !isSave && heir.Unsent != nil && unseenBackup:
 		heir.setStaleParent(noRevision) // The next backup must not bury an edit that followed the last one.
-		c.viewers[p].of(heir.key).overruled = false
 	case !isSave:
 	case heir.Draft != nil:
 		n := c.nodeOf(heir)

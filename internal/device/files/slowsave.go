@@ -13,8 +13,12 @@ import (
 
 // noteMove runs before a process moves a file. One that may have read it gets a view, since an edit may follow the move.
 func (c *Core) noteMove(p Process, e *file) {
-	c.suspect(p, e)
-	if v := c.viewers[p]; v != nil && v.flags&(viewfile.Unsure|viewfile.ReadAll) != 0 && v.of(e.key) == nil && e.Kind == wire.Kind_FILE {
+	v := c.viewers[p]
+	if v == nil {
+		return
+	}
+	v.overruled = nil
+	if c.suspect(p, e); v.flags&(viewfile.Unsure|viewfile.ReadAll) != 0 && v.of(e.key) == nil && e.Kind == wire.Kind_FILE {
 		c.setView(v, e.key, nil)
 	}
 	c.noteExit(p, e)
@@ -34,10 +38,13 @@ func (c *Core) noteExit(p Process, e *file) {
 // outdateExits runs once sync has given a file a name. Whoever emptied that name may be about to save there.
 func (c *Core) outdateExits(e *file) {
 	for _, v := range c.viewers {
-		if len(v.exits.unfilled) == 0 {
+		if len(v.exits.byFile) == 0 {
 			continue
 		}
 		gone, w := v.exits.unfilled[nameHash(e.folder, e.Place)], v.of(e.key)
+		if gone == nil && e.Saved == nil { // An edit has undone its deletion of a backup.
+			gone = v.exits.byFile[e.viewed()]
+		}
 		shownBefore := e.folder.Rebuilding && (w != nil || c.wroteHere(e.Remote)) // A doubted view judges for itself.
 		if gone != nil && w.parent() == nil && !shownBefore && (gone.content == nil || !entry.SameContent(gone.content, e.Remote.GetContent())) {
 			c.setView(v, e.key, noRevision)
@@ -65,19 +72,19 @@ func (c *Core) noteUnlink(p Process, e *file) (atOnce bool) {
 	gone := v.exits.byFile[e.viewed()]
 	movedIt := gone != nil && gone.from != nameHash(e.folder, e.Place)
 	mayHave := gone == nil && v.flags&viewfile.LostExits != 0
-	midSave := movedIt && v.exits.unfilled[gone.from] == gone
 	if !movedIt {
 		c.noteExit(p, e)
-	} else if midSave {
-		gone.unseen = c.unseenBy(p, e) // An edit may have followed the move.
-		c.storeExit(gone)
 	}
 	kept := c.exitFile.Whole()
-	if w == nil || w.overruled || !movedIt && !mayHave && kept { // A person who insists has their way.
+	if _, insists := v.overruled[w]; w == nil || insists || !movedIt && !mayHave && kept { // A person who insists has their way.
+		delete(v.overruled, w)
 		return false
 	}
-	c.unseen[e.key] = w
-	return !midSave || !kept
+	if v.overruled == nil {
+		v.overruled = map[*view]struct{}{}
+	}
+	c.unseen[e.key], v.overruled[w] = struct{}{}, struct{}{}
+	return !movedIt || !e.Vacated() || !kept // A save whose move is unsent may yet be a quick one.
 }
 
 // unseenBy returns what an exit keeps of a file, or nil if the process has seen it or it is unsent.
@@ -90,11 +97,9 @@ func (c *Core) unseenBy(p Process, e *file) *wire.Op {
 
 // parentOfDeletion returns what a deletion follows.
 func (c *Core) parentOfDeletion(e *file) []byte {
-	w := c.unseen[e.key]
-	if delete(c.unseen, e.key); w == nil {
+	if _, unseen := c.unseen[e.key]; !unseen {
 		return e.Agreed.Parent
 	}
-	w.overruled = true
 	return noRevision // Not the view's, which may lead to a conflict copy.
 }
 
@@ -110,7 +115,8 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 		return
 	}
 	delete(v.exits.unfilled, gone.from)
-	c.refilling[gone.from] = gone
+	overruled := v.overruled
+	c.refilling[gone.from], v.overruled = gone, nil
 	k := key{f, gone.file}
 	e := c.get(k)
 	if e.exists() {
@@ -120,7 +126,11 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	if w.parent() == nil || e != nil && c.leaver(f, place) == e {
 		return
 	}
-	w.overruled = false
+	if _, stays := overruled[w]; stays && e != nil && e.Place == nil && e.Agreed == nil {
+		// Its deletion will be dropped, so it need only move back.
+		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
+		return
+	}
 	if !e.exists() {
 		c.undelete(k, gone, place)
 		return

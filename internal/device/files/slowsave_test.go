@@ -307,3 +307,51 @@ func TestSeveralSlowSavesOfOneProgramMayOverlap(t *testing.T) {
 		require.Len(t, tree, 2*len(names), tree)
 	})
 }
+
+func TestLaterSavesDoNotBuryAnEditThatFollowedTheBackup(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		settle(a, b)
+		a.disconnect()
+		b.write("doc", "theirs")
+		b.wait()
+		for _, text := range []string{"mine", "mine again", "my last"} {
+			editor.rename("doc", "doc~")
+			time.Sleep(time.Second)
+			editor.write("doc", text)
+			time.Sleep(time.Minute)
+			editor.remove("doc~")
+			a.connect()
+			time.Sleep(time.Minute)
+			require.Subset(t, contents(requireSame(a, b)), []string{"theirs", text}, s.story())
+		}
+	})
+}
+
+func TestASlowSaveBringsBackWhatItDeletedBesideANewFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.remove("doc")
+		settle(a, b)
+		b.write("doc", "new")
+		settle(b, a)
+		editor.write("doc", "mine")
+		require.Subset(t, contents(requireSame(a, b)), []string{"6", "new", "mine"})
+	})
+}
+
+func TestWhatASlowSaveDeletedComesBackThoughTheIndexIsLostAfterIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.remove("doc")
+		settle(a, b)
+		a.disconnect()
+		editor.write("doc", "mine")
+		a.kill()
+		a.loseIndex()
+		a.comeBack()
+		require.Equal(t, "6", requireSame(a, b)["doc"])
+	})
+}

@@ -29,6 +29,7 @@ type viewer struct {
 	lostNames   map[uint64]uint64 // Its files, by the hash of a name that they no longer had when the client started.
 	reread      *reread
 	exits       exits
+	overruled   map[*view]struct{} // Files that it has deleted in vain since it last moved or saved one.
 	saving      key
 	savingUntil time.Time
 }
@@ -42,12 +43,11 @@ func (k key) viewed() viewKey { return viewKey{k.folder.Id, k.id} }
 type view struct {
 	// revision is the parent for its next save if it is stale. Otherwise the process has seen
 	// what the name shows, and this is what the servers had then.
-	revision  wire.ID
-	stale     bool
-	doubted   bool   // The index that kept it up to date was lost: see doubts.go.
-	overruled bool   // Its process has deleted the file once, in vain.
-	name      uint64 // A hash of the name that the process knows the file by.
-	slot      viewfile.Slot
+	revision wire.ID
+	stale    bool
+	doubted  bool   // The index that kept it up to date was lost: see doubts.go.
+	name     uint64 // A hash of the name that the process knows the file by.
+	slot     viewfile.Slot
 	// sent is the last save that left while the view was fresh, until its outcome is known.
 	sent     wire.ID
 	sentSlot viewfile.Slot

@@ -32,7 +32,7 @@ type views struct {
 	forgottenUntil uint64 // The switches before this are no longer listed.
 	switches       []contentSwitch
 	promised       map[key]promisedView
-	unseen         map[key]*view                    // Backups that a process with this stale view is deleting.
+	unseen         map[key]struct{}                 // Backups that a stale process is deleting.
 	finishing      map[key]int                      // Saves whose programs may still be at work on the name.
 	restores       *simplelru.LRU[string, struct{}] // By op id.
 	departed       *simplelru.LRU[spot, departure]
@@ -68,7 +68,7 @@ func newViews() views {
 	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
 	return views{
 		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, refilling: map[uint64]*exit{}, pruneAt: 256, viewClock: 1,
-		promised: map[key]promisedView{}, unseen: map[key]*view{}, finishing: map[key]int{}, restores: restores, departed: departed, births: births,
+		promised: map[key]promisedView{}, unseen: map[key]struct{}{}, finishing: map[key]int{}, restores: restores, departed: departed, births: births,
 	}
 }
 
