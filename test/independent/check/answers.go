@@ -202,7 +202,9 @@ func (c *checker) needless(node string, item record.Item) bool {
 		if e.succeeded() {
 			return e.Save.Result == item.Shape && !e.Save.Fsync && c.struck(node, powerCuts, e.End, e.End.Add(syncing))
 		}
-		return e.Err != "killed" && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
+		// A store to a mapping fails on a full disk without its program knowing.
+		failed := e.Err != "killed" || e.Save.Pattern == record.Mapped && c.struck(node, []record.FaultKind{record.FullDisk}, e.Start, e.End.Add(exiting))
+		return failed && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
 	})
 }
 

@@ -362,6 +362,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.revise("c1", "", "a (conflict from dev1).bak5", "0000000000000008*4")
 			s.revise("c2", "c1", "a (conflict from dev1).bak5", content.Absent)
 		}},
+		{"a killed writer's base is quarantined on a disk with room", NotNeedless, func(s *story) {
+			e := s.save("dev2", 50, 4, second, killed)
+			e.Save.Pattern, e.Save.Killed, e.Err = record.Mapped, true, "killed"
+			s.fault("dev2", 45, record.FullDisk)
+			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(51)})
+		}},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"
