@@ -103,8 +103,7 @@ func (c *Core) parentOfDeletion(e *file) []byte {
 	return noRevision // Not the view's, which may lead to a conflict copy.
 }
 
-// recallExit runs before a process puts a file at a place. If that is the rest of
-// a slow save, a moved file becomes the place's leaver again, as in a quick one.
+// recallExit runs before a process writes at a place, which may be the rest of a slow save.
 func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	v := c.viewers[p]
 	if v == nil || len(v.exits.unfilled) == 0 {
@@ -126,18 +125,18 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	if w.parent() == nil || e != nil && c.leaver(f, place) == e {
 		return
 	}
-	if _, stays := overruled[w]; stays && e != nil && e.Place == nil && e.Agreed == nil {
-		// Its deletion will be dropped, so it need only move back.
+	switch _, stays := overruled[w]; {
+	case stays && e != nil && e.Place == nil && e.Agreed == nil: // Its deletion will be dropped, so it need only move back.
 		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
-		return
-	}
-	if !e.exists() {
+	case !e.exists():
 		c.undelete(k, gone, place)
-		return
+	case c.at(f, place) == nil && c.leaver(f, place) == nil:
+		c.takeBackMove(e, place)
 	}
-	if c.at(f, place) != nil || c.leaver(f, place) != nil {
-		return
-	}
+}
+
+// takeBackMove makes a moved file the leaver of its old place again, as in a quick save. Its backup stays as a new file.
+func (c *Core) takeBackMove(e *file, place *wire.Place) {
 	if e.Agreed == nil || e.Draft != nil || e.Unsent != nil || e.Landed != 0 {
 		return
 	}
