@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 const (
 	connectionFetches = 8
+	readerPatience    = 2 * time.Second
 	// Asking for a block that no server has makes every member search for it.
 	searchRate, searchBurst = 2, 32
 )
@@ -48,7 +50,7 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 		return nil, err
 	}
 	defer c.fetches.Release(1)
-	if err := c.conn.WaitForBacklog(ctx, rpc.MaxBacklog/2); err != nil {
+	if err := c.awaitReader(ctx); err != nil {
 		return nil, err
 	}
 	if request.Background {
@@ -69,6 +71,17 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 		s.metrics.served(block, "servers")
 	}
 	return block, err
+}
+
+// awaitReader refuses a slow reader before its request times out, which it would take for a failing gateway.
+func (c *session) awaitReader(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readerPatience)
+	defer cancel()
+	err := c.conn.WaitForBacklog(ctx, rpc.MaxBacklog/2)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return c.server.refuse("device_backlog", "the device has yet to read the blocks that it asked for")
+	}
+	return err
 }
 
 // fetch reads a block, or makes a patch, once however many are asking.

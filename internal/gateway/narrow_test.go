@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 
 	"vouch/internal/gateway"
 	"vouch/internal/link"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -54,4 +56,25 @@ func TestASaveOverASlowLinkIsNotBegunAgainAndAgain(t *testing.T) {
 	author.save(data)
 	require.Less(t, author.cable.sent.Load(), int64(2*size))
 	require.Equal(t, data, reader.download(reader.hears(1)[0]))
+}
+
+func TestASlowReaderIsToldToWaitAndNotThatTheGatewayFailed(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	author := c.join("author", wire.Permission_WRITE, 1)
+	hash := author.save(random(wire.BlockSize)).Content.BlockHash(0)
+	slow, dialer := &cable{}, c.enrol("reader", wire.Permission_READ)
+	slow.speed.Store(rate.NewLimiter(megabit, packetBytes))
+	dialer.Network = slow.dial
+	reader := c.raw(dialer)
+	var gets errgroup.Group
+	for asked := 0; c.gateways[0].count("refusals_total") == 0; asked++ {
+		require.Less(t, asked, 200)
+		gets.Go(func() error { // Each names another base, so that none is in the cache.
+			_, err := wire.GatewayGet.Do(c.ctx, reader, &wire.GetBlockRequest{Folder: c.folder, Hash: hash[:], Base: random(wire.HashSize)})
+			return err
+		})
+		time.Sleep(500 * time.Millisecond)
+	}
+	slow.speed.Store(nil)
+	require.Equal(t, rpc.Overloaded, rpc.CodeOf(gets.Wait()))
 }
