@@ -69,6 +69,37 @@ These came after the fleet runs, and have run only on one machine:
 - Waiting for the block servers now sends devices away. Thin gateway: saves over 10 s fell from 5,730 to 402 of 11,803, and p99 from 61 to 16 s.
 - Shed riders stay cached for 20 s, not 3, or they were read back from the block servers. Its share was not measured.
 
+## One device on a slow link
+
+A device's first 2 MiB of riders and 4 MiB of fetches went ahead of its news before its speed was known. To see it, a demo's second device
+ran in a network namespace, behind a bridge that `tc tbf` held to the rate each way. The first device saved the files, and then made a directory
+every second. "News" is the longest that one took to show. TCP was BBR or Reno; CUBIC, the usual default, was not tried.
+
+| Option | Verdict |
+|---|---|
+| Cut frames into pieces that news can pass | Not built. It needs a new protocol version, and a short queue in the kernel for every fast device too |
+| Start each device with a small allowance | Not built. Every fast device would fetch its first large rider, and a link that turns slow later would still clog |
+| Pace the gateway's replies | Not built. One 1 MiB block is 8 s, and five times that beside four bulk connections |
+| **Notice the clog, and take a new connection** | Chosen. A fast device does nothing new but a rare empty request. It costs a handshake, and the part of a block that had come |
+
+The question was when to probe. Any count of bytes for each tick either missed 256 kbit/s or, by arithmetic, probed a seventh of the fleet at peak. But
+the chance that a tick finds a frame half received is simply how full the link is. The same sign now counts as life, since a 16 KiB TLS record can take longer than a device waits.
+
+| One run each | Link, and its buffer | News, before and after | All content, before and after |
+|---|---|---|---|
+| Six files of 1 MiB | 1 Mbit/s, 0.3 s | 26 s, 2.2 s | 53 s, 56 s |
+| 300 of 16 KiB | The same | 16 s, 2.6 s | 42 s, 42 s |
+| One of 9 MiB | The same | 72 s, 2.6 s | 88 s, 83 s |
+| Those three, with Reno | 1 Mbit/s, 2 s | After: 9.2, 9.6 and 9.7 s | After: 63, 46 and 90 s |
+| 300 of 16 KiB | 256 kbit/s, 0.5 s | After: 7.2 s | After: 166 s |
+| The slow device saves two of 1 MiB, with Reno | 1 Mbit/s, 30 ms | 0.3 s, 0.3 s | 72 s, 21 s |
+
+The last row was a second fault. The empty request that checks a gateway's pace waited behind the device's own commit, so the device
+blamed the gateway, moved, and began again: 20 times. On a link with no buffer the save never ended. A third was found by reading, after two
+unexplained moves in a long download: a request that waited 30 s for the device to read earlier blocks timed out, which also looks like a failing gateway. It is now refused instead.
+
+With the previous release's gateway, the first row's news took 1.6 s. That release's client gains nothing.
+
 ## Where it stands
 
 - **The full link is marginal.** With the final settings, three runs of three passed with a queue limited in bytes. With one limited in packets, one run had
@@ -78,8 +109,7 @@ These came after the fleet runs, and have run only on one machine:
 - **The starved machine fails:** 21 memberships late, the worst by 29 s. The worst are devices whose own callbacks cannot keep up with a busy folder. Others
   waited up to 17 s on a gateway that they were too starved to leave. Stopping the fleet might have saved them, and is what the first burst showed the price of.
 - A gateway that lags over 4.3 s behind the shards, with devices that can reach no other, slows everyone for as long as that lasts.
-- A device's first 2 MiB of riders and 4 MiB of fetches go ahead of its news before its speed is known, so by arithmetic a link under 5 Mbit/s can be late.
-  Cutting frames into pieces that news can pass would cure that, and needs a new protocol version.
+- A slow link whose router holds packets for 2 s only just keeps the promise, since the new connection's handshake waits there too.
 
 At full peak, before the changes for the burst, no commit was held in five minutes, and 0.02% of riders were shed. The 99th percentile of each step was
 under 50 ms for following a shard, 100 ms for storing, 100 ms for the shard, 100 ms for a delivery, and 500 ms for finding content that had missed its ride.
