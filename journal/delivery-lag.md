@@ -105,9 +105,14 @@ With the previous release's gateway, the first row's news took 1.6 s. That relea
 - **The full link is marginal.** With the final settings, three runs of three passed with a queue limited in bytes. With one limited in packets, one run had
   two memberships late, by 2.2 s, and two were too slow to drain before the run was given up, on a machine at a load over 200. With the content valve's target at 1 s, not
   600 ms, three runs had 264, 178 and 1 late. The lower target came after the fleet runs, which had 800 ms and, for the second burst, 1.5 s.
-- The starved gateway passed in its last three runs, and most of its devices had left within 15 s. It, the thin gateway and the starved machine were last run with a higher content target.
+  A smaller one, on four quiet cores, offers 1,000 devices about four times a link of 100 MB/s for 15 s. Before the change for slow links, two runs of five were late
+  (16 memberships in one, by up to 1.6 s; more than eight in the other); after it, one of five (4, by 1.2 s). That is no proof of a gain. All late runs had the queue limited in bytes. Every run had drained within 55 s.
+- The starved gateway passed twice with today's settings: 3,000 devices, 300 saves a second and a doubling, with no revision late and a p99 of 8.3 and 9.4 s. The thin gateway was last run with a higher content target.
 - **The starved machine fails:** 21 memberships late, the worst by 29 s. The worst are devices whose own callbacks cannot keep up with a busy folder. Others
   waited up to 17 s on a gateway that they were too starved to leave. Stopping the fleet might have saved them, and is what the first burst showed the price of.
+  With 35% of a core, about 2,000 memberships were late by up to 48 s, with or without the change for slow links. In the run that we traced, the gateway pushed a commit
+  in 70 ms on average and had shed 93% of its riders, while an echo took 4.8 s; the late devices listed were all on that machine. So the wait is theirs, and the gateway has nothing left to drop.
+  All arrived within 95 s. With 15%, commits were held on every gateway, and 35 s of saves took over 200 s to be acknowledged.
 - A gateway that lags over 4.3 s behind the shards, with devices that can reach no other, slows everyone for as long as that lasts.
 - A slow link whose router holds packets for 2 s only just keeps the promise, since the new connection's handshake waits there too.
 

@@ -63,6 +63,23 @@ One run each, and the machine was quieter for the last, so the third row is not 
 A metadata server's shards apply a round in parallel, so yielding does not gather their events. While it is pacing its rounds anyway, its
 events wait a twentieth of the pause. By arithmetic, that takes each of four servers with 30 gateways from 10,000 packets a second to 3,000.
 
+## How much of the loss is the machine
+
+The first figures were 2,864, 4,876 and 7,049 commits/s, or 2.5 times, with each size alone on the machine. A processor is slower when its neighbours
+are busy, so we hoped that most of the shortfall was the machine's. The control is four separate 1× clusters at once, which keep as many processors busy as one 4×.
+
+| Run | 1× alone | Each of four 1× at once | 4× | 4×, over their mean |
+|---|---|---|---|---|
+| First, on a busier host | 2,356 | 2,420 to 2,685 | 6,972 | 2.7 |
+| Second | 3,052 | 2,454 to 2,531 | 7,338 | 2.9 |
+| Third | 3,483 | 2,918 to 3,213 | 8,497 | 2.8 |
+
+The hope was wrong. By the medians the machine takes 4 down to 3.4, and the product takes that down to 2.4. The last column is also far steadier than the ratio to 1× alone.
+
+Relays are the likely cause. With two gateways, a commit in a folder of three is relayed 0.75 times, and with eight 1.64 times. Counting its
+arrival, three stores, two deliveries and both ends of each relay, gateways move its content 7.5 and 9.3 times. That arithmetic alone gives 3.2, and more connections
+share fewer packets. No profile was taken at 4× to confirm it. If it holds, further doublings lose less, since relays cannot pass two.
+
 ## Not built: keeping a folder's members together
 
 Relays are 44% of a gateway's bytes at peak with 30 gateways, and nothing but placement removes them: a gateway with a member
