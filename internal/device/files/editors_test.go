@@ -38,8 +38,25 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 				text := fmt.Sprint("theirs ", random.Uint32())
 				colleague := b.as(newEditor())
 				old, _ := colleague.tryRead("doc")
-				colleague.write("doc", text)
+				way := pick("in place", "by rename", "anew", "keeping the old")
+				if old == "" { // One that found no file would replace any that came during its pause.
+					way = "in place"
+				}
+				switch t.Log(way); way {
+				case "anew":
+					_ = colleague.tryRemoveAll("doc")
+					time.Sleep(time.Second)
+				case "keeping the old":
+					_ = colleague.tryRename("doc", "before "+text, files.Replace)
+					time.Sleep(time.Second)
+					old = ""
+				}
 				delete(unseen, old)
+				if way == "by rename" {
+					colleague.replace("doc", text)
+				} else {
+					colleague.write("doc", text)
+				}
 				unseen[text] = true
 				t.Log(old, "->", text)
 			case "wait":
