@@ -196,6 +196,9 @@ the process, and page sums were taken from it and not from the program's buffer.
 | Seed 12001153: one needless fetch. Made into a fault of its own, **it destroyed an fsynced save without a word** on all of 183 devices | The whole device was restored, witness and all, and went on. Then only the index was restored, from a later backup. It had the same lineage and a higher position, so it passed as sound, and the new save as one that it had finished with | The index lists the last 32 runs that changed it, and the witness names the latest. A new lineage at each start would need no list, but would rewrite the index each time |
 | Restoring random subsets of the state directory over unsent work: a save swept up in 17 of about 2,800 rounds | The index, the journal and the plain file all went back. Leftover bodies were only looked into if the journal was damaged, and an old one is whole | The anchor says how far the journal had got. Looking into them in every rebuild would be simpler, but would quarantine what any power cut left, and read the folder's whole history. With kills added, 98 of about 6,300 such rounds still lose a save unnoticed. All restore both records. In those that we read, the restore also overwrote the bytes or their plain file, or the client had not tidied since the backup. The manual lists that |
 
+A kill had only ever come between an application's calls. Killing after any disk operation, then again in recovery or with a power cut, found
+nothing in 40,000 faults, and is now one of the kinds.
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic

@@ -128,6 +128,50 @@ func (r *round) clientKilled() error {
 	return err
 }
 
+// killDuring is like cutDuring, but what is unsynced stays readable, and at risk.
+func (r *round) killDuring(operations int, work func()) (early bool) {
+	r.check.fragile = true
+	r.faults++
+	r.tell("killed after %d disk operations", operations)
+	r.medium.KillAfter(operations)
+	work()
+	early = !r.medium.Running()
+	r.medium.KillAfter(0)
+	r.medium.Kill()
+	return early
+}
+
+func (r *round) killDuringRecovery(operations int) (early bool) {
+	r.halt()
+	return r.killDuring(operations, func() { _ = r.boot() })
+}
+
+// clientKilledAtWork strikes between two disk operations, where clientKilled does between an application's calls.
+func (r *round) clientKilledAtWork() error {
+	r.mayQuarantine = true
+	r.killDuring(1+r.random.IntN(100), func() {
+		switch r.random.IntN(4) {
+		case 0:
+			r.pileUp()
+		case 1:
+			r.peerSaves(r.anyFile(), r.sometimes())
+			r.settleDown()
+		default:
+			if r.work(r.anyFile(), allPatterns) == nil {
+				r.settleDown()
+			}
+		}
+	})
+	if r.sometimes() {
+		r.killDuringRecovery(1 + r.random.IntN(15))
+	}
+	if r.sometimes() {
+		return nil
+	}
+	_, err := r.cutDuringRecovery(1 + r.random.IntN(40))
+	return err
+}
+
 func (r *round) writerKilled() error {
 	r.maybeOffline()
 	r.interruptAfter(1+r.random.IntN(3), func() error { return errKilled })

@@ -25,6 +25,7 @@ var singleFaults = []fault{
 	{"power cut with a backlog", (*round).powerCutWithBacklog},
 	{"failing disk with a backlog", (*round).failingDiskWithBacklog},
 	{"client killed", (*round).clientKilled},
+	{"client killed at work", (*round).clientKilledAtWork},
 	{"writer killed", (*round).writerKilled},
 	{"rot", (*round).rot},
 	{"bad sector", (*round).badSector},

@@ -94,33 +94,16 @@ func (r *round) noteKept(data []byte) {
 
 // killInStream kills the client some disk operations into the quick appends, or else once it has caught up.
 func (r *round) killInStream(operations int) (early bool) {
-	r.check.fragile = true
-	r.faults++
-	r.tell("killed after %d disk operations", operations)
-	if r.stream(func(*writer) { r.medium.KillAfter(operations) }, func() {}) == nil {
-		r.settleDown()
-	}
-	early = !r.medium.Running()
-	r.medium.KillAfter(0)
-	r.medium.Kill()
-	return early
-}
-
-// killDuringRecovery starts the client, and kills it again.
-func (r *round) killDuringRecovery(operations int) (early bool) {
-	r.halt()
-	r.faults++
-	r.tell("killed again after %d disk operations", operations)
-	r.medium.KillAfter(operations)
-	_ = r.boot()
-	early = !r.medium.Running()
-	r.medium.KillAfter(0)
-	r.medium.Kill()
-	return early
+	r.tell("the kill comes %d disk operations into the quick appends", operations)
+	return r.killDuring(0, func() {
+		if r.stream(func(*writer) { r.medium.KillAfter(operations) }, func() {}) == nil {
+			r.settleDown()
+		}
+	})
 }
 
 func (r *round) cutInStream(operations int) (early bool, err error) {
-	r.tell("the cut is counted from the quick appends")
+	r.tell("the cut comes %d disk operations into the quick appends", operations)
 	early, err = r.cutDuring(0, func() {
 		if r.stream(func(*writer) { r.medium.CutPowerAfter(operations) }, func() {}) == nil {
 			r.settleDown()
