@@ -16,7 +16,7 @@ import (
 
 // An editor saves in every way while a colleague edits, and its client crashes, between any two of its steps.
 func TestRandomSlowSavesOverwriteNothingUnseen(t *testing.T) {
-	eachOfSeeds(t, 100, playSlowSaves)
+	eachOfSeeds(t, 300, playSlowSaves)
 }
 
 func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {

@@ -26,7 +26,7 @@ func staleEditor(s *servers) (a, b, editor *member) {
 }
 
 // slowSaves are the ways to save doc that first take the old file from its name.
-func slowSaves() map[string]func(editor *member, text string, pause func()) {
+func slowSaves(removeBackup func(*member, string)) map[string]func(editor *member, text string, pause func()) {
 	ways := map[string]func(editor *member, text string, pause func()){
 		"delete and create": func(editor *member, text string, pause func()) {
 			editor.remove("doc")
@@ -37,7 +37,7 @@ func slowSaves() map[string]func(editor *member, text string, pause func()) {
 	ways["move, delete and create"] = func(editor *member, text string, pause func()) {
 		editor.rename("doc", "doc~")
 		pause()
-		_ = editor.tryRemoveAll("doc~")
+		removeBackup(editor, "doc~")
 		time.Sleep(time.Millisecond)
 		editor.write("doc", text)
 	}
@@ -48,7 +48,7 @@ func slowSaves() map[string]func(editor *member, text string, pause func()) {
 				pause()
 				save(editor, "doc", text)
 				pause()
-				_ = editor.tryRemoveAll(backup) // A lost index may have undone the move.
+				removeBackup(editor, backup)
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func slowSaves() map[string]func(editor *member, text string, pause func()) {
 }
 
 func TestNoPauseInAStaleSaveLosesAColleaguesRevision(t *testing.T) {
-	for way, save := range slowSaves() {
+	for way, save := range slowSaves((*member).remove) {
 		for _, pause := range []time.Duration{0, time.Second, time.Hour} {
 			for _, offline := range []bool{false, true} {
 				t.Run(fmt.Sprint(way, ", pause ", pause, ", offline ", offline), func(t *testing.T) {
@@ -108,7 +108,8 @@ func TestARestartAfterAStaleSaveStillBringsBackWhatItDeleted(t *testing.T) {
 }
 
 func TestNoMishapInTheMidstOfAStaleSaveLosesAColleaguesRevision(t *testing.T) {
-	for way, save := range slowSaves() {
+	// A lost index may have undone the move.
+	for way, save := range slowSaves(func(editor *member, backup string) { _ = editor.tryRemoveAll(backup) }) {
 		for name, mishap := range mishaps {
 			for _, when := range []string{"before", "at once", "once sent", "after", "before the edit"} {
 				if when == "before the edit" && !strings.HasPrefix(way, "move") {
