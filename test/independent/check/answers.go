@@ -202,9 +202,11 @@ func (c *checker) needless(node string, item record.Item) bool {
 		if e.succeeded() {
 			return e.Save.Result == item.Shape && !e.Save.Fsync && c.struck(node, powerCuts, e.End, e.End.Add(syncing))
 		}
-		// A store to a mapping fails on a full disk without its program knowing.
-		failed := e.Err != "killed" || e.Save.Pattern == record.Mapped && c.struck(node, []record.FaultKind{record.FullDisk}, e.Start, e.End.Add(exiting))
-		return failed && (e.Save.Base == item.Shape || e.Save.Result == item.Shape)
+		if e.Err == "killed" {
+			// A store to a mapping fails on a full disk without its program knowing.
+			return e.Save.Base == item.Shape && e.Save.Pattern == record.Mapped && c.struck(node, []record.FaultKind{record.FullDisk}, e.Start, e.End.Add(exiting))
+		}
+		return e.Save.Base == item.Shape || e.Save.Result == item.Shape
 	})
 }
 

@@ -139,7 +139,7 @@ func (c *checker) checkHistory() {
 		save := c.author[r.shape]
 		whole := save != nil && record.Family(save.Save.Path) == record.Family(r.name)
 		c.demand(WholeHistory, whole, "%s of %s from %s at %v is %q, which no finished save of it wrote", id, r.name, r.Device, r.Time, r.shape)
-		if !whole || scratch(r.name) || r.parent != nil && r.parent.shape == r.shape {
+		if !whole || scratch(r.name) && !c.lostBehindBackup(r) || r.parent != nil && r.parent.shape == r.shape {
 			continue
 		}
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
