@@ -113,6 +113,22 @@ library and time namespaces leave the date alone. It needs machines whose date m
 Stronger overload was considered and left to the fleet. A gateway's queue holds 4,096 commits and its lag needs 16 devices;
 eight real mounts reach neither. Starving both gateways of the processor tests what devices do meanwhile, and no more.
 
+## Running it to the end
+
+The promises were listed once more. Three had no check: a killed client keeps an open file as far as it was written, sync never
+follows a link, and a copy merges with a move. They became stories, as did a kill within a stale editor's pause, and all passed at once.
+The check then ran without a break on each new commit, 90 s a run, with seven mixes of `-often` and two of none.
+
+| Seed | Finding | Broke |
+|---|---|---|
+| 1101 | An edit became a conflict copy on its device, and the original was deleted before it was sent. It revived the original's chain, under the copy's name | A copy has its own chain |
+| 1206 | A colleague's deletion cut short the two seconds for which a stale save keeps its name, so the next save began a second copy | An editor continues its copy |
+| 1207 | An old index still queued a new file that had long been acknowledged as a conflict copy. A later save of it was stuck, and on a full disk the connected device served it for over 8 s, 35 s late | Order |
+| 1210 | A client killed 100 ms into its start waited in the kernel for its own FLUSH, and never ended | Time, for ever |
+| 1111 | `views` was lost, and the disk was full at the start. The file was not written again for 10 s, so a kill lost it twice | An editor continues its copy |
+
+All are fixed. Two needed no fault on the device at all, only a deletion within a second or two of a conflict, and had survived every earlier run.
+
 ## Where the check was wrong
 
 After each change, the saved records of real findings were judged again, and must still fail. That step is worth
@@ -131,6 +147,8 @@ its time: one early allowance for held files also hid the first finding above.
 | A draft never excuses an absence | A device deleted a name, a killed writer left a draft there, and offline `discard` went back to the absence | A wait that overlaps a draft does not settle the device's own deletion |
 | A file that a program did not find is dated by its last revision | A touch is a later revision of bytes that were there | The rule looks through touches |
 | A revision under a backup's name is no save | A colleague's edit follows a slow move there | It counts, and must stay visible |
+| Nor is a conflict copy of such a name | An edit can follow the move and lose there. After an old disk, the mover can be its own device | It counts, and every rule applies to it |
+| A program knows when its write fails | Not a store to a mapping on a full disk, whose untouched draft is torn all the same | That draft may be in quarantine |
 | Only the device that evicts has files on demand | So has one whose disk was full | EIO offline is allowed until the next `wait` |
 | A held draft stays under its name until it is accepted | Not if its base is replaced just then | The miss is allowed, and the bytes are demanded in quarantine |
 | A draft is gone once `discard` has been tried | Not on a dead disk, where commands fail and the mount goes on | The agent keeps the file until the client stops |
