@@ -122,7 +122,7 @@ func prepareCommand() *cobra.Command {
 	near := cmd.Flags().Bool("near-gateways", false, "start devices on their own host's gateway if it has one, and add --round-trip only for those")
 	port := cmd.Flags().Int("port", 7400, "the first port to use on each host")
 	shards := cmd.Flags().Int("shards", 0, "metadata shards (default 16)")
-	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with `vouch-sim server KIT/NAME/server.toml`")
+	own := cmd.Flags().Bool("own-servers", false, "start and harm the servers yourself, with vouch-sim server KIT/NAME/server.toml")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if min(len(hosts.Meta), len(hosts.Block), len(hosts.Gateway), len(hosts.Load)) == 0 {
 			return cliutil.Usagef("--meta, --block, --gateway and --load each need a host")
