@@ -59,7 +59,7 @@ memory and disk, is in the first place of the first column.
 A profile on a busy machine had put 40% of a server's CPU in the buffered write, and we expected O_DIRECT to
 win. It did not: both take a second to put three copies on the one disk, reads lose the cache, and small puts
 wait longer. It never had the first, slow run, so it may be better on a machine that has just started; on the
-busy one it took 3.8 s against 3.5 to 3.9. It is kept as `block-store-direct-writes.patch`.
+busy one it took 3.8 s against 3.5 to 3.9. It is kept as `block-store-direct-writes.patch`, which applies at `81fe443`.
 
 The servers are not what holds up a large file: it is readable on the other device [about 0.1 s](network-speed.md#who-gets-the-disk)
 after the application's last write. A small put's p99 beside a large upload is the wait for the shared disk, which

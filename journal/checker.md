@@ -23,7 +23,7 @@ Every save has unique content, so a good history gives Porcupine one order of wi
 
 ## Where the checker was wrong
 
-Each change was reviewed by the author of the client's core.
+Each change had a second reading before it was kept.
 
 - It called a write to a deleted file an overwrite if its base was old. Nothing alive is replaced, and an edit beats a delete, so that is allowed.
 - It required every empty save to be published. An empty file waits briefly, as the first step of a longer save. The first fix excused all empty saves, and review rejected it: now only one that the same device superseded is excused. Empty saves also share one digest and were matched to each other's revisions, so the application now gives each a unique modification time.
@@ -43,6 +43,5 @@ product and two in the rig, in 280 runs.
   quarantined. Files of one byte made that common; an offline copy is the real case. Bytes now count as safe only in the same
   file or under the same name.
 - An empty save that its device superseded was excused only under the same name. Another device had renamed the file in
-  between. The excuse now follows a rename in the log, if the next write read the file empty. Someone who did not write
-  that change reviewed it.
+  between. The excuse now follows a rename in the log, if the next write read the file empty.
 - A power cut crashed the simulated application if the device was offline with a stale index, and so could list nothing.

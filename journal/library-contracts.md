@@ -30,7 +30,7 @@ return without doing anything?".
 
 | Contract | What went wrong | Fix | Shown by |
 |---|---|---|---|
-| Read-ahead holds its handle, so RELEASE waits for its answers | A program that wrote, read and closed had its save merged with the next, and `wait` missed it, 3 times in 3 | See [mount.md](mount.md) | `TestAReopenDoesNotOvertakeACloseThatWaitsForReadAhead` |
+| Read-ahead holds its handle, so RELEASE waits for its answers | A program that wrote, read and closed had its save merged with the next, and `wait` missed it, 3 times in 3 | See [mount.md](mount.md) | `TestNothingOvertakesACloseThatWaitsForReadAhead` |
 | A node's notice does nothing until the kernel has taken in its first lookup | A colleague's `chmod` or `touch` stayed unseen for an hour, in 3 runs of 5 with slow readers | If the kernel does not know the node, wait for its directory's lock and repeat the notice | `TestALookupThatRacesAChangeLeavesNothingStale`, 10 of 10 after |
 | A name's notice marks the listing stale only if that name is cached | Merging queued notices could put a directory's before the name's, and so before a listing in progress was cached | Names go first | Reading alone |
 | Linux 6.19 to 7.1 ignore a notice about an absent name (reverted by c12bbaf7c2d1), and do not wait for a lookup in progress | After `test -e`, a file that a colleague then made stayed absent | On those, absences are not cached, and names for 1 s | Debian's 7.0.13 under emulation: the release still said "no such file" 11 s after `wait`, and the fix read it |
