@@ -163,7 +163,7 @@ The host was starving the machine during the last run with it. Even the other tw
 
 A stream's failure shows at its next write, fsync or close. `close` had not been asking.
 
-What they gave, alternating with the first release, is in [the manual](../docs/performance.md#in-the-mount).
+What they gave, in three runs alternating with the first release:
 
 - **Large writes** went from 900-1,030 ms to 579-724. Offline they take 318-400, or 55% of native, against a floor of 150-200 and a
   `pwrite` of 200 that one file cannot spread over threads. The rest comes with three block servers on the same machine; we did not
@@ -229,6 +229,60 @@ This machine's kernel packs light tasks onto few processors (`sched_vcpu_pack=15
 So it can save a third in a virtual machine whose scheduler leaves programs alone. It stays out: it loses on the only machine that we
 can measure as it comes, it still meets no goal, and it costs a second spinning processor, a link into Go's runtime, and code that
 cannot run under the race detector. Real hardware, where an interrupt needs no host, was not measured.
+
+## A fourth look: streams, and the servers next door
+
+Variants were switches in one build, timed in turn three times on the quiet machine (Linux 6.18). Its host was short of processors, in
+some runs badly, so only large differences count. All figures are ms, in the order of the runs. None of the variants was kept.
+
+**Cold reads.** "Warm beneath" has the body in the page cache and nothing in the mount's, which leaves out the disk.
+
+| 512 MiB | Cold | Warm beneath | Cached, four times |
+|---|---|---|---|
+| Native | 150, 173, 194 | 43, 52, 62 | 176, 304, 243 |
+| Vouch | 252, 310, 270 | 291, 241, 245 | 284, 227, 259 |
+| 16 MiB of read-ahead, and polling for 1 ms after a read | 412, 338, 259 | 232, 233, 243 | 279, 228, 268 |
+| Reads skip the mount's page cache | 1,801, 697, 727 | 795, 700, 616 | 3,459, 2,533, 2,624 |
+| Four threads push pages into that cache | 283, 231, 276 | 142, 120, 177 | 280, 255, 271 |
+| Eight do | 259, 210, 292 | 157, 124, 126 | 325, 257, 254 |
+
+Taking the disk away changes little, so neither it nor verification is the limit. The limit is the program's own thread, which allocates
+131,072 pages for the kernel's read-ahead: 212 ms, where the goal allows 215-275 in all. Pushing verified bytes with `NOTIFY_STORE` moves that
+to our threads, and halves the time without a disk. With one it gained nothing in two runs of three. A pushed page can also land on top of a
+program's newer write, or lengthen a file that was just cut, so it would need a lock between pushes and every writer. That is too much risk for
+that gain. [mount-push.patch](mount-push.patch) applies to `1b90972`, and lacks that lock.
+
+**Large writes**, timed around each request. The first four rows are the reader's, one after another, and the rest run behind it.
+
+| 512 MiB | Syncing | Paused |
+|---|---|---|
+| Waiting for the program to read its next MiB and ask | 316, 409, 556 | 434, 233, 329 |
+| The kernel's copy to us | 137, 155, 180 | 192, 99, 156 |
+| Copy to the spool, and its checksum | 174, 173, 240 | 203, 98, 123 |
+| Replies | 14, 29, 57 | 30, 14, 20 |
+| Behind: page sums | 149, 161, 169 | 143, 93, 97 |
+| Behind: `pwrite` | 253, 263, 356 | 296, 181, 208 |
+| **In all** (native 174, 204, 280) | 618, 759, 995 | 832, 447, 629 |
+
+The goal is 250-400. The first two rows are beyond our reach, and came to 332 at best, in the run whose goal was 291. The loopback took 593-777.
+The reader waited at most 44 ms for a free slot, so work behind it is not the limit, and changes there gave nothing: page sums taken before a
+write's turn 1,251, 904, 955; 32 slots 1,632, 746, 1,136; both 1,960, 863, 820.
+
+**Small requests.** The untar is slower than the loopback's only while its files are being sent to servers on the same machine.
+
+| | Untar | Of that, waiting for the program | Our work | 64 MiB in 4 KiB writes | Waiting for the program | Our work |
+|---|---|---|---|---|---|---|
+| Loopback | 6,661, 5,464, 5,146 | | | 1,136, 1,036, 878 | | |
+| Paused | 5,326, 5,580, 5,846 | 1,602, 2,337, 2,175 | 2,152, 1,827, 2,146 | 962, 937, 4,152 | 514, 542, 3,092 | 158, 142, 384 |
+| Syncing | 9,214, 6,513, 8,428 | 4,367, 2,890, 3,967 | 3,145, 2,114, 2,803 | 1,807, 1,118, 1,745 | 1,181, 693, 1,109 | 253, 167, 253 |
+| The reader polls for 5 ms, never yielding | 8,711, 8,357, 7,534 | 4,316, 4,071, 3,667 | 2,848, 2,763, 2,330 | 1,296, 1,204, 5,441 | 832, 788, 4,152 | 180, 152, 319 |
+| No notice after a direct write | | | | 1,564, 1,116, 5,023 | 1,029, 691, 3,773 | 171, 138, 418 |
+| No spool | | | | 1,652, 1,399, 3,076 | 863, 749, 1,745 | 433, 347, 740 |
+
+Most of what syncing adds is time in which we hold no request. A reader that never sleeps waits as long, so it is the program that is slow to
+get a processor. We take the cause to be the scheduler that packs tasks together, and did not prove it. The spool halves our work on a small
+write, to about 10 µs, or a seventh of the whole. On Linux 7.3, one run on six busy cores had the untar at 5,113 against the loopback's 8,649, and
+small writes at 741 against 1,428. A new profile of the untar found nothing to take out: `pwrite` is 18% of the work, allocation 14% and the index 10%.
 
 ## The spool
 
