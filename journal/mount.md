@@ -45,7 +45,7 @@ So the floor is about 40 µs a request here. `tar` as root makes eight or nine f
 SETATTR, GETXATTR for its chown, FLUSH, and on some kernels GETATTR), which is 3.2-3.6 s for 10,000 files before any work.
 The loopback has no extended attributes and no permission checks, and makes two fewer.
 
-**Wrong guess.** The earlier study put the tuned loopback at 100 µs a request, which made three times faster look
+**Wrong guess.** An earlier measurement put the tuned loopback at 100 µs a request, which made three times faster look
 reachable. Measured beside us it takes 44-64 µs, and three times that speed is below the floor.
 
 ## What was done
@@ -149,7 +149,7 @@ halts. The reader itself cannot be such a thread: it would starve while holding 
 | 10,000 cached files | 872, 811, 885 | 766, 767, 822 |
 
 The host was starving the machine during the last run with it. Even the other two gained a tenth where the toy gained nearly half.
-[The third look](#a-third-look-the-gap) found why. The patch applies to `3a984e5`.
+[The third look](#a-third-look-the-gap) found why. The patch applies to `d08ef77`.
 
 ### Streams
 
@@ -268,7 +268,7 @@ The goal is 250-400. The first two rows are beyond our reach, and came to 332 at
 The reader waited at most 44 ms for a free slot, so work behind it is not the limit, and changes there gave nothing: page sums taken before a
 write's turn 1,251, 904, 955; 32 slots 1,632, 746, 1,136; both 1,960, 863, 820.
 
-**Small requests.** The untar is slower than the loopback's only while its files are being sent to servers on the same machine.
+**Small requests.** Paused, the untar is about level with the loopback. It falls behind while its files are being sent to servers on the same machine.
 
 | | Untar | Of that, waiting for the program | Our work | 64 MiB in 4 KiB writes | Waiting for the program | Our work |
 |---|---|---|---|---|---|---|
@@ -299,7 +299,7 @@ stored before its answer. [The fault campaign](fault-campaign.md#the-spool) adde
 
 ## The write-back cache: built, not chosen
 
-[mount-writeback.patch](mount-writeback.patch) lets the kernel gather writes. Busy machine, three runs each:
+[mount-writeback.patch](mount-writeback.patch), against `af1b62b`, lets the kernel gather writes. Busy machine, three runs each:
 
 | | Write-through | Write-back |
 |---|---|---|
