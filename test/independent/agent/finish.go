@@ -99,17 +99,17 @@ func (d *device) pinAll(ctx context.Context) error {
 	return d.on(ctx, "pin", "")
 }
 
-// shapesIn reads a tree. Two files with one last name give a shape that no save has.
-func shapesIn(dir string) (shapes map[string]content.Shape, paths []string, err error) {
-	shapes = map[string]content.Shape{}
+// shapesIn reads a tree.
+func shapesIn(dir string) (listing map[string]content.Shape, paths []string, err error) {
+	shapes := map[string][]content.Shape{}
 	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 		paths = append(paths, name)
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(filepath.Join(dir, name))
-		shapes[entry.Name()] += content.Describe(data)
+		shapes[entry.Name()] = append(shapes[entry.Name()], content.Describe(data))
 		return err
 	})
-	return shapes, paths, err
+	return record.Listing(shapes), paths, err
 }

@@ -105,12 +105,13 @@ func (c *checker) checkClaims() {
 	}
 }
 
-// live is the folder as the history leaves it.
-func (h *history) live() map[string]content.Shape {
-	files := map[string]content.Shape{}
-	for name, states := range h.timeline {
+// live is the folder as the history leaves it, by last name.
+func (h *history) live() map[string][]content.Shape {
+	files := map[string][]content.Shape{}
+	for _, states := range h.timeline {
 		if last := states[len(states)-1]; last.shape != content.Absent {
-			files[name] = last.shape
+			name := path.Base(last.revision.Path)
+			files[name] = append(files[name], last.shape)
 		}
 	}
 	return files
@@ -118,7 +119,7 @@ func (h *history) live() map[string]content.Shape {
 
 func (c *checker) checkEnd() {
 	finished := map[string]bool{}
-	live := c.live()
+	live := record.Listing(c.live())
 	for _, e := range c.finals {
 		finished[e.Node] = true
 		status := e.Final.Status

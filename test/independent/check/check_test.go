@@ -99,6 +99,21 @@ func (s *story) follow() {
 	}
 }
 
+// twin has dev1 make a leaf and a conflict copy of it, which mover moves under the leaf's own name.
+func (s *story) twin(mover string) {
+	const original, copied content.Shape = "0000000000000008*4", "0000000000000009*4"
+	s.save("dev1", 50, 8, content.Absent, original).Save.Path = "leaf.bin"
+	s.save("dev1", 51, 9, content.Absent, copied).Save.Path = "leaf.bin"
+	s.revise("l1", "", "leaf.bin", original)
+	s.revise("l2", "", "leaf (conflict from dev1).bin", copied)
+	s.revise("l3", "l2", "directory/leaf.bin", copied)
+	s.log[len(s.log)-1].Device = mover
+	maps.DeleteFunc(s.files, func(name string, _ content.Shape) bool { return record.IsLeaf(name) })
+	s.files["leaf.bin"] = original + copied
+	s.read("dev2", 91, copied).Read.Path = "leaf.bin"
+	s.read("dev2", 92, original).Read.Path = "leaf.bin"
+}
+
 // forget has dev2 find no file after a fault and an old index.
 func (s *story) forget(first record.FaultKind) {
 	s.fault("dev2", 50, first)
@@ -171,6 +186,7 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 53, record.PowerCut)
 			s.read("dev2", 54, second)
 		},
+		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
 		"edits follow a slow move":      (*story).follow,
 		"a name with no trace, offline": func(s *story) { s.forget(record.Unlink) },
 		"a power cut before fsync":      crashAfterSave(record.PowerCut, false),
@@ -368,6 +384,8 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.fault("dev2", 45, record.FullDisk)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(51)})
 		}},
+		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
+		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"

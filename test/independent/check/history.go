@@ -40,6 +40,9 @@ func (c *checker) buildHistory() {
 	c.history = history{byID: map[string]*revision{}, timeline: map[string][]state{}, published: map[content.Shape]bool{}}
 	for _, entry := range c.finals[0].Final.Log {
 		r := &revision{Revision: entry, name: path.Base(entry.Path), parent: c.byID[entry.Parent]}
+		if r.isTwin() {
+			r.name = r.parent.name
+		}
 		c.log = append(c.log, r)
 		c.byID[entry.Revision] = r
 	}
@@ -65,6 +68,7 @@ func (c *checker) buildHistory() {
 			c.timeline[r.name] = append(c.states(r.name), state{r.shape, r})
 		}
 	}
+	c.nameTwinReads()
 	c.acknowledged = c.acknowledgments()
 	c.Happened["revisions"] = len(c.log)
 }

@@ -11,8 +11,10 @@ import (
 // checkSaves accounts for every save that its application saw succeed.
 func (c *checker) checkSaves() {
 	visible := map[content.Shape]bool{}
-	for _, shape := range c.live() {
-		visible[shape] = true
+	for _, shapes := range c.live() {
+		for _, shape := range shapes {
+			visible[shape] = true
+		}
 	}
 	// heirs are the changes that took effect, by the content that their writers had seen.
 	heirs := map[content.Shape][]*event{}

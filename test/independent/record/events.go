@@ -4,6 +4,7 @@ package record
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -181,6 +182,17 @@ type Final struct {
 	Paths        []string                 // everything in the mount
 	Status       Status
 	Stories      map[string]string // the stories' folders, by path
+}
+
+// Listing gives each last name one shape. Several files of one name give a shape that no save has.
+func Listing(files map[string][]content.Shape) map[string]content.Shape {
+	listing := map[string]content.Shape{}
+	for name, shapes := range files {
+		for _, shape := range slices.Sorted(slices.Values(shapes)) {
+			listing[name] += shape
+		}
+	}
+	return listing
 }
 
 // Folder is the folder that the load runs in.
