@@ -186,3 +186,21 @@ func TestAStaleSaveKeepsItsNameForAMomentEvenAgainstADeletion(t *testing.T) {
 		require.Equal(t, []string{"*.ignored\n", "mine, edited", "new"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestAnEditorContinuesTheConflictCopyThatItsOpenFileBecame(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		a.disconnect()
+		editor.write("doc", "first")
+		b.write("doc", "theirs")
+		b.wait()
+		f := editor.open("doc", overwrite)
+		a.connect()
+		time.Sleep(time.Second)
+		f.write("second").close()
+		a.wait()
+		editor.replace("doc", "my last")
+		require.Equal(t, []string{"my last", "theirs"}, contents(requireSame(a, b)))
+	})
+}

@@ -105,12 +105,15 @@ func (c *Core) noteSwitch(k key) {
 // noteDeparture runs before sync takes a file from its name. Those who have it in
 // an editor will still save under that name, which another file may have by then.
 func (c *Core) noteDeparture(e *file) {
-	if n := c.byEntry[e.key]; n != nil && len(n.names) == 1 {
+	n := c.byEntry[e.key]
+	if n != nil && len(n.names) == 1 {
 		n.left = e.Place
 	}
 	parents := map[*viewer][]byte{}
-	for _, v := range c.viewers {
-		if parent := v.of(e.key).parent(); parent != nil {
+	for p, v := range c.viewers {
+		if n != nil && n.work != nil && slices.Contains(n.work.writers, p) {
+			parents[v] = n.work.Op // The save that it has begun goes with the file.
+		} else if parent := v.of(e.key).parent(); parent != nil {
 			parents[v] = parent
 		} else if v.hasSeen(e.key) {
 			parents[v] = e.Agreed.GetParent()
