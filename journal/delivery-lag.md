@@ -98,6 +98,9 @@ The last row was a second fault. The empty request that checks a gateway's pace 
 blamed the gateway, moved, and began again: 20 times. On a link with no buffer the save never ended. A third was found by reading, after two
 unexplained moves in a long download: a request that waited 30 s for the device to read earlier blocks timed out, which also looks like a failing gateway. It is now refused instead.
 
+The first version had a fault of its own: a gateway at its limit of connections refused the bulk ones, and a narrow device could save nothing for a minute.
+Small content now falls back to the main connection.
+
 With the previous release's gateway, the first row's news took 1.6 s. That release's client gains nothing.
 
 ## Where it stands
@@ -106,7 +109,7 @@ With the previous release's gateway, the first row's news took 1.6 s. That relea
   two memberships late, by 2.2 s, and two were too slow to drain before the run was given up, on a machine at a load over 200. With the content valve's target at 1 s, not
   600 ms, three runs had 264, 178 and 1 late. The lower target came after the fleet runs, which had 800 ms and, for the second burst, 1.5 s.
   A smaller one, on four quiet cores, offers 1,000 devices about four times a link of 100 MB/s for 15 s. Before the change for slow links, two runs of five were late
-  (16 memberships in one, by up to 1.6 s; more than eight in the other); after it, one of five (4, by 1.2 s). That is no proof of a gain. All late runs had the queue limited in bytes. Every run had drained within 55 s.
+  (16 memberships in one, by up to 1.6 s; more than eight in the other); after it, one of five (4, by 1.2 s). That is no proof of a gain. All late runs had the queue limited in bytes. No save took over 54 s.
 - The starved gateway passed twice with today's settings: 3,000 devices, 300 saves a second and a doubling, with no revision late and a p99 of 8.3 and 9.4 s. The thin gateway was last run with a higher content target.
 - **The starved machine fails:** 21 memberships late, the worst by 29 s. The worst are devices whose own callbacks cannot keep up with a busy folder. Others
   waited up to 17 s on a gateway that they were too starved to leave. Stopping the fleet might have saved them, and is what the first burst showed the price of.

@@ -37,6 +37,8 @@ type lane struct {
 // cargo is about how many bytes a call moves each way.
 type cargo struct{ up, down int }
 
+func (c cargo) small() bool { return max(c.up, c.down) <= bulkBytes }
+
 // lane is the one for such cargo on a narrow link.
 func (c cargo) lane(lanes []lane) *lane {
 	switch {
@@ -65,7 +67,7 @@ func transfer[Request, Reply any](ctx context.Context, n *connection, load cargo
 	if n.narrow.Load() {
 		return transferApart(ctx, n, load, method, request)
 	}
-	if max(load.up, load.down) <= bulkBytes {
+	if load.small() {
 		n.sending.Add(int64(load.up))
 		defer n.sending.Add(-int64(load.up))
 		return method.Do(ctx, n.Conn, request)

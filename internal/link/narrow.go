@@ -64,7 +64,14 @@ func (n *connection) clogged() {
 func transferApart[Request, Reply any](ctx context.Context, n *connection, load cargo, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
 	w, began := &n.client.narrowness, time.Now()
 	taken := n.bulk.take(n, load.lane)
-	reply, err := method.Do(ctx, taken.client, request)
+	var reply *Reply
+	conn, err := taken.client.Connect(ctx)
+	if err == nil {
+		reply, err = method.Do(ctx, conn, request)
+		if load.small() && rpc.CodeOf(context.Cause(conn.Context())) == rpc.Overloaded {
+			reply, err = method.Do(ctx, n.Conn, request) // The gateway has no room for the lane. Late news is better than no saves.
+		}
+	}
 	idle := n.bulk.release(taken)
 	if time.Since(began) > slowFetch {
 		w.noteSlow()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 	"vouch/internal/wire"
 )
 
-func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
-	var mux rpc.Mux
-	hellos, onMain := make(chan bool, 100), make(chan bool, 1)
+// startNarrow connects a device whose link is narrow. hellos has what each said of that.
+func startNarrow(t *testing.T, accept func(*rpc.Conn) error) (c *Client, hellos chan bool, fetchesOnMain func() bool) {
+	mux, onMain := rpc.Mux{Accept: accept}, make(chan bool, 1)
+	hellos = make(chan bool, 100)
 	wire.GatewayHello.Handle(&mux, func(_ context.Context, conn *rpc.Conn, hello *wire.HelloRequest) (*wire.Empty, error) {
 		conn.Session.Store(hello)
 		hellos <- hello.Narrow
@@ -29,18 +31,33 @@ func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
 	})
 	trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
 	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
-	c := New(Config{Gateways: []string{listener.Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
+	c = New(Config{Gateways: []string{listener.Addr().String()}, Dialer: trust.Dialer(identity.Device, "d"), Logger: slog.New(slog.DiscardHandler)})
 	c.narrowness.noteSlow()
 	c.narrowness.on.Store(true)
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	fetchesOnMain := func() bool {
+	return c, hellos, func() bool {
 		_, err := c.Get(t.Context(), &wire.GetBlockRequest{}, 100)
 		require.NoError(t, err)
 		return <-onMain
 	}
+}
 
+func TestSmallContentUsesTheMainConnectionIfTheGatewayAllowsNoOther(t *testing.T) {
+	var full atomic.Bool
+	c, _, fetchesOnMain := startNarrow(t, func(*rpc.Conn) error {
+		if full.Swap(true) {
+			return rpc.Errorf(rpc.Overloaded, "full")
+		}
+		return nil
+	})
+	require.True(t, fetchesOnMain())
+	require.True(t, c.narrowness.on.Load())
+}
+
+func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
+	c, hellos, fetchesOnMain := startNarrow(t, nil)
 	require.True(t, <-hellos)
 	require.False(t, fetchesOnMain())
 	require.False(t, fetchesOnMain())
