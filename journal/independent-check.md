@@ -149,6 +149,7 @@ its time: one early allowance for held files also hid the first finding above.
 | A revision under a backup's name is no save | A colleague's edit follows a slow move there | It counts, and must stay visible |
 | Nor is a conflict copy of such a name | An edit can follow the move and lose there. After an old disk, the mover can be its own device | It counts, and every rule applies to it |
 | No two files in the tree share a last name | A device with an old disk edited one and moved it, before it learned that the edit was a conflict copy. The move took the copy | The copy is known by its first name, and both must be there at the end |
+| A save that is in the history was sent before the one on top of it | It was lost with `drafts`, and an old disk later brought it back as a conflict copy | The save on top is judged by what was published then |
 | A program knows when its write fails | Not a store to a mapping on a full disk, whose untouched draft is torn all the same | That draft may be in quarantine |
 | Only the device that evicts has files on demand | So has one whose disk was full | EIO offline is allowed until the next `wait` |
 | A held draft stays under its name until it is accepted | Not if its base is replaced just then | The miss is allowed, and the bytes are demanded in quarantine |

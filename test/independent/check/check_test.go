@@ -114,6 +114,18 @@ func (s *story) twin(mover string) {
 	s.read("dev2", 92, original).Read.Path = "leaf.bin"
 }
 
+// resurface has dev1's save published after the one that followed it, with a fault in between.
+func (s *story) resurface(kind record.FaultKind) {
+	const skipped content.Shape = "0000000000000008*4"
+	s.save("dev1", 49, 8, second, skipped)
+	s.save("dev1", 50, 5, skipped, later)
+	s.fault("dev1", 50.5, record.LostPart)
+	s.revise("r4", "r2", name, later)
+	s.fault("dev1", 61, kind)
+	s.revise("r5", "", "a (conflict from dev1).bin", skipped)
+	s.log[len(s.log)-1].Time = at(62)
+}
+
 // forget has dev2 find no file after a fault and an old index.
 func (s *story) forget(first record.FaultKind) {
 	s.fault("dev2", 50, first)
@@ -187,6 +199,7 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.read("dev2", 54, second)
 		},
 		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
+		"an old disk has a lost save":   func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":      (*story).follow,
 		"a name with no trace, offline": func(s *story) { s.forget(record.Unlink) },
 		"a power cut before fsync":      crashAfterSave(record.PowerCut, false),
@@ -386,6 +399,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
+		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"

@@ -112,11 +112,23 @@ func (c *checker) lineage(save *event) []content.Shape {
 	seen := []content.Shape{save.Save.Base}
 	for {
 		base := c.author[seen[len(seen)-1]]
-		if base == nil || base.Node != save.Node || c.published[base.Save.Result] {
+		if base == nil || base.Node != save.Node || c.published[base.Save.Result] && !c.resurfaced(base, save) {
 			return seen
 		}
 		seen = append(seen, base.Save.Base)
 	}
+}
+
+// resurfaced reports whether base was published only after save, by an old disk that still had it.
+func (c *checker) resurfaced(base, save *event) bool {
+	if !c.struck(base.Node, []record.FaultKind{record.OldDisk}, save.End, never) {
+		return false
+	}
+	first := func(e *event) int {
+		return slices.IndexFunc(c.log, func(r *revision) bool { return r.shape == e.Save.Result })
+	}
+	early, late := first(save), first(base)
+	return early >= 0 && early < late && c.struck(base.Node, []record.FaultKind{record.OldDisk}, c.log[early].Time.Add(-c.skew), c.log[late].Time.Add(c.skew))
 }
 
 func (c *checker) checkHistory() {
