@@ -122,8 +122,8 @@ Crossing every way to save with every mishap, at every step, showed five more of
 - A view took the file's present name whenever it turned stale, and so forgot the name that its program would save under.
 - After a restart, a file that was *moved* to such a name did not make the program stale, though a new one did.
 
-`TestRandomSlowSavesOverwriteNothingUnseen` then put a colleague's edits, disconnections and mishaps between any two steps of three
-saves. It lost a revision in 16 of 2,000 seeds, and once those were fixed, in 7 of the next 6,000:
+`TestRandomSlowSavesOverwriteNothingUnseen` then put a colleague's edits, disconnections and mishaps between any two steps of
+several saves. It lost a revision in 16 of 2,000 seeds, and once those were fixed, in 7 of the next 6,000:
 
 | What happened | Now |
 |---|---|

@@ -48,8 +48,10 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 					time.Sleep(time.Second)
 				case "keeping the old":
 					_ = colleague.tryRename("doc", "before "+text, files.Replace)
+					if kept, _ := b.tryRead("before " + text); kept == old { // The name may have changed hands since the read.
+						old = ""
+					}
 					time.Sleep(time.Second)
-					old = ""
 				}
 				delete(unseen, old)
 				if way == "by rename" {
@@ -79,7 +81,7 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 			}
 		}
 	}
-	for i := range 3 {
+	for i := range 3 + random.IntN(4) {
 		pause()
 		backup := pick("", "doc~", "doc.ignored", "none")
 		t.Log("save with backup", backup)

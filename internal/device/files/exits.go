@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"slices"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/viewfile"
@@ -38,21 +39,29 @@ func (c *Core) addExit(gone *exit) {
 		gone.slots = earlier.slots
 		c.stopAwaiting(earlier)
 	}
-	other := v.exits.unfilled[gone.from]
-	if v.exits.byFile[gone.viewKey] = gone; gone.filled || other != nil && gone.isComingBack() {
+	unfilled := v.exits.unfilled[gone.from]
+	if v.exits.byFile[gone.viewKey] = gone; gone.filled || unfilled != nil && gone.isComingBack() {
 		return
 	}
-	if other != nil && !other.isComingBack() {
-		c.closeExit(other)
+	// An earlier exit from that name could pass for this one after a restart.
+	for _, other := range append(slices.Clone(c.refilling[gone.from]), unfilled) {
+		if other != nil && other.viewer == v && !other.isComingBack() {
+			c.closeExit(other)
+		}
 	}
 	v.exits.unfilled[gone.from] = gone
 }
 
+// awaitRefill has the next op that is answered at an exit's name end it.
+func (c *Core) awaitRefill(gone *exit) {
+	if !slices.Contains(c.refilling[gone.from], gone) {
+		c.refilling[gone.from] = append(c.refilling[gone.from], gone)
+	}
+}
+
 func (c *Core) stopAwaiting(gone *exit) {
-	for _, byName := range []map[uint64]*exit{gone.viewer.exits.unfilled, c.refilling} {
-		if byName[gone.from] == gone {
-			delete(byName, gone.from)
-		}
+	if removeFrom(c.refilling, gone.from, gone); gone.viewer.exits.unfilled[gone.from] == gone {
+		delete(gone.viewer.exits.unfilled, gone.from)
 	}
 }
 
@@ -67,9 +76,10 @@ func (c *Core) noteRefilled(o *op) {
 	if len(c.refilling) == 0 || o.Op.Verb == wire.Op_DELETE {
 		return
 	}
-	gone := c.refilling[nameHash(o.folder, o.Op.Place)]
-	if gone != nil && (bytes.Equal(gone.unseen.GetId(), o.Op.Id) || !gone.isComingBack() && c.at(o.folder, o.Op.Place) != nil) {
-		c.closeExit(gone)
+	for _, gone := range slices.Clone(c.refilling[nameHash(o.folder, o.Op.Place)]) {
+		if bytes.Equal(gone.unseen.GetId(), o.Op.Id) || !gone.isComingBack() && c.at(o.folder, o.Op.Place) != nil {
+			c.closeExit(gone)
+		}
 	}
 }
 
@@ -127,7 +137,7 @@ func (c *Core) loadExits() {
 	for _, gone := range found {
 		v := gone.viewer
 		if c.addExit(gone); !gone.filled {
-			c.refilling[gone.from] = gone // The process may have filled it just before the crash.
+			c.awaitRefill(gone) // The process may have filled it just before the crash.
 		}
 		if gone.unseen != nil && v.files[gone.viewKey] == nil {
 			w := &view{stale: true, name: gone.from}

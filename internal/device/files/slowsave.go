@@ -115,7 +115,8 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	}
 	delete(v.exits.unfilled, gone.from)
 	overruled := v.overruled
-	c.refilling[gone.from], v.overruled = gone, nil
+	v.overruled = nil
+	c.awaitRefill(gone)
 	k := key{f, gone.file}
 	e := c.get(k)
 	if e.exists() {

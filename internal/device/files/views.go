@@ -26,7 +26,7 @@ type views struct {
 	survivors      map[*viewer]struct{} // Those that a restart left with doubted views or lost names.
 	viewFile       *viewfile.File
 	exitFile       *viewfile.File
-	refilling      map[uint64]*exit // By name: exits that the next op answered there ends.
+	refilling      map[uint64][]*exit // By name: exits that the next op answered there ends.
 	pruneAt        int
 	viewClock      uint64 // Counts remote replacements, from one.
 	forgottenUntil uint64 // The switches before this are no longer listed.
@@ -67,7 +67,7 @@ func newViews() views {
 	departed, _ := simplelru.NewLRU[spot, departure](maxSwitches, nil)
 	restores, _ := simplelru.NewLRU[string, struct{}](maxSwitches, nil)
 	return views{
-		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, refilling: map[uint64]*exit{}, pruneAt: 256, viewClock: 1,
+		viewers: map[Process]*viewer{}, survivors: map[*viewer]struct{}{}, refilling: map[uint64][]*exit{}, pruneAt: 256, viewClock: 1,
 		promised: map[key]promisedView{}, unseen: map[key]struct{}{}, finishing: map[key]int{}, restores: restores, departed: departed, births: births,
 	}
 }
