@@ -131,6 +131,16 @@ func (c *Core) noteCopyShown(f *folder, copied *wire.Revision) {
 	}
 }
 
+// noteSaveShown refreshes the view of a program whose own save a file shows. On its way there, a
+// rebuild may have passed another's earlier revision, and taken that for a later one.
+func (c *Core) noteSaveShown(e *file, save []byte) {
+	for v := range c.survivors {
+		if w := v.of(e.key); w.parent() != nil && (bytes.Equal(w.sent[:], save) || bytes.Equal(w.revision[:], save)) {
+			c.setView(v, e.key, nil)
+		}
+	}
+}
+
 // advanceViews moves fresh views on to a save that has left its entry's queue. It or a later
 // one may go into a conflict copy, which its editor must continue even if the index is lost.
 func (c *Core) advanceViews(o *op) {
@@ -157,6 +167,9 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 	e.Saved.Foreign = e.Kind == wire.Kind_FILE && !wroteHere
 	if wroteHere && revision.ConflictOf != 0 {
 		c.noteCopyShown(e.folder, revision)
+	}
+	if wroteHere {
+		c.noteSaveShown(e, revision.ContentId)
 	}
 	if !e.Saved.Foreign || revision.Device == "" { // The index drops the author of a revision that it has shown before.
 		return

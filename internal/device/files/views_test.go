@@ -516,3 +516,30 @@ func TestViewsThatAFullDiskRefusedAreStoredSoonAfterItHasRoom(t *testing.T) {
 		require.Equal(t, []string{"6", "mine again"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestRevisionsThatARebuildPassesDoNotOutdateTheSaveAfterThem(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		time.Sleep(time.Minute)
+		oldIndex, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		b.write("doc", "4")
+		b.wait()
+		b.write("doc", "5")
+		settle(b, a)
+		a.as(editor).read("doc")
+		a.disconnect()
+		a.as(editor).write("doc", "6")
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		s.commit(a.name, request)
+		a.kill()
+		require.NoError(t, errors.Join(a.disk.Settle(), a.disk.Restore(oldIndex)))
+		b.wait()
+		touchDoc(b)
+		b.wait()
+		a.comeBack()
+		a.as(editor).write("doc", "7")
+		require.Equal(t, tree{"doc": "7"}, requireSame(a, b))
+	})
+}
