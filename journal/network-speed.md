@@ -120,7 +120,7 @@ layer of our own would go further, and were not worth owning cryptographic plumb
 
 ## Making the comparison fair
 
-Our benchmark had Syncthing's lone save at 170 ms, and an earlier study at 15. Its index sender (`lib/model/indexhandler.go`)
+Our benchmark had Syncthing's lone save at 170 ms, and an earlier measurement at 15. Its index sender (`lib/model/indexhandler.go`)
 rests for 250 ms after each message, and a device sends one for a file that it merely received, too. Saves 50 to 150 ms apart
 mostly timed that rest, so the 24× that we first printed was worthless. Saves now come 300 to 700 ms after the last arrival, from
 one device. Syncthing then takes 10.4 ms (quiet), and its p99 at 20 devices falls from 304 to 152 ms. We feared that sparse saves would
@@ -160,7 +160,7 @@ A second round, on another machine:
 |---|---|---|---|
 | The kept ones above | 5.8, 5.8, 6.3 | | |
 | A quiet block server keeps zeros ahead of its records | 5.6, 5.8 | Fsync 0.83 to 0.62 | Kept |
-| And a receiver keeps one empty file ready | 5.2, 5.6, 5.7 | Storing 0.49 to 0.08 | `network-speed-standby-body.patch` |
+| And a receiver keeps one empty file ready | 5.2, 5.6, 5.7 | Storing 0.49 to 0.08 | `network-speed-standby-body.patch`, against `2ea662a` |
 
 The ready file was left out because tests rightly require that an idle device holds no unused body, and the gain was within the runs' spread.
 
@@ -175,7 +175,8 @@ followed the removal of another run's 20,000 files. Quiet, p50 in ms:
 | On a disk with no recent deletions | 6.3, 5.9 | 5.6, 5.7 | 0.14, 0.18 |
 | Just after a `many` | 7.4 | 7.4 | 1.7 |
 
-So lone saves are now timed first. A ready file would hide that cost too, but on a disk at rest it can save at most the 0.15 ms.
+So lone saves are now timed first. A ready file would hide that cost too. We reckoned that on a disk at rest it could save at most the 0.15 ms;
+[it saves about twice that](#the-last-tenth).
 
 ### Where 5.6 ms go
 
@@ -212,6 +213,27 @@ about 3.2 ms, which is this design's floor here. The 1.4 ms of work is spread ov
 | The leader holds the commit, and the block servers tell it directly | 0.3 | Three more packets for each commit, where packets are the fleet's limit |
 | Receivers store the content before its commit | 0.3 | One more packet for each delivery, or the content twice |
 | The content leaves at FLUSH | 0.3 | A second request for each save, and the blocks of killed writers and temporary files would leave the device |
+
+### The last tenth
+
+At 5.4 ms against Syncthing's 10.4, the goal was 0.2 ms away, which is less than one run differs from the next. So six clusters ran at once,
+one for each build, and took turns at 100 saves each. Two had the same build, to show the noise.
+
+| Quiet, p50 in three rounds | ms | |
+|---|---|---|
+| Before, twice | 5.25, 5.47, 5.53 and 5.48, 5.66, 5.59 | |
+| The mount's reader polls for 600 µs, and starts to when it has told the kernel of a change | 5.25, 5.51, 5.60 | No gain |
+| Profile-guided optimisation, from `pair`, `mixed` and `many` | 5.50, 5.66, 5.69 | No gain |
+| A receiver keeps one empty file ready | 5.27, 5.12, 5.05 | 0.35 ms on average. Not kept |
+| All three | 5.18, 5.18, 5.13 | |
+
+The ready file would put the ratio at about 2.0, though it was not run beside Syncthing. It fails the two randomised tests that end by
+requiring that a device holds no unused body (`TestRandomChangesConverge` and `TestRandomHistoriesReadAsWrittenWithoutTheNetwork`). We kept those as
+they are, and the goal stays missed. Whoever takes it up needs a check that excuses exactly that one empty file.
+
+A trace of system calls shows nothing else as large. A save meets about 40 page faults, and about 15 times a thread spends 10 to 40 µs waking another.
+Faults matter more for a 600 KB save, where the gateway alone has 450, on fresh heap. Sparing its copy of the block gave 14.2 and 16.0 ms
+against 14.4 to 14.6 and 16.2 to 16.9 (busy), but the cache would then hold whole requests that it does not count.
 
 ## 1 GiB, again: the disk
 
@@ -264,6 +286,23 @@ consumes the file's error as a sync does, so it takes the sync's lock and leaves
 What is left is the write: one thread takes each MiB from the kernel, checksums it and stores it before the next may come. Alone that takes 0.76 s.
 It takes 1.3 while the other eleven processes keep 16 to 20 of the 32 processors busy with the same bytes, and every part of it slows alike.
 The disk's limit is close behind: 4 GiB of direct writes took 1.96 and 2.08 s, and the best that Vouch got from it was 3.2 GB/s, or 1.0 s for three copies.
+
+### With the spool
+
+Since a stream's writes are answered from [the spool](mount.md#the-spool), writing takes 1.1 to 1.25 s, and the wait after the close has grown
+by about as much as that saved. The goal is 1.3 s in all.
+
+| Quiet, three alternating runs | Writing, s | Total, s | |
+|---|---|---|---|
+| Before | 1.26, 1.22, 1.11 | 1.68, 1.55, 1.41 | |
+| Each hash on one goroutine | 1.05, 1.08, 1.16 | 1.51, 1.57, 1.52 | No gain |
+| 48 blocks in flight up, not 24, and 20 down, not 8 | 1.53, 1.18, 1.20 | 1.67, 2.24, 2.22 | Worse. At a 20 ms round trip 2.23, 2.02, 1.92 against 2.11, 2.12, 2.71 |
+| Neither device writes anything out early | 1.39, 1.11, 1.24 | 1.51, 1.46, 1.39 | Within the spread |
+| Profile-guided optimisation | 1.14, 0.96, 0.99 | 1.41, 1.44, 1.27 | Perhaps a tenth, and still short. Not kept: it needs a profile kept current, and compiles every package again |
+| Three `dd`s, each writing 1 GiB with `O_DIRECT` and a sync | | 1.77, 1.52, 1.50 | The servers' copies alone |
+
+So on one disk the file already arrives in the time that three plain writers need for the servers' copies. Putting those in `/dev/shm` gave no
+bound this time (2.50, 1.66, 1.62): the host was holding the processors back during those runs and the `dd`s, which may have slowed the `dd`s too.
 
 ## An edit in a large file
 
