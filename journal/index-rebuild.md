@@ -143,6 +143,16 @@ released whenever its name is another file's.
 The same reading found that `files/` was not asked about a save that the stale index held to be too new for it. On a
 full disk that state lasts, so it now applies only to saves of this run.
 
+## A sound index that is behind
+
+The independent check saw a read go back 4.5 s after a plain kill. The disk had been full, so two revisions were shown on demand and never recorded.
+
+| Option | Verdict |
+|---|---|
+| Show nothing that the index cannot record | A full disk would stop all delivery, and a rebuild. Not built |
+| Treat that start as a stale index | Offline every name would give EIO, so nobody could delete a file to make room. Not built |
+| **Hold lookups until the device has caught up, when `files.current` is missing** | Chosen. Offline the step back remains, and the manual says so |
+
 ## Who wrote it, with no index
 
 An editor may replace what its own device wrote. After a colleague's touch, the revision names the colleague, and only its

@@ -36,7 +36,7 @@ func (c *Core) namesUnknown(f *folder) bool {
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {
-	for c.namesUnknown(f) && c.ctx.Err() == nil && c.mayHearSoon(c.lastProgress) {
+	for c.ctx.Err() == nil && (f != nil && c.forgetful || c.namesUnknown(f) && c.mayHearSoon(c.lastProgress)) {
 		changed := c.nextChange()
 		c.unlock()
 		select {

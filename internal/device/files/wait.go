@@ -129,16 +129,20 @@ func (c *Core) heads(ctx context.Context) (map[*folder]uint64, error) {
 	}
 }
 
-// reached reports whether the device shows everything up to the heads.
-func (c *Core) reached(heads map[*folder]uint64) bool {
-	c.hearDamage()
-	if len(c.errands)+len(c.unclaimed) > 0 || c.inDoubt() {
-		return false
-	}
+func hasLearned(heads map[*folder]uint64) bool {
 	for f, head := range heads {
 		if f.Member && (f.Cursor == nil || f.Cursor.Seq < head) {
 			return false
 		}
+	}
+	return true
+}
+
+// reached reports whether the device shows everything up to the heads.
+func (c *Core) reached(heads map[*folder]uint64) bool {
+	c.hearDamage()
+	if len(c.errands)+len(c.unclaimed) > 0 || c.inDoubt() || !hasLearned(heads) {
+		return false
 	}
 	for k := range c.damaged {
 		if e := c.get(k); e != nil && e.Agreed != nil && k.folder.Member && e.Draft.GetHeld() == "" && !c.beyondRepair(k) {
