@@ -6,6 +6,8 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 // errand is a draft, an open version or a bare body on its way to quarantine.
@@ -16,6 +18,9 @@ type errand struct {
 	version   *content.Version
 	ifDamaged bool   // The version is kept only if it fails a check.
 	then      func() // Runs, with the core locked, once it is safely there.
+	// unlessSent asks the servers for a save that they may have after all. Then nothing is kept.
+	unlessSent *wire.HistoryRequest
+	wasSent    bool
 }
 
 func (c *Core) addErrand(job *errand) {
@@ -62,7 +67,15 @@ func (c *Core) runErrands() error {
 }
 
 func (c *Core) runErrand(job *errand) (err error) {
+	if job.unlessSent != nil {
+		if _, err := c.cfg.Remote.History(c.ctx, job.unlessSent); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			return err
+		} else if job.wasSent = err == nil; !job.wasSent {
+			job.unlessSent = nil
+		}
+	}
 	switch {
+	case job.wasSent:
 	case job.draft != nil:
 		job.draft.Rename(content.Name{Path: job.Path})
 		_, err = job.draft.SetAside(job.Reason)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
@@ -69,7 +70,16 @@ func (c *Core) giveUp(o *op, reason string) {
 	path := c.pathAt(o.folder, o.Op.Place)
 	judged := verdict.OfFound(verdict.Found{Unsaved: true})
 	job := &errand{Aside: &entry.Aside{Path: path, Reason: string(judged) + ": " + reason}, version: c.bytesOf(o)}
+	if o.saved.IsZero() && content.Unhashed(o.Op.Content) { // A stale index may lack the hashes under which it was sent.
+		job.unlessSent = &wire.HistoryRequest{Folder: o.folder.Id, Revision: o.Op.Id}
+	}
 	job.then = func() {
+		if job.wasSent {
+			c.drop(o)
+			o.folder.compactQueue(len(o.folder.queue))
+			c.hashIfNext(o.folder)
+			return
+		}
 		if job.version != nil {
 			c.noteIncident(path, judged)
 		} else {

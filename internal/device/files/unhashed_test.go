@@ -160,3 +160,27 @@ func TestASaveSentJustAfterItWasHashedIsKnownAsSentAfterAPowerCut(t *testing.T) 
 		require.Len(t, a.quarantined(), 1, "only the rot")
 	})
 }
+
+func TestAStaleIndexDoesNotTakeASentSaveForLostBecauseItLacksItsHashes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, first, last := s.join("a"), noise(1, 400_000), noise(2, 2*megabyte)
+		a.write("doc", first)
+		a.wait()
+		a.disconnect()
+		a.flipBit("doc", rottenAt)
+		a.patchDoc(10, "first")
+		a.write("doc", last)
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.connectWithoutUploads()
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{briefly(patched(first, 10, "first"))}, s.contents())
+		a.stop()
+		require.NoError(t, a.disk.Restore(backup))
+		a.holdUploads = false
+		a.comeBack()
+		require.Equal(t, brief(tree{"doc": last}), brief(requireSame(a)))
+		require.NoError(t, a.Audit())
+	})
+}
