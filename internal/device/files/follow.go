@@ -2,7 +2,9 @@ package files
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"syscall"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
@@ -126,6 +128,9 @@ func (c *Core) replace(e *file) bool {
 		return c.install(e, revision, &entry.Stored{Content: revision.Content})
 	case c.finishing[e.key] > 0:
 		return false
+	case c.forgetful && errors.Is(c.stalled[e.key], syscall.ENOSPC): // It may have been shown on demand before.
+		c.noteStarved()
+		return c.install(e, revision, c.absent(nil, revision.Content))
 	case e.folder.Rebuilding || c.onDemand(e):
 		return c.install(e, revision, c.absent(nil, revision.Content))
 	}

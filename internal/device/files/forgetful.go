@@ -25,6 +25,10 @@ func (c *Core) regainShown() {
 		_ = c.until(ctx, func() bool { return c.showsWhatItCan(heads) })
 	}
 	c.locked(func() {
+		for k := range c.stalled {
+			c.revisit(c.get(k))
+		}
+		c.drain()
 		c.forgetful = c.ctx.Err() != nil
 		c.announceChange()
 	})

@@ -41,3 +41,28 @@ func TestACrashOnAFullDiskShowsNothingOlderThanBefore(t *testing.T) {
 		require.Equal(t, shown, sizes())
 	})
 }
+
+func TestWhatAFullDiskShowedIsShownAgainThoughItCannotBeStored(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "old")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		_, _ = a.Evict("shared/doc", nil) // The disk records none of this.
+		b.write("doc", "newer")
+		time.Sleep(time.Minute)
+		size := func() int64 {
+			attr, err := a.stat("doc")
+			require.NoError(t, err)
+			return attr.Size
+		}
+		require.EqualValues(t, len("newer"), size())
+		a.kill()
+		a.start()
+		a.connect()
+		require.EqualValues(t, len("newer"), size())
+		a.disk.Heal()
+		require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
+	})
+}
