@@ -108,3 +108,4 @@ The test of partial cuts failed now and then on a crowded machine. A race build,
 A device told to leave had 0.9 s to greet another gateway, and running out counted as congestion, so it ignored the advice for 4 to 64 s.
 And devices with a late commit moved from the working gateway to the failing one, which had said so in its greeting. Advice now gets the whole 10 s,
 and such a greeting is declined. The slowest save in nine runs fell from 13.9 to 8.1 s. The test's own failure, at 24 s, did not recur in either nine.
+Nor did it in six later runs of all 54 cuts, with the race detector on two cores. The slowest save in those took 5.7 s.
