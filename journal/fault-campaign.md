@@ -199,6 +199,21 @@ the process, and page sums were taken from it and not from the program's buffer.
 A kill had only ever come between an application's calls. Killing after any disk operation, then again in recovery or with a power cut, found
 nothing in 40,000 faults, and is now one of the kinds.
 
+Every finished run of this pass, in order, each on the code of its moment:
+
+| Seeds from | Faults | Reports |
+|---|---|---|
+| 1 | 30,141 | Seed 940 |
+| 1 and 11,000,000 | 60,914 | None |
+| 12,000,000 | 45,554 | Seed 12001153 |
+| 13,000,000 and 14,000,000 | 106,022 | None |
+| 15,000,000, only second faults; 16,000,000, only streams | 25,861; 6,440 | None |
+| 17,000,000, only kills; 18,000,000 | 40,572; 60,467 | None |
+| 1 and 30,000,000 | 121,146 | None |
+
+The core's random tests passed 13,300 fresh seeds each; the one for slow saves came later, and passed 9,000. Only one find came from an unused seed,
+and it looked harmless. The three that lost or spread data showed as such only under a fault that was written for them.
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
