@@ -99,6 +99,9 @@ func Open(cfg Config) (*Core, error) {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}
 	c.opened, c.lastProgress = time.Now(), time.Now()
+	if c.lacking.checking {
+		c.background.Go(c.findLacking)
+	}
 	if c.forgetful {
 		c.background.Go(c.regainShown)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 // startOnFailingDisk gives the client some time on a disk that fails, and then heals it.
@@ -278,4 +280,37 @@ func TestAFileFetchedBeforeItsStoreIsLinkedBackLeavesNoStray(t *testing.T) {
 		require.Equal(t, tree{"doc": "sent again"}, requireSame(a))
 		a.requireNothingSetAside()
 	})
+}
+
+func TestAWaitCoversALostStoreWhoseRefillWasCutShort(t *testing.T) {
+	for ops := 1; ops < 60; ops++ {
+		t.Run(fmt.Sprint("after ", ops), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, want := s.join("a"), tree{"small": "text", "large": noise(1, wire.BlockSize+9000)}
+				for name, text := range want {
+					a.write(name, text)
+				}
+				a.wait()
+				a.stop()
+				require.NoError(t, errors.Join(a.disk.Destroy("store"), a.disk.Destroy("files")))
+				a.start()
+				if ops%2 == 0 {
+					a.disk.KillAfter(ops)
+				} else {
+					a.disk.CutPowerAfter(ops)
+				}
+				a.connect()
+				time.Sleep(time.Minute)
+				a.disk.KillAfter(0) // In case it took fewer.
+				a.disk.CutPowerAfter(0)
+				a.kill()
+				a.comeBack()
+				a.disconnect()
+				require.Equal(t, brief(want), brief(a.tree()))
+				time.Sleep(time.Minute)
+				_, err := a.fs.Lstat("store.lacking")
+				require.ErrorIs(t, err, os.ErrNotExist)
+			})
+		})
+	}
 }

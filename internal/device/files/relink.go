@@ -23,22 +23,25 @@ const noBody = 0
 // is done, as on a full disk, files/ stands still and no save is given up.
 type relinker struct {
 	lostBodies map[string]uint64 // Changed under both roundMu and the core's lock.
-	anchored   anchor            // Guarded by roundMu.
+	lacking    lacking
+	anchored   anchor // Guarded by roundMu.
 }
 
 // recoverStore runs during recovery, with the core locked.
 func (c *Core) recoverStore() error {
-	if c.anchored != "" {
+	if c.loadLacking(); c.anchored != "" {
 		return nil
 	}
 	stored, err := c.store.Inodes()
 	if err != nil && !isAbsence(err) {
 		return err
 	}
-	found, err := c.findPlainCopies(c.missingBodies(stored), stored)
+	missing := c.missingBodies(stored)
+	found, err := c.findPlainCopies(missing, stored)
 	if err != nil {
 		return err
 	}
+	c.noteLacking(missing, found)
 	if err = c.linkBack(found); errors.Is(err, syscall.ENOSPC) {
 		c.lostBodies, err = found, nil
 	} else if err == nil {

@@ -122,6 +122,8 @@ func (c *Core) settle(tidying bool) error {
 	if tidying {
 		if err = errors.Join(err, c.tidy(garbage)); errors.Is(err, syscall.ENOSPC) {
 			c.freeInHaste(garbage)
+		} else if err == nil {
+			c.endLacking()
 		}
 	}
 	c.locked(func() {

@@ -1,0 +1,57 @@
+package files
+
+import (
+	"maps"
+	"slices"
+)
+
+// What a lost store lacks is noted only in memory, and a repair that is cut short leaves a body
+// with part of its bytes. So a marker stays until all is fetched, and a start that finds it scrubs.
+const lackingName = "store.lacking"
+
+type lacking struct {
+	marker
+	checking bool // Wait waits for that scrub.
+	failed   bool // It could not look at everything, so the next start does.
+}
+
+// loadLacking runs during recovery, with the core locked.
+func (c *Core) loadLacking() {
+	_, err := c.cfg.Disk.Lstat(lackingName)
+	c.lacking = lacking{marker: marker{c.cfg.Disk, lackingName, !isAbsence(err)}, checking: !isAbsence(err)}
+}
+
+// noteLacking runs before the store is linked back, which makes the marker durable.
+func (c *Core) noteLacking(missing map[string]lostBody, found map[string]uint64) {
+	linked := map[uint64]bool{}
+	for _, body := range found {
+		linked[body] = true
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(missing)), func(lost lostBody) bool { return !linked[lost.body] }) {
+		c.lacking.set(true)
+	}
+}
+
+func (c *Core) findLacking() {
+	err := c.until(c.ctx, func() bool { return !c.inDoubt() })
+	if err == nil {
+		_, err = c.Scrub(c.ctx, nil)
+	}
+	c.locked(func() {
+		c.lacking.checking, c.lacking.failed = false, err != nil
+		c.announceChange()
+	})
+	c.unsettled.raise()
+}
+
+// endLacking follows a round that tidied.
+func (c *Core) endLacking() {
+	var whole bool
+	c.locked(func() {
+		l := c.lacking
+		whole = l.exists && !l.checking && !l.failed && !c.inDoubt() && len(c.marked)+len(c.failedMarks)+len(c.damaged) == 0
+	})
+	if whole && c.store.SyncAll() == nil {
+		c.locked(func() { c.lacking.set(false) })
+	}
+}
