@@ -67,6 +67,7 @@ Each of these was found by a test with real programs, a fleet or random changes,
 | A temporary file follows what the name showed when it was replaced | That could be a later local save that lost a race, whose conflict copy it then overwrote | It starts a copy of its own |
 | Only a replaced file outdates a temporary one | A file that was created or moved to the name during a slow save was overwritten | Any arrival counts. Where the lists of births and arrivals have overflowed, we assume the worse |
 | An open sees what the name shows | An open can land on a node that was replaced after the kernel's lookup | It records that node's revision |
+| An open of a file that sync has just moved came by the old name, unless the new one has been looked up | Another program's listing looked it up first, and the reader overwrote the name's next file | For a second it may have come by either. Longer would make a conflict of `cp` from a conflict copy over its original |
 | Any rename over a file is a save, with the parent from when its source was created | `mv` of an ordinary file took a stale parent that led into a conflict copy, and overwrote it. Renaming a conflict copy over its original wrote the copy onto itself and then deleted it | Only a file created here, by that process or still unpublished or named like a temporary one, counts as a save |
 
 Reasoning about the last of these turned up one more: if a colleague deletes or renames a file and a new one takes

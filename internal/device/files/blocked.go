@@ -49,7 +49,10 @@ func (c *Core) clearWay(e *file, place *wire.Place) {
 }
 
 // displace moves an entry aside, here only.
-func (c *Core) displace(e *file) { c.relocate(e, c.freePlace(e.folder, e.Place)) }
+func (c *Core) displace(e *file) {
+	c.noteDeparture(e)
+	c.relocate(e, c.freePlace(e.folder, e.Place))
+}
 
 // block has an entry wait for another to change. If they wait in a circle, as
 // after a swap, one of them steps aside.

@@ -107,7 +107,7 @@ func (c *Core) noteSwitch(k key) {
 func (c *Core) noteDeparture(e *file) {
 	n := c.byEntry[e.key]
 	if n != nil && len(n.names) == 1 {
-		n.left = e.Place
+		n.left, n.leftAt, n.refound = e.Place, time.Now(), false
 	}
 	parents := map[*viewer][]byte{}
 	for p, v := range c.viewers {
