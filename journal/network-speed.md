@@ -319,6 +319,7 @@ reader can get the pages again: the slowest of five took 53 and 58 ms in two run
 ## Left unexplained
 
 - The last table has 1 GiB at 1.69, 1.58 and 1.76 s, of which writing is 1.56, 1.32 and 1.57. At `ab5b7c7`, on another machine, it was 1.50, 1.66 and 1.45,
-  with 1.19, 1.23 and 1.10 for writing. The baseline took 3.8 to 4.15 s on both. The two builds were not run side by side on a quiet machine.
+  with 1.19, 1.23 and 1.10 for writing. The baseline took 3.8 to 4.15 s on both. The two builds were not run side by side.
+  The spool gained its checksums between them, but [the trials above](#with-the-spool) had those too, and wrote in 1.11 to 1.26 s.
 - The p99 of `mixed` is 41 to 46 ms, and was 18 to 21 at `5bfe2f9`, on another machine. Nor were those two.
 - With 20 devices the median save is 0.5 to 0.9 ms slower than the baseline's, in three alternating runs. With two it is 0.4 to 0.9 ms faster.
