@@ -284,6 +284,9 @@ get a processor. We take the cause to be the scheduler that packs tasks together
 write, to about 10 µs, or a seventh of the whole. On Linux 7.3, one run on six busy cores had the untar at 5,113 against the loopback's 8,649, and
 small writes at 741 against 1,428. A new profile of the untar found nothing to take out: `pwrite` is 18% of the work, allocation 14% and the index 10%.
 
+An earlier set of the manual's runs, at `136d5cf`, had small writes slower than the baseline's in two runs of three: 1,104, 1,450, 1,095 against
+945, 1,213, 1,116. It also had cold reads at 301, 246, 297, the write with fsync at 792, 871, 996, and the untar at 7,837, 7,911, 7,816.
+
 ## The spool
 
 A stream's appends are answered once they are in 8 MiB of `/dev/shm`, and stored behind the writer. That memory outlives a killed
