@@ -126,8 +126,30 @@ The check then ran without a break on each new commit, 90 s a run, with seven mi
 | 1207 | An old index still queued a new file that had long been acknowledged as a conflict copy. A later save of it was stuck, and on a full disk the connected device served it for over 8 s, 35 s late | Order |
 | 1210 | A client killed 100 ms into its start waited in the kernel for its own FLUSH, and never ended | Time, for ever |
 | 1111 | `views` was lost, and the disk was full at the start. The file was not written again for 10 s, so a kill lost it twice | An editor continues its copy |
+| 1129 | A draft was open while its file became a conflict copy. The editor's next save made a copy of that copy | An editor continues its copy |
+| 1234 | A kill just after a save, an old index and a colleague's touch made a conflict copy | A touch is no conflict |
+| 1131 | Revisions that were shown while the disk was full were forgotten at a kill, and a read went back 4.5 s | Order |
+| 1503 | An old index resent edits of a rotten file under stand-in hashes. They were given up though acknowledged, and the next became a conflict copy | No conflict without a race |
+| 1506 | After a lost state, a full disk and an old index, a connected device served the old revisions | Order |
+| 3208 | A power cut 0.4 s into fetching a lost store left a file without its bytes, and `wait` returned 0 | `wait` |
+| 3110 | An editor's unsent save became a conflict copy during a restart with a rotten index, and its next save began another. **Not fixed** | An editor continues its copy |
+| 3011 | A program opened a file just as it lost its name, and its save replaced the colleague's file that took it | One chain |
 
-All are fixed. Two needed no fault on the device at all, only a deletion within a second or two of a conflict, and had survived every earlier run.
+The others are fixed, each with a test. For 1210, 1234, 1506 and 3011 the cause was reproduced in the same shape, and not proved from the record.
+
+| Code | Runs on one machine | Found a fault | False alarm only | On separate machines |
+|---|---|---|---|---|
+| Before the freeze | 92 | 10 | 3 | Seed 2001 passed, with 6,267 saves |
+| `c86aab7`, meant to be final | 31 | 3 | 0 | Seed 2002 passed, with 6,204 |
+| `73729c1` | 6 | 0 | 0 | |
+| `ba8180e`, final | 22 | 0 | 0 | Seed 2003 passed, with 6,355 |
+
+The wrong guess, again, was that the findings had dried up: the first five were followed by 43 runs that found none, and the worst came last.
+The rate stayed near one run in ten, at which 22 clean runs have one chance in ten, so they are no proof that it fell. Eleven of the
+13 came with `-often`, which 98 of the first 129 runs used. The other two needed no fault on the device, only a deletion just after a conflict.
+Every one was on a device, and over half concern what a program has read or where its conflict copy goes. That is where to look next.
+
+Three of the twelve power cuts of devices on separate machines took 5 s to complete, and the others half a second. The cause was not found.
 
 ## Where the check was wrong
 
