@@ -92,7 +92,7 @@ func (v *Version) mayBeUnwritten() bool {
 	defer v.store.mu.Unlock()
 	for other := range v.body.versions {
 		if other.unsettled {
-			return v.store.failures.Load() > 0
+			return v.store.SyncHasFailed()
 		}
 	}
 	return false
