@@ -60,6 +60,25 @@ func TestAScrubRepairsWhatWasFetchedOfAFileOnDemandAndFetchesNoMore(t *testing.T
 	})
 }
 
+func TestAScrubFindsRotBesideAFreshEditAfterAnySyncHasFailed(t *testing.T) {
+	for skip := range 16 {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, text := s.join("A"), noise(1, 400_000)
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Syncs, Skip: skip, Count: 1})
+			a.write("doc", text)
+			time.Sleep(time.Minute)
+			a.disk.Heal()
+			a.wait()
+			a.rotUnseen("store", 5)
+			a.patchDoc(300_000, "edit")
+			a.wait()
+			a.scrub()
+			require.Equal(t, 1, a.Status().Repaired, "after sync %d failed", skip)
+			require.Equal(t, briefly(text[:300_000]+"edit"+text[300_004:]), briefly(a.read("doc")))
+		})
+	}
+}
+
 func TestAScrubFindsRotInAHeldFile(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, text := s.join("A"), noise(1, 400_000)
