@@ -210,11 +210,13 @@ Every finished run of this pass, in order, each on the code of its moment:
 | 15,000,000, only second faults; 16,000,000, only streams | 25,861; 6,440 | None |
 | 17,000,000, only kills; 18,000,000 | 40,572; 60,467 | None |
 | 1 and 30,000,000; 31,000,000 | 121,146; 30,452 | None |
-| 1 and 32,000,000, on the final code | 121,053 | Seed 32004588, **not fixed** |
+| 1 and 32,000,000 | 121,053 | Seed 32004588 |
+| The same, with that fixed | 122,078 | None |
 
-Seed 32004588 replays 18 times in 32. A `syncfs` fails in one round. In the next, a page rots beneath the cache, the file is edited in place, and two scrubs
+Seed 32004588 replayed 18 times in 32. A `syncfs` fails in one round. In the next, a page rots beneath the cache, the file is edited in place, and two scrubs
 pass it. From the trace and the code: our cure for the run from 8,000,000 leaves the cache alone for any untidied edit once a sync has failed, even a later edit.
-A scrub could tidy first. It was found too late to change the client and check it all again.
+A scrub now tidies first if a sync has ever failed, which took that seed from 10 failures in 32 to none. Our first test of it passed without the fix:
+with every sync failing, the index's fails first and the `syncfs` is never tried. The test now fails each sync in turn.
 
 The core's random tests passed 14,000 fresh seeds each; the one for slow saves came later, and passed at least 9,700. Unused seeds gave two finds,
 and both looked harmless. The three that lost or spread data showed as such only under a fault that was written for them.
