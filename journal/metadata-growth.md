@@ -42,3 +42,9 @@ a busy one, six rounds gave these p99s, in ms:
 
 What certainly grows is CPU, by 1.6 to 1.9 times in calm rounds: a third of it at 100 million is scouting, and a quarter is the applier finding
 each file's head, both mostly in blocks that miss Pebble's cache. So the largest size runs out of processor first. Compaction stayed at 12%.
+
+**On a quiet machine at last.** We had hoped that the load explained the tail. It explained the smaller sizes' only: their p99 settled at 19 to 28 ms, while
+100 million gave 4,977, 66 and 99. Its 700 µs at 8,000 a second is 5.6 of the server's 8 processors, so it queues where the others do not. The first round
+began with 5,605 commits a second and was still catching up 30 s later, with one commit of 10.6 s. Its files had lain unread for two hours, so we take that for
+a cold page cache, but did not measure the reads. If so, it is the figure that matters for a server whose data is larger than its memory.
+Loading took 17 minutes on six cores.
