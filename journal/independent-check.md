@@ -142,7 +142,8 @@ The others are fixed, each with a test. For 1210, 1234, 1506 and 3011 the cause 
 | Before the freeze | 92 | 10 | 3 | Seed 2001 passed, with 6,267 saves |
 | `c86aab7`, meant to be final | 31 | 3 | 0 | Seed 2002 passed, with 6,204 |
 | `73729c1` | 6 | 0 | 0 | |
-| `ba8180e`, final | 22 | 0 | 0 | Seed 2003 passed, with 6,355 |
+| `ba8180e` | 22 | 0 | 0 | Seed 2003 passed, with 6,355 |
+| `9b1dca5`, final | 6 | 0 | 0 | Seed 2004 passed, with 5,705 |
 
 The wrong guess, again, was that the findings had dried up: the first five were followed by 43 runs that found none, and the worst came last.
 The rate stayed near one run in ten, at which 22 clean runs have one chance in ten, so they are no proof that it fell. Eleven of the
@@ -150,6 +151,9 @@ The rate stayed near one run in ten, at which 22 clean runs have one chance in t
 Every one was on a device, and over half concern what a program has read or where its conflict copy goes. That is where to look next.
 
 Three of the twelve power cuts of devices on separate machines took 5 s to complete, and the others half a second. The cause was not found.
+
+A fix to the scrub followed `ba8180e`, so the check ran again, with no rerun and without the ninety days. One of its three power cuts of devices took 5 s too.
+This check had passed without that fix, so the new runs show only that it broke nothing that they reach.
 
 ## Where the check was wrong
 
