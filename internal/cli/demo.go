@@ -71,6 +71,7 @@ func suggest(out io.Writer, program string, layout demo.Layout) {
 	fmt.Fprintf(out, "  cd %q\n  alias vouch=%q\n", filepath.Dir(layout.Admin), program)
 	if len(layout.Devices) >= 2 {
 		fmt.Fprint(out, `  echo hello > dev1/mount/shared/hello.txt
+  vouch wait --state dev1/state; vouch wait --state dev2/state
   cat dev2/mount/shared/hello.txt
   vouch log dev2/mount/shared/hello.txt
 
