@@ -82,3 +82,14 @@ within a batch, a stray copy was judged to be at home and never looked at again.
 
 With both fixed, seeds 0 to 2,999 pass (`go test ./internal/collect/simulation -run NeverTakes -seeds 3000`). The simulation does
 not cover the block client's own hedging and batching, rot, or Raft; other tests do.
+
+## A megabyte that collection did not give back
+
+`TestCollectionGivesDiskSpaceBack` failed once on a loaded machine, with 1,057,702 bytes too many after four minutes of
+collecting. The test's large file ends in a block of 1 MiB, so the first guess was a fourth copy that was never handed over.
+It was the padding: a slow machine spaces the test's small saves more than 20 ms apart, so a server pads its open pack, and
+a server that holds none of the test's garbage has no reason to rewrite it. With 40 ms put between the saves, 6 of 30 runs failed
+with the same excess, and none of 25 once `admin gc` ended a padded pack.
+
+Truncating the open file would have saved a pack, but the fsync after it could swallow an error that a group of records
+still has to hear. Routine collection leaves the padding, which is there to be used.

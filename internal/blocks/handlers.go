@@ -168,6 +168,7 @@ func (s *Server) list(_ context.Context, current *session, request *wire.ListBlo
 func (s *Server) reclaim(ctx context.Context, current *session, request *wire.ReclaimRequest) (*wire.ReclaimReply, error) {
 	reply := &wire.ReclaimReply{LastPack: request.LastPack}
 	if reply.LastPack == 0 {
+		current.store.DropPadding()
 		reply.LastPack = current.store.LastPack()
 	}
 	ctx, release := current.bind(ctx)

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/cluster"
 	"vouch/internal/collect"
 	"vouch/internal/demo"
+	"vouch/internal/disk"
 	"vouch/internal/testbed"
 	"vouch/internal/wire"
 )
@@ -66,6 +67,15 @@ func packs(t *testing.T, bed *testbed.Bed, servers ...string) (paths []string) {
 		paths = append(paths, found...)
 	}
 	return paths
+}
+
+func storedBytes(t *testing.T, bed *testbed.Bed) (stored int64) {
+	for _, path := range packs(t, bed, blockServers...) {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		stored += info.Size()
+	}
+	return stored
 }
 
 // awaitHomes returns once every retained block reads well on its homes, and is nowhere else.
@@ -226,12 +236,7 @@ func TestCollectionGivesDiskSpaceBack(t *testing.T) {
 	needed := int64(3 * (len(small) + len(large)))
 	for deadline := time.Now().Add(testbed.Patience); ; { // A third copy may arrive after a collection.
 		bed.RunAdmin("gc", "--grace", "0s").OK()
-		var stored int64
-		for _, path := range packs(t, bed, blockServers...) {
-			info, err := os.Stat(path)
-			require.NoError(t, err)
-			stored += info.Size()
-		}
+		stored := storedBytes(t, bed)
 		if require.GreaterOrEqual(t, stored, needed); stored < needed+50_000 {
 			break
 		}
@@ -239,6 +244,21 @@ func TestCollectionGivesDiskSpaceBack(t *testing.T) {
 	}
 	awaitHealth(t, bed)
 	requireServed(t, bed, large)
+}
+
+func TestCollectionGivesBackTheZerosAfterQuietSaves(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	for storedBytes(t, bed) < 1<<20 {
+		bed.Device(1).Write(rand.Text(), string(random(1000)))
+		bed.Sync()
+		time.Sleep(disk.QuietGap)
+	}
+	awaitHomes(t, bed)
+	for deadline := time.Now().Add(testbed.Patience); storedBytes(t, bed) >= 1<<20; { // A late copy may be padded after a collection.
+		require.True(t, time.Now().Before(deadline), "%d bytes are stored", storedBytes(t, bed))
+		bed.RunAdmin("gc").OK()
+	}
 }
 
 func TestAnUploadResendsWhatCollectionTook(t *testing.T) {

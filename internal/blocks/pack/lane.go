@@ -212,6 +212,16 @@ func (s *Store) stopWriting(id packID) *group {
 	return l.last
 }
 
+// DropPadding gives back the zeros ahead of the small records, by ending their pack.
+func (s *Store) DropPadding() {
+	l := &s.lanes[smallLane]
+	l.lock()
+	defer l.unlock()
+	if w := l.active; w != nil && w.padding.End > w.end {
+		s.seal(l)
+	}
+}
+
 // seal ends the lane's pack; the next write starts another.
 func (s *Store) seal(l *lane) {
 	if w := l.active; w != nil {
