@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -13,24 +15,54 @@ import (
 	"vouch/test/independent/story"
 )
 
+// office is the agent of the stories' devices.
+type office struct {
+	*agent
+	running []*process
+}
+
 // playOffice plays the stories over and over, at least once each, on devices
-// that nothing befalls but the servers' faults.
+// that nothing befalls but the servers' faults. A long run also plays those that need a cluster of their own.
 func (a *agent) playOffice(ctx context.Context) error {
-	program := a.node.Argv[0]
-	var running []*process
-	defer func() {
-		for _, p := range running {
-			p.stop(syscall.SIGTERM)
-		}
-	}()
-	stage := story.Stage{
-		Record: a.rec,
+	o := &office{agent: a}
+	defer o.close()
+	stage := o.stage(ctx)
+	ann, bob, err := cast(stage)
+	if err != nil {
+		return err
+	}
+	sleep(ctx, time.Until(a.Start))
+	var branch sync.WaitGroup
+	var branchErr error
+	if a.Duration > time.Minute {
+		branch.Go(func() { branchErr = a.playBranch(ctx) })
+	}
+	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
+		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
+	}
+	branch.Wait()
+	stage.Play(story.Last, "last", ann, bob)
+	e := record.Event{Start: time.Now(), Final: &record.Final{}}
+	e.Final.Stories, err = story.List(bob.Mount)
+	a.rec.Finish(e, err)
+	return errors.Join(err, branchErr)
+}
+
+func cast(stage story.Stage) (ann, bob story.Device, err error) {
+	ann, annErr := stage.Enrol("ann", story.Folders...)
+	bob, bobErr := stage.Enrol("bob", story.Folders...)
+	return ann, bob, errors.Join(annErr, bobErr)
+}
+
+func (o *office) stage(ctx context.Context) story.Stage {
+	program := o.node.Argv[0]
+	return story.Stage{
+		Record: o.rec,
 		Run:    func(args ...string) ([]byte, error) { return vouch(ctx, program, args...) },
-		Admin:  func(args ...string) (string, error) { return a.admin(ctx, args...) },
+		Admin:  func(args ...string) (string, error) { return o.admin(ctx, args...) },
 		Enrol: func(name string, folders ...string) (story.Device, error) {
-			node := NewDevice(program, name, a.layout.Data, a.node.Mount)
-			p := a.newProcess(node)
-			running = append(running, p)
+			node := NewDevice(program, name, o.layout.Data, o.node.Mount)
+			p := o.keep(node)
 			device := story.Device{Name: name, State: node.State, Mount: node.Mount}
 			device.Stop = func() { p.stop(syscall.SIGTERM) }
 			device.Kill = func() { p.stop(syscall.SIGKILL) }
@@ -40,22 +72,20 @@ func (a *agent) playOffice(ctx context.Context) error {
 					return err
 				}))
 			}
-			return device, errors.Join(a.enrol(ctx, node, folders...), device.Start())
+			return device, errors.Join(o.enrol(ctx, node, folders...), device.Start())
 		},
 	}
-	ann, annErr := stage.Enrol("ann", story.Folders...)
-	bob, bobErr := stage.Enrol("bob", story.Folders...)
-	if err := errors.Join(annErr, bobErr); err != nil {
-		return err
+}
+
+// keep gives a node a process that ends with the office.
+func (o *office) keep(node Node) *process {
+	p := o.newProcess(node)
+	o.running = append(o.running, p)
+	return p
+}
+
+func (o *office) close() {
+	for _, p := range slices.Backward(o.running) {
+		p.stop(syscall.SIGTERM)
 	}
-	sleep(ctx, time.Until(a.Start))
-	for n := 0; (n < len(story.All) || time.Since(a.Start) < a.Duration) && ctx.Err() == nil; n++ {
-		stage.Play(story.All[(n+int(a.Seed%64))%len(story.All)], fmt.Sprint("story", n), ann, bob)
-	}
-	stage.Play(story.Last, "last", ann, bob)
-	e := record.Event{Start: time.Now(), Final: &record.Final{}}
-	var err error
-	e.Final.Stories, err = story.List(bob.Mount)
-	a.rec.Finish(e, err)
-	return err
 }

@@ -93,10 +93,11 @@ func (f *facts) repairWaits(wait *event) bool {
 	})
 }
 
-// checkClaims judges the stories. One may stop early only if two servers were out.
+// checkClaims judges the stories. One may stop early only if two of the servers that it uses were out.
 func (c *checker) checkClaims() {
 	for _, e := range c.claims {
-		if e.Err == "" || c.withinAssumptions(e.Start, e.End) {
+		apart := e.Claim.Topic == record.Disasters || e.Claim.Topic == record.LargeFiles
+		if e.Err == "" || apart || c.withinAssumptions(e.Start, e.End) {
 			c.demand(Story(e.Claim.Topic), e.Err == "" && e.Claim.Got == e.Claim.Want, "%v", e)
 		}
 	}
@@ -173,12 +174,12 @@ func (c *checker) checkQuarantine() {
 		}
 		previous[e.Node] = e
 	}
-	judged := map[string]bool{}
+	judged, drafts := map[string]bool{}, c.drafts()
 	for _, e := range c.commands["quarantine"] {
 		for _, item := range e.Command.Quarantine {
 			if !judged[item.ID] {
 				judged[item.ID] = true
-				c.demand(NotNeedless, !c.needless(e.Node, item), "%s set aside %+v, which the servers had under that name", e.Node, item)
+				c.demand(NotNeedless, !c.needless(e.Node, item, drafts[place{e.Node, record.Family(item.Path)}]), "%s set aside %+v, which the servers had under that name", e.Node, item)
 			}
 		}
 	}
@@ -193,7 +194,13 @@ func (c *checker) checkQuarantine() {
 
 // needless reports whether an item is a whole revision of its name, acknowledged
 // before it was set aside. The draft of a save that failed is not, nor is an unsynced save that a power cut made a draft again.
-func (c *checker) needless(node string, item record.Item) bool {
+// A failed save excuses nothing after the first wait that overlaps no draft.
+func (c *checker) needless(node string, item record.Item, drafts []span) bool {
+	wait := c.lastWaitOutside(node, item.Time, drafts)
+	// An old disk or index brings back drafts of any age.
+	if c.struck(node, []record.FaultKind{record.OldDisk, record.OldIndex}, wait, item.Time) {
+		wait = time.Time{}
+	}
 	return slices.ContainsFunc(c.states(path.Base(item.Path)), func(s state) bool {
 		return s.revision != nil && s.shape == item.Shape && c.acknowledged[s.revision].Add(c.skew).Before(item.Time)
 	}) && !slices.ContainsFunc(c.family[record.Family(item.Path)], func(e *event) bool {
@@ -202,6 +209,9 @@ func (c *checker) needless(node string, item record.Item) bool {
 		}
 		if e.succeeded() {
 			return e.Save.Result == item.Shape && !e.Save.Fsync && c.struck(node, powerCuts, e.End, e.End.Add(syncing))
+		}
+		if e.End.Before(wait) {
+			return false
 		}
 		if e.Err == "killed" {
 			// A store to a mapping fails on a full disk without its program knowing.

@@ -133,6 +133,17 @@ func (s *story) forget(first record.FaultKind) {
 	s.read("dev2", 52, content.Absent)
 }
 
+// failMapping has a store to a mapping meet a full disk, and its base set aside at some second.
+func (s *story) failMapping(seconds float64) {
+	e := s.save("dev2", 50, 4, second, killed)
+	e.Save.Pattern, e.Save.Killed, e.Err = record.Mapped, true, "killed"
+	s.fault("dev2", 50, record.FullDisk)
+	s.wait("dev2", 51)
+	s.read("dev2", 53, second)
+	s.wait("dev2", 54)
+	s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(seconds)})
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -198,6 +209,7 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 53, record.PowerCut)
 			s.read("dev2", 54, second)
 		},
+		"a mapping meets a full disk":   func(s *story) { s.failMapping(52) },
 		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":   func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":      (*story).follow,
@@ -397,6 +409,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.fault("dev2", 45, record.FullDisk)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(51)})
 		}},
+		{"a failed mapping's base is quarantined after its draft has gone", NotNeedless, func(s *story) { s.failMapping(55) }},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

@@ -123,6 +123,8 @@ const (
 	Databases   Topic = "SQLite's journals hold their database"
 	Unaided     Topic = "changes arrive with no wait, in a burst too"
 	Revocation  Topic = "a revoked device is cut off in 5 s"
+	Disasters   Topic = "lost metadata disks are recovered from"
+	LargeFiles  Topic = "a large file outlasts crashes and rot"
 )
 
 // Claim is what the manual says that a story's user will find, and what they found.

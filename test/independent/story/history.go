@@ -1,17 +1,15 @@
 package story
 
 import (
+	"crypto/rand"
 	"fmt"
-	"math/rand/v2"
 	"time"
 )
 
 // noise is size bytes that no other call returns.
 func noise(size int) string {
 	data := make([]byte, size)
-	for i := range data {
-		data[i] = byte(rand.Uint32())
-	}
+	_, _ = rand.Read(data)
 	return string(data)
 }
 

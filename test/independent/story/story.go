@@ -40,6 +40,9 @@ var All = []Story{
 	{record.Collisions, interruptedEditors},
 }
 
+// Apart lists the stories that harm servers themselves, and so need a cluster of their own.
+var Apart = []Story{{record.LargeFiles, largeFile}, {record.Disasters, disasters}}
+
 // Last writes End, once all else has arrived.
 var Last = Story{record.History, func(t *telling, ann, bob user) {
 	t.sync(bob, ann)
@@ -54,12 +57,23 @@ type Device struct {
 	Start              func() error
 }
 
+// Server is a running server.
+type Server struct {
+	Data  string
+	Kill  func()
+	Start func() error
+	Ready func() error
+}
+
 // Stage is what stories need of a cluster.
 type Stage struct {
 	Record *record.Writer
 	Run    func(args ...string) ([]byte, error) // vouch, once
 	Admin  func(args ...string) (string, error) // vouch admin, until it succeeds
 	Enrol  func(name string, folders ...string) (Device, error)
+	// The rest is for the stories that are played apart.
+	AdminDir string
+	Servers  map[string]Server
 }
 
 // telling is one playing of a story.
@@ -117,16 +131,23 @@ const promised = 10 * time.Second
 // within claims that done comes true, and in time unless two servers were out.
 func (t *telling) within(limit time.Duration, what string, done func() bool) {
 	e := record.Event{Start: time.Now(), Claim: &record.Claim{Topic: t.topic, What: t.name + ": " + what + " in time"}}
-	came := done()
-	for ; !came && time.Since(e.Start) < 2*time.Minute; came = done() {
-		time.Sleep(50 * time.Millisecond)
-	}
+	came := soon(done)
 	var late error
 	if time.Since(e.Start) > limit {
 		late = fmt.Errorf("it took over %v", limit)
 	}
 	t.Record.Finish(e, late)
 	t.claim(what, true, came)
+}
+
+// soon reports whether done comes true within two minutes.
+func soon(done func() bool) bool {
+	for end := time.Now().Add(2 * time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			return false
+		}
+	}
+	return true
 }
 
 // refused claims that a call failed with want.

@@ -26,6 +26,7 @@ func permissions(t *telling, ann, _ user) {
 	guest, ann := t.guest(ann)
 	defer guest.Stop()
 	t.claim("a device sees only its own folders", 1, len(got(os.ReadDir(guest.Mount))))
+	shortLived := t.admin("device", "add", "late-"+t.name, "--valid", "2s")
 
 	guest.vouch("pause")
 	guest.write("unsent", "work")
@@ -53,12 +54,14 @@ func permissions(t *telling, ann, _ user) {
 	t.claim("a removed member keeps its files, and gets no more", "file=2, unsent=work", guest.tree(""))
 
 	token := t.admin("device", "add", "once-"+t.name)
-	enrol := func(dir string) error {
+	enrol := func(dir, token string) error {
 		_, err := t.Run("enrol", token, "--state", filepath.Join(guest.State+dir, "state"), "--mount", filepath.Join(guest.State+dir, "mount"))
 		return err
 	}
-	must(enrol(".first"))
-	t.claim("a token works only once", true, enrol(".second") != nil)
+	must(enrol(".first", token))
+	t.claim("a token works only once", true, enrol(".second", token) != nil)
+	t.claim("and only until it expires", true, enrol(".late", shortLived) != nil)
+	must(enrol(".late", t.admin("device", "add", "late-"+t.name)))
 }
 
 // revocation follows "A lost laptop" in docs/operations.md.
