@@ -36,7 +36,7 @@ func eachOfSeeds(t *testing.T, usual uint64, scenario func(t *testing.T, s *serv
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			inBubble(t, func(t *testing.T, s *servers) {
-				s.traced = *trace
+				s.traced, s.seed = *trace, seed
 				scenario(t, s, rand.New(rand.NewPCG(seed, 0)))
 			})
 		})

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +19,23 @@ import (
 // An editor saves in every way while a colleague edits, and its client crashes, between any two of its steps.
 func TestRandomSlowSavesOverwriteNothingUnseen(t *testing.T) {
 	eachOfSeeds(t, 300, playSlowSaves)
+}
+
+// readOrCreate creates exclusively. A program that has read nothing would otherwise replace a file that came since it looked.
+func (m *member) readOrCreate(name string) (text string, created *openFile) {
+	for {
+		text, err := m.tryRead(name)
+		if err == nil {
+			return text, nil
+		} else if !errors.Is(err, syscall.ESTALE) {
+			require.ErrorIs(m.t, err, syscall.ENOENT)
+		}
+		if created, err = m.tryOpen(name, overwrite|os.O_EXCL); err == nil {
+			return "", created
+		}
+		require.ErrorIs(m.t, err, syscall.EEXIST)
+		m.t.Log("a file came between the read and the write")
+	}
 }
 
 func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
@@ -37,10 +56,10 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 			case "edit":
 				text := fmt.Sprint("theirs ", random.Uint32())
 				colleague := b.as(newEditor())
-				old, _ := colleague.tryRead("doc")
+				old, created := colleague.readOrCreate("doc")
 				way := pick("in place", "by rename", "anew", "keeping the old")
-				if old == "" { // One that found no file would replace any that came during its pause.
-					way = "in place"
+				if created != nil {
+					way = "where there was none"
 				}
 				switch t.Log(way); way {
 				case "anew":
@@ -54,9 +73,12 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 					time.Sleep(time.Second)
 				}
 				delete(unseen, old)
-				if way == "by rename" {
+				switch {
+				case created != nil:
+					created.write(text).close()
+				case way == "by rename":
 					colleague.replace("doc", text)
-				} else {
+				default:
 					colleague.write("doc", text)
 				}
 				unseen[text] = true

@@ -3,6 +3,7 @@ package files_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -35,6 +36,14 @@ type servers struct {
 	changed chan struct{}
 	ops     int
 	traced  bool
+
+	seed    uint64
+	streams atomic.Uint32
+}
+
+// newRandom returns a stream that follows from the seed. Goroutines and maps still take their own order.
+func (s *servers) newRandom() *rand.ChaCha8 {
+	return rand.NewChaCha8(wire.Sum(fmt.Append(nil, s.seed, s.streams.Add(1))))
 }
 
 // inBubble runs a scenario on a fake clock, so that settling takes no real time.
@@ -185,7 +194,7 @@ func (m *member) start() {
 	if m.wrap != nil {
 		fsys = m.wrap(fsys)
 	}
-	core, err := files.Open(files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget})
+	core, err := files.Open(files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget, Random: m.servers.newRandom()})
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys
 }
@@ -222,7 +231,7 @@ func (m *member) connect() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	m.hangUp = func() { cancel(); loops.Wait() }
-	core := m.Core
+	core, delays := m.Core, rand.New(m.servers.newRandom())
 	core.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: m.permission}})
 	core.SetConnected(true)
 	loops.Go(func() {
@@ -231,7 +240,7 @@ func (m *member) connect() {
 				m.sent.Add(int64(request.SizeVT()))
 				reply := m.servers.commit(m.name, request)
 				// Either the outcome or the update may arrive first.
-				time.Sleep(time.Duration(rand.IntN(3)) * time.Millisecond)
+				time.Sleep(time.Duration(delays.IntN(3)) * time.Millisecond)
 				core.FinishCommit(request, reply)
 			}
 		}
