@@ -91,9 +91,12 @@ func Open(fsys disk.FS, name string, keep func(Slot, Record) bool) *File {
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
 	whole := err == nil && len(data) >= reserved*slotBytes && bytes.HasPrefix(data, []byte(magic))
 	for slot := Slot(1); int(slot+1)*slotBytes <= len(data); slot++ {
-		raw := [slotBytes]byte(data[slot*slotBytes:])
-		record, ok := decode(raw[:])
-		if whole = whole && (ok || raw == [slotBytes]byte{}); ok && keep(slot, record) {
+		raw := data[slot*slotBytes:][:slotBytes]
+		if [slotBytes]byte(raw) == [slotBytes]byte{} {
+			continue
+		}
+		record, ok := decode(raw)
+		if whole = whole && ok; ok && keep(slot, record) {
 			for ; f.end < slot; f.end++ {
 				f.free = append(f.free, f.end)
 			}
