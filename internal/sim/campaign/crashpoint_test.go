@@ -63,6 +63,7 @@ func saving(r *round, p pattern, fsync bool) func() {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
+	t.Parallel()
 	for _, p := range savePatterns {
 		for size, losses := range map[int][]faultdisk.Loss{copiedSize: losses, overlaidSize: losses[1:3]} {
 			for _, fsync := range []bool{false, true} {
@@ -75,6 +76,7 @@ func TestPowerCutAfterEveryDiskOperationOfASave(t *testing.T) {
 }
 
 func TestAKillOrPowerCutAfterEveryDiskOperationOfAStream(t *testing.T) {
+	t.Parallel()
 	atEveryCrashPoint(t, "power cut", copiedSize, losses[1:2], (*round).cutInStream)
 	atEveryCrashPoint(t, "kill", copiedSize, losses[1:2], func(r *round, point int) (bool, error) {
 		return r.killInStream(point), nil
@@ -98,6 +100,7 @@ func TestAKillOrPowerCutAfterEveryDiskOperationOfAStream(t *testing.T) {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfSavesPiledOffline(t *testing.T) {
+	t.Parallel()
 	for _, p := range editPatterns[:2] { // In place, and append.
 		atEveryCrashPoint(t, p.name, overlaidSize, losses[2:3], func(r *round, point int) (bool, error) {
 			r.client.connect(false)
@@ -112,6 +115,7 @@ func TestPowerCutAfterEveryDiskOperationOfSavesPiledOffline(t *testing.T) {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfARemoteRevision(t *testing.T) {
+	t.Parallel()
 	scenario := func(small bool) func(*round, int) (bool, error) {
 		return func(r *round, point int) (bool, error) {
 			return r.cutDuring(point, func() {
@@ -125,6 +129,7 @@ func TestPowerCutAfterEveryDiskOperationOfARemoteRevision(t *testing.T) {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfARepair(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{copiedSize, overlaidSize} {
 		atEveryCrashPoint(t, fmt.Sprint(size, " bytes"), size, losses, func(r *round, point int) (bool, error) {
 			if err := r.rotStored(r.anyFile(), false); err != nil {
@@ -136,6 +141,7 @@ func TestPowerCutAfterEveryDiskOperationOfARepair(t *testing.T) {
 }
 
 func TestPowerCutAfterEveryDiskOperationOfRecovery(t *testing.T) {
+	t.Parallel()
 	// The first cut finds a draft half written, a save marked, and a save being applied.
 	for _, p := range savePatterns[1:5] {
 		for _, first := range []int{5, 14, 24} {
