@@ -228,6 +228,21 @@ func TestTwoDevicesThatMakeTheSameMoveKeepTheFile(t *testing.T) {
 	})
 }
 
+func TestAMoveOverAnEqualFileDoesNotBringAnEditWithIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("from", "work")
+		a.write("to", "work")
+		settle(a, b)
+		a.disconnect()
+		a.write("from", "other work")
+		b.rename("from", "to")
+		b.wait()
+		a.connect()
+		require.Equal(t, tree{"from": "other work", "to": "work"}, requireSame(a, b))
+	})
+}
+
 func TestADownloadThatAHotJournalCallsOffIsReported(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

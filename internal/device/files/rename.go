@@ -134,8 +134,8 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	var replacesEqual bool
 	born, isSave := c.temporary(p, e)
 	if leaver := c.leaver(e.folder, place); leaver != nil && leaver != e {
-		// A directory keeps its id, which its children name. So does a file that replaces
-		// its equal: as no change to that one, it would be lost to a deletion of it elsewhere.
+		// A directory keeps its id, which its children name. A file that replaces its equal becomes
+		// a new one: under either old id, what is done to a seeming duplicate elsewhere would hit the only copy.
 		replacesEqual = !isSave && e.Agreed != nil && e.Saved != nil && leaver.Place == nil && leaver.Saved != nil &&
 			entry.SameContent(e.Saved.Content, leaver.Saved.Content)
 		if e.isDir() || replacesEqual {
@@ -152,8 +152,8 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if born.unique {
 			c.births.Add(e.inode(), birth{born.clock, born.author, false})
 		}
-		if replacesEqual && e.Unsent == nil && !e.isDir() {
-			e.Unsent = &entry.Unsent{Op: c.newOpID()} // A deletion elsewhere beats a move, but not a write.
+		if replacesEqual && !e.isDir() {
+			e = c.split(e)
 		}
 		e.Place, e.Intended, e.Refused = place, nil, ""
 		c.save(e)
