@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"time"
@@ -56,11 +55,12 @@ func (f osFile) WriteOut(offset, length int64) error {
 	})
 }
 
-// DropCache syncs first because the kernel keeps dirty pages.
+// DropCache syncs first because the kernel keeps dirty pages. If that fails, they may be the only copy.
 func (f osFile) DropCache() error {
-	return errors.Join(f.Sync(), f.call("drop cache", func(fd int) error {
-		return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
-	}))
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return f.call("drop cache", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) })
 }
 
 func setModTime(fd int, t time.Time) error {

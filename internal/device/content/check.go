@@ -38,6 +38,9 @@ func (d *Draft) CheckStored(ctx context.Context, pace Pace) error {
 
 func (v *Version) check(ctx context.Context, pace Pace, fill bool) error {
 	defer v.Retain().Close()
+	if v.mayBeUnwritten() {
+		_ = v.store.Tidy() // While that fails, only the cache is checked.
+	}
 	if err := v.dropCache(); err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ func (v *Version) mayBeUnwritten() bool {
 	defer v.store.mu.Unlock()
 	for other := range v.body.versions {
 		if other.unsettled {
-			return v.store.SyncHasFailed()
+			return v.store.tidyFor.Load() != v.store.failures.Load()
 		}
 	}
 	return false

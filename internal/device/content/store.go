@@ -41,8 +41,8 @@ type Store struct {
 	failures  atomic.Uint64 // Failed syncs of the whole disk. Each may have dropped any unsynced page.
 
 	tidyMu      sync.Mutex
-	unexplained []string // Sides on their way to quarantine.
-	tidyFor     uint64   // The failures that every applied page has been written again for.
+	unexplained []string      // Sides on their way to quarantine.
+	tidyFor     atomic.Uint64 // The failures that every applied page has been written again for.
 
 	mu     sync.Mutex
 	bodies map[ID]*body          // Those with a version, a kept block or a pending removal.

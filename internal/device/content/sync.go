@@ -151,9 +151,6 @@ func (s *Store) syncTogether(versions []*Version) error {
 // page once, to whoever asks first, and its owner has to hear of it.
 func (s *Store) SyncAll() error { return s.syncAllSince(s.failures.Load()) }
 
-// SyncHasFailed reports whether any sync has since the store was opened.
-func (s *Store) SyncHasFailed() bool { return s.failures.Load() > 0 }
-
 // syncAllSince also fails if another sync has, since the count was as given.
 func (s *Store) syncAllSince(failures uint64) error {
 	s.syncAllMu.Lock()

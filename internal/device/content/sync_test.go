@@ -66,3 +66,28 @@ func TestADraftThatWasSetAsideSurvivesAPowerCut(t *testing.T) {
 	require.Len(t, kept, 1)
 	requireSame(t, want, kept[0])
 }
+
+func TestACheckFindsRotBesideAnEditWheneverASyncFailed(t *testing.T) {
+	for _, failsFirst := range []bool{true, false} {
+		r := newRig(t, 1)
+		old := r.data(smallFile + 1)
+		base := r.stored(old)
+		require.NoError(t, r.Sync(base))
+		_, err := r.medium.Damage(faultdisk.Damage{Name: Path(base.Manifest().Body), Offset: smallFile - 1, Cached: true})
+		require.NoError(t, err)
+		if failsFirst {
+			r.failOnce(r.SyncAll)
+		}
+		want := overwritten(old, []byte("real work"), 0)
+		edited := r.seal(r.edit(base, []byte("real work"), 0))
+		base.Close()
+		if r.apply(edited); !failsFirst {
+			r.failOnce(r.SyncAll)
+		}
+		require.NoError(t, edited.Check(r.ctx, nil))
+		require.Len(t, r.quarantined(), 1)
+		r.cutPower()
+		r.offline = true
+		r.requireReads(want, r.recovered[0].Version)
+	}
+}

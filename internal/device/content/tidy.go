@@ -38,6 +38,7 @@ func (s *Store) Tidy() error {
 			return err
 		}
 	}
+	s.tidyFor.Store(failures)
 	if err := errors.Join(s.sweep(doomed), s.journal.Compact()); err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (s *Store) chores() (chores []chore, doomed map[*body]bool) {
 }
 
 func (s *Store) settle(chores []chore, failures uint64) error {
-	if s.tidyFor != failures {
+	if s.tidyFor.Load() != failures {
 		if err := s.applyAgain(chores); err != nil {
 			return err
 		}
@@ -106,7 +107,6 @@ func (s *Store) settle(chores []chore, failures uint64) error {
 	if err := s.syncAllSince(failures); err != nil {
 		return err
 	}
-	s.tidyFor = failures
 	for _, c := range chores {
 		if err := c.v.log(&record.Entry{Settle: c.settle, Retire: c.retire}); err != nil {
 			return err

@@ -65,9 +65,6 @@ func (c *Core) Scrub(ctx context.Context, progress Progress) (ScrubReport, error
 	}
 	// Links come first: one of them may be all that is left of a body.
 	err := c.auditMirror()
-	if c.store.SyncHasFailed() { // An edit's cache can then be dropped only once it is tidied.
-		err = errors.Join(err, c.settle(true))
-	}
 	if bodies, err := c.store.List(); err == nil {
 		s.bodies = slices.Sorted(slices.Values(bodies))
 	}
