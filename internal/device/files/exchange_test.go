@@ -43,6 +43,7 @@ func TestNoCommitEndsHalfwayThroughAnExchange(t *testing.T) {
 		for second, makeSecond := range makers {
 			for sent := range 3 {
 				t.Run(fmt.Sprint(first, " with ", second, ", sent ", sent), func(t *testing.T) {
+					t.Parallel()
 					inBubble(t, func(t *testing.T, s *servers) {
 						a, b := s.join("a"), s.join("b")
 						for i, step := range []func(){func() { makeFirst(a, "x") }, func() { makeSecond(a, "y") }, func() {}} {

@@ -132,6 +132,7 @@ func TestAFailingDiskDoesNotHideAnOldIndex(t *testing.T) {
 }
 
 func TestALostStoreComesBackFromThePlainFiles(t *testing.T) {
+	t.Parallel()
 	atEveryFailingCall(t, func(s *servers) *member {
 		a, b := s.join("a"), s.join("b")
 		a.write("doc", "sent")
@@ -196,6 +197,7 @@ func TestASaveOutlivesARollbackOfBothItsRecords(t *testing.T) {
 }
 
 func TestARebuildRemembersAnEditedBodyAcrossItsAttempts(t *testing.T) {
+	t.Parallel()
 	sent := noise(1, 300_000)
 	atEveryFailingCall(t, func(s *servers) *member {
 		a := s.join("a")
@@ -215,6 +217,7 @@ func TestARebuildRemembersAnEditedBodyAcrossItsAttempts(t *testing.T) {
 }
 
 func TestAnEditOnTopOfRotIsSentFromAFailingDisk(t *testing.T) {
+	t.Parallel()
 	sent := noise(1, 85_000)
 	atEveryFailingCall(t, func(s *servers) *member {
 		a := s.join("a")
@@ -285,6 +288,7 @@ func TestAFileFetchedBeforeItsStoreIsLinkedBackLeavesNoStray(t *testing.T) {
 func TestAWaitCoversALostStoreWhoseRefillWasCutShort(t *testing.T) {
 	for ops := 1; ops < 60; ops++ {
 		t.Run(fmt.Sprint("after ", ops), func(t *testing.T) {
+			t.Parallel()
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, want := s.join("a"), tree{"small": "text", "large": noise(1, wire.BlockSize+9000)}
 				for name, text := range want {

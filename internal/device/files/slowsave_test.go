@@ -116,6 +116,7 @@ func TestNoMishapInTheMidstOfAStaleSaveLosesAColleaguesRevision(t *testing.T) {
 					continue
 				}
 				t.Run(fmt.Sprint(way, ", ", name, ", ", when), func(t *testing.T) {
+					t.Parallel()
 					inBubble(t, func(t *testing.T, s *servers) { crashInSlowSave(t, s, save, mishap, when) })
 				})
 			}

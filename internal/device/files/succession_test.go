@@ -128,6 +128,7 @@ func (m *member) rotate(count int, first string) {
 }
 
 func TestNoNameOfALongChainIsEverAbsent(t *testing.T) {
+	t.Parallel()
 	const count = 700
 	theirs := noise(1, wire.MaxInlineBytes+1)
 	for name, catchUp := range map[string]func(a *member, check func()){

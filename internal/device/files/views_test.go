@@ -75,6 +75,7 @@ func TestNoMishapLetsAnEditorOverwriteWhatItNeverSaw(t *testing.T) {
 	for name, change := range changes {
 		for _, when := range []string{"before", "during", "after"} {
 			t.Run(name+" "+when, func(t *testing.T) {
+				t.Parallel()
 				afterEachMishap(t, func(t *testing.T, a, b *member, crash func(func()), save func(*member, string, string)) {
 					at := func(now string) {
 						if now == when {
@@ -107,6 +108,7 @@ func TestNoMishapLetsAnEditorOverwriteWhatItNeverSaw(t *testing.T) {
 }
 
 func TestANameThatChangesHandsAcrossARestartIsNotOverwritten(t *testing.T) {
+	t.Parallel()
 	for name, arrive := range map[string]func(b *member){
 		"created": func(b *member) { b.write("doc", "theirs") },
 		"moved":   func(b *member) { b.rename("other", "doc") },
@@ -374,6 +376,7 @@ func TestOpeningAFileToSaveItIsNotReadingIt(t *testing.T) {
 }
 
 func TestATemporaryFileDoesNotReplaceAFileThatCameAfterItsBirth(t *testing.T) {
+	t.Parallel()
 	for name, arrive := range map[string]func(b *member){
 		"created": func(b *member) { b.write("doc", "theirs") },
 		"moved":   func(b *member) { b.rename("other", "doc") },
@@ -423,6 +426,7 @@ func TestAStaleSaveIsKnownAsOneAfterManyOtherFilesWereMade(t *testing.T) {
 }
 
 func TestOwnTouchDoesNotMakeAnothersContentOwn(t *testing.T) {
+	t.Parallel()
 	mode := fs.FileMode(0o600)
 	for name, touch := range map[string]func(a *member){
 		"touched":  func(a *member) { require.NoError(a.t, a.setAttr("doc", files.Change{Mode: &mode})) },
