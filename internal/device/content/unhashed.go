@@ -48,6 +48,19 @@ func Unhashed(content *wire.Content) bool {
 	return false
 }
 
+// Differ reports whether two contents are known to, whatever their stand-ins hide.
+func Differ(a, b *wire.Content) bool {
+	if a.GetSize() != b.GetSize() {
+		return true
+	}
+	for block := range blockCount(a) {
+		if x, y := a.BlockHash(block), b.BlockHash(block); x != y && !isStandIn(x) && !isStandIn(y) {
+			return true
+		}
+	}
+	return false
+}
+
 // Unhashed reports whether the version needs Hash. Until then it can be read,
 // edited, synced and set aside, but neither uploaded nor applied.
 func (v *Version) Unhashed() bool { return Unhashed(v.Manifest().Content) }

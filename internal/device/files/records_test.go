@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -237,4 +238,24 @@ func TestAQueuedSaveLeavesTheBodyThatAForgottenOneEdited(t *testing.T) {
 		require.Empty(t, a.scrub().Damaged)
 		require.Equal(t, 2, a.Status().Quarantined)
 	})
+}
+
+func TestASaveThatAPowerCutTookBackToAnEarlierCloseIsSentAsThat(t *testing.T) {
+	for _, later := range []string{"MARKED", "marked, and more", noise(1, 5*megabyte)} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			f := a.open("doc", overwrite).write("marked").sync()
+			require.NoError(t, a.Flush(f.handle, files.Closer{Process: f.process})) // Another descriptor keeps it open.
+			f.seek(0).write(later).close()
+			require.NoError(t, a.SyncDir(files.Root))
+			a.cutPower(faultdisk.LoseEverything)
+			a.start()
+			require.Equal(t, "marked", briefly(a.read("doc")))
+			a.connect()
+			a.wait()
+			require.Equal(t, []string{"doc=marked"}, s.story())
+			a.requireNothingSetAside()
+		})
+	}
 }

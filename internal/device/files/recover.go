@@ -127,6 +127,13 @@ func (c *Core) claimVersion(r *recovery, id uint64) bool {
 	return true
 }
 
+// wentBack returns what a claimed version holds, if that is not what the index says. A draft that was
+// synced, closed and then written again comes back from a power cut as the earlier save, under the same id.
+func (c *Core) wentBack(id uint64, told *wire.Content) (content.Manifest, bool) {
+	manifest := c.tracked[id].version.Manifest()
+	return manifest, content.Differ(told, manifest.Content)
+}
+
 // reclaimVersion looks for the bytes of a save that the content store's journal has lost.
 func (c *Core) reclaimVersion(r *recovery, name content.Name, id uint64, want *wire.Content) {
 	if id == 0 || r.found[id] != nil || r.stale || r.failure != nil {
@@ -156,16 +163,25 @@ func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
 // recoverQueue loads a folder's ops. One whose bytes are gone is sent all the
 // same: it may have been committed, and if not the servers will say so.
 func (c *Core) recoverQueue(r *recovery, f *folder) {
+	var revised []*op
 	prefix := queueTable.in(f)
 	for k, value := range c.index.From(prefix, prefix) {
 		o := &op{Queued: new(entry.Queued), folder: f, position: lastPart(k)}
 		_ = o.UnmarshalVT(value) // It passed the index's checksum.
 		c.lastPosition = max(c.lastPosition, o.position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
-		c.claimVersion(r, o.Bytes.GetVersion())
+		if id := o.Bytes.GetVersion(); c.claimVersion(r, id) {
+			if held, differs := c.wentBack(id, o.Op.Content); differs {
+				o.Op.Content, o.Blocks = held.Content, changedBlocks(nil, held.Content)
+				revised = append(revised, o)
+			}
+		}
 		if c.admit(o); f.Rebuilding {
 			c.askFirst(o)
 		}
+	}
+	for _, o := range revised {
+		c.saveOp(o)
 	}
 }
 
@@ -201,6 +217,11 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 		switch {
 		case c.claimVersion(r, stored.Version):
 			t := c.tracked[stored.Version]
+			if held, differs := c.wentBack(stored.Version, stored.Content); differs {
+				if stored.Content, stored.Record = held.Content, held.Record; stored == e.Saved && e.Unsent != nil {
+					e.Unsent.Blocks = changedBlocks(nil, held.Content)
+				}
+			}
 			// The crash may have undone a rename here or there, and a rebuild looks for this save by its names.
 			named := r.found[stored.Version].Name
 			named.File = cmp.Or(named.File, e.id) // A new file's draft begins before its entry.

@@ -103,7 +103,7 @@ func (c *Core) noteHashes(t *tracked) {
 			if o.tracked != t || o.state != opUnhashed {
 				continue
 			}
-			if content.Unhashed(o.Op.Content) {
+			if content.Unhashed(o.Op.Content) || content.Differ(o.Op.Content, manifest.Content) {
 				o.Op.Content = manifest.Content
 				c.saveOp(o)
 				c.vacancies++ // If a power cut brought the stand-ins back, the op would seem never to have been sent.
