@@ -96,3 +96,13 @@ No function has a tenth of it, and switching the collector off gained nothing.
 | Let a queued op borrow its applied body, so the journal can forget it | About half. But the journal is what names unsent work after the index is lost. Not built |
 | Mount first, and recover each entry when it is first used | Meets the goal. But every path through the core would have to know of entries that are not yet judged. Not built |
 | **Leave it** | 23 µs for each unsent file, and none once they are sent |
+
+## Two records of one seal
+
+The journal of drafts and the index each say that a save was sealed, and either write can be lost alone. Recovery believed the journal about whether
+there was a save, and the index about what it held. Both were wrong once.
+
+| Found by | What happened | Cure |
+|---|---|---|
+| One seed in about 5,000 of the storm test | A program synced a file, closed one descriptor and wrote on through another. A power cut took the draft back to that close, which is a finished save, while the index kept the later seal. The device sent the earlier bytes under the later hashes, which the servers refuse for ever | The index takes on the content that survived. The op keeps its id, in case the later save was committed |
+| The independent check, on a disk that stays full | The index had room for the seal and the journal had not. After a kill an acknowledged save was quarantined as torn | A draft that hashes to what the index says is sealed again |

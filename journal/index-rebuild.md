@@ -151,7 +151,22 @@ The independent check saw a read go back 4.5 s after a plain kill. The disk had 
 |---|---|
 | Show nothing that the index cannot record | A full disk would stop all delivery, and a rebuild. Not built |
 | Treat that start as a stale index | Offline every name would give EIO, so nobody could delete a file to make room. Not built |
-| **Hold lookups until the device has caught up, when `files.current` is missing** | Chosen. Offline the step back remains, and the manual says so |
+| Hold lookups until the device has caught up, when `files.current` is missing | Built first. Offline the step back remained, and so did any on a disk that refused to remove that file |
+| Reserve room in the index | Gives answers and not errors, until the room runs out. It is no use on a failing disk or one that copies on write, so one of the others is needed as well. Not built |
+| Ask `files/`, as after a lost index | It lags by up to a second and has no trace of a new name, so no listing could be answered. Not built |
+| Note the changed names in a page that is written in place | The same trouble with copy-on-write, and the fallback is that every name fails. Not built |
+| **Note them in a file's name** | Chosen |
+
+A rename needs no block, and is atomic, so there is nothing to checksum. The name holds a Bloom filter of 1,120 bits over places and
+their directories, and the index's position. An index that got that far makes the note void, so a failed sync and a kill cost nothing.
+Nothing is written on a healthy disk: the filter is kept in memory, and a lookup that hits it first flushes the index. Only if that fails is
+the file renamed, and only if that fails too does the lookup. That also closed the moment between a transaction and its write, in which a kill
+could take back what a program had just seen.
+
+Noting every unrecorded change would be simpler than noting those that sync makes or sends. But a deletion on a full disk, offline, would then
+leave a name that can be neither read nor deleted again.
+
+`TestRandomLossesOfTheIndexShowNothingOld` used to forget what had been read whenever it crashed on a full disk. It no longer does.
 
 ## Who wrote it, with no index
 

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +125,17 @@ func (v *Version) retainIfNeeded() bool {
 // Seal ends the draft and returns it as an open version, without any fsync or the
 // network: if a block that it edited cannot be read now, the version is Unhashed.
 // It fails only with ErrDamaged or ErrEnded, and the draft is then unchanged.
-func (d *Draft) Seal() (*Version, error) {
+func (d *Draft) Seal() (*Version, error) { return d.sealIf(func(*wire.Content) bool { return true }) }
+
+// SealAgain is Seal for a recovered draft whose seal only the caller remembers. It fails unless it holds just that.
+func (d *Draft) SealAgain(sealed *wire.Content) (*Version, error) {
+	if Unhashed(sealed) || d.Size() != int64(sealed.GetSize()) {
+		return nil, ErrDamaged
+	}
+	return d.sealIf(func(found *wire.Content) bool { return bytes.Equal(found.Hashes, sealed.GetHashes()) })
+}
+
+func (d *Draft) sealIf(expected func(*wire.Content) bool) (*Version, error) {
 	if err := d.Stored(); err != nil {
 		return nil, err
 	}
@@ -137,6 +148,9 @@ func (d *Draft) Seal() (*Version, error) {
 	content, err := d.hashAll()
 	if err != nil {
 		return nil, err
+	}
+	if !expected(content) {
+		return nil, ErrDamaged
 	}
 	return d.sealAs(content), nil
 }

@@ -131,7 +131,7 @@ func (m *amnesia) crash() {
 		sent[m.a.servers.numberIn(r)] = true
 	}
 	for name, floor := range m.floor {
-		if m.unwell || lastSecond && unsyncedLost || how >= 2 && !sent[floor] {
+		if lastSecond && unsyncedLost || how >= 2 && !sent[floor] {
 			m.floor[name] = 0
 		}
 	}

@@ -60,6 +60,7 @@ type Core struct {
 	auditor
 	rebuilds
 	relinker
+	forgetful
 	witness witness
 	waiting waitingList
 }
@@ -102,7 +103,7 @@ func Open(cfg Config) (*Core, error) {
 	if c.lacking.checking {
 		c.background.Go(c.findLacking)
 	}
-	if c.forgetful {
+	if !c.forgotten.isEmpty() {
 		c.background.Go(c.regainShown)
 	}
 	c.background.Go(c.settleLoop)

@@ -127,6 +127,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 		permissions[id] = grant.Permission
 		if c.folderWithID(id) == nil && grant.Permission != wire.Permission_NONE {
 			c.addFolder(id, name)
+			c.noteSynced(folderList, placeIn(0, name))
 		}
 	}
 	for _, f := range c.all {

@@ -2,9 +2,7 @@ package files
 
 import (
 	"bytes"
-	"errors"
 	"slices"
-	"syscall"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
@@ -64,6 +62,7 @@ func (c *Core) caughtUp(e *file) {
 func (c *Core) take(e *file, step plan.Step) bool {
 	switch step {
 	case plan.Merge:
+		c.noteSynced(e.folder, e.Place)
 		c.merge(e)
 	case plan.Remove:
 		if child := c.anyChild(e.key); child != nil {
@@ -77,6 +76,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.noteDeparture(e)
 		c.lingerIfLastChance(e)
 		c.retireContent(e)
+		c.noteSynced(e.folder, e.Place)
 		c.withdraw(e)
 	case plan.Move:
 		if c.awaitsSnapshot(e) || !c.hasWay(e, e.Remote.Place) || c.awaitsSuccessor(e) {
@@ -100,8 +100,11 @@ func (c *Core) agree(e *file, revision *wire.Revision) {
 	if e.Saved.Attributes.GetMtimeNs() != revision.Attributes.GetMtimeNs() {
 		e.TouchedNs = 0
 	}
-	if n := c.byEntry[e.key]; n != nil && !entry.SameAttributes(e.Saved.Attributes, revision.Attributes) {
-		c.cfg.Kernel.InvalidateNode(n.id)
+	if !entry.SameAttributes(e.Saved.Attributes, revision.Attributes) {
+		c.noteSynced(e.folder, e.Place)
+		if n := c.byEntry[e.key]; n != nil {
+			c.cfg.Kernel.InvalidateNode(n.id)
+		}
 	}
 	e.Saved.Attributes, e.OnlyCopy = revision.Attributes, false
 	e.Agreed = &entry.Agreed{Parent: revision.Id, Place: e.Place}
@@ -111,6 +114,8 @@ func (c *Core) agree(e *file, revision *wire.Revision) {
 func (c *Core) relocate(e *file, place *wire.Place) {
 	c.invalidate(e.folder, e.Place)
 	c.invalidate(e.folder, place)
+	c.noteSynced(e.folder, e.Place)
+	c.noteSynced(e.folder, place)
 	if e.Place = place; e.Agreed != nil {
 		e.Agreed = &entry.Agreed{Parent: e.Agreed.Parent, Place: place}
 	}
@@ -128,10 +133,11 @@ func (c *Core) replace(e *file) bool {
 		return c.install(e, revision, &entry.Stored{Content: revision.Content})
 	case c.finishing[e.key] > 0:
 		return false
-	case c.forgetful && errors.Is(c.stalled[e.key], syscall.ENOSPC): // It may have been shown on demand before.
-		c.noteStarved()
-		return c.install(e, revision, c.absent(nil, revision.Content))
 	case e.folder.Rebuilding || c.onDemand(e):
+		return c.install(e, revision, c.absent(nil, revision.Content))
+	case c.isForgotten(e.folder, e.Place) || c.isForgotten(e.folder, revision.Place): // It may have been shown already, so it waits for no room.
+		c.noteStarved()
+		c.want(e.key, revision.Content)
 		return c.install(e, revision, c.absent(nil, revision.Content))
 	}
 	c.want(e.key, revision.Content)
@@ -194,6 +200,7 @@ func (c *Core) install(e *file, revision *wire.Revision, stored *entry.Stored) b
 		e.Earlier = append(e.Earlier, e.keepForFallback()...) // Only now: saving an entry drops what it cannot need.
 	}
 	c.invalidate(e.folder, e.Place)
+	c.noteSynced(e.folder, e.Place)
 	stored.Attributes = revision.Attributes
 	e.Saved, e.Agreed = stored, &entry.Agreed{Parent: revision.Id, Place: e.Place}
 	c.noteShown(e, revision)

@@ -1,10 +1,16 @@
 package files_test
 
 import (
+	"io/fs"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/wire"
 )
 
 func TestACrashOnAFullDiskShowsNothingOlderThanBefore(t *testing.T) {
@@ -64,5 +70,113 @@ func TestWhatAFullDiskShowedIsShownAgainThoughItCannotBeStored(t *testing.T) {
 		require.EqualValues(t, len("newer"), size())
 		a.disk.Heal()
 		require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
+	})
+}
+
+// changeUnrecorded has b make each kind of change while a's disk is unwell.
+func changeUnrecorded(s *servers, sicken func(*faultdisk.Disk)) (a, b *member) {
+	a, b = s.join("a"), s.join("b")
+	b.mkdir("quiet")
+	b.mkdir("busy")
+	for _, name := range []string{"quiet/doc", "busy/same", "busy/edited", "busy/deleted", "busy/moved", "busy/touched"} {
+		b.write(name, "old")
+	}
+	settle(b, a)
+	_, err := a.Evict("shared/busy/edited", nil)
+	require.NoError(s.t, err)
+	time.Sleep(time.Minute)
+	sicken(a.disk)
+	b.write("busy/edited", "newer")
+	b.remove("busy/deleted")
+	b.rename("busy/moved", "busy/arrived")
+	b.mkdir("busy/made")
+	require.NoError(s.t, b.setAttr("busy/touched", files.Change{Mode: new(fs.FileMode(0o600))}))
+	time.Sleep(5 * time.Second)
+	return a, b
+}
+
+func requireOnlyChangesFail(a *member) {
+	a.t.Helper()
+	for _, name := range []string{"edited", "deleted", "moved", "arrived", "made", "touched"} {
+		_, err := a.stat("busy/" + name)
+		require.ErrorIs(a.t, err, syscall.EIO, name)
+	}
+	require.ErrorIs(a.t, a.tryList("shared/busy"), syscall.EIO)
+	require.Equal(a.t, "old", a.read("busy/same"))
+	require.Equal(a.t, "old", a.read("quiet/doc"))
+	require.Len(a.t, a.list("quiet"), 1)
+}
+
+func TestOfflineWhatAFullDiskShowedFailsAndTheRestWorks(t *testing.T) {
+	for name, stop := range map[string]func(*member){
+		"stop": (*member).stop, "kill": (*member).kill, "power cut": func(a *member) { a.cutPower(faultdisk.LoseEverything) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := changeUnrecorded(s, func(d *faultdisk.Disk) { d.Fill(0) })
+				require.Len(t, a.list("busy"), 5)
+				for _, heal := range []bool{false, true, true} {
+					if stop(a); heal {
+						a.disk.Heal()
+					}
+					a.start()
+					requireOnlyChangesFail(a)
+				}
+				a.write("busy/own", "work")
+				a.connect()
+				settle(a, b)
+				require.Equal(t, b.tree(), a.tree())
+				time.Sleep(time.Second)
+				stop(a)
+				a.start()
+				require.Len(t, a.list("busy"), 6)
+				require.Empty(t, a.Status().Problems)
+			})
+		})
+	}
+}
+
+func TestADiskThatCanNoteNothingShowsNoChange(t *testing.T) {
+	for _, calls := range []faultdisk.Call{faultdisk.Changes, faultdisk.Syncs} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := changeUnrecorded(s, func(d *faultdisk.Disk) { d.Fail(faultdisk.Failure{Calls: calls}) })
+			requireOnlyChangesFail(a)
+			a.disk.Heal()
+			settle(a, b)
+			require.Equal(t, b.tree(), a.tree())
+		})
+	}
+}
+
+func TestAChangeThatWasSentFromAFullDiskIsNotTakenBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.mkdir("first") // The first commit needs a sync.
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		a.mkdir("made")
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(t, []string{"first/", "made/"}, s.story())
+		a.kill()
+		a.start()
+		_, err := a.stat("made")
+		require.ErrorIs(t, err, syscall.EIO)
+	})
+}
+
+func TestAFolderThatArrivedAtAFullDiskIsNotCalledAbsent(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		a.SetFolders([]*wire.Grant{
+			{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE},
+			{Folder: &wire.Folder{Id: folderID + 1, Name: "new"}, Permission: wire.Permission_WRITE},
+		})
+		require.NoError(t, a.forgetting(a.Resolve("new")))
+		a.kill()
+		a.start()
+		require.ErrorIs(t, a.forgetting(a.Resolve("new")), syscall.EIO)
+		require.NoError(t, a.forgetting(a.Resolve("shared")))
 	})
 }

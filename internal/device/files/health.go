@@ -31,7 +31,6 @@ type health struct {
 	strays         int
 
 	welcomed  bool // The servers have listed this device's folders since it started.
-	forgetful bool // The last run may have shown more than the index has: see forgetful.go.
 	unclaimed []content.Recovered
 	reviews   int // Walks under way that may find more to publish or follow.
 	retryNow  bool

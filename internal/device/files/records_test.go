@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -255,6 +256,30 @@ func TestASaveThatAPowerCutTookBackToAnEarlierCloseIsSentAsThat(t *testing.T) {
 			a.connect()
 			a.wait()
 			require.Equal(t, []string{"doc=marked"}, s.story())
+			a.requireNothingSetAside()
+		})
+	}
+}
+
+func TestASaveWhoseSealOnlyTheIndexHadRoomForIsNotTorn(t *testing.T) {
+	for _, online := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.write("doc", "old")
+			if time.Sleep(time.Minute); !online {
+				a.disconnect()
+			}
+			f := a.open("doc", overwrite).write("new")
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes | faultdisk.Creates, Under: "drafts", Err: syscall.ENOSPC})
+			f.close()
+			time.Sleep(3 * time.Second)
+			a.kill()
+			a.start()
+			require.Equal(t, "new", a.read("doc"))
+			a.disk.Heal()
+			a.connect()
+			a.wait()
+			require.Equal(t, []string{"doc=old", "doc=new"}, s.story())
 			a.requireNothingSetAside()
 		})
 	}

@@ -32,6 +32,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	}
 	r.stale = condition == index.Stale
 	c.mu.Lock()
+	r.failure, c.distrusted = c.loadForgotten(), condition != index.Sound
 	c.loadFolders()
 	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
 	c.recordedBytes = c.storedBytes
@@ -69,6 +70,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.mu.Unlock() // The transaction is never recorded, as after a crash.
 		return r.failure
 	}
+	c.durableOps = c.lastPosition
 	c.postpone()
 	c.unlock()
 
@@ -104,17 +106,21 @@ func (c *Core) postpone() {
 }
 
 // claimVersion tracks a version that the index names, and reports whether it survived.
-func (c *Core) claimVersion(r *recovery, id uint64) bool {
+func (c *Core) claimVersion(r *recovery, id uint64, told *wire.Content) bool {
 	found := r.found[id]
 	if found == nil || r.claimed[id] {
 		return c.tracked[id] != nil
 	}
 	if found.Version == nil {
-		// The seal did not reach the disk, but the mark before it did.
-		if !found.Marked || found.Broken {
+		if found.Broken {
 			return false
 		}
-		version, err := found.Draft.Seal()
+		// The seal did not reach the journal. A mark before it stands in, and so does the hash in the index.
+		seal := found.Draft.Seal
+		if !found.Marked {
+			seal = func() (*content.Version, error) { return found.Draft.SealAgain(told) }
+		}
+		version, err := seal()
 		if err != nil {
 			return false
 		}
@@ -170,7 +176,7 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		_ = o.UnmarshalVT(value) // It passed the index's checksum.
 		c.lastPosition = max(c.lastPosition, o.position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
-		if id := o.Bytes.GetVersion(); c.claimVersion(r, id) {
+		if id := o.Bytes.GetVersion(); c.claimVersion(r, id, o.Op.Content) {
 			if held, differs := c.wentBack(id, o.Op.Content); differs {
 				o.Op.Content, o.Blocks = held.Content, changedBlocks(nil, held.Content)
 				revised = append(revised, o)
@@ -215,7 +221,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 			c.reclaimVersion(r, c.nameOf(e), stored.Version, stored.Content)
 		}
 		switch {
-		case c.claimVersion(r, stored.Version):
+		case c.claimVersion(r, stored.Version, stored.Content):
 			t := c.tracked[stored.Version]
 			if held, differs := c.wentBack(stored.Version, stored.Content); differs {
 				if stored.Content, stored.Record = held.Content, held.Record; stored == e.Saved && e.Unsent != nil {

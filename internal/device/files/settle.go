@@ -149,7 +149,7 @@ func (c *Core) applyVersions() error {
 			syncErr = c.store.Sync(versions...)
 		}
 		return nil
-	}, c.index.Sync); err != nil {
+	}, c.syncIndex); err != nil {
 		c.locked(func() { c.unapplied = append(batch, c.unapplied...) })
 		return err
 	}

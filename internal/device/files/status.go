@@ -42,6 +42,9 @@ func (c *Core) Status() Status {
 			s.report("", "%s: %v. Check the disk and its free space; Vouch keeps trying", what, err)
 		}
 	}
+	if !c.forgotten.isEmpty() {
+		s.report("", "the client stopped while the disk could not record what had changed. Until the servers can be reached, those names and their directories give I/O errors")
+	}
 	if c.inDoubt() && len(c.all) == 0 {
 		s.report("", "the index was lost. The folders come back once the servers can be reached; until then their files are under %s", c.cfg.Disk.Path(filesDir))
 	}

@@ -36,7 +36,7 @@ func (c *Core) namesUnknown(f *folder) bool {
 // awaitNames holds an application's call while the servers may soon say what a
 // folder holds. The core is locked, and is unlocked meanwhile.
 func (c *Core) awaitNames(f *folder) {
-	for c.ctx.Err() == nil && (f != nil && c.forgetful || c.namesUnknown(f) && c.mayHearSoon(c.lastProgress)) {
+	for c.ctx.Err() == nil && (c.mayBeBehind(f) && c.mayHearSoon(c.opened) || c.namesUnknown(f) && c.mayHearSoon(c.lastProgress)) {
 		changed := c.nextChange()
 		c.unlock()
 		select {
@@ -63,6 +63,9 @@ func (c *Core) noteProgress() {
 // knownFolder returns the folder that has a name, or why there is none.
 func (c *Core) knownFolder(name string) (*folder, error) {
 	c.awaitNames(nil)
+	if err := c.checkRecalled(spot{folderList, 0, name}); err != nil {
+		return nil, err
+	}
 	f := c.folderNamed(name)
 	switch {
 	case f == nil && c.namesUnknown(nil):
@@ -87,6 +90,9 @@ func (c *Core) findKnown(name string) (*file, error) {
 
 // knownAt returns the entry that has a place, or why there is none.
 func (c *Core) knownAt(f *folder, place *wire.Place) (*file, error) {
+	if err := c.checkRecalled(spotOf(f, place)); err != nil {
+		return nil, err
+	}
 	if !c.mayShow(f, place) {
 		return nil, errUnknown
 	}
@@ -102,17 +108,22 @@ func (c *Core) knownAt(f *folder, place *wire.Place) (*file, error) {
 // awaitListing is awaitNames for a listing, and fails one that would be short.
 func (c *Core) awaitListing(directory Node, atStart bool) error {
 	f := c.folderOf(directory)
-	if c.awaitNames(f); !c.namesUnknown(f) || !atStart {
-		return nil
-	}
+	c.awaitNames(f)
+	unknown := c.namesUnknown(f) && atStart
 	if directory == Root {
-		return c.checkFolderList()
+		if unknown {
+			return c.checkFolderList()
+		}
+		return c.checkRecalled(listingOf(folderList, 0))
 	}
 	e, err := c.directory(directory)
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.checkRecalled(listingOf(f, e.id))
 	}
-	return c.checkListing(e)
+	if err == nil && unknown {
+		err = c.checkListing(e)
+	}
+	return err
 }
 
 func (c *Core) checkFolderList() error {

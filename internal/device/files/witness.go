@@ -62,7 +62,6 @@ func (c *Core) loadWitness() {
 		for _, f := range c.all {
 			if !current { // The disk was failing, so the index may lack the marks of what was done there.
 				c.mark(spot{folder: f}, true)
-				c.forgetful = true
 			}
 		}
 		return
@@ -117,7 +116,7 @@ func (c *Core) witnessesAll(f *folder) bool {
 // vouchForMirror ends each round. keptUp says that it left files/ as the index was at its start.
 func (c *Core) vouchForMirror(keptUp bool) {
 	onDemand := func(f *folder) bool { return c.index.Get(evictedTable.in(f)) != nil }
-	current := keptUp && !c.forgetful && !c.inDoubt() && len(c.failedMarks) == 0
+	current := keptUp && c.forgotten.isEmpty() && !c.inDoubt() && len(c.failedMarks) == 0
 	c.witness.current.set(current)
 	c.witness.complete.set(current && len(c.damaged) == 0 && !c.starved() && !slices.ContainsFunc(c.all, onDemand))
 }

@@ -14,6 +14,7 @@ import (
 	"iter"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"vouch/internal/disk"
@@ -49,7 +50,7 @@ const (
 )
 
 // Index is the map. Get, From, Put, Delete and Commit need the guard held;
-// the other methods need it free.
+// Flush and Position work either way, and the other methods need it free.
 type Index struct {
 	disk     disk.FS
 	preceded bool
@@ -64,8 +65,9 @@ type Index struct {
 	unwritten []byte // Frames that Flush has yet to take.
 	unsynced  []byte // Frames that Flush wrote, and the spare lacks.
 
-	writeMu sync.Mutex // Guards main.
-	main    *copyFile  // Nil when a write or a sync has failed.
+	writeMu sync.Mutex  // Guards main. Taken after the guard.
+	main    *copyFile   // Nil when a write has failed.
+	failing atomic.Bool // The last rewrite did.
 
 	syncMu  sync.Mutex // Guards the rest.
 	spare   *copyFile  // Nil when it is in doubt.
@@ -224,11 +226,20 @@ func (x *Index) Commit() bool {
 }
 
 // Flush hands committed changes to the operating system, so that they outlive
-// this process. A failure is left for Sync to mend or report.
-func (x *Index) Flush() {
+// this process. It reports whether they are there, on a disk whose last sync
+// worked. A failure is left for Sync to mend.
+func (x *Index) Flush() bool {
 	x.writeMu.Lock()
 	defer x.writeMu.Unlock()
 	x.flush()
+	return x.main != nil && !x.failing.Load()
+}
+
+// Position counts the changes so far.
+func (x *Index) Position() uint64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.stamp.position
 }
 
 func (x *Index) flush() (flushed stamp) {

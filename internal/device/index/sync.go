@@ -124,15 +124,16 @@ func (x *Index) testify(at stamp) {
 	}
 }
 
-func (x *Index) rewrite() error {
+func (x *Index) rewrite() (err error) {
+	defer func() { x.failing.Store(err != nil) }()
 	x.replaceSpare(nil) // Until this succeeds, every Sync comes back here.
 	x.durable = 0
 	if err := x.disk.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("write the index: %w", err)
 	}
 
-	x.writeMu.Lock()
 	x.guard.Lock()
+	x.writeMu.Lock()
 	pages := x.table.freeze()
 	x.mu.Lock()
 	at, unwritten := x.stamp, x.unwritten
