@@ -91,9 +91,7 @@ func TestField03TheDiskIsPulledOut(t *testing.T) {
 				require.Len(t, r.healthy.History("."), 1002)
 
 				r.Kill("dev1")
-				r.run("mount", "-o", "loop", r.image, r.mountedAt)
-				r.Restart("dev1")
-				r.sick.Wait()
+				r.plugIn()
 				r.requireEverywhere("f1", edited)
 				require.Len(t, r.RequireSame(), 999)
 				require.Len(t, r.healthy.History("."), 1002)

@@ -123,6 +123,12 @@ func (r *rig) cutPower(keepLog bool, open ...*os.File) {
 		_ = file.Close()
 	}
 	r.run("umount", r.mountedAt)
+	r.plugIn()
+}
+
+// plugIn mounts the image again, and starts its device.
+func (r *rig) plugIn() {
+	r.t.Helper()
 	// Another test's mount namespace may still hold the dead file system, which the same image would bring back.
 	r.run("cp", "--sparse=always", r.image, r.image+".next")
 	r.run("mv", r.image+".next", r.image)
