@@ -329,7 +329,9 @@ func TestWholeCollectionFreesSpace(t *testing.T) {
 		c.save(3, 1000)
 		garbage = append(append(garbage, c.upload(10, 1000)...), c.upload(1, 300_000)...)
 	}
-	c.eventually("three copies", c.settled)
+	all := *c
+	all.blocks = slices.Concat(c.blocks, garbage)
+	c.eventually("three copies", all.settled)
 	report, err := c.admin.Whole(t.Context(), time.Hour)
 	require.NoError(t, err)
 	require.Zero(t, report.DeletedCopies, "the grace period spares them")

@@ -30,19 +30,20 @@ var (
 
 type fixture struct {
 	rpctest.Trust
-	address   string
-	cancelled chan struct{}
+	address            string
+	stalled, cancelled chan struct{}
 }
 
 func start(t *testing.T) fixture {
 	listener := rpctest.Listen(t)
-	f := fixture{rpctest.NewTrust(t), listener.Addr().String(), make(chan struct{})}
+	f := fixture{rpctest.NewTrust(t), listener.Addr().String(), make(chan struct{}), make(chan struct{})}
 	var mux rpc.Mux
 	echo.Handle(&mux, func(_ context.Context, _ *rpc.Conn, b *wire.Block) (*wire.Block, error) { return b, nil })
 	sum.Handle(&mux, func(_ context.Context, _ *rpc.Conn, b *wire.Block) (*wire.Block, error) {
 		return &wire.Block{Hash: wire.JoinHashes([]wire.Hash{wire.Sum(b.Data)})}, nil
 	})
 	stall.Handle(&mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {
+		close(f.stalled)
 		<-ctx.Done()
 		close(f.cancelled)
 		return nil, ctx.Err()
@@ -105,10 +106,10 @@ func TestErrorsAndCancellationCrossTheWire(t *testing.T) {
 	_, err := busy.Do(t.Context(), client, nil)
 	require.Equal(t, &rpc.Error{Code: rpc.Overloaded, Message: "later", RetryAfter: time.Second}, err)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { <-f.stalled; cancel() }()
 	_, err = stall.Do(ctx, client, nil)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, err, context.Canceled)
 	<-f.cancelled
 }
 

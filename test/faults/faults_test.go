@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -215,7 +216,10 @@ func TestTwoFaultsStopMetadataUntilAnAdministratorDecides(t *testing.T) {
 	l.Kill("meta2")
 	l.Restart("meta2")
 	l.queues()
-	l.RunAdmin("cluster", "status").Fails(1, "until it hears from meta1")
+	l.eventually("the status names the server that is awaited", func() bool {
+		status := l.RunAdmin("cluster", "status")
+		return status.Code == 1 && strings.Contains(status.Stderr, "until it hears from meta1")
+	})
 	l.RunAdmin("cluster", "recover").Fails(2, "--accept-loss")
 	l.RunAdmin("cluster", "recover", "--accept-loss").OK()
 	l.awaitFlow()
@@ -251,7 +255,7 @@ func TestServersAreAddedDrainedAndRemoved(t *testing.T) {
 		l.survives("%s replaced by %s", old, fresh)
 	}
 	l.finish()
-	l.RunAdmin("cluster", "status").OK()
+	l.eventually("the cluster is well", func() bool { return l.RunAdmin("cluster", "status").Code == 0 })
 }
 
 func TestADeadServerIsReplaced(t *testing.T) {
