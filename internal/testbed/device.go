@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,7 +67,14 @@ func (d Device) Wait() {
 func (d Device) Write(name, content string) {
 	d.t.Helper()
 	require.NoError(d.t, os.MkdirAll(filepath.Dir(d.Path(name)), 0o755))
-	require.NoError(d.t, os.WriteFile(d.Path(name), []byte(content), 0o644))
+	WithoutForks(func() { require.NoError(d.t, os.WriteFile(d.Path(name), []byte(content), 0o644)) })
+}
+
+// WithoutForks keeps the programs that other tests start from inheriting a file, which would leave its save unfinished.
+func WithoutForks(do func()) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	do()
 }
 
 // Read returns a file's content.

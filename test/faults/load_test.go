@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"sort"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -57,11 +56,8 @@ func (s *stream) content(version int) []byte {
 
 func (s *stream) save() error {
 	version, _ := s.progress()
-	// A command forked just now would hold the file open, and so keep this save
-	// unfinished until the next had joined it.
-	syscall.ForkLock.RLock()
-	err := os.WriteFile(s.path(s.writer), s.content(version), 0o644)
-	syscall.ForkLock.RUnlock()
+	var err error
+	testbed.WithoutForks(func() { err = os.WriteFile(s.path(s.writer), s.content(version), 0o644) })
 	if err != nil {
 		return err
 	}

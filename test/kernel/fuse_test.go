@@ -28,7 +28,7 @@ func TestAReopenDoesNotOvertakeACloseAmongThousands(t *testing.T) {
 			readers[i], err = unix.Open(dev.Path("read"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 			require.NoError(t, err)
 		}
-		withoutForks(func() {
+		testbed.WithoutForks(func() {
 			file, err := os.Create(dev.Path(name))
 			require.NoError(t, err)
 			_, err = file.WriteString("finished")

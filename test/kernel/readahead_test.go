@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,13 +13,6 @@ import (
 
 	"vouch/internal/testbed"
 )
-
-// withoutForks keeps the programs that other tests start from inheriting a file, which would keep it open.
-func withoutForks(do func()) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	do()
-}
 
 // savesWithReadAhead each write "finished", and let go of the file while the kernel is reading ahead in it.
 var savesWithReadAhead = map[string]func(t *testing.T, file *os.File, size int){
@@ -73,7 +65,7 @@ func TestNothingOvertakesACloseThatWaitsForReadAhead(t *testing.T) {
 				_, _ = rand.Read(data)
 				bed.Device(2).Write(name, string(data))
 				bed.Sync()
-				withoutForks(func() {
+				testbed.WithoutForks(func() {
 					file, err := os.OpenFile(dev.Path(name), os.O_RDWR, 0)
 					require.NoError(t, err)
 					save(t, file, len(data))
