@@ -113,6 +113,17 @@ func TestErrorsAndCancellationCrossTheWire(t *testing.T) {
 	<-f.cancelled
 }
 
+func TestACallEndsAtItsDeadline(t *testing.T) {
+	f := start(t)
+	client := f.client(t, f.Dialer(identity.Device, "d"), nil)
+	_, err := client.Connect(t.Context())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = stall.Do(ctx, client, nil)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
 func TestOnlyTheRightRoleOfThisClusterGetsThrough(t *testing.T) {
 	f := start(t)
 	_, err := echo.Do(t.Context(), f.client(t, f.Dialer(identity.Block, "b"), nil), nil)
