@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -74,24 +75,44 @@ func copyOver(from, to string) error {
 // flush keeps a later power cut from undoing what a fault did to the disk.
 func (a *agent) flush() error { return system("sync", "-f", a.layout.Data) }
 
-// fillDisk takes all the room on the node's disk, or nearly all, for as long as meanwhile takes.
-func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, meanwhile func() error) error {
-	name := filepath.Join(a.layout.Data, ballast)
-	return a.during(a.fault(record.FullDisk), func() error {
+// fillDisk takes all the room on the node's disk, or nearly all, calls filled, and keeps it for a while.
+// Half of the time it also takes whatever the node frees, as another program that is still writing would.
+func (a *agent) fillDisk(ctx context.Context, dice *rand.Rand, lasts time.Duration, filled func()) error {
+	name, left := filepath.Join(a.layout.Data, ballast), pick[int64](dice, 0, 0, 64<<10, 2<<20, greedy, greedy, greedy, greedy)
+	fault := a.fault(record.FullDisk)
+	if left == greedy {
+		fault.Detail = "greedy"
+	}
+	return a.during(fault, func() error {
 		file, err := os.Create(name)
 		if err != nil {
 			return err
 		}
-		// A request that is too large may still take what there is.
-		for size := int64(1 << 30); size >= 4096; {
-			if end, _ := file.Seek(0, io.SeekEnd); unix.Fallocate(int(file.Fd()), 0, end, size) != nil {
-				size /= 4
+		err = file.Truncate(max(0, grow(file, 1<<30)-max(0, left)))
+		filled()
+		for end := time.Now().Add(lasts); time.Now().Before(end) && sleep(ctx, 5*time.Millisecond); {
+			if left == greedy {
+				grow(file, 1<<20)
 			}
 		}
-		end, err := file.Seek(0, io.SeekEnd)
-		err = errors.Join(err, file.Truncate(max(0, end-pick[int64](dice, 0, 0, 64<<10, 2<<20))), file.Close())
-		return errors.Join(err, meanwhile(), os.Remove(name), a.flush(), a.awaitReady(ctx))
+		return errors.Join(err, file.Close(), os.Remove(name), a.flush(), a.awaitReady(ctx))
 	})
+}
+
+const greedy = -1
+
+// grow extends a file as far as its disk allows, in steps of at most size, and returns its length.
+func grow(file *os.File, size int64) int64 {
+	for {
+		end, _ := file.Seek(0, io.SeekEnd)
+		if size < 4096 {
+			return end
+		}
+		// A request that is too large may still take what there is.
+		if unix.Fallocate(int(file.Fd()), 0, end, size) != nil {
+			size /= 4
+		}
+	}
 }
 
 // ballast is the file that fills a disk.

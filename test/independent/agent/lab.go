@@ -85,10 +85,10 @@ func (a *agent) partition(ctx context.Context, dice *rand.Rand, lasts time.Durat
 		func(node Node) bool { return node.Role != role },
 		func(Node) bool { return dice.IntN(2) == 0 })
 	peers := slices.DeleteFunc(a.layout.Nodes(), func(node Node) bool { return node.Name == a.node.Name || spared(node) })
-	return a.cutLinks(ctx, direction, peers, lasts)
+	return a.cutLinks(ctx, direction, peers, lasts, func() {})
 }
 
-func (a *agent) cutLinks(ctx context.Context, direction string, peers []Node, lasts time.Duration) error {
+func (a *agent) cutLinks(ctx context.Context, direction string, peers []Node, lasts time.Duration, begun func()) error {
 	fault := a.fault(record.Partition)
 	fault.Detail = direction
 	var cut, heal []string
@@ -111,6 +111,7 @@ func (a *agent) cutLinks(ctx context.Context, direction string, peers []Node, la
 	}
 	return a.during(fault, func() error {
 		err := ip(cut)
+		begun()
 		sleep(ctx, lasts)
 		return errors.Join(err, ip(heal), a.awaitReady(ctx))
 	})

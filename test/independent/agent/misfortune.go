@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -41,6 +42,9 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	}
 	restart := func() error {
 		fault := d.fault(kind)
+		if kind == record.OldIndex {
+			fault.Detail = "index"
+		}
 		if kind == record.LostPart {
 			fault.Detail = pick(dice, "drafts", "store", "store files", "store drafts index index.witness views exits files* waiting")
 		}
@@ -55,8 +59,10 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 		return d.narrow(ctx, dice, lasts)
 	case kind == record.Partition:
 		return d.partition(ctx, dice, lasts)
+	case kind == record.FullDisk && d.layout.Lab && dice.IntN(2) == 0:
+		return d.crashWhenFull(ctx, dice, lasts)
 	case kind == record.FullDisk:
-		return d.fillDisk(ctx, dice, func() error { sleep(ctx, lasts); return nil })
+		return d.fillDisk(ctx, dice, lasts, func() {})
 	case kind == record.CutOff:
 		return cutOff(func() error { return d.do(ctx, "resume") })
 	case dice.IntN(2) == 0:
@@ -96,14 +102,16 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fau
 		err = errors.Join(err, d.remount())
 	case record.Kill:
 		err = copyOver(state, backup(state))
-		switch pick(dice, "", "", "", "files", "views") {
+		switch part := pick(dice, "", "", "", "files", "views"); part {
 		case "files":
-			remove("files")
+			remove(part)
 		case "views":
 			err = errors.Join(err, d.during(d.fault(record.NoViews), func() error { return os.RemoveAll(filepath.Join(state, "views")) }))
 		}
 	case record.OldIndex:
-		err = copyOver(filepath.Join(backup(state), "index"), index)
+		for part := range strings.FieldsSeq(fault.Detail) {
+			err = errors.Join(err, copyOver(filepath.Join(backup(state), part), filepath.Join(state, part)))
+		}
 	case record.NoIndex:
 		remove("index")
 	case record.RotIndex:
@@ -122,6 +130,43 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fau
 	return errors.Join(err, d.flush(), d.comeBack(ctx, dice))
 }
 
+// crashWhenFull kills a client that could not record what it was showing, and starts it with no network.
+func (d *device) crashWhenFull(ctx context.Context, dice *rand.Rand, lasts time.Duration) error {
+	stillFull, offline := pick(dice, 0, 2*time.Second), 6*time.Second+upTo(dice, 3*time.Second)
+	d.fillFor(ctx, dice, lasts+stillFull)
+	sleep(ctx, lasts-200*time.Millisecond)
+	return d.during(d.fault(record.Kill), func() error {
+		d.process.stop(syscall.SIGKILL)
+		d.mounted.Lock()
+		defer d.mounted.Unlock()
+		d.isolateFor(ctx, offline)
+		return d.startDevice(ctx)
+	})
+}
+
+// fillFor returns once the disk is full, which it then stays for a while.
+func (d *device) fillFor(ctx context.Context, dice *rand.Rand, lasts time.Duration) {
+	d.begin(func(begun func()) error { return d.fillDisk(ctx, dice, lasts, begun) })
+}
+
+// isolateFor returns once the device is cut off from every server, which it then stays for a while.
+func (d *device) isolateFor(ctx context.Context, lasts time.Duration) {
+	d.begin(func(begun func()) error {
+		return d.cutLinks(ctx, "to and from", append([]Node{d.layout.Spare}, d.layout.Servers...), lasts, begun)
+	})
+}
+
+// begin leaves a fault running once it has begun. The fault records its own error.
+func (d *device) begin(fault func(begun func()) error) {
+	done := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(done) })
+	d.pending.Go(func() {
+		defer begun()
+		_ = fault(begun)
+	})
+	<-done
+}
+
 // comeBack starts the device, half of the time under a further fault.
 func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
 	// A lasting one goes on after the restart, so that users meet a device that cannot catch up.
@@ -131,21 +176,13 @@ func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
 		d.disks.Add(1)
 		return errors.Join(d.falseStart(ctx, dice), d.startDevice(ctx))
 	case kind == record.FullDisk:
-		full := make(chan struct{})
-		d.pending.Go(func() {
-			_ = d.fillDisk(ctx, dice, func() error { close(full); sleep(ctx, lasts/2); return nil })
-		})
-		select {
-		case <-full:
-		case <-time.After(patience):
-		}
+		d.fillFor(ctx, dice, lasts/2)
 	case kind == record.Throttle:
 		err := d.process.start()
 		d.pending.Go(func() { _ = d.throttle(ctx, dice, lasts/2) })
 		return errors.Join(err, d.awaitMount(ctx))
 	case kind == record.Partition && d.layout.Lab:
-		d.pending.Go(func() { _ = d.cutLinks(ctx, "to and from", d.layout.Servers, lasts) })
-		sleep(ctx, 300*time.Millisecond)
+		d.isolateFor(ctx, lasts)
 	}
 	return d.startDevice(ctx)
 }

@@ -76,7 +76,7 @@ func (a *agent) playServer(ctx context.Context, booted func()) error {
 		case record.Narrow:
 			return a.narrow(ctx, dice, time.Second+lasts)
 		case record.FullDisk:
-			return a.fillDisk(ctx, dice, func() error { sleep(ctx, time.Second+lasts); return nil })
+			return a.fillDisk(ctx, dice, time.Second+lasts, func() {})
 		}
 		return a.during(a.fault(kind), func() error { return a.failServer(ctx, dice, kind, lasts) })
 	})

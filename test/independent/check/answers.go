@@ -193,7 +193,7 @@ func (c *checker) checkQuarantine() {
 }
 
 // needless reports whether an item is a whole revision of its name, acknowledged
-// before it was set aside. The draft of a save that failed is not, nor is an unsynced save that a power cut made a draft again.
+// before it was set aside. The draft of a save that failed is not, nor is an unsynced save that a crash made a draft again.
 // A failed save excuses nothing after the first wait that overlaps no draft.
 func (c *checker) needless(node string, item record.Item, drafts []span) bool {
 	wait := c.lastWaitOutside(node, item.Time, drafts)
@@ -208,7 +208,7 @@ func (c *checker) needless(node string, item record.Item, drafts []span) bool {
 			return false
 		}
 		if e.succeeded() {
-			return e.Save.Result == item.Shape && !e.Save.Fsync && c.struck(node, powerCuts, e.End, e.End.Add(syncing))
+			return e.Save.Result == item.Shape && !e.Save.Fsync && (c.struck(node, powerCuts, e.End, e.End.Add(syncing)) || c.sealUnrecorded(e, item.Time))
 		}
 		if e.End.Before(wait) {
 			return false
@@ -218,6 +218,14 @@ func (c *checker) needless(node string, item record.Item, drafts []span) bool {
 			return e.Save.Base == item.Shape && e.Save.Pattern == record.Mapped && c.struck(node, []record.FaultKind{record.FullDisk}, e.Start, e.End.Add(exiting))
 		}
 		return e.Save.Base == item.Shape || e.Save.Result == item.Shape
+	})
+}
+
+// sealUnrecorded reports whether save ended on a full disk that stayed so until a crash, with no wait from its end until t.
+func (f *facts) sealUnrecorded(save *event, t time.Time) bool {
+	return slices.ContainsFunc(f.faultsOf[save.Node], func(full *event) bool {
+		return full.Fault.Kind == record.FullDisk && full.overlaps(save.End, save.End.Add(exiting)) &&
+			f.struck(save.Node, crashes, save.End, full.End) && f.lastWait(save.Node, t).Before(full.End)
 	})
 }
 

@@ -144,6 +144,17 @@ func (s *story) failMapping(seconds float64) {
 	s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(seconds)})
 }
 
+// loseSeal has an unsynced save on a disk that is full until second 53, then a kill, and the save set aside at another second.
+func (s *story) loseSeal(kill, setAside float64) {
+	s.add("dev2", 49, record.Event{Fault: &record.Fault{Kind: record.FullDisk}}).End = at(53)
+	s.save("dev2", 50, 5, second, later).Save.Fsync = false
+	s.wait("dev2", 51)
+	s.revise("r4", "r2", name, later)
+	s.fault("dev2", kill, record.Kill)
+	s.wait("dev2", 60)
+	s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: later, Time: at(setAside)})
+}
+
 // honest has two saves in a row, a third that loses a race, and a killed writer.
 func honest() *story {
 	s := &story{bytes: map[string]content.Shape{}, files: map[string]content.Shape{}}
@@ -210,6 +221,7 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.read("dev2", 54, second)
 		},
 		"a mapping meets a full disk":   func(s *story) { s.failMapping(52) },
+		"a full disk loses a seal":      func(s *story) { s.loseSeal(52, 55) },
 		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":   func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":      (*story).follow,
@@ -410,6 +422,8 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Path: "shared/" + name, Shape: second, Time: at(51)})
 		}},
 		{"a failed mapping's base is quarantined after its draft has gone", NotNeedless, func(s *story) { s.failMapping(55) }},
+		{"a seal is lost once there is room", NotNeedless, func(s *story) { s.loseSeal(54, 55) }},
+		{"a lost seal excuses a later quarantine", NotNeedless, func(s *story) { s.loseSeal(52, 61) }},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},
