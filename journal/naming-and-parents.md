@@ -67,7 +67,7 @@ Each of these was found by a test with real programs, a fleet or random changes,
 | A temporary file follows what the name showed when it was replaced | That could be a later local save that lost a race, whose conflict copy it then overwrote | It starts a copy of its own |
 | Only a replaced file outdates a temporary one | A file that was created or moved to the name during a slow save was overwritten | Any arrival counts. Where the lists of births and arrivals have overflowed, we assume the worse |
 | An open sees what the name shows | An open can land on a node that was replaced after the kernel's lookup | It records that node's revision |
-| An open of a file that sync has just moved came by the old name, unless the new one has been looked up | Another program's listing looked it up first, and the reader overwrote the name's next file | For a second it may have come by either. Longer would make a conflict of `cp` from a conflict copy over its original |
+| An open of a file that sync has just moved came by the old name, unless the new one has been looked up | Another program's listing looked it up first, and the reader overwrote the name's next file | It may have come by either: see "Paths, not files" |
 | Any rename over a file is a save, with the parent from when its source was created | `mv` of an ordinary file took a stale parent that led into a conflict copy, and overwrote it. Renaming a conflict copy over its original wrote the copy onto itself and then deleted it | Only a file created here, by that process or still unpublished or named like a temporary one, counts as a save |
 
 Reasoning about the last of these turned up one more: if a colleague deletes or renames a file and a new one takes
@@ -161,6 +161,54 @@ The first option remains as the fallback, for when the file itself is missing, r
 one bit in each entry, for whether another device wrote the content. Looking for the same kind of gap found three more:
 views past the 16,384th were dropped at random, a new process could inherit a dead namesake's views and lose its own
 with them, and a file that the servers merged with its equal left its views behind.
+
+### A second copy, outside the state directory
+
+Two overwrites remained, and both were the loss of a record while its program lived: `exits` lost between a deletion and the write,
+and the whole state put back from a backup, which looks like a plain restart.
+
+| Option | Verdict |
+|---|---|
+| The servers reveal a restored state, by revisions of this device that it does not know | The dangerous case commits nothing: the editor only read. Nor can an offline start ask |
+| Doubt every program that is older than the client | A conflict for a shell's `echo > file` after every restart |
+| The file's inode or ctime | A snapshot of the disk restores those too |
+| Only a digest in `/dev/shm` | It notices, but then knows nothing: needless conflicts, and the deleted content is still not brought back |
+| Move both files to `/dev/shm` | A container's restart empties that, and each boot would look like a loss |
+| One file for views and exits | Less code, but one loss then takes both |
+| **Every write goes to both places, and the copy in `/dev/shm` is believed first** | Chosen. It lasts exactly as long as programs do, and a full disk does not touch it |
+
+If the copies differ the index may be behind too, so the views are doubted as after a rebuild. We did not start a rebuild: a kill between
+the two writes looks the same, and would send unsent saves to quarantine. The file now keeps its image in memory, which replaced the
+callbacks that wrote every record again.
+
+Random backups among the mishaps lost a revision in 3 of 4,800 seeds, for two reasons, and in none of 10,000 once those were fixed:
+
+- After a restart any op answered at an exit's name ended it, even a backup's replayed one. An exit now says whether its program has written.
+- A backup from the midst of a quick save sent that save's deletion by itself. The deletion is now void if the exit has ended.
+
+### Paths, not files
+
+Asking which name an open came by showed a wider hole that needed no race. Views were of files, and passed to another file only when
+sync took the name within one directory. An editor overwrote a colleague's `d/doc` if `d` had been renamed or deleted and made anew, or if another
+local program had emptied the name first. Each process now has a set of the names that it has read, and one record for each directory that it has read in,
+with the hash of that directory's path. A save of a foreign file with no view consults those. That replaced the marking of
+namesakes at each arrival. A record for each file's path would be simpler, but doubles the writes and does not cover a program past 16,384 files.
+
+An open that found a node by its old name may arrive any time later, and we had guessed one second.
+
+| Option | Verdict |
+|---|---|
+| A new node for a moved file | Open descriptors and locks belong to the old one, and it does nothing for directories |
+| ESTALE for the first open of a moved node, since the retry shows its name | Exact, but the kernel retries once, and not at all for overlayfs or fanotify. Ordinary opens could fail. Not built |
+| Every later open may have come by the old name | `cp` from a moved file over its successor would make a conflict |
+| **Only a process that started before the kernel heard of the move may have** | Chosen. No time limit, and `cp` is a new process. A file manager that was running must read the successor first |
+
+### CI's seed 107
+
+It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it
+having read nothing. We considered counting a failed lookup as a view. But the kernel caches absences, and does not tell `stat` from `open`,
+so a script that waits for a file and then writes it would conflict. The colleague now creates exclusively: no failure in 600 repeats,
+8 of which hit that window, nor in 30,000 new seeds.
 
 ## Hard links
 

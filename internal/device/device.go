@@ -18,6 +18,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -169,12 +170,30 @@ func (d *Device) openCore(cfg Config) (err error) {
 	if d.state != "" && !cfg.Unmounted {
 		d.mount = mount.New(d.state, d.mountDir)
 		coreConfig.Kernel, coreConfig.Processes = d.mount, d.mount
+		if coreConfig.Outside, err = d.openOutside(); err != nil {
+			d.log.Warn("only the state directory will remember what running programs have read", "error", err)
+		}
 	}
 	if d.core, err = files.Open(coreConfig); err != nil {
 		return fmt.Errorf("open %s: %w", d.state, err)
 	}
 	d.closers = append(d.closers, d.core.Close)
 	return nil
+}
+
+// openOutside opens the device's directory in shared memory, which goes at Close if it is empty.
+func (d *Device) openOutside() (disk.FS, error) {
+	// Another cluster's ids would mean other files.
+	path, err := shm.For(d.state, d.Name()+string(d.credentials.Cluster())).Directory()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	d.closers = append(d.closers, dir.Close, func() error { _ = os.Remove(path); return nil })
+	return dir, nil
 }
 
 func (d *Device) startServing() error {

@@ -16,7 +16,8 @@ import (
 
 // as returns the member as one long-lived process sees it.
 func (m *member) as(p files.Process) *member {
-	return &member{Core: m.Core, t: m.t, name: m.name, process: p}
+	m.servers.editors.Store(p, true)
+	return &member{Core: m.Core, t: m.t, servers: m.servers, name: m.name, process: p}
 }
 
 func (m *member) pid() files.Process {

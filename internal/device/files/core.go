@@ -125,7 +125,7 @@ func (c *Core) Close() error {
 	c.stop()
 	c.background.Wait()
 	c.publishDue(true) // So that each has its id, and no copy of this index can send it twice.
-	return errors.Join(c.settle(true), c.index.Close(), c.store.Close(), c.viewFile.Close(), c.exitFile.Close())
+	return errors.Join(c.settle(true), c.index.Close(), c.store.Close(), c.closeViews())
 }
 
 // Quarantine returns what the device has set aside.

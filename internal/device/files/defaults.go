@@ -48,6 +48,8 @@ func (nobody) InvalidateNode(Node) {}
 
 func (nobody) DropPages(Node) {}
 
+func (nobody) Fence() func(uint64) bool { return func(uint64) bool { return true } }
+
 func (nobody) Learned(uint64, *wire.Revision) {}
 
 func (nobody) Snapshotted(uint64, *wire.Cursor) {}

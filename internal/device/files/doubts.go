@@ -21,64 +21,69 @@ var noRevision = make([]byte, wire.IDSize)
 // loadViewers brings back the views of the processes that are still running.
 func (c *Core) loadViewers() {
 	var broad []*viewer
-	sent := map[viewfile.Slot]viewfile.Record{}
-	c.viewFile = viewfile.Open(c.cfg.Disk, viewfile.ViewsName, func(slot viewfile.Slot, record viewfile.Record) bool {
-		v := c.survivor(Process(record.Process), record.Started)
-		switch {
-		case v == nil:
-			return false
+	var found, sent []viewfile.Placed
+	c.viewFile, found = viewfile.Open(c.viewHomes(), viewfile.ViewsName, c.survives)
+	for _, record := range found {
+		switch v := c.viewers[Process(record.Process)]; {
 		case record.File == 0:
-			v.slot, v.flags = slot, record.Flags
+			v.slot, v.flags = record.Slot, record.Flags
 			broad = append(broad, v)
 		case record.Flags&viewfile.Sent != 0:
-			sent[slot] = record
+			sent = append(sent, record)
+		case record.Flags&(viewfile.OtherName|viewfile.Directory) != 0:
+			v.recallAlias(alias{record.Flags, record.Name, record.File}, record.Slot)
 		default:
-			w := &view{revision: record.Revision, stale: record.Flags&viewfile.Stale != 0, name: record.Name, slot: slot}
+			w := &view{revision: record.Revision, stale: record.Flags&viewfile.Stale != 0, doubted: record.Flags&viewfile.Doubted != 0, name: record.Name, slot: record.Slot}
 			c.recallView(v, viewKey{record.Folder, record.File}, w)
 		}
-		return true
-	})
-	for slot, record := range sent {
+	}
+	for _, record := range sent {
 		if w := c.viewers[Process(record.Process)].files[viewKey{record.Folder, record.File}]; w != nil {
-			if w.sentSlot = slot; w.doubted && w.stamp() == record.Name {
+			if w.sentSlot = record.Slot; w.doubted && w.stamp() == record.Name {
 				w.sent = record.Revision
 			}
 		}
 	}
 	for _, v := range broad {
-		if v.flags&viewfile.ReadAll != 0 && c.inDoubt() {
+		if v.flags&viewfile.ReadAll != 0 && c.viewsInDoubt() {
 			c.setFlags(v, viewfile.Unsure)
 		}
 	}
+	if c.viewFile.Outdated() { // The next start will not know.
+		for v := range c.survivors {
+			for k, w := range v.files {
+				c.storeView(v, k, w)
+			}
+		}
+	}
 	c.loadExits()
-	whole, exitsWhole := c.viewFile.Whole(), c.exitFile.Whole()
-	if !whole && (c.inDoubt() || c.index.Get(viewFileTable.key()) != nil) {
+	if !c.viewFile.Whole() && (c.inDoubt() || c.index.Get(viewFileTable.key()) != nil) {
 		for _, p := range c.cfg.Processes.Running() {
 			c.setFlags(c.viewerOf(p), viewfile.Unsure)
 		}
 	}
 	c.moveViewsFromIndex()
-	if c.reviewViewers(); !whole {
-		c.viewFile.Sync()
-	}
-	if !exitsWhole {
-		c.exitFile.Sync()
-	}
+	c.reviewViewers()
+	c.viewFile.Sync()
+	c.exitFile.Sync()
 	c.index.Put(viewFileTable.key(), present)
 }
 
-// survivor returns nil unless the process that started then is still running.
-func (c *Core) survivor(p Process, started uint64) *viewer {
+func (c *Core) viewHomes() viewfile.Homes {
+	return viewfile.Homes{State: c.cfg.Disk, Outside: c.cfg.Outside}
+}
+
+// viewsInDoubt reports whether the index may be behind the views.
+func (c *Core) viewsInDoubt() bool { return c.inDoubt() || c.viewFile.Outdated() }
+
+// survives reports whether the process that started then is still running, and gives it a viewer.
+func (c *Core) survives(process uint32, started uint64) bool {
+	p := Process(process)
 	v := c.viewers[p]
 	if v == nil {
-		v = &viewer{process: p, files: map[viewKey]*view{}, lostNames: map[uint64]uint64{}}
-		v.started, v.alive = c.cfg.Processes.Started(p)
-		c.viewers[p] = v
+		v = c.addViewer(p)
 	}
-	if !v.alive || v.started != started {
-		return nil
-	}
-	return v
+	return v.alive && v.started == started
 }
 
 func (c *Core) recallView(v *viewer, k viewKey, w *view) {
@@ -86,8 +91,10 @@ func (c *Core) recallView(v *viewer, k viewKey, w *view) {
 	if f := c.folderWithID(k.folder); f != nil {
 		e = c.get(key{f, k.file})
 	}
-	if v.files[k], w.doubted = w, c.inDoubt() || !e.exists(); w.doubted || nameHash(e.folder, e.Place) != w.name {
-		v.lostNames[w.name], c.survivors[v] = k.file, struct{}{}
+	if v.files[k], w.doubted = w, w.doubted || c.viewsInDoubt() || !e.exists(); w.doubted || nameHash(e.folder, e.Place) != w.name {
+		v.names[w.name], c.survivors[v] = k.file, struct{}{}
+	} else if v.names[w.name] == 0 {
+		v.names[w.name] = k.file
 	}
 }
 
@@ -179,30 +186,19 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 			c.setView(v, e.key, w.revision[:])
 		}
 	}
-	c.outdateNamesakes(e)
 }
 
-// outdateNamesakes runs when another device's file has a name. Those who read a different
-// file under it before the restart have not seen this one.
-func (c *Core) outdateNamesakes(e *file) {
-	for v := range c.survivors {
-		if v.of(e.key) == nil && v.lostNames[nameHash(e.folder, e.Place)] != 0 {
-			c.setView(v, e.key, noRevision)
-		}
-	}
-}
-
-// suspect runs before a save. It makes an unsure process stale if that would replace a revision from
-// elsewhere. One whose new file lost its name in a race continues the conflict copy that it became.
+// suspect runs before a process opens, saves, moves or deletes a file. If that is from elsewhere, it makes a process stale that is
+// unsure, or has read only a namesake. One whose new file lost its name in a race continues the conflict copy that it became.
 func (c *Core) suspect(p Process, e *file) {
 	v := c.viewers[p]
+	if v != nil && v.of(e.key) == nil && e.Saved.GetForeign() && (v.flags&viewfile.Unsure != 0 || c.readNamesake(v, e)) && c.liveViewer(p) != nil {
+		c.setView(v, e.key, noRevision)
+	}
 	if bytes.Equal(v.of(e.key).parent(), noRevision) {
-		own := c.get(key{e.folder, v.lostNames[nameHash(e.folder, whereabouts(e))]})
-		if own.exists() && own.ConflictOf == e.id && own.Agreed != nil && !own.Saved.GetForeign() {
+		own := c.get(key{e.folder, v.names[nameHash(e.folder, whereabouts(e))]})
+		if own.exists() && isConflict(own.Entry) && own.ConflictOf == e.id && own.Agreed != nil && !own.Saved.GetForeign() {
 			c.setView(v, e.key, own.Agreed.Parent)
 		}
-	}
-	if v != nil && v.flags&viewfile.Unsure != 0 && v.of(e.key) == nil && e.Saved.GetForeign() && c.liveViewer(p) != nil {
-		c.setView(v, e.key, noRevision)
 	}
 }

@@ -14,11 +14,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
 )
 
 // An editor saves in every way while a colleague edits, and its client crashes, between any two of its steps.
 func TestRandomSlowSavesOverwriteNothingUnseen(t *testing.T) {
-	eachOfSeeds(t, 300, playSlowSaves)
+	eachOfSeeds(t, 300, func(t *testing.T, s *servers, random *rand.Rand) {
+		playSlowSaves(t, s.join("a"), s.join("b"), random, mishaps)
+	})
+}
+
+func TestRandomSlowSavesOverwriteNothingUnseenWhateverBefallsTheState(t *testing.T) {
+	eachOfSeeds(t, 100, func(t *testing.T, s *servers, random *rand.Rand) {
+		a := s.joinWithOutside()
+		backups := []*faultdisk.Snapshot{a.backUp()}
+		all := maps.Clone(mishaps)
+		all["exits lost"] = func(m *member, _ *faultdisk.Snapshot) error { return m.disk.Destroy("exits") }
+		all["state lost"] = func(m *member, _ *faultdisk.Snapshot) error { return m.disk.Destroy(".") }
+		all["outside lost"] = func(m *member, _ *faultdisk.Snapshot) error { return m.outside.Destroy(".") }
+		for i := range 4 { // For their weight.
+			all[fmt.Sprint("state restored ", i)] = func(m *member, _ *faultdisk.Snapshot) error {
+				backups = append(backups, m.backUp())
+				return m.disk.Restore(backups[random.IntN(len(backups))])
+			}
+		}
+		playSlowSaves(t, a, s.join("b"), random, all)
+	})
 }
 
 // readOrCreate creates exclusively. A program that has read nothing would otherwise replace a file that came since it looked.
@@ -38,8 +59,7 @@ func (m *member) readOrCreate(name string) (text string, created *openFile) {
 	}
 }
 
-func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
-	a, b := s.join("a"), s.join("b")
+func playSlowSaves(t *testing.T, a, b *member, random *rand.Rand, mishaps map[string]func(*member, *faultdisk.Snapshot) error) {
 	a.write(".vouchignore", "*.ignored\n")
 	a.write("doc", "first")
 	settle(a, b)
@@ -131,5 +151,5 @@ func playSlowSaves(t *testing.T, s *servers, random *rand.Rand) {
 	b.connect()
 	time.Sleep(time.Minute)
 	settle(a, b)
-	require.Subset(t, contents(b.tree()), slices.Collect(maps.Keys(unseen)), "%q", s.story())
+	require.Subset(t, contents(b.tree()), slices.Collect(maps.Keys(unseen)), "%q", a.servers.story())
 }

@@ -18,9 +18,10 @@ type exit struct {
 	content *wire.Content // After a restart, known only if unseen.
 	// unseen has the content and attributes if the process had not seen them, and the servers have them or will.
 	// Once the process has written the name again, it is the whole op that brings them back.
-	unseen *wire.Op
-	filled bool // The servers have something at that name again, so no crash can leave it empty.
-	slots  []viewfile.Slot
+	unseen  *wire.Op
+	written bool // The process has written that name again.
+	filled  bool // The servers have something at that name again, so no crash can leave it empty.
+	slots   []viewfile.Slot
 }
 
 func (gone *exit) isComingBack() bool { return gone.unseen.GetId() != nil }
@@ -84,15 +85,35 @@ func (c *Core) noteRefilled(o *op) {
 }
 
 // undeleteAgain queues what a lost index may have been about to bring back. The servers know a replay.
-func (c *Core) undeleteAgain(f *folder) {
+// Until the folder is current, a file that seems to be there may have been deleted since.
+func (c *Core) undeleteAgain(f *folder, current bool) {
 	for _, v := range c.viewers {
 		for _, gone := range v.exits.byFile {
 			if gone.folder != f.Id || !gone.isComingBack() {
 				continue
 			}
-			if e := c.get(key{f, gone.file}); e == nil || !e.Alive() {
+			k := key{f, gone.file}
+			queued := slices.ContainsFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, gone.unseen.Id) })
+			if e := c.get(k); !queued && (!current || e == nil || !e.Alive()) {
 				c.push(f, &entry.Queued{Entry: gone.file, Op: gone.unseen.CloneVT()})
 			}
+		}
+	}
+}
+
+// voidDeletion keeps an index from a backup, made in the midst of a stale save that has ended since, from sending only its first half.
+func (c *Core) voidDeletion(gone *exit) {
+	f := c.folderWithID(gone.folder)
+	if f == nil || gone.viewer.files[gone.viewKey].parent() == nil {
+		return
+	}
+	k := key{f, gone.file}
+	if e := c.get(k); e != nil && e.Vacated() {
+		c.unseen[k] = struct{}{}
+	}
+	for _, o := range c.queued[k] {
+		if o.Op.Verb == wire.Op_DELETE {
+			o.Op.Parent = noRevision
 		}
 	}
 }
@@ -101,19 +122,9 @@ func (c *Core) storeExit(gone *exit) {
 	if v := gone.viewer; v.alive {
 		unseen, _ := gone.unseen.MarshalVT()
 		gone.slots = c.exitFile.PutExit(gone.slots, viewfile.Exit{
-			Process: uint32(v.process), Started: v.started, Folder: gone.folder, File: gone.file, Name: gone.from, Filled: gone.filled, Unseen: unseen,
+			Process: uint32(v.process), Started: v.started, Folder: gone.folder, File: gone.file, Name: gone.from, Written: gone.written, Filled: gone.filled, Unseen: unseen,
 		})
 	}
-}
-
-func (c *Core) mendExits() {
-	c.exitFile.Mend(func() {
-		for _, v := range c.viewers {
-			for _, gone := range v.exits.byFile {
-				c.storeExit(gone)
-			}
-		}
-	})
 }
 
 func (c *Core) forgetExits(v *viewer) {
@@ -126,9 +137,8 @@ func (c *Core) forgetExits(v *viewer) {
 // loadExits runs once the views are back.
 func (c *Core) loadExits() {
 	var found []*exit
-	running := func(p uint32, started uint64) bool { return c.survivor(Process(p), started) != nil }
-	c.exitFile = viewfile.OpenExits(c.cfg.Disk, running, func(stored viewfile.Exit, slots []viewfile.Slot) {
-		gone := &exit{viewKey: viewKey{stored.Folder, stored.File}, viewer: c.viewers[Process(stored.Process)], from: stored.Name, filled: stored.Filled, slots: slots}
+	c.exitFile = viewfile.OpenExits(c.viewHomes(), c.survives, func(stored viewfile.Exit, slots []viewfile.Slot) {
+		gone := &exit{viewKey: viewKey{stored.Folder, stored.File}, viewer: c.viewers[Process(stored.Process)], from: stored.Name, written: stored.Written, filled: stored.Filled, slots: slots}
 		if held := new(wire.Op); stored.Unseen != nil && held.UnmarshalVT(stored.Unseen) == nil {
 			gone.unseen, gone.content = held, held.Content
 		}
@@ -136,13 +146,20 @@ func (c *Core) loadExits() {
 	})
 	for _, gone := range found {
 		v := gone.viewer
-		if c.addExit(gone); !gone.filled {
-			c.awaitRefill(gone) // The process may have filled it just before the crash.
+		if c.addExit(gone); gone.filled {
+			c.voidDeletion(gone)
+		} else if gone.written {
+			c.awaitRefill(gone)
 		}
 		if gone.unseen != nil && v.files[gone.viewKey] == nil {
 			w := &view{stale: true, name: gone.from}
 			c.recallView(v, gone.viewKey, w)
 			c.storeView(v, gone.viewKey, w)
+		}
+	}
+	for _, f := range c.all {
+		if c.exitFile.Outdated() && !f.Rebuilding {
+			c.undeleteAgain(f, false)
 		}
 	}
 	if !c.exitFile.Whole() {

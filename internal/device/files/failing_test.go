@@ -22,7 +22,7 @@ import (
 func (m *member) startOnFailingDisk(failure faultdisk.Failure) bool {
 	before, fsys := m.disk.Injected(), m.disk.Boot()
 	m.disk.Fail(failure)
-	core, err := files.Open(files.Config{Disk: fsys, Remote: m, Processes: editors{}, Device: m.name})
+	core, err := files.Open(files.Config{Disk: fsys, Remote: m, Processes: editors{&m.servers.editors}, Device: m.name})
 	if err == nil { // It may refuse to start.
 		m.Core, m.fs = core, fsys
 		m.connect()

@@ -116,6 +116,9 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 	c.invalidate(e.folder, place)
 	c.noteSynced(e.folder, e.Place)
 	c.noteSynced(e.folder, place)
+	if n := c.byEntry[e.key]; n != nil {
+		c.noteFormerName(n, e.Place)
+	}
 	if e.Place = place; e.Agreed != nil {
 		e.Agreed = &entry.Agreed{Parent: e.Agreed.Parent, Place: place}
 	}

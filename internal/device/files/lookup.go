@@ -96,7 +96,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 		}
 		accepted := add(DirEntry{name, cookie, attr})
 		if accepted && lookup {
-			n.lookups, n.refound = n.lookups+1, true
+			n.lookups++
 		}
 		return accepted
 	}

@@ -25,10 +25,9 @@ type node struct {
 
 	version *content.Version // Its saved bytes, open for as long as it has handles.
 	work    *work
-	left    *wire.Place // The name that sync last moved it from.
-	leftAt  time.Time
-	refound bool    // The kernel has looked up its new name since, so an open may have come by either.
 	orphan  *orphan // Set once it has no name.
+
+	formerNames []formerName
 
 	lastChance bool // An open that has had ESTALE looked it up.
 	database   bool // It was seen to start with SQLite's header.
@@ -240,7 +239,7 @@ func (c *Core) lookedUp(e *file) Attr { return c.countLookup(c.nodeOf(e)) }
 
 func (c *Core) countLookup(n *node) Attr {
 	n.lookups++
-	n.lookedUp, n.refound = time.Now(), true
+	n.lookedUp = time.Now()
 	return c.attrOf(n)
 }
 

@@ -61,29 +61,6 @@ func (c *Core) noteRead(p Process, n *node) {
 		}
 		c.noteView(p, k)
 	}
-	if e := c.entryOf(n); n.left != nil && e != nil && e.Agreed != nil && c.viewers[p] != nil {
-		if !n.refound {
-			c.noteLateReader(c.viewers[p], e, n.left, e.Agreed.Parent)
-		} else if successor := c.at(e.folder, n.left); time.Since(n.leftAt) < lingerTime && (successor == nil || c.viewers[p].of(successor.key) == nil) {
-			c.noteLateReader(c.viewers[p], e, n.left, noRevision) // If it came by the new name, its save of the old one is not of this file.
-		}
-	}
-}
-
-// noteLateReader deals with an open that reached a file by the name that it had just left.
-func (c *Core) noteLateReader(v *viewer, e *file, name *wire.Place, parent []byte) {
-	if successor := c.at(e.folder, name); successor != nil {
-		if successor != e && successor.Kind == wire.Kind_FILE {
-			c.setView(v, successor.key, parent)
-		}
-		return
-	}
-	gone, ok := c.departed.Peek(spotOf(e.folder, name))
-	if !ok || gone.entry != e.id {
-		gone = departure{e.id, map[*viewer][]byte{}}
-		c.departed.Add(spotOf(e.folder, name), gone)
-	}
-	gone.parents[v] = parent
 }
 
 // midSave reports whether a stale process opens a file as part of saving it. An

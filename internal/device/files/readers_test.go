@@ -3,6 +3,7 @@ package files_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func TestWhoeverReadsAFileAsItLosesItsNameOverwritesNothing(t *testing.T) {
-	for _, opens := range []string{"before", "after", "after a listing"} {
+	for _, opens := range []string{"before", "after", "after a listing", "long after a listing"} {
 		for variant := range 8 {
 			onDemand, deleted, slow := variant&1 != 0, variant&2 != 0, variant&4 != 0
 			t.Run(fmt.Sprint(opens, ", on demand ", onDemand, ", deleted first ", deleted, ", slow ", slow), func(t *testing.T) {
@@ -46,8 +47,11 @@ func TestWhoeverReadsAFileAsItLosesItsNameOverwritesNothing(t *testing.T) {
 					}
 					a.connect()
 					time.Sleep(100 * time.Millisecond)
-					if opens == "after a listing" {
+					if strings.HasSuffix(opens, "a listing") {
 						a.tree()
+					}
+					if strings.HasPrefix(opens, "long") {
+						time.Sleep(time.Hour)
 					}
 					if opens != "before" {
 						read()

@@ -73,6 +73,11 @@ func (c *Core) exchange(p Process, e, other *file) {
 			c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
 		}
 	}
+	for _, sides := range [][2]*file{{e, other}, {other, e}} { // Only now does each hold what a save would replace.
+		born, _ := c.births.Peek(sides[0].inode())
+		c.suspect(p, sides[1])
+		c.suspect(born.author, sides[1])
+	}
 	origin, place, aside := e.Place, other.Place, placeIn(e.Place.Directory, asideName(e.id))
 	e.Place = aside
 	c.save(e)
@@ -164,6 +169,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	}
 	if c.births.Remove(e.inode()); isSave {
 		c.suspect(p, heir)
+		c.suspect(born.author, heir)
 		if born.clock != 0 && born.clock < c.forgottenUntil && heir.Saved.GetForeign() {
 			c.noteSwitch(heir.key) // It may have come meanwhile.
 		}

@@ -23,6 +23,7 @@ func (c *Core) adoptOrphan(n *node) {
 	}
 	e := c.add(key{n.folder, c.newID()}, n.kind)
 	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), place, n.inode
+	c.noteFormerName(n, n.orphan.place)
 	n.orphan, n.names = nil, []uint64{e.id}
 	c.byEntry[e.key] = n
 	c.save(e)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type servers struct {
 
 	seed    uint64
 	streams atomic.Uint32
+	editors sync.Map // Those that any member has served.
 }
 
 // newRandom returns a stream that follows from the seed. Goroutines and maps still take their own order.
@@ -135,6 +137,7 @@ type member struct {
 	servers    *servers
 	name       string
 	disk       *faultdisk.Disk
+	outside    *faultdisk.Disk // Without it, only the state directory outlasts a restart.
 	fs         disk.FS
 	wrap       func(disk.FS) disk.FS
 	permission wire.Permission
@@ -158,23 +161,28 @@ var lastProcess atomic.Uint32
 func newProcess() files.Process { return files.Process(lastProcess.Add(1)) }
 
 // editors has the processes from newEditor run for ever. Any other is gone once it has made its calls.
-type editors struct{}
+// It is also a kernel that hears everything at once.
+type editors struct{ running *sync.Map }
 
 const firstEditor = 1 << 30
 
-var allEditors sync.Map
+func newEditor() files.Process { return firstEditor + newProcess() }
 
-func newEditor() files.Process {
-	p := firstEditor + newProcess()
-	allEditors.Store(p, true)
-	return p
-}
-
-func (editors) Running() (running []files.Process) {
-	for p := range allEditors.Range {
+func (e editors) Running() (running []files.Process) {
+	for p := range e.running.Range {
 		running = append(running, p.(files.Process))
 	}
+	slices.Sort(running)
 	return running
+}
+
+func (editors) InvalidateName(files.Node, string) {}
+func (editors) InvalidateNode(files.Node)         {}
+func (editors) DropPages(files.Node)              {}
+
+func (editors) Fence() func(uint64) bool {
+	last := uint64(firstEditor + lastProcess.Load())
+	return func(started uint64) bool { return started <= last }
 }
 
 func (editors) Started(p files.Process) (uint64, bool) { return uint64(p), p >= firstEditor }
@@ -194,7 +202,11 @@ func (m *member) start() {
 	if m.wrap != nil {
 		fsys = m.wrap(fsys)
 	}
-	core, err := files.Open(files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{}, Device: m.name, Budget: m.budget, Random: m.servers.newRandom()})
+	cfg := files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{&m.servers.editors}, Kernel: editors{}, Device: m.name, Budget: m.budget, Random: m.servers.newRandom()}
+	if m.outside != nil {
+		cfg.Outside = m.outside.Boot()
+	}
+	core, err := files.Open(cfg)
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys
 }
@@ -206,7 +218,9 @@ func (m *member) stop() {
 
 func (m *member) kill() {
 	m.crashed = true
-	m.disk.Kill()
+	if m.disk.Kill(); m.outside != nil {
+		m.outside.Kill()
+	}
 	m.stop()
 }
 

@@ -116,6 +116,8 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	delete(v.exits.unfilled, gone.from)
 	overruled := v.overruled
 	v.overruled = nil
+	gone.written = true
+	c.storeExit(gone)
 	c.awaitRefill(gone)
 	k := key{f, gone.file}
 	e := c.get(k)

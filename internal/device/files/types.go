@@ -27,6 +27,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Memory, if set, speeds up streams of appends.
 	Memory content.Memory
+	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
+	Outside disk.FS
 	// Budget is the most bytes of content to keep. Zero means as many as fit.
 	Budget int64
 }
@@ -65,6 +67,9 @@ type Kernel interface {
 	InvalidateNode(node Node)
 	// DropPages says that a large file is about to lose its name.
 	DropPages(node Node)
+	// Fence returns a test of a stamp from Processes.Started. It fails only for a process that
+	// started after the kernel had heard all of the above, and so never saw the names as they were.
+	Fence() (mayPredate func(started uint64) bool)
 }
 
 // Observer follows a device's progress through each folder's log. Its methods

@@ -58,7 +58,7 @@ func (r slowBlocks) Block(ctx context.Context, request *wire.GetBlockRequest) (*
 }
 
 func (m *member) startWith(fsys disk.FS, remote files.Remote) {
-	core, err := files.Open(files.Config{Disk: fsys, Remote: remote, Processes: editors{}, Device: m.name})
+	core, err := files.Open(files.Config{Disk: fsys, Remote: remote, Processes: editors{&m.servers.editors}, Device: m.name})
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys
 }

@@ -20,6 +20,9 @@ type unread struct {
 // noteOpen hears of each open that could read.
 func (c *Core) noteOpen(h *handle) {
 	n := h.node
+	for _, e := range c.entriesOf(n) {
+		c.suspect(h.opener, e)
+	}
 	if h.flags&(os.O_RDWR|os.O_APPEND) == os.O_RDWR && len(n.names) == 1 && n.work == nil {
 		k, size := key{n.folder, n.names[0]}, int64(c.savedOf(n).GetContent().GetSize())
 		if parent := c.viewers[h.opener].of(k).parent(); parent != nil && size > 0 && c.liveViewer(h.opener) != nil && !c.midSave(h.opener, k) {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"vouch/internal/device/viewfile"
@@ -26,12 +27,24 @@ type viewer struct {
 	slot    viewfile.Slot // Of its flags.
 
 	files       map[viewKey]*view
-	lostNames   map[uint64]uint64 // Its files, by the hash of a name that they no longer had when the client started.
+	names       map[uint64]uint64   // Its files, by the hash of each name that it has known them by.
+	directories map[uint64][]uint64 // Theirs, by the hash of a path.
+	aliases     map[alias]viewfile.Slot
 	reread      *reread
 	exits       exits
 	overruled   map[*view]struct{} // Files that it has deleted in vain since it last moved or saved one.
 	saving      key
 	savingUntil time.Time
+}
+
+func (c *Core) addViewer(p Process) *viewer {
+	v := &viewer{
+		process: p, checked: time.Now(), files: map[viewKey]*view{},
+		names: map[uint64]uint64{}, directories: map[uint64][]uint64{}, aliases: map[alias]viewfile.Slot{},
+	}
+	v.started, v.alive = c.cfg.Processes.Started(p)
+	c.viewers[p] = v
+	return v
 }
 
 // viewKey names a file as the servers do, so it holds without the index.
@@ -82,7 +95,7 @@ func (c *Core) noteView(p Process, k key) {
 		return
 	}
 	v := c.viewerOf(p)
-	if v.of(k) == nil && len(v.files) >= maxViews && v.flags&viewfile.Unsure == 0 {
+	if c.noteWays(v, c.get(k)); v.of(k) == nil && len(v.files) >= maxViews && v.flags&viewfile.Unsure == 0 {
 		c.setFlags(v, viewfile.ReadAll)
 		return
 	}
@@ -98,9 +111,7 @@ func (c *Core) viewerOf(p Process) *viewer {
 		if len(c.viewers) >= c.pruneAt {
 			c.reviewViewers()
 		}
-		v = &viewer{process: p, checked: time.Now(), files: map[viewKey]*view{}}
-		v.started, v.alive = c.cfg.Processes.Started(p)
-		c.viewers[p] = v
+		v = c.addViewer(p)
 	}
 	return v
 }
@@ -121,7 +132,7 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 			next.name = nameHash(e.folder, e.Place)
 		}
 		if parent == nil {
-			parent = c.acknowledged(e)
+			parent, v.names[next.name] = c.acknowledged(e), e.id
 		}
 	}
 	if copy(next.revision[:], parent); next != *w {
@@ -135,6 +146,8 @@ func (c *Core) noteName(p Process, e *file) {
 	v := c.viewers[p]
 	if w := v.of(e.key); w != nil && e.Place != nil && w.name != nameHash(e.folder, e.Place) {
 		w.name = nameHash(e.folder, e.Place)
+		v.names[w.name] = e.id
+		c.noteWays(v, e)
 		c.storeView(v, e.viewed(), w)
 	}
 }
@@ -155,6 +168,9 @@ func (c *Core) storeView(v *viewer, k viewKey, w *view) {
 	record := viewfile.Record{Folder: k.folder, File: k.file, Name: w.name, Revision: w.revision}
 	if w.stale {
 		record.Flags = viewfile.Stale
+	}
+	if w.doubted {
+		record.Flags |= viewfile.Doubted
 	}
 	c.storeRecord(v, &w.slot, record)
 	c.storeSent(v, k, w)
@@ -192,15 +208,15 @@ func (c *Core) reviewViewers() {
 
 // mendViews stores whatever the disk had refused.
 func (c *Core) mendViews() {
-	c.mendExits()
-	c.viewFile.Mend(func() {
-		for _, v := range c.viewers {
-			c.storeRecord(v, &v.slot, viewfile.Record{Flags: v.flags})
-			for k, w := range v.files {
-				c.storeView(v, k, w)
-			}
-		}
-	})
+	c.exitFile.Mend()
+	c.viewFile.Mend()
+}
+
+func (c *Core) closeViews() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reviewViewers()
+	return errors.Join(c.viewFile.Close(len(c.viewers) > 0), c.exitFile.Close(len(c.viewers) > 0))
 }
 
 // liveViewer returns a process's views, unless they were those of a dead namesake.
@@ -220,6 +236,9 @@ func (c *Core) liveViewer(p Process) *viewer {
 	c.viewFile.Free(v.slot)
 	for _, w := range v.files {
 		c.viewFile.Free(w.slot, w.sentSlot)
+	}
+	for _, slot := range v.aliases {
+		c.viewFile.Free(slot)
 	}
 	return nil
 }

@@ -106,9 +106,6 @@ func (c *Core) noteSwitch(k key) {
 // an editor will still save under that name, which another file may have by then.
 func (c *Core) noteDeparture(e *file) {
 	n := c.byEntry[e.key]
-	if n != nil && len(n.names) == 1 {
-		n.left, n.leftAt, n.refound = e.Place, time.Now(), false
-	}
 	parents := map[*viewer][]byte{}
 	for p, v := range c.viewers {
 		if n != nil && n.work != nil && slices.Contains(n.work.writers, p) {
@@ -138,9 +135,6 @@ func (c *Core) noteArrival(e *file) {
 	c.departed.Remove(s)
 	if e.Kind == wire.Kind_FILE {
 		c.outdateExits(e)
-	}
-	if e.Saved.GetForeign() {
-		c.outdateNamesakes(e)
 	}
 }
 

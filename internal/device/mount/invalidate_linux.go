@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,6 +23,7 @@ type invalidator struct {
 	sending map[notice]struct{} // Taken from the queue, and perhaps not yet heard.
 	waiting map[notice]int      // Sent, but waiting for pages that are being read.
 	drained []chan struct{}
+	heardAt *atomic.Uint64 // Gets the time at which the kernel has heard the queue.
 
 	dropping sync.WaitGroup
 	wake     chan struct{}
@@ -40,6 +42,7 @@ func newInvalidator() *invalidator {
 	return &invalidator{
 		queued:   map[notice]struct{}{},
 		waiting:  map[notice]int{},
+		heardAt:  new(atomic.Uint64),
 		wake:     make(chan struct{}, 1),
 		stopping: make(chan struct{}),
 		stopped:  make(chan struct{}),
@@ -56,6 +59,18 @@ func (v *invalidator) InvalidateNode(node files.Node) { v.add(notice{node: node}
 
 // DropPages implements files.Kernel.
 func (v *invalidator) DropPages(node files.Node) { v.add(notice{node: node, long: true}) }
+
+// Fence implements files.Kernel.
+func (v *invalidator) Fence() func(started uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	heardAt := v.heardAt
+	v.signal()
+	return func(started uint64) bool {
+		at := heardAt.Load()
+		return at == 0 || started <= at
+	}
+}
 
 func (v *invalidator) add(n notice) {
 	v.mu.Lock()
@@ -103,9 +118,9 @@ func (v *invalidator) sendNotices(l *loop) {
 		case <-v.wake:
 		}
 		v.mu.Lock()
-		queue, drained := v.queue, v.drained
+		queue, drained, heardAt := v.queue, v.drained, v.heardAt
 		v.sending = v.queued
-		v.queue, v.queued, v.drained = nil, map[notice]struct{}{}, nil
+		v.queue, v.queued, v.drained, v.heardAt = nil, map[notice]struct{}{}, nil, new(atomic.Uint64)
 		v.mu.Unlock()
 		// A name's notice waits out a listing in progress, which would otherwise be cached after its directory's.
 		var nodes []notice
@@ -119,6 +134,7 @@ func (v *invalidator) sendNotices(l *loop) {
 				nodes = append(nodes, n)
 			}
 		}
+		heardAt.Store(stampIn(l.adapter.names.deaf))
 		for _, n := range nodes {
 			v.sendPastReads(l, n)
 		}

@@ -57,6 +57,17 @@ func TestThreadsBelongToTheirProcess(t *testing.T) {
 	require.False(t, alive)
 }
 
+func TestAStampTellsWhetherAProcessStartedEarlier(t *testing.T) {
+	p, before := newProcesses(), stampIn(0)
+	defer p.forgetThreads()
+	child := exec.Command("true")
+	require.NoError(t, child.Start())
+	started, _ := p.Started(files.Process(child.Process.Pid))
+	require.NoError(t, child.Wait())
+	require.LessOrEqual(t, before, started)
+	require.LessOrEqual(t, started, stampIn(0))
+}
+
 func TestHelperMountsAndADeadMountIsCleared(t *testing.T) {
 	if _, err := exec.LookPath(fusermount); err != nil {
 		t.Skip(fusermount + " is not installed")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/unix"
@@ -73,6 +74,13 @@ func (p *processes) closer(thread uint32) files.Closer {
 func (p *processes) Started(process files.Process) (stamp uint64, alive bool) {
 	stat, ok := p.stat(uint32(process))
 	return stat.started, ok
+}
+
+// stampIn returns the stamp of a process that starts after a delay: hundredths of a second since the boot.
+func stampIn(delay time.Duration) uint64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Cannot fail.
+	return uint64((time.Duration(now.Nano()) + delay) / (10 * time.Millisecond))
 }
 
 // Running implements files.Processes. Only this user can enter the mount.

@@ -25,6 +25,24 @@ func For(state, device string) File {
 	return File{fmt.Sprintf("/dev/shm/vouch-v1-%d-%.32s", os.Geteuid(), wire.Sum([]byte(state+"\x00"+device)))}
 }
 
+// Directory makes, or finds, a private directory beside the memory.
+func (f File) Directory() (string, error) {
+	path := f.path + ".views"
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	if !isOwn(path, fs.ModeDir|0o700) {
+		return "", fmt.Errorf("%s is not private to this user", path)
+	}
+	return path, nil
+}
+
+// isOwn is asked because anyone can put something at a name in shared memory.
+func isOwn(path string, mode fs.FileMode) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode() == mode && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+}
+
 // Create returns zeroed memory.
 func (f File) Create(size int) ([]byte, error) {
 	file, err := os.OpenFile(f.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
@@ -43,10 +61,9 @@ func (f File) Create(size int) ([]byte, error) {
 	return memory, nil
 }
 
-// Left returns what a killed process left, or nil. Anyone can put a file at its name, so only this user's counts.
+// Left returns what a killed process left, or nil.
 func (f File) Left() []byte {
-	info, err := os.Lstat(f.path)
-	if err != nil || info.Mode() != fs.FileMode(0o600) || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+	if !isOwn(f.path, 0o600) {
 		return nil
 	}
 	left, _ := os.ReadFile(f.path)

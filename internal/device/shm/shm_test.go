@@ -67,3 +67,22 @@ func TestAFileThatOthersCouldHaveWrittenIsNeitherReadNorUsed(t *testing.T) {
 		})
 	}
 }
+
+func TestADirectoryIsUsedOnlyIfItIsPrivate(t *testing.T) {
+	f := File{filepath.Join(t.TempDir(), "memory")}
+	made, err := f.Directory()
+	require.NoError(t, err)
+	found, err := f.Directory()
+	require.NoError(t, err)
+	require.Equal(t, made, found)
+
+	require.NoError(t, os.Chmod(made, 0o777))
+	_, err = f.Directory()
+	require.Error(t, err)
+
+	require.NoError(t, os.Remove(made))
+	require.NoError(t, os.Mkdir(made+".target", 0o700))
+	require.NoError(t, os.Symlink(made+".target", made))
+	_, err = f.Directory()
+	require.Error(t, err)
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -21,40 +20,34 @@ type Exit struct {
 	Folder  uint64
 	File    uint64
 	Name    uint64 // A hash of the place that it left.
+	Written bool   // The process has written at that place since.
 	Filled  bool   // The servers have something at that place again.
 	Unseen  []byte // What the file held, if the process had not seen that.
 }
 
 // OpenExits returns the exits of the processes that are running, each with its slots.
-func OpenExits(fsys disk.FS, running func(process uint32, started uint64) bool, keep func(Exit, []Slot)) *File {
-	type placed struct {
-		Record
-		slot Slot
+func OpenExits(homes Homes, running func(process uint32, started uint64) bool, keep func(Exit, []Slot)) *File {
+	f, found := Open(homes, ExitsName, running)
+	groups := map[Record][]Placed{}
+	for _, p := range found {
+		of := Record{Process: p.Process, Started: p.Started, Folder: p.Folder, File: p.File}
+		groups[of] = append(groups[of], p)
 	}
-	groups := map[Record][]placed{}
-	f := Open(fsys, ExitsName, func(slot Slot, r Record) bool {
-		if !running(r.Process, r.Started) {
-			return false
-		}
-		of := Record{Process: r.Process, Started: r.Started, Folder: r.Folder, File: r.File}
-		groups[of] = append(groups[of], placed{r, slot})
-		return true
-	})
 	for _, group := range groups {
-		slices.SortFunc(group, func(a, b placed) int {
+		slices.SortFunc(group, func(a, b Placed) int {
 			return cmp.Or(cmp.Compare(a.Flags&Part, b.Flags&Part), cmp.Compare(a.Name, b.Name))
 		})
 		var slots []Slot
 		var data []byte
 		for _, p := range group {
-			slots, data = append(slots, p.slot), append(data, p.Revision[:]...)
+			slots, data = append(slots, p.Slot), append(data, p.Revision[:]...)
 		}
 		head := group[0]
 		if head.Flags&Part != 0 {
 			f.erase(slots)
 			continue
 		}
-		exit := Exit{head.Process, head.Started, head.Folder, head.File, head.Name, head.Flags&Filled != 0, nil}
+		exit := Exit{head.Process, head.Started, head.Folder, head.File, head.Name, head.Flags&Written != 0, head.Flags&Filled != 0, nil}
 		data = data[wire.IDSize:]
 		if data = data[:min(order.Uint64(head.Revision[:]), uint64(len(data)))]; len(data) > 0 && summary(data) == head.Revision {
 			exit.Unseen = data
@@ -69,6 +62,9 @@ func (f *File) PutExit(slots []Slot, exit Exit) []Slot {
 	head := Record{Process: exit.Process, Started: exit.Started, Folder: exit.Folder, File: exit.File, Name: exit.Name, Revision: summary(exit.Unseen)}
 	if exit.Filled {
 		head.Flags = Filled
+	}
+	if exit.Written {
+		head.Flags |= Written
 	}
 	records := []Record{head}
 	for chunk := range slices.Chunk(exit.Unseen, wire.IDSize) {

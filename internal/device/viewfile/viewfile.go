@@ -2,7 +2,9 @@
 // running program has read.
 //
 // It lies outside the index, whose loss the programs may survive. It is never
-// synced after the start, because no program survives a power cut.
+// synced after the start, because no program survives a power cut. They survive
+// the loss of the state directory too, or its return from a backup, so a second
+// copy lies outside that, and is believed first.
 //
 // The file is an array of 64-byte slots, each changed by one write. The first
 // holds the magic text, and is written last. Any other is all zeros, or:
@@ -12,11 +14,9 @@
 package viewfile
 
 import (
-	"bytes"
 	"encoding/binary"
-	"io"
-	"math"
-	"os"
+	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -52,9 +52,16 @@ const (
 	Sent
 	// LostExits is about a whole process: the record of what it moved and deleted was lost.
 	LostExits
-	// Filled and Part are for the file of exits.
+	// Filled, Part and Written are for the file of exits.
 	Filled
 	Part
+	Written
+	// OtherName marks a further Name by which the process may have reached a File.
+	OtherName
+	// Directory marks a File that is a directory, with the hash of a path by which the process read in it as its Name.
+	Directory
+	// Doubted says that the index may be behind what was read.
+	Doubted
 )
 
 // Record is what one process has read of one file, or with no file, its own flags.
@@ -71,83 +78,77 @@ type Record struct {
 // Slot is where a record is. Zero is none yet.
 type Slot int64
 
+// Placed is a record in its slot.
+type Placed struct {
+	Slot
+	Record
+}
+
+// Homes are the directories that have a copy. Outside may be nil.
+type Homes struct{ State, Outside disk.FS }
+
 // File is the open file. Its caller keeps calls apart.
 type File struct {
-	disk disk.FS
-	name string
-	file disk.File // Nil unless it is whole.
-	free []Slot
-	end  Slot
+	state, outside replica
+	image          []byte // What each copy should hold, but for the magic text.
+	free           []Slot
+	outdated       bool
 }
 
-// Open calls keep for each record, and frees the slots of those that it declines.
-// A file that is missing, damaged or of another version is not Whole.
-func Open(fsys disk.FS, name string, keep func(Slot, Record) bool) *File {
-	f := &File{disk: fsys, name: name, end: 1}
-	file, err := fsys.OpenFile(name, os.O_RDWR, 0)
-	if err != nil {
-		return f
+// Open returns the records of the processes that are running. A file whose
+// copies are all missing, damaged or of another version is not Whole.
+func Open(homes Homes, name string, running func(process uint32, started uint64) bool) (*File, []Placed) {
+	f := &File{state: replica{disk: homes.State, name: name, reserved: reserved}, outside: replica{disk: homes.Outside, name: name, reserved: 1}}
+	found, outside := f.state.open(running), f.outside.open(running)
+	if f.outside.whole() && (!f.state.whole() || !slices.Equal(found, outside)) {
+		found, f.outdated = outside, true
+		f.state.spoil()
 	}
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-	whole := err == nil && len(data) >= reserved*slotBytes && bytes.HasPrefix(data, []byte(magic))
-	for slot := Slot(1); int(slot+1)*slotBytes <= len(data); slot++ {
-		raw := data[slot*slotBytes:][:slotBytes]
-		if [slotBytes]byte(raw) == [slotBytes]byte{} {
-			continue
+	f.image = make([]byte, slotBytes)
+	for _, placed := range found {
+		for f.end() < placed.Slot {
+			f.Free(f.grow())
 		}
-		record, ok := decode(raw)
-		if whole = whole && ok; ok && keep(slot, record) {
-			for ; f.end < slot; f.end++ {
-				f.free = append(f.free, f.end)
-			}
-			f.end++
-		}
+		f.image = append(f.image, placed.encode()...)
 	}
-	if f.file = file; !whole {
-		f.spoil()
-	} else if size := int(max(f.end, reserved)) * slotBytes; size < len(data) {
-		_ = file.Truncate(int64(size)) // It only saves room.
-	}
-	return f
+	f.state.shrink(f.end())
+	f.outside.shrink(f.end())
+	return f, found
 }
 
-// Whole reports whether the file holds every record that it was given.
-func (f *File) Whole() bool { return f.file != nil }
+func (f *File) end() Slot { return Slot(len(f.image) / slotBytes) }
 
-// Mend makes a file that is not whole anew, if the disk allows. The caller puts every record again.
-func (f *File) Mend(putAll func()) {
-	if f.Whole() {
-		return
-	}
-	file, err := f.disk.OpenFile(f.name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return
-	}
-	f.file = file
-	f.write(0, make([]byte, reserved*slotBytes))
-	putAll()
-	f.write(0, []byte(magic))
+func (f *File) grow() Slot {
+	f.image = append(f.image, make([]byte, slotBytes)...)
+	return f.end() - 1
+}
+
+// Whole reports whether some copy holds every record that the file was given.
+func (f *File) Whole() bool { return f.state.whole() || f.outside.whole() }
+
+// Outdated reports whether the state directory had lost records, so that the rest of it may be behind them too.
+func (f *File) Outdated() bool { return f.outdated }
+
+// Mend makes each copy that is not whole anew, if its disk allows.
+func (f *File) Mend() {
+	f.outside.mend(f.image)
+	f.state.mend(f.image)
 }
 
 // Sync keeps a power cut from making a mended file look damaged.
-func (f *File) Sync() {
-	if f.file != nil {
-		_, _ = f.file.Sync(), f.disk.SyncDir(".") // A failure costs only caution at the next start.
-	}
-}
+func (f *File) Sync() { f.state.sync() }
 
 // Put stores a record in its slot, and first gives it one if need be.
 func (f *File) Put(slot *Slot, record Record) {
 	if last := len(f.free) - 1; *slot == 0 && last >= 0 {
 		*slot, f.free = f.free[last], f.free[:last]
 	} else if *slot == 0 {
-		*slot = f.end
-		f.end++
+		*slot = f.grow()
 	}
 	f.write(*slot, record.encode())
 }
 
-// Free gives back the slots of a process that has ended. Their records may stay: Open is told to decline them.
+// Free gives back the slots of a process that has ended. Their records may stay: Open leaves them out.
 func (f *File) Free(slots ...Slot) {
 	for _, slot := range slots {
 		if slot != 0 {
@@ -156,27 +157,18 @@ func (f *File) Free(slots ...Slot) {
 	}
 }
 
-// Close closes the file.
-func (f *File) Close() error {
-	if f.file == nil {
-		return nil
+// Close closes the file. The copy outside takes memory, so it goes unless some program still needs it.
+func (f *File) Close(needed bool) error {
+	if !needed {
+		f.outside.spoil()
 	}
-	return f.file.Close()
+	return errors.Join(f.state.close(), f.outside.close())
 }
 
 func (f *File) write(slot Slot, data []byte) {
-	if f.file == nil {
-		return
-	}
-	if _, err := f.file.WriteAt(data, int64(slot*slotBytes)); err != nil {
-		f.spoil()
-	}
-}
-
-// spoil removes the file, which works on a full disk too.
-func (f *File) spoil() {
-	_, _ = f.file.Close(), f.disk.Remove(f.name)
-	f.file = nil
+	copy(f.image[slot*slotBytes:], data)
+	f.outside.write(slot, data)
+	f.state.write(slot, data)
 }
 
 var order = binary.BigEndian

@@ -16,22 +16,22 @@ func FuzzDamageYieldsNoFalseRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
 		fsys := faultdisk.New(faultdisk.Memory(), 1).Boot()
 		stored := Record{Process: 7, Flags: Stale, Started: 1, Folder: 2, File: 3, Name: 4}
-		views := Open(fsys, ViewsName, nil)
-		views.Mend(func() { views.Put(new(Slot), stored) })
-		require.NoError(t, views.Close())
+		homes, all := Homes{State: fsys}, func(uint32, uint64) bool { return true }
+		views, _ := Open(homes, ViewsName, all)
+		views.Mend()
+		views.Put(new(Slot), stored)
+		require.NoError(t, views.Close(true))
 		file, err := fsys.OpenFile(ViewsName, os.O_RDWR, 0)
 		require.NoError(t, err)
 		_, err = file.WriteAt(damage, int64(offset%(3*slotBytes)))
 		require.NoError(t, err)
 
-		found := false
-		views = Open(fsys, ViewsName, func(_ Slot, record Record) bool {
-			require.Equal(t, stored, record)
-			found = true
-			return true
-		})
+		views, found := Open(homes, ViewsName, all)
+		for _, placed := range found {
+			require.Equal(t, stored, placed.Record)
+		}
 		if len(damage) == 0 {
-			require.True(t, found && views.Whole())
+			require.True(t, len(found) == 1 && views.Whole())
 		}
 	})
 }
