@@ -162,6 +162,12 @@ one bit in each entry, for whether another device wrote the content. Looking for
 views past the 16,384th were dropped at random, a new process could inherit a dead namesake's views and lose its own
 with them, and a file that the servers merged with its equal left its views behind.
 
+A doubted view moves on only to an op that follows it, since an old index sends old saves again. A touch queued *ahead* of the editor's
+save broke that chain, so the view stayed behind and the next save began a second copy (the independent check's seed 3110). We first blamed the touch behind the save, and the
+rotten index: the log showed a sound index, and a doubt left by an unfinished rebuild. Views now pass a touch that a save follows.
+`TestRandomCrashesLeaveAnEditorOneConflictCopy` failed 36 of 500 seeds before, and none of 1,500 after. It loses no unsent save: a stale view moves on to its op at once,
+so losing that op begins another copy. Curing that takes a third id in each view, for a copy that harms nothing. Not built.
+
 ### A second copy, outside the state directory
 
 Two overwrites remained, and both were the loss of a record while its program lived: `exits` lost between a deletion and the write,

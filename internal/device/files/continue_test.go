@@ -2,7 +2,11 @@ package files_test
 
 import (
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -202,5 +206,87 @@ func TestAnEditorContinuesTheConflictCopyThatItsOpenFileBecame(t *testing.T) {
 		a.wait()
 		editor.replace("doc", "my last")
 		require.Equal(t, []string{"my last", "theirs"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAnEditorContinuesTheConflictCopyOfASaveThatWasQueuedBetweenTouches(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "5")
+		settle(b, a)
+		a.as(editor).read("doc")
+		a.disconnect()
+		require.NoError(t, a.setAttr("doc", files.Change{Mode: new(fs.FileMode(0o600))}))
+		a.as(editor).replace("doc", "queued")
+		require.NoError(t, a.setAttr("doc", files.Change{Mode: new(fs.FileMode(0o640))}))
+		a.crashWithADoubtedIndex()
+		b.write("doc", "6")
+		b.wait()
+		a.comeBack()
+		a.as(editor).replace("doc", "my last")
+		require.Equal(t, []string{"6", "my last"}, contents(requireSame(a, b)), s.story())
+	})
+}
+
+// crashWithADoubtedIndex loses nothing that matters, but the client cannot know that.
+func (m *member) crashWithADoubtedIndex() {
+	time.Sleep(time.Minute)
+	oldIndex, err := m.disk.Snapshot("index")
+	require.NoError(m.t, err)
+	_ = m.tryMkdir(fmt.Sprint("forgotten ", time.Now().Unix()))
+	time.Sleep(time.Minute)
+	m.kill()
+	require.NoError(m.t, m.disk.Restore(oldIndex))
+}
+
+// The editor never reads again, so all its saves belong in the original or in one copy.
+func TestRandomCrashesLeaveAnEditorOneConflictCopy(t *testing.T) {
+	eachOfSeeds(t, 100, func(t *testing.T, s *servers, random *rand.Rand) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "first")
+		settle(b, a)
+		a.as(editor).read("doc")
+		steps := []string{"save", "save", "save by rename", "touch", "touch", "their touch", "their edit", "link", "wait", "blink", "crash", "doubt", "lose"}
+		for i := range 20 {
+			step := steps[random.IntN(len(steps))]
+			switch t.Log(step); step {
+			case "save", "save by rename":
+				name := map[string]string{"save": "doc", "save by rename": fmt.Sprint("doc.tmp", i)}[step]
+				if f, err := a.as(editor).tryOpen(name, overwrite); err == nil { // Offline, a rebuild may not know the name.
+					f.write(fmt.Sprint("mine ", i)).close()
+					_ = a.as(editor).tryRename(name, "doc", files.Replace)
+				}
+			case "touch", "their touch":
+				_ = map[string]*member{"touch": a, "their touch": b}[step].setAttr("doc", files.Change{Mtime: new(time.Unix(int64(i), 0))})
+			case "their edit":
+				b.write("doc", fmt.Sprint("theirs ", i))
+			case "link":
+				if a.online.Load() {
+					a.disconnect()
+				} else {
+					a.connect()
+				}
+			case "wait":
+				time.Sleep(time.Minute)
+			case "blink":
+				time.Sleep(time.Duration(random.IntN(4)) * time.Millisecond)
+			default:
+				unsent := a.Status().Pending > 0 // A save that is lost takes the way to the copy with it.
+				if step == "doubt" {
+					a.crashWithADoubtedIndex()
+				} else if a.kill(); step == "lose" && !unsent {
+					a.loseIndex()
+				}
+				if a.start(); random.IntN(3) > 0 {
+					a.connect()
+				}
+			}
+		}
+		a.connect()
+		time.Sleep(time.Minute)
+		a.as(editor).write("doc", "my last")
+		settle(a, b)
+		copies := slices.DeleteFunc(b.list(""), func(e files.DirEntry) bool { return !strings.HasPrefix(e.Name, "doc (conflict from a") })
+		require.LessOrEqual(t, len(copies), 1, "%q", s.story())
 	})
 }

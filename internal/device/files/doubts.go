@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"vouch/internal/device/viewfile"
 	"vouch/internal/wire"
@@ -150,11 +151,12 @@ func (c *Core) noteSaveShown(e *file, save []byte) {
 
 // advanceViews moves fresh views on to a save that has left its entry's queue. It or a later
 // one may go into a conflict copy, which its editor must continue even if the index is lost.
-func (c *Core) advanceViews(o *op) {
-	k := o.key()
+// They also pass a touch or a move that a save among the rest follows.
+func (c *Core) advanceViews(o *op, rest []*op) {
+	k, saves := o.key(), func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE }
 	// Most new files are written once, and are spared this.
-	once := o.Op.Verb == wire.Op_CREATE && o.outcome.GetFile() == k.id && len(c.queued[k]) == 0
-	if once || o.Op.Verb != wire.Op_CREATE && o.Op.Verb != wire.Op_WRITE {
+	once := o.Op.Verb == wire.Op_CREATE && o.outcome.GetFile() == k.id && len(rest) == 0
+	if once || o.Op.Verb == wire.Op_DELETE || !saves(o) && !slices.ContainsFunc(rest, saves) {
 		return
 	}
 	for _, v := range c.viewers {

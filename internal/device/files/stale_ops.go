@@ -49,8 +49,8 @@ func (c *Core) releaseOvertaken(f *folder) {
 		delete(c.queued, e.key)
 		nobody := key{f, c.newID()}
 		c.queued[nobody] = ops
-		for _, o := range ops {
-			c.advanceViews(o)
+		for i, o := range ops {
+			c.advanceViews(o, ops[i+1:])
 			o.Entry = nobody.id
 			c.saveOp(o)
 		}
