@@ -35,8 +35,8 @@ type device struct {
 	// busy holds the families in use. As on any disk, a program would see
 	// another's unfinished writes on the same machine.
 	busy sync.Map
-	// disks counts the disks and power cuts so far. No program outlives one.
-	disks atomic.Int32
+	// boots counts the power cuts so far. No program outlives one.
+	boots atomic.Int32
 	// pending is a fault that goes on after its slot.
 	pending sync.WaitGroup
 }

@@ -9,16 +9,16 @@ import (
 )
 
 // editAtLeisure is an editor that reads a file once and saves it now and then,
-// while other devices change it and its own client crashes or loses its index.
+// while other devices change it and its own client crashes or loses its index or its disk.
 func (d *device) editAtLeisure(ctx, load context.Context, dice *rand.Rand) {
-	name, disk := editedName(dice.IntN(editedFiles)), d.disks.Load()
+	name, boot := editedName(dice.IntN(editedFiles)), d.boots.Load()
 	editor := d.launch()
 	defer editor.quit()
 	step := func(job Job) (done bool) {
 		job.Dir, job.Path = d.folder(), name
 		for ran := false; !ran && sleep(load, 10*time.Millisecond); {
 			d.using(name, func() {
-				if ran = true; d.disks.Load() != disk {
+				if ran = true; d.boots.Load() != boot {
 					return
 				}
 				save, err := editor.do(job)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -43,7 +42,7 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	restart := func() error {
 		fault := d.fault(kind)
 		if kind == record.OldIndex {
-			fault.Detail = "index"
+			fault.Detail = pick(dice, "index", "index", "index drafts")
 		}
 		if kind == record.LostPart {
 			fault.Detail = pick(dice, "drafts", "store", "store files", "store drafts index index.witness views exits files* waiting")
@@ -86,8 +85,8 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fau
 	err := d.crash(ctx, dice, kind)
 	d.mounted.Lock()
 	defer d.mounted.Unlock()
-	if !slices.Contains([]record.FaultKind{record.Kill, record.OldIndex, record.NoIndex, record.RotIndex}, kind) {
-		d.disks.Add(1)
+	if kind == record.PowerCut {
+		d.boots.Add(1)
 	}
 	remove := func(parts string) {
 		for part := range strings.FieldsSeq(parts) {
@@ -102,8 +101,8 @@ func (d *device) restart(ctx context.Context, dice *rand.Rand, fault *record.Fau
 		err = errors.Join(err, d.remount())
 	case record.Kill:
 		err = copyOver(state, backup(state))
-		switch part := pick(dice, "", "", "", "files", "views"); part {
-		case "files":
+		switch part := pick(dice, "", "", "", "files", "exits", "views"); part {
+		case "files", "exits":
 			remove(part)
 		case "views":
 			err = errors.Join(err, d.during(d.fault(record.NoViews), func() error { return os.RemoveAll(filepath.Join(state, "views")) }))
@@ -173,7 +172,7 @@ func (d *device) comeBack(ctx context.Context, dice *rand.Rand) error {
 	lasts := time.Second + upTo(dice, 8*time.Second)
 	switch kind := d.draw(dice, record.Kill, record.FullDisk, record.Partition, record.Throttle, "", "", "", ""); {
 	case kind == record.Kill:
-		d.disks.Add(1)
+		d.boots.Add(1)
 		return errors.Join(d.falseStart(ctx, dice), d.startDevice(ctx))
 	case kind == record.FullDisk:
 		d.fillFor(ctx, dice, lasts/2)

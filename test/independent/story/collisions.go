@@ -1,10 +1,8 @@
 package story
 
 import (
-	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 )
@@ -64,58 +62,5 @@ func collisions(t *telling, ann, bob user) {
 		ann.vouch("conflicts", "resolve", within(ann, name).at(f), "--keep", strings.TrimPrefix(name, "keep-"))
 		t.sync(ann, bob)
 		t.claim(name+" resolves the conflict", "a/f.txt="+kept+", b/g=0", bob.tree(name))
-	}
-}
-
-// slowEditors plays the saves of a stale program in the same section, with a pause between their steps.
-func slowEditors(t *telling, ann, bob user) {
-	saveSlowly(t, ann, bob, func() { time.Sleep(time.Second) })
-}
-
-// interruptedEditors has the client killed in that pause, and half of the time its index lost.
-func interruptedEditors(t *telling, ann, _ user) {
-	guest, ann := t.guest(ann)
-	defer guest.Stop()
-	saveSlowly(t, ann, guest, func() {
-		t.sync(guest)
-		guest.Kill()
-		if rand.IntN(2) == 0 {
-			must(os.RemoveAll(filepath.Join(guest.State, "index")))
-		}
-		must(guest.Start())
-		t.sync(guest)
-	})
-}
-
-func saveSlowly(t *telling, ann, bob user, pause func()) {
-	names := []string{"deleted", "moved", "unsent"}
-	for _, name := range names {
-		ann.write(name, "0")
-	}
-	t.sync(ann, bob)
-	bob.read("deleted")
-	bob.read("moved")
-	ann.write("deleted", "ann")
-	ann.write("moved", "ann")
-	t.sync(ann, bob)
-	bob.vouch("pause")
-	bob.write("unsent", "loser")
-	ann.write("unsent", "ann")
-	t.sync(ann)
-
-	bob.remove("deleted")
-	bob.move("moved", "moved~")
-	bob.move("unsent", "unsent~")
-	bob.vouch("resume")
-	pause()
-	for _, name := range names {
-		must(os.WriteFile(bob.at(name), []byte("bob"), 0o644))
-		bob.remove(name + "~")
-	}
-	t.sync(bob, ann)
-	tree := strings.Split(ann.tree(""), ", ")
-	for _, name := range names {
-		t.claim(name+" keeps the colleague's save", true, slices.Contains(tree, name+"=ann"))
-		t.claim(name+" has the editor's beside it", true, slices.Contains(tree, name+" (conflict from "+bob.Name+")=bob"))
 	}
 }
