@@ -328,9 +328,9 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.wait("dev2", 21)
 			s.read("dev2", 31, content.Absent)
 		}},
-		{"lost views excuse a program that read later", OwnSaves, func(s *story) {
+		{"lost views make a conflict copy", OwnSaves, func(s *story) {
 			s.fault("dev2", 48, record.NoViews)
-			s.save("dev2", 50, 5, second, later).Save.Opened = at(49)
+			s.save("dev2", 50, 5, second, later).Save.Opened = at(47)
 			s.read("dev2", 52, second)
 		}},
 		{"a file blinks", InOrder, func(s *story) { s.read("dev2", 6, content.Absent) }},

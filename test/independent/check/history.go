@@ -160,7 +160,7 @@ func (c *checker) checkHistory() {
 		}
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
 			c.Happened["conflict copies"]++
-			if base := first[save.Save.Base]; base != nil && !c.struck(save.Node, forgetting, save.Save.Opened, r.Time) {
+			if base := first[save.Save.Base]; base != nil {
 				c.demand(NoFalseCopy, replaced[base.shape], "%v became %v, though nothing had replaced %v", save, r, base)
 			}
 		}
@@ -183,9 +183,6 @@ func (c *checker) checkHistory() {
 		}
 	}
 }
-
-// forgetting are the faults after which a device cannot know what its programs have read.
-var forgetting = []record.FaultKind{record.NoViews, record.OldDisk, record.LostPart}
 
 // momentary is how long a multi-step save may take and still count as one.
 // docs/syncing.md gives it 400 ms, and the client may start its clock early.

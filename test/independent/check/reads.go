@@ -100,9 +100,7 @@ func (c *checker) checkOwnSave(read *event) {
 		if !e.Save.Fsync {
 			takes = crashes
 		}
-		// By docs/syncing.md, a program that outlives STATE/views makes a conflict copy.
-		forgotten := c.struck(e.Node, []record.FaultKind{record.NoViews}, e.Save.Opened, e.End)
-		if e.Save.Base != content.Absent && e.Save.Result != content.Absent && !forgotten &&
+		if e.Save.Base != content.Absent && e.Save.Result != content.Absent &&
 			!c.struck(e.Node, takes, e.Start, read.End) && !c.rotted(e.Node, e.Save.Path, c.firstUnsent(e), c.settled(e.Node, e.End)) {
 			c.demand(OwnSaves, read.Read.Shape != e.Save.Base, "%v shows what %v replaced", read, e)
 		}

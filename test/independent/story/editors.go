@@ -13,6 +13,41 @@ import (
 // slowEditors plays the saves of a stale program in "When changes collide" of docs/syncing.md, with a pause between their steps.
 func slowEditors(t *telling, ann, bob user) {
 	saveSlowly(t, ann, bob, func() { time.Sleep(time.Second) })
+	outliveDirectory(t, ann, bob)
+}
+
+// outliveDirectory has a file's directory moved or deleted, and its path made anew, between a program's read and its save.
+func outliveDirectory(t *telling, ann, bob user) {
+	names := []string{"renamed/doc", "removed/doc"}
+	readThenFallBehind(t, ann, bob, names, func() {
+		ann.move("renamed", "elsewhere")
+		ann.remove("removed")
+		t.sync(ann, bob)
+	})
+	saveUnread(t, ann, bob, names)
+}
+
+// readThenFallBehind has bob read new files, and ann write them again after meanwhile.
+func readThenFallBehind(t *telling, ann, bob user, names []string, meanwhile func()) {
+	share := func(text string) {
+		for _, name := range names {
+			ann.write(name, text)
+		}
+		t.sync(ann, bob)
+	}
+	share("0")
+	for _, name := range names {
+		bob.read(name)
+	}
+	meanwhile()
+	share("ann")
+}
+
+func saveUnread(t *telling, ann, bob user, names []string) {
+	for _, name := range names {
+		must(os.WriteFile(bob.at(name), []byte("bob"), 0o644))
+	}
+	bothKept(t, ann, bob, names)
 }
 
 // interruptedEditors has the client killed in that pause, and often a part of its state lost. Then it loses all that is recent.
@@ -22,7 +57,7 @@ func interruptedEditors(t *telling, ann, _ user) {
 	saveSlowly(t, ann, guest, func() {
 		t.sync(guest)
 		guest.Kill()
-		for _, part := range []string{"index", "exits"} {
+		for _, part := range []string{"index", "exits", "views"} {
 			if rand.IntN(2) == 0 {
 				must(os.RemoveAll(filepath.Join(guest.State, part)))
 			}
@@ -36,29 +71,16 @@ func interruptedEditors(t *telling, ann, _ user) {
 // outliveDisk puts bob's whole state directory back from a backup, between a program's reads and its saves.
 func outliveDisk(t *telling, ann, bob user) {
 	names, backup := []string{"file", "newer"}, bob.State+".old"
-	share := func(text string) {
-		for _, name := range names {
-			ann.write(name, text)
-		}
-		t.sync(ann, bob)
-	}
 	bob.Stop()
 	must(exec.Command("cp", "-a", bob.State, backup).Run())
 	must(bob.Start())
-	share("0")
-	for _, name := range names {
-		bob.read(name)
-	}
-	share("ann")
+	readThenFallBehind(t, ann, bob, names, func() {})
 	bob.Kill()
 	must(os.RemoveAll(bob.State))
 	must(os.Rename(backup, bob.State))
 	must(bob.Start())
 	t.sync(bob)
-	for _, name := range names {
-		must(os.WriteFile(bob.at(name), []byte("bob"), 0o644))
-	}
-	bothKept(t, ann, bob, names)
+	saveUnread(t, ann, bob, names)
 }
 
 func saveSlowly(t *telling, ann, bob user, pause func()) {
