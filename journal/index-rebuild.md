@@ -166,7 +166,35 @@ could take back what a program had just seen.
 Noting every unrecorded change would be simpler than noting those that sync makes or sends. But a deletion on a full disk, offline, would then
 leave a name that can be neither read nor deleted again.
 
-`TestRandomLossesOfTheIndexShowNothingOld` used to forget what had been read whenever it crashed on a full disk. It no longer does.
+`TestRandomLossesOfTheIndexShowNothingOld` used to forget what had been read whenever it crashed on a full disk. It no longer does, and
+one seed in some thousands then showed a second way back: the index had a download, but the full disk could not sync its bytes, and a power cut
+three seconds later fell back on the revision before. If `files.current` is missing, recovery now keeps that revision on demand. After a power cut
+on a healthy disk it still falls back, since that keeps a file readable offline and costs under a second.
+
+Our first version waited for every forgotten entry to follow the log. One that waits for a person never does, so its directory gave EIO for good.
+
+## The index and the journal from one backup
+
+An old journal is whole, so it was believed. The anchor exposed it only once the client had tidied, and then only whole files were looked for.
+`TestRandomRestoresOfIndexAndDraftsLoseNothingThatIsLeft` restores both over a few random saves, and demands every synced save whose bytes
+some file under `store/` or `files/` still holds.
+
+| Change | Why |
+|---|---|
+| The anchor moves with each round, and before a synced close returns | It lagged by 2 to 10 s. That costs such a close three system calls and no fsync |
+| Each sync of the journal takes an order, and the anchor has the last durable one | A draft that merely went on began no new one. And a power cut must not look like a restore, or the next rows would misjudge a torn copy |
+| A journal that is behind forgets each body that holds something it cannot account for, and the body is renamed | It cut a finished file back to its old draft, or copied an old edit over a newer one. Under its old name the stale index would have kept it from being judged |
+| The rebuild then hashes every file, and looks into every leftover | An edit in place changes neither inode nor id, and may be in a body that began as a download |
+| A download's body is kept only if it has a block that no revision has or, if small, such a size | Otherwise each part of a file on demand, and each torn download, would go to quarantine |
+| A leftover's other names are counted | The rebuild's own hashing gave it a second, and it then passed for linked |
+
+It lost a save in 363 of 1,000 seeds before, in 7 with all but the last row, and in none of 2,000 with that.
+
+| Option | Verdict |
+|---|---|
+| Discard a journal that is behind | Rot in its last frame looks the same, and would cost every held draft its name. Not built |
+| Do all this in every rebuild | Needs no witness. But every stale index would hash the whole disk, and quarantine what any power cut left. Not built |
+| A marker beside each body that is edited in place | Exact, and spares the hashing. But a file more to make and remove, for the sake of one restore. Not built |
 
 ## Who wrote it, with no index
 

@@ -64,6 +64,9 @@ func (b *body) inUse() bool {
 
 func (b *body) keptPath(hash wire.Hash) string { return draftPath(b.id, hash.String()) }
 
+// IsEditedInPlace reports whether an edit of a healthy file of that size is applied to its body.
+func IsEditedInPlace(size uint64) bool { return size > smallFile }
+
 // carriesSums is false for a single page, which its hash checks as narrowly.
 func carriesSums(size int64) bool { return pageSize < size && size <= smallFile }
 

@@ -34,7 +34,7 @@ func (s *Store) Create(name Name) (*Draft, error) {
 // The draft keeps base open.
 func (s *Store) Edit(name Name, base *Version) (*Draft, error) {
 	state := &record.Draft{Label: name.label(), Base: base.Manifest().frozen()}
-	if base.content.Size > smallFile {
+	if IsEditedInPlace(base.content.Size) {
 		return s.beginOverlay(state, base)
 	}
 	data, giveBack := borrow(int(base.content.Size))

@@ -14,7 +14,6 @@ import (
 
 	"vouch/internal/device/patient"
 	"vouch/internal/device/record"
-	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -46,17 +45,8 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	return s, r.reported, nil
 }
 
-// JournalIsWhole reports whether the journal names all that was in flight, as far as its
-// bytes can tell. reached is a LastOrder that the caller kept elsewhere.
-func JournalIsWhole(fsys disk.FS, reached uint64) (bool, error) {
-	if store, err := patient.Lstat(fsys, bodiesDir); store == nil {
-		return true, err
-	}
-	return record.IsWhole(fsys, journalName, reached)
-}
-
 func (r *recovery) run() error {
-	replayed, lastOrder, err := record.Read(r.cfg.Disk, journalName)
+	replayed, lastOrder, err := r.readJournal()
 	if err != nil {
 		return err
 	}

@@ -89,6 +89,9 @@ func (s *Store) spawn(v *Version, work func()) bool {
 // It goes back only if the journal is torn or damaged.
 func (s *Store) LastOrder() uint64 { return s.journal.LastOrder() }
 
+// Reached says how far the journal is durable.
+func (s *Store) Reached() uint64 { return s.journal.Reached() }
+
 // NewID draws an unused id for a body that holds a copy of something.
 func (s *Store) NewID() ID { return s.newID(false) }
 

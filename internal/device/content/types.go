@@ -51,6 +51,13 @@ type Config struct {
 	Untidy func()
 	// BodiesMissing has Open leave Redo to the caller, who may yet bring them back.
 	BodiesMissing bool
+	// Reached is a Store.Reached that the caller kept elsewhere, or zero.
+	Reached uint64
+	// Harmed, if set, hears from Open that the journal is missing or damaged, before it is written anew.
+	// If it is behind Reached, any body may have changed without its knowing.
+	Harmed func(behind bool)
+	// IndexIsBehind lets Open then rename such bodies, since the caller is wrong about them too.
+	IndexIsBehind bool
 }
 
 // Name says whose bytes these are. The store knows it only as last told.

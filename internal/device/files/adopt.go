@@ -56,6 +56,7 @@ type rebuilder struct {
 	strangers   []*finding
 	explained   map[uint64]bool // By inode, for those that may have another name.
 	needRepair  map[uint64]bool
+	unseenParts map[contentKey]bool     // Of orphans, and in no revision that has been recalled.
 	owners      map[uint64]owner        // By inode.
 	stored      map[content.ID]uint64   // The inode of every body, at the survey.
 	unused      map[uint64][]content.ID // By inode.
@@ -75,6 +76,8 @@ func (c *Core) newRebuilder(f *folder) *rebuilder {
 	}
 	return r
 }
+
+func (r *rebuilder) mayBeEdited(body uint64) bool { return r.edited[body] || r.anyBody.holds }
 
 // settleSaves finishes with the bodies before they are judged.
 func (r *rebuilder) settleSaves() error { return errors.Join(r.store.Redo(), r.settle(false)) }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -12,7 +13,7 @@ import (
 )
 
 // The anchor is a symbolic link among the bodies, which shares their fate. It goes missing
-// when they all do. And its target says how far the index had got at the last tidying,
+// when they all do. And its target says how far the index had got at the last round or synced save,
 // which exposes an index that was restored from a backup together with its witness. After
 // a dot it says the same of the journal of drafts. Under 60 bytes, it needs no block on ext4.
 const (
@@ -49,11 +50,14 @@ func (c *Core) readAnchor() error {
 	return nil
 }
 
-// setAnchor may fail: the next tidying tries again, and a start without one merely looks at every body.
-func (c *Core) setAnchor(told index.Testimony) {
+// advanceAnchor may fail: the next round tries again, and a start without one merely looks at every body.
+// None is made while bodies are still to be linked back.
+func (c *Core) advanceAnchor(mayCreate bool) {
 	const next = anchorName + ".new"
-	target := anchor(fmt.Sprintf("%s.%d", told, c.store.LastOrder()))
-	if told == "" || target == c.anchored {
+	c.anchorMu.Lock()
+	defer c.anchorMu.Unlock()
+	target := anchor(fmt.Sprintf("%s.%d", cmp.Or(c.index.Testimony(), c.anchored.testimony(), noTestimony), max(c.store.Reached(), c.anchored.lastOrder())))
+	if target == c.anchored || c.anchored == "" && !mayCreate {
 		return
 	}
 	_ = c.cfg.Disk.Remove(next)

@@ -41,6 +41,7 @@ func (c *Core) Sync(number Handle) error {
 		})
 	case version != nil:
 		defer version.Close()
+		defer c.advanceAnchor(false)
 		err = together(func() error { return c.store.Sync(version) }, c.index.Sync)
 	default:
 		err = c.index.Sync()
@@ -88,6 +89,7 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	// Attributes and the name may have changed since the Sync.
+	defer c.advanceAnchor(false)
 	return asErrno(together(w.draft.Mark, c.index.Sync))
 }
 

@@ -59,6 +59,7 @@ type Core struct {
 	space
 	auditor
 	rebuilds
+	orphanage
 	relinker
 	forgetful
 	witness witness
@@ -73,7 +74,7 @@ func Open(cfg Config) (*Core, error) {
 	c.ledger, c.folders, c.nodes, c.views = newLedger(), newFolders(), newNodes(), newViews()
 	c.outbox, c.inbox, c.settler, c.mirror = newOutbox(), newInbox(), newSettler(), newMirror()
 	c.health, c.space = newHealth(), newSpace(cfg.Budget)
-	c.inJournal, c.adoptMu, c.sweepMu = map[content.ID]bool{}, newLongLock(), newLongLock()
+	c.adoptMu, c.sweepMu = newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
 
 	var condition index.Condition
@@ -85,13 +86,12 @@ func Open(cfg Config) (*Core, error) {
 	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), c.anchored.testimony()); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
-	if err := c.suspectOrphans(condition); err != nil {
-		return nil, fmt.Errorf("read the journal of drafts: %w", err)
-	}
+	c.loadOrphanage()
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Memory: cfg.Memory, Quarantine: c.quarantine, Random: c.random,
 		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
-		BodiesMissing: c.anchored == "",
+		BodiesMissing: c.anchored == "", Reached: c.anchored.lastOrder(), IndexIsBehind: condition != index.Sound,
+		Harmed: func(behind bool) { c.suspectOrphans(condition, behind) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)

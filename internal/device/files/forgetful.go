@@ -27,47 +27,6 @@ var (
 	placesText    = base32.StdEncoding.WithPadding(base32.NoPadding)
 )
 
-// places is a Bloom filter that fits in a file's name. Past a hundred changes it takes in ever more others.
-type places [140]byte
-
-// folderList stands for the mount's root, as a folder whose directory zero holds the others.
-var folderList = &folder{Folder: new(entry.Folder)}
-
-// listingOf stands for all the names in a directory.
-func listingOf(f *folder, directory uint64) spot { return spot{f, directory, ""} }
-
-func (s spot) bits() [3]uint64 {
-	const size = uint64(8 * len(places{}))
-	hash := spotHash(s.folder.Id+s.directory, s.name)
-	return [...]uint64{hash % size, hash >> 20 % size, hash >> 40 % size}
-}
-
-func (p *places) add(s spot) {
-	for _, bit := range s.bits() {
-		p[bit/8] |= 1 << (bit % 8)
-	}
-}
-
-func (p *places) has(s spot) bool {
-	if p.isEmpty() {
-		return false
-	}
-	for _, bit := range s.bits() {
-		if p[bit/8]&(1<<(bit%8)) == 0 {
-			return false
-		}
-	}
-	return true
-}
-
-func (p *places) isEmpty() bool { return *p == places{} }
-
-func (p *places) include(other []byte) {
-	for i := range min(len(p), len(other)) {
-		p[i] |= other[i]
-	}
-}
-
 // forgetful is what the index may lack of what has been shown.
 type forgetful struct {
 	forgotten places // By an earlier run.
@@ -140,6 +99,7 @@ func (c *Core) noteSynced(f *folder, place *wire.Place) {
 // noteUnrecordedOp covers a change of this device's own that becomes a revision before the index has it.
 func (c *Core) noteUnrecordedOp(o *op) {
 	if o.position > c.durableOps && !c.index.Flush() {
+		c.noteSynced(o.folder, o.From)
 		c.noteSynced(o.folder, o.Op.Place)
 		c.noteUndurable()
 	}
@@ -184,27 +144,35 @@ func (c *Core) renameShown(name string) (err error) {
 	return err
 }
 
-// syncIndex begins each round. If the index cannot be synced, the file's name is.
+// syncIndex begins each round.
 func (c *Core) syncIndex() error {
 	var ops uint64
 	c.locked(func() { c.newest, ops = places{}, c.lastPosition })
 	err := c.index.Sync()
-	var noted bool
 	c.locked(func() {
-		if err == nil {
-			c.undurable, c.durableOps, c.distrusted, c.nameAtRisk = c.newest, ops, false, false
-		}
-		if noted = !c.undurable.isEmpty(); err != nil && noted {
+		if err != nil {
 			c.noteUndurable()
-		} else if err == nil && !noted {
+			return
+		}
+		c.undurable, c.durableOps, c.distrusted, c.nameAtRisk = c.newest, ops, false, false
+		if c.unnoted = c.unnoted && !c.undurable.isEmpty(); c.undurable.isEmpty() {
 			_ = c.renameShown(shownName(0, places{})) // The next round tries again.
 		}
 	})
-	if err != nil && noted {
-		atRisk := c.cfg.Disk.SyncDir(".") != nil
-		c.locked(func() { c.nameAtRisk = atRisk })
-	}
 	return err
+}
+
+// syncMarkers ends a round that failed, since only they can then tell the next start.
+func (c *Core) syncMarkers() {
+	atRisk := c.cfg.Disk.SyncDir(".") != nil
+	c.locked(func() { c.nameAtRisk = atRisk })
+}
+
+// keepsOnDemand reports whether a copy whose bytes a crash took stays on show without them. It is a
+// revision that a full or failing disk may have held unsynced for long, and not just for a last second.
+func (c *Core) keepsOnDemand(e *file, gone *entry.Stored) bool {
+	isRevision := gone.CtimeNs == 0 || entry.SameContent(gone.Content, e.Remote.GetContent())
+	return gone == e.Saved && isRevision && e.Draft == nil && e.Unsent == nil && e.Link == 0 && !c.witness.current.exists && !c.inDoubt()
 }
 
 // regainShown ends with nothing forgotten.
@@ -226,7 +194,7 @@ func (c *Core) regainShown() {
 func (c *Core) stillBehind(heads map[*folder]uint64) (left places) {
 	for k, behind := range c.incoming {
 		e := c.get(k)
-		if e == nil || behind.held || behind.seq > heads[k.folder] {
+		if e == nil || behind.seq > heads[k.folder] || c.excused(k) {
 			continue
 		}
 		for _, place := range [...]*wire.Place{e.Place, e.Remote.GetPlace()} {

@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"io/fs"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -155,12 +156,15 @@ func TestAChangeThatWasSentFromAFullDiskIsNotTakenBack(t *testing.T) {
 		time.Sleep(time.Minute)
 		a.disk.Fill(0)
 		a.mkdir("made")
-		time.Sleep(10 * time.Millisecond)
-		require.Equal(t, []string{"first/", "made/"}, s.story())
+		a.rename("first", "moved")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []string{"first/", "made/", "moved/"}, s.story())
 		a.kill()
 		a.start()
-		_, err := a.stat("made")
-		require.ErrorIs(t, err, syscall.EIO)
+		for _, name := range []string{"first", "made", "moved"} {
+			_, err := a.stat(name)
+			require.ErrorIs(t, err, syscall.EIO, name)
+		}
 	})
 }
 
@@ -178,5 +182,52 @@ func TestAFolderThatArrivedAtAFullDiskIsNotCalledAbsent(t *testing.T) {
 		a.start()
 		require.ErrorIs(t, a.forgetting(a.Resolve("new")), syscall.EIO)
 		require.NoError(t, a.forgetting(a.Resolve("shared")))
+	})
+}
+
+func TestAReadersUnsentSaveComesBackOnceTheDeviceHasCaughtUp(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "old")
+		settle(b, a)
+		a.disconnect()
+		a.write("doc", "mine")
+		a.permission = wire.Permission_READ
+		a.connect()
+		time.Sleep(time.Minute)
+		a.disk.Fill(0)
+		b.write("doc", "theirs")
+		for i := range 1500 { // Enough for the note to take in every name.
+			b.mkdir(strconv.Itoa(i))
+		}
+		time.Sleep(5 * time.Second)
+		a.kill()
+		a.disk.Heal()
+		a.comeBack()
+		require.Equal(t, "mine", a.read("doc"))
+	})
+}
+
+func TestADownloadThatAFullDiskCouldNotKeepIsNotTakenBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "old")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		b.write("doc", "newer")
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(t, "newer", a.read("doc"))
+		require.NoError(t, a.SyncDir(files.Root))
+		a.disk.Fill(0)
+		a.kill()
+		a.start() // It would have to write those pages again.
+		time.Sleep(2 * time.Second)
+		a.cutPower(faultdisk.LoseEverything)
+		a.start()
+		text, err := a.tryRead("doc")
+		require.ErrorIs(t, err, syscall.EIO, text)
+		a.disk.Heal()
+		a.connect()
+		require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
 	})
 }

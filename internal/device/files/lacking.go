@@ -17,8 +17,8 @@ type lacking struct {
 
 // loadLacking runs during recovery, with the core locked.
 func (c *Core) loadLacking() {
-	_, err := c.cfg.Disk.Lstat(lackingName)
-	c.lacking = lacking{marker: marker{c.cfg.Disk, lackingName, !isAbsence(err)}, checking: !isAbsence(err)}
+	m, _ := c.loadMarker(lackingName)
+	c.lacking = lacking{marker: m, checking: m.exists}
 }
 
 // noteLacking runs before the store is linked back, which makes the marker durable.

@@ -2,47 +2,78 @@ package files
 
 import (
 	"maps"
-	"os"
 	"slices"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/index"
 	"vouch/internal/device/verdict"
+	"vouch/internal/wire"
 )
 
 // Until it is linked under files/, a save is named only by the index and the journal
 // of drafts. If both are harmed or rolled back it is an orphan among the leftover bodies, so
 // a rebuild then asks the servers about those before it sweeps them up.
 
-// orphansName is an empty file that says so, since a start writes the journal anew.
-const orphansName = "orphans"
+// orphanage has markers, since a start writes the journal anew and the rebuild may be cut short.
+type orphanage struct {
+	orphans, anyBody misgiving // With the second, an edit in place may be in a body of any origin.
+	inJournal        map[content.ID]bool
+	heldInJournal    map[contentKey]bool
+}
 
-// suspectOrphans runs before the content store is opened.
-func (c *Core) suspectOrphans(condition index.Condition) error {
-	if condition == index.Sound {
-		return nil
+// misgiving is a marker that holds for this run even if the disk has no room for it.
+type misgiving struct {
+	marker
+	holds bool
+}
+
+func (c *Core) loadMisgiving(name string) misgiving {
+	m, _ := c.loadMarker(name)
+	return misgiving{m, m.exists}
+}
+
+func (m *misgiving) set(on bool) {
+	m.holds = on
+	m.marker.set(on)
+}
+
+func (c *Core) loadOrphanage() {
+	c.orphanage = orphanage{c.loadMisgiving("orphans"), c.loadMisgiving("orphans.edited"), map[content.ID]bool{}, map[contentKey]bool{}}
+}
+
+// suspectOrphans runs as the content store is opened, which then syncs the markers' names.
+func (c *Core) suspectOrphans(condition index.Condition, journalIsBehind bool) {
+	if condition != index.Sound {
+		c.orphans.set(true)
+		c.anyBody.set(c.anyBody.holds || journalIsBehind)
 	}
-	if whole, err := content.JournalIsWhole(c.cfg.Disk, c.anchored.lastOrder()); whole || err != nil {
-		return err
+}
+
+// noteInJournal hears of what the rebuild will judge by its name.
+func (c *Core) noteInJournal(found content.Recovered) {
+	if c.inJournal[found.Body] = true; found.Version != nil {
+		c.heldInJournal[keyOf(found.Version.Manifest().Content)] = true
 	}
-	c.orphansLikely = true
-	if file, err := c.cfg.Disk.OpenFile(orphansName, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = file.Close() // Opening the store syncs its name. A disk too full for it keeps the journal as it is.
-	}
-	return nil
 }
 
 // keepOrphans quarantines the leftover bodies whose bytes the servers never had.
 func (c *Core) keepOrphans() error {
-	if _, err := c.cfg.Disk.Lstat(orphansName); isAbsence(err) && !c.orphansLikely {
+	if !c.orphans.holds {
 		return nil
 	}
 	orphans, err := c.findOrphans()
 	if err != nil {
 		return err
 	}
+	unseen := map[contentKey]bool{}
+	for _, orphan := range orphans {
+		for _, part := range partsOf(orphan.Content) {
+			unseen[part] = true
+		}
+	}
 	for _, f := range c.allFolders() {
 		r, member := c.newRebuilder(f), false
+		r.unseenParts = unseen
 		for _, orphan := range orphans {
 			if !orphan.judged.safe {
 				r.suspect(orphan.Content, orphan.judged)
@@ -55,41 +86,74 @@ func (c *Core) keepOrphans() error {
 		}
 	}
 	lost := verdict.OfFound(verdict.Found{RecordGone: true})
-	for _, orphan := range slices.DeleteFunc(orphans, func(orphan *finding) bool { return orphan.judged.safe }) {
+	for _, orphan := range orphans {
+		if orphan.judged.safe || !orphan.Body.MayBeWork() && !slices.ContainsFunc(partsOf(orphan.Content), func(part contentKey) bool { return unseen[part] }) {
+			continue
+		}
 		if _, err := c.quarantine.Move("", string(lost)+": the index and the journal were both damaged, so not even its name is known", orphan.name); err != nil {
 			return err
 		}
 		c.locked(func() { c.noteIncident("", lost) })
 	}
-	c.orphansLikely = false
-	if err := c.cfg.Disk.Remove(orphansName); !isAbsence(err) {
-		return err
-	}
+	c.anyBody.set(false)
+	c.orphans.set(false)
 	return nil
 }
 
-func (c *Core) findOrphans() (orphans []*finding, err error) {
+// partsOf lists what tells a download of some content from an edit of one. A large download may have holes, so
+// that is its blocks. A small one may be torn, and is edited in place only by cutting a large one, so that is its size.
+func partsOf(c *wire.Content) (parts []contentKey) {
+	if !content.IsEditedInPlace(c.GetSize()) {
+		return []contentKey{{size: c.GetSize()}}
+	}
+	for block := range wire.BlockCount(c.Size) {
+		if !content.IsHole(c, block) {
+			parts = append(parts, contentKey{hashes: c.BlockHash(block)})
+		}
+	}
+	return parts
+}
+
+func (c *Core) findOrphans() (orphans []*finding, _ error) {
+	unlinked, err := c.unlinkedLeftovers()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range unlinked {
+		if !c.anyBody.holds && (!id.MayBeWork() || c.inJournal[id]) {
+			continue
+		}
+		found := &finding{name: content.Path(id), judged: &mystery{temporary: true}}
+		if found.Manifest, err = c.store.Identify(found.name); err != nil && !isSealedOff(err) {
+			return nil, err
+		}
+		if found.Body = id; found.Content.GetSize() > 0 && !c.heldInJournal[keyOf(found.Content)] {
+			orphans = append(orphans, found)
+		}
+	}
+	return orphans, nil
+}
+
+// unlinkedLeftovers names once each file that has only leftovers for names. The rebuild's hashing may have given it a second.
+func (c *Core) unlinkedLeftovers() (unlinked []content.ID, _ error) {
 	stored, err := c.store.List()
 	if err != nil {
 		return nil, err
 	}
 	var leftovers []uint64
 	c.findLeftovers(stored, func() { leftovers = slices.Sorted(maps.Keys(c.leftovers)) })
+	names := map[uint64][]content.ID{}
 	for _, body := range leftovers {
-		if id := content.ID(body); !id.MayBeWork() || c.inJournal[id] {
+		info, err := c.cfg.Disk.Lstat(content.Path(content.ID(body)))
+		if isAbsence(err) {
 			continue
-		}
-		found := &finding{name: content.Path(content.ID(body)), judged: &mystery{temporary: true}}
-		linked, err := c.isLinked(found.name)
-		if err == nil && !linked {
-			found.Manifest, err = c.store.Identify(found.name)
-		}
-		if err != nil && !isSealedOff(err) {
+		} else if err != nil {
 			return nil, err
 		}
-		if found.Content.GetSize() > 0 {
-			orphans = append(orphans, found)
+		inode, links := statOf(info)
+		if names[inode] = append(names[inode], content.ID(body)); len(names[inode]) == int(links) {
+			unlinked = append(unlinked, names[inode][max(0, slices.IndexFunc(names[inode], content.ID.MayBeWork))])
 		}
 	}
-	return orphans, nil
+	return unlinked, nil
 }

@@ -31,8 +31,6 @@ type rebuilds struct {
 	rebuildFailed  bool      // Since it connected.
 	lastProgress   time.Time // While in doubt: when it connected, or the names last came nearer to being known.
 	adoptMu        longLock  // One folder is hashed at a time. Taken before sweepMu.
-	orphansLikely  bool
-	inJournal      map[content.ID]bool // While in doubt, the bodies that the journal named at the start.
 }
 
 // doubt runs at the start, and decides whether the index can be trusted to describe the disk.

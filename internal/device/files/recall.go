@@ -188,6 +188,9 @@ func (r *rebuilder) recall(path string) error {
 		for _, revision := range reply.Revisions {
 			if revision.Kind == wire.Kind_FILE && !revision.Deleted && revision.Check() == nil {
 				r.explain(keyOf(revision.Content), sighting{revision.File, string(revision.Place.Name)})
+				for _, part := range partsOf(revision.Content) {
+					delete(r.unseenParts, part)
+				}
 			}
 			request.AfterSeq = revision.Seq
 		}

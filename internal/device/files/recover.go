@@ -235,8 +235,11 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 				t.version.Rename(c.nameOf(e))
 			}
 		case stored.Fresh:
-			c.noteGone(r, e, stored.Version)
-			continue
+			if c.noteGone(r, e, stored.Version); !c.keepsOnDemand(e, stored) {
+				continue
+			}
+			stored.Body, stored.Record, stored.Partial, stored.Version, stored.Fresh = uint64(c.store.NewID()), nil, true, 0, false
+			c.noteStarved()
 		default:
 			c.vouchForBody(r, stored)
 			stored.Version = 0
@@ -380,7 +383,8 @@ func (c *Core) disclaim(found content.Recovered) {
 	switch {
 	case c.inDoubt():
 		c.witness.noteRecent(found)
-		c.unclaimed, c.inJournal[found.Body] = append(c.unclaimed, found), true
+		c.noteInJournal(found)
+		c.unclaimed = append(c.unclaimed, found)
 	case c.isUnheardOf(found):
 		c.keepUnheardOf(found)
 	case found.Version != nil:

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 
 	"vouch/internal/device/content"
@@ -24,7 +25,9 @@ const noBody = 0
 type relinker struct {
 	lostBodies map[string]uint64 // Changed under both roundMu and the core's lock.
 	lacking    lacking
-	anchored   anchor // Guarded by roundMu.
+
+	anchorMu sync.Mutex
+	anchored anchor
 }
 
 // recoverStore runs during recovery, with the core locked.
@@ -151,7 +154,7 @@ func (c *Core) linkBack(found map[string]uint64) error {
 	if err := errors.Join(c.cfg.Disk.SyncDir(store), c.cfg.Disk.SyncDir(".")); err != nil {
 		return err
 	}
-	c.setAnchor(noTestimony)
+	c.advanceAnchor(true)
 	return nil
 }
 

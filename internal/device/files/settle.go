@@ -133,6 +133,9 @@ func (c *Core) settle(tidying bool) error {
 			c.diskError = err
 		}
 	})
+	if err != nil {
+		c.syncMarkers()
+	}
 	return err
 }
 
@@ -153,6 +156,7 @@ func (c *Core) applyVersions() error {
 		c.locked(func() { c.unapplied = append(batch, c.unapplied...) })
 		return err
 	}
+	c.advanceAnchor(false) // Before any body is changed in place.
 
 	var failed []*tracked
 	var failure error

@@ -87,7 +87,7 @@ func (r *rebuilder) survey() error {
 // should be. here is the entry at its path, which may want a copy of it.
 func (r *rebuilder) vouchedFor(inode uint64, here *file) bool {
 	owner, owned := r.owners[inode]
-	if !owned || r.edited[owner.body] || lacks(here) {
+	if !owned || r.mayBeEdited(owner.body) || lacks(here) {
 		return false
 	}
 	e := r.get(key{r.folder, owner.entry})
@@ -105,7 +105,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 	r.owners = make(map[uint64]owner, len(r.stored))
 	r.skimEntries(r.folder, func(id uint64, p entry.Plain) bool {
 		inode := r.stored[content.ID(p.Body)]
-		if inode == 0 || r.edited[p.Body] {
+		if inode == 0 || r.mayBeEdited(p.Body) {
 			return true
 		}
 		r.owners[inode], expected[spotHash(p.Directory, string(p.Name))] = owner{id, p.Body}, expectation{id, inode}
@@ -121,7 +121,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 				failure = err
 			}
 		}
-		if body != 0 && (!stored || r.edited[body]) && r.canRefetch(e) {
+		if (body != 0 && (!stored || r.mayBeEdited(body)) || r.anyBody.holds && lacks(e)) && r.canRefetch(e) {
 			r.changeBody(e, r.absent(nil, nil))
 		} else if inode != 0 {
 			r.owners[inode] = owner{e.id, body}
@@ -130,7 +130,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 			k := keyOf(e.Saved.Content)
 			r.lacking[k] = append(r.lacking[k], e.id)
 		} else if e.Place != nil {
-			if r.edited[body] || e.Ignored && !r.looksAsSaved(e) {
+			if r.mayBeEdited(body) || e.Ignored && !r.looksAsSaved(e) {
 				inode = 0
 			}
 			expected[spotHash(e.Place.Directory, string(e.Place.Name))] = expectation{e.id, inode}

@@ -31,7 +31,7 @@ func (c *Core) tidy(garbage []uint64) error {
 		}
 	})
 	err := errors.Join(c.index.Sync(), c.index.Check())
-	if c.setAnchor(c.index.Testimony()); err == nil && len(c.mirrored) > 0 {
+	if c.advanceAnchor(true); err == nil && len(c.mirrored) > 0 {
 		err = c.store.SyncAll()
 	}
 	if err != nil {

@@ -50,14 +50,16 @@ type marker struct {
 	exists bool // Or may.
 }
 
+// loadMarker also reports whether it is certainly there.
+func (c *Core) loadMarker(name string) (marker, bool) {
+	_, err := c.cfg.Disk.Lstat(name)
+	return marker{c.cfg.Disk, name, !isAbsence(err)}, err == nil
+}
+
 func (c *Core) loadWitness() {
-	found := func(name string) (marker, bool) {
-		_, err := c.cfg.Disk.Lstat(name)
-		return marker{c.cfg.Disk, name, !isAbsence(err)}, err == nil
-	}
 	var current, complete bool
-	c.witness.current, current = found("files.current")
-	c.witness.complete, complete = found("files.complete")
+	c.witness.current, current = c.loadMarker("files.current")
+	c.witness.complete, complete = c.loadMarker("files.complete")
 	if !c.inDoubt() {
 		for _, f := range c.all {
 			if !current { // The disk was failing, so the index may lack the marks of what was done there.

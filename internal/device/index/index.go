@@ -72,7 +72,9 @@ type Index struct {
 	syncMu  sync.Mutex // Guards the rest.
 	spare   *copyFile  // Nil when it is in doubt.
 	witness disk.File
-	durable uint64
+	durable uint64 // Zero during a rewrite, and after one that failed.
+
+	testified atomic.Uint64
 }
 
 // copyFile is one of the two copies, open for appending.

@@ -113,6 +113,7 @@ func (x *Index) sync() error {
 // testify runs after the fsync, so the witness is never ahead of a sound index.
 func (x *Index) testify(at stamp) {
 	x.durable = at.position
+	x.testified.Store(at.position)
 	if x.witness == nil {
 		x.witness, _ = x.disk.OpenFile(witnessName, os.O_WRONLY|os.O_CREATE, 0o600)
 		_ = x.disk.SyncDir(".")

@@ -10,14 +10,13 @@ import (
 // where a backup of the index is unlikely to reach. Any other text says nothing.
 type Testimony string
 
-// Testimony says how far the index is durable, or is empty if that is in doubt.
+// Testimony says how far the index is durable, or is empty until it has been synced. It never waits for the disk.
 func (x *Index) Testimony() Testimony {
-	x.syncMu.Lock()
-	defer x.syncMu.Unlock()
-	if x.durable == 0 {
+	position := x.testified.Load()
+	if position == 0 {
 		return ""
 	}
-	return Testimony(base64.RawURLEncoding.EncodeToString(encodeWitness(stamp{lineage: x.stamp.lineage, position: x.durable})))
+	return Testimony(base64.RawURLEncoding.EncodeToString(encodeWitness(stamp{lineage: x.stamp.lineage, position: position})))
 }
 
 // isAheadOf says nothing of another lineage, since the caller's copy may be the older.

@@ -33,7 +33,9 @@ type Journal struct {
 	file      disk.File
 	drafts    map[uint64]*Draft
 	unwritten map[uint64]bool // Drafts that are ahead of the file.
-	order     uint64
+	order     uint64          // Each draft and each sync takes the next.
+	logged    uint64          // The last order in the file.
+	reached   uint64          // The last that is durable.
 	appended  uint64
 	size      int64
 	rewritten int64 // The size just after the last rewrite.
@@ -42,24 +44,18 @@ type Journal struct {
 	frame     []byte
 }
 
-// Read replays the journal called name, which need not exist.
-func Read(fsys disk.FS, name string) (drafts []*Replayed, lastOrder uint64, err error) {
+// Read replays the journal called name. It is whole if it exists and holds nothing but sound frames.
+func Read(fsys disk.FS, name string) (drafts []*Replayed, lastOrder uint64, whole bool, err error) {
 	data, err := readAll(fsys, name)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, false, err
 	}
-	return Replay(data)
-}
-
-// IsWhole reports whether the journal called name exists, holds nothing but sound frames, and has reached an order.
-func IsWhole(fsys disk.FS, name string, reached uint64) (bool, error) {
-	data, err := readAll(fsys, name)
 	sound := 0
 	for frame, rest := nextFrame(data); frame != nil; frame, rest = nextFrame(rest) {
 		sound += len(frame)
 	}
-	_, lastOrder, _ := Replay(data) // Read reports the error.
-	return data != nil && sound == len(data) && lastOrder >= reached, err
+	drafts, lastOrder, err = Replay(data)
+	return drafts, lastOrder, data != nil && sound == len(data), err
 }
 
 // readAll returns nil if there is no journal.
@@ -98,7 +94,7 @@ func (j *Journal) Begin(draft *Draft) error {
 	if err := j.write(&Entry{Id: draft.Id, Whole: draft}); err != nil {
 		return err
 	}
-	j.drafts[draft.Id] = draft
+	j.drafts[draft.Id], j.logged = draft, j.order
 	return nil
 }
 
@@ -113,7 +109,14 @@ func (j *Journal) Adopt(draft *Draft) {
 	j.drafts[draft.Id] = draft
 }
 
-// LastOrder returns the Order of the latest draft.
+// Reached says how far the journal is durable. One that is read with a lower last order has lost synced entries.
+func (j *Journal) Reached() uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.reached
+}
+
+// LastOrder is at least the Order of the latest draft.
 func (j *Journal) LastOrder() uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -187,13 +190,16 @@ func (j *Journal) Sync() error {
 	defer j.syncMu.Unlock()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.unsound {
-		return j.rewrite()
-	}
-	if j.synced >= wanted {
+	if j.synced >= wanted && !j.unsound {
 		return nil
 	}
-	file, appended := j.file, j.appended
+	if j.order++; j.unsound {
+		return j.rewrite()
+	}
+	if j.write(&Entry{Seq: j.order}) == nil { // A full disk can still sync the rest.
+		j.logged = j.order
+	}
+	file, appended, logged := j.file, j.appended, j.logged
 	j.mu.Unlock()
 	err := file.Sync()
 	j.mu.Lock()
@@ -201,7 +207,7 @@ func (j *Journal) Sync() error {
 		// Another fsync would prove nothing. Memory has it all, so write it afresh.
 		return j.rewrite()
 	}
-	j.synced = appended
+	j.synced, j.reached = appended, logged
 	return nil
 }
 
@@ -249,7 +255,7 @@ func (j *Journal) rewrite() error {
 	if err := j.disk.SyncDir(path.Dir(j.name)); err != nil {
 		return err
 	}
-	j.unsound = false
+	j.unsound, j.logged, j.reached = false, j.order, j.order
 	return nil
 }
 

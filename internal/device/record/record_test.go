@@ -88,7 +88,7 @@ func TestCompactionKeepsOnlyLiveDrafts(t *testing.T) {
 	require.NoError(t, journal.Append(&Entry{Id: 5, Sync: true, Mark: true}))
 	require.NoError(t, journal.Sync())
 	require.NoError(t, medium.CutPower())
-	drafts, _, err := Read(medium.Boot(), "journal")
+	drafts, _, _, err := Read(medium.Boot(), "journal")
 	require.NoError(t, err)
 	require.Len(t, drafts, 1)
 	require.True(t, drafts[0].Marked)
