@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,7 +28,6 @@ type metrics struct {
 	heldSeconds                                  *prometheus.CounterVec
 	following                                    prometheus.Histogram
 	steps                                        *prometheus.HistogramVec
-	allRefusals                                  atomic.Uint64
 }
 
 func newMetrics(s *Server) *metrics {
@@ -80,10 +78,7 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
-func (m *metrics) refused(reason string) {
-	m.refusals.WithLabelValues(reason).Inc()
-	m.allRefusals.Add(1)
-}
+func (m *metrics) refused(reason string) { m.refusals.WithLabelValues(reason).Inc() }
 
 func (m *metrics) committed(ops int, took time.Duration) {
 	m.ops.Add(float64(ops))
@@ -147,14 +142,11 @@ func (s *Server) lagging() map[*session]time.Duration {
 func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStatsRequest) (*wire.GatewayStats, error) {
 	sessions, behind := s.roster.sessions(), s.lagging()
 	describe := func(c *session) *wire.ConnectedDevice {
-		return &wire.ConnectedDevice{
-			Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(),
-			ConnectedMs: time.Since(c.since).Milliseconds(), BehindMs: behind[c].Milliseconds(),
-		}
+		return &wire.ConnectedDevice{Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(), BehindMs: behind[c].Milliseconds()}
 	}
 	stats := &wire.GatewayStats{
 		ConnectedDevices: uint32(len(sessions)), BehindDevices: uint32(len(behind)),
-		Deliveries: uint64(read(s.metrics.deliveries).GetCounter().GetValue()), Refusals: s.metrics.allRefusals.Load(),
+		Deliveries: uint64(read(s.metrics.deliveries).GetCounter().GetValue()),
 	}
 	_, stats.StaleShards = s.freshness()
 	stats.CommitLatency, stats.Commits = histogramOf(s.metrics.commitLatency)

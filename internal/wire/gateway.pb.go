@@ -1137,7 +1137,6 @@ type GatewayStats struct {
 	Asked            []*ConnectedDevice     `protobuf:"bytes,5,rep,name=asked,proto3" json:"asked,omitempty"`
 	Commits          uint64                 `protobuf:"varint,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	Deliveries       uint64                 `protobuf:"varint,7,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
-	Refusals         uint64                 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// From a commit's arrival here until its acknowledgment.
 	CommitLatency *Histogram   `protobuf:"bytes,10,opt,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	StaleShards   []uint32     `protobuf:"varint,11,rep,packed,name=stale_shards,json=staleShards,proto3" json:"stale_shards,omitempty"`
@@ -1214,13 +1213,6 @@ func (x *GatewayStats) GetCommits() uint64 {
 func (x *GatewayStats) GetDeliveries() uint64 {
 	if x != nil {
 		return x.Deliveries
-	}
-	return 0
-}
-
-func (x *GatewayStats) GetRefusals() uint64 {
-	if x != nil {
-		return x.Refusals
 	}
 	return 0
 }
@@ -1416,7 +1408,6 @@ type ConnectedDevice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	ConnectedMs   int64                  `protobuf:"varint,3,opt,name=connected_ms,json=connectedMs,proto3" json:"connected_ms,omitempty"`
 	BehindMs      int64                  `protobuf:"varint,4,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"` // How long it has been catching up; zero if it is not.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1464,13 +1455,6 @@ func (x *ConnectedDevice) GetBuild() string {
 		return x.Build
 	}
 	return ""
-}
-
-func (x *ConnectedDevice) GetConnectedMs() int64 {
-	if x != nil {
-		return x.ConnectedMs
-	}
-	return 0
 }
 
 func (x *ConnectedDevice) GetBehindMs() int64 {
@@ -1611,7 +1595,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
-	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xa0\x03\n" +
+	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\x8a\x03\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
 	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
@@ -1620,12 +1604,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\acommits\x18\x06 \x01(\x04R\acommits\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\a \x01(\x04R\n" +
-	"deliveries\x12\x1a\n" +
-	"\brefusals\x18\b \x01(\x04R\brefusals\x127\n" +
+	"deliveries\x127\n" +
 	"\x0ecommit_latency\x18\n" +
 	" \x01(\v2\x10.vouch.HistogramR\rcommitLatency\x12!\n" +
 	"\fstale_shards\x18\v \x03(\rR\vstaleShards\x12&\n" +
-	"\x05timed\x18\f \x03(\v2\x10.vouch.TimedSaveR\x05timedJ\x04\b\t\x10\n" +
+	"\x05timed\x18\f \x03(\v2\x10.vouch.TimedSaveR\x05timedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"S\n" +
 	"\tTimedSave\x12\x12\n" +
 	"\x04save\x18\x01 \x01(\x06R\x04save\x12\x19\n" +
@@ -1638,12 +1621,11 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"AwaitReply\x12 \n" +
 	"\fsaved_ago_ns\x18\x01 \x01(\x03R\n" +
-	"savedAgoNs\"\x7f\n" +
+	"savedAgoNs\"b\n" +
 	"\x0fConnectedDevice\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x14\n" +
-	"\x05build\x18\x02 \x01(\tR\x05build\x12!\n" +
-	"\fconnected_ms\x18\x03 \x01(\x03R\vconnectedMs\x12\x1b\n" +
-	"\tbehind_ms\x18\x04 \x01(\x03R\bbehindMs\"I\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1b\n" +
+	"\tbehind_ms\x18\x04 \x01(\x03R\bbehindMsJ\x04\b\x03\x10\x04\"I\n" +
 	"\tHistogram\x12$\n" +
 	"\x0eupper_bounds_s\x18\x01 \x03(\x01R\fupperBoundsS\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06countsB\x15Z\x13vouch/internal/wireb\x06proto3"

@@ -487,7 +487,6 @@ func (m *GatewayStats) CloneVT() *GatewayStats {
 	r.BehindDevices = m.BehindDevices
 	r.Commits = m.Commits
 	r.Deliveries = m.Deliveries
-	r.Refusals = m.Refusals
 	r.CommitLatency = m.CommitLatency.CloneVT()
 	if rhs := m.Behind; rhs != nil {
 		tmpContainer := make([]*ConnectedDevice, len(rhs))
@@ -588,7 +587,6 @@ func (m *ConnectedDevice) CloneVT() *ConnectedDevice {
 	r := new(ConnectedDevice)
 	r.Device = m.Device
 	r.Build = m.Build
-	r.ConnectedMs = m.ConnectedMs
 	r.BehindMs = m.BehindMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1297,9 +1295,6 @@ func (this *GatewayStats) EqualVT(that *GatewayStats) bool {
 	if this.Deliveries != that.Deliveries {
 		return false
 	}
-	if this.Refusals != that.Refusals {
-		return false
-	}
 	if !this.CommitLatency.EqualVT(that.CommitLatency) {
 		return false
 	}
@@ -1418,9 +1413,6 @@ func (this *ConnectedDevice) EqualVT(that *ConnectedDevice) bool {
 		return false
 	}
 	if this.Build != that.Build {
-		return false
-	}
-	if this.ConnectedMs != that.ConnectedMs {
 		return false
 	}
 	if this.BehindMs != that.BehindMs {
@@ -2605,11 +2597,6 @@ func (m *GatewayStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Refusals != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refusals))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Deliveries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Deliveries))
 		i--
@@ -2827,11 +2814,6 @@ func (m *ConnectedDevice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindMs))
 		i--
 		dAtA[i] = 0x20
-	}
-	if m.ConnectedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectedMs))
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
@@ -3351,9 +3333,6 @@ func (m *GatewayStats) SizeVT() (n int) {
 	if m.Deliveries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Deliveries))
 	}
-	if m.Refusals != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refusals))
-	}
 	if m.CommitLatency != nil {
 		l = m.CommitLatency.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3439,9 +3418,6 @@ func (m *ConnectedDevice) SizeVT() (n int) {
 	l = len(m.Build)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ConnectedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectedMs))
 	}
 	if m.BehindMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BehindMs))
@@ -6186,25 +6162,6 @@ func (m *GatewayStats) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
-			}
-			m.Refusals = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Refusals |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitLatency", wireType)
@@ -6734,25 +6691,6 @@ func (m *ConnectedDevice) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedMs", wireType)
-			}
-			m.ConnectedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConnectedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BehindMs", wireType)
@@ -9691,25 +9629,6 @@ func (m *GatewayStats) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Refusals", wireType)
-			}
-			m.Refusals = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Refusals |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitLatency", wireType)
@@ -10247,25 +10166,6 @@ func (m *ConnectedDevice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Build = stringValue
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedMs", wireType)
-			}
-			m.ConnectedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConnectedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BehindMs", wireType)
