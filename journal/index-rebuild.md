@@ -171,6 +171,12 @@ one seed in some thousands then showed a second way back: the index had a downlo
 three seconds later fell back on the revision before. If `files.current` is missing, recovery now keeps that revision on demand. After a power cut
 on a healthy disk it still falls back, since that keeps a file readable offline and costs under a second.
 
+A third: a run that was killed left changes unsynced, the next could not rewrite the index and so never synced it, and a power cut took them. The
+first round that fails now syncs the whole disk, which needs no room.
+
+One report was the test's. It took a restored backup for a power cut if it was under a second old, but an idle device's is as good as that at any
+age. It now asks whether the witness has moved since.
+
 Our first version waited for every forgotten entry to follow the log. One that waits for a person never does, so its directory gave EIO for good.
 
 ## The index and the journal from one backup

@@ -36,7 +36,7 @@ type amnesia struct {
 
 type indexBackup struct {
 	*faultdisk.Snapshot
-	taken time.Time
+	witness string // As it was then.
 }
 
 var amnesiaFiles = []string{"a0", "a1", "d/a2", "b0", "b1", "d/b2"}
@@ -101,6 +101,8 @@ func (m *amnesia) read(name string, p files.Process) error {
 	return nil
 }
 
+func (m *amnesia) witness() string { return m.a.readPlain("index.witness") }
+
 // crash restarts a, perhaps with an old index or none.
 func (m *amnesia) crash() {
 	how, lastSecond := m.random.IntN(6), m.random.IntN(2) == 0
@@ -120,7 +122,8 @@ func (m *amnesia) crash() {
 	case how > 2 && len(m.backups) > 0:
 		backup := m.backups[m.random.IntN(len(m.backups))]
 		require.NoError(m.t, m.a.disk.Restore(backup.Snapshot))
-		unsyncedLost = time.Since(backup.taken) < time.Second // The client cannot tell that from a power cut.
+		m.a.fs = m.a.disk.Boot()
+		unsyncedLost = backup.witness == m.witness() // With no sync since, the client cannot tell that from a power cut.
 	}
 	if how >= 2 { // An earlier one might send what is now quarantined, which is right but not checked here.
 		m.backups = nil
@@ -166,7 +169,7 @@ func (m *amnesia) step() {
 	case 19, 22:
 		if backup, err := m.a.disk.Snapshot("index"); err == nil {
 			m.log("backup")
-			m.backups = append(m.backups, indexBackup{backup, time.Now()})
+			m.backups = append(m.backups, indexBackup{backup, m.witness()})
 		}
 	case 20:
 		m.log("toggle full: was %v", m.unwell)

@@ -162,8 +162,11 @@ func (c *Core) syncIndex() error {
 	return err
 }
 
-// syncMarkers ends a round that failed, since only they can then tell the next start.
-func (c *Core) syncMarkers() {
+// syncWhatFits ends a round that failed. A full disk can still sync the markers, and all that was written before it filled.
+func (c *Core) syncWhatFits(first bool) {
+	if first {
+		_ = c.store.SyncAll()
+	}
 	atRisk := c.cfg.Disk.SyncDir(".") != nil
 	c.locked(func() { c.nameAtRisk = atRisk })
 }

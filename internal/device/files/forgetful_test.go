@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"io/fs"
 	"strconv"
 	"syscall"
@@ -208,25 +209,50 @@ func TestAReadersUnsentSaveComesBackOnceTheDeviceHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestADownloadThatAFullDiskCouldNotKeepIsNotTakenBack(t *testing.T) {
+func TestADownloadIsNotTakenBackWhereverTheDiskFills(t *testing.T) {
+	for _, under := range []string{"", "drafts"} {
+		for skip := range 8 {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				b.write("doc", "old")
+				settle(b, a)
+				time.Sleep(time.Minute)
+				a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes | faultdisk.Creates, Under: under, Err: syscall.ENOSPC, Skip: skip})
+				b.write("doc", "newer")
+				time.Sleep(10 * time.Millisecond)
+				shown := a.read("doc")
+				a.kill() // Nothing of it is synced yet.
+				a.start()
+				time.Sleep(2 * time.Second)
+				a.cutPower(faultdisk.LoseEverything)
+				a.start()
+				if text, err := a.tryRead("doc"); !errors.Is(err, syscall.EIO) {
+					require.Equal(t, shown, text, "%d writes under %q", skip, under)
+				}
+				a.disk.Heal()
+				a.connect()
+				require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
+			})
+		}
+	}
+}
+
+func TestADownloadThatTheDiskWouldNotSyncIsKeptOnDemand(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		b.write("doc", "old")
 		settle(b, a)
 		time.Sleep(time.Minute)
+		a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Syncs, Under: "store"})
 		b.write("doc", "newer")
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(time.Minute)
 		require.Equal(t, "newer", a.read("doc"))
-		require.NoError(t, a.SyncDir(files.Root))
-		a.disk.Fill(0)
-		a.kill()
-		a.start() // It would have to write those pages again.
-		time.Sleep(2 * time.Second)
 		a.cutPower(faultdisk.LoseEverything)
-		a.start()
-		text, err := a.tryRead("doc")
-		require.ErrorIs(t, err, syscall.EIO, text)
 		a.disk.Heal()
+		a.start()
+		if text, err := a.tryRead("doc"); !errors.Is(err, syscall.EIO) {
+			require.Equal(t, "newer", text)
+		}
 		a.connect()
 		require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
 	})

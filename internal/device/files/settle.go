@@ -126,7 +126,9 @@ func (c *Core) settle(tidying bool) error {
 			c.endLacking()
 		}
 	}
+	var wasWell bool
 	c.locked(func() {
+		wasWell = c.diskError == nil
 		c.mendViews()
 		c.vouchForMirror(err == nil && !doubtful)
 		if err != nil || tidying {
@@ -134,7 +136,7 @@ func (c *Core) settle(tidying bool) error {
 		}
 	})
 	if err != nil {
-		c.syncMarkers()
+		c.syncWhatFits(wasWell)
 	}
 	return err
 }
