@@ -196,6 +196,9 @@ some file under `store/` or `files/` still holds.
 
 It lost a save in 363 of 1,000 seeds before, in 7 with all but the last row, and in none of 2,000 with that.
 
+Fresh seeds of it then found a stall that any stale index could have met. A rebuild waits until its old ops have been asked about, and the answer
+"blocks are missing" changed nothing in the index, so nobody was woken. Some other change nearly always did that.
+
 | Option | Verdict |
 |---|---|
 | Discard a journal that is behind | Rot in its last frame looks the same, and would cost every held draft its name. Not built |

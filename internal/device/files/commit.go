@@ -73,7 +73,13 @@ func (c *Core) putBack(f *folder, versions []*content.Version) {
 			version.Close()
 		}
 	}
-	c.locked(func() { f.committing = false })
+	c.locked(func() { c.endCommit(f) })
+}
+
+// endCommit tells those who wait for the queue to be asked, though the index may have no change for them.
+func (c *Core) endCommit(f *folder) {
+	f.committing = false
+	c.announceChange()
 }
 
 // takeReady takes turns among the folders.
@@ -187,7 +193,7 @@ func (c *Core) assemble(ctx context.Context, f *folder, ops []*op, versions []*c
 		c.needUpload(o)
 	}
 	if slices.ContainsFunc(ops, func(o *op) bool { return o.state != opReady && o.state != opUploaded }) {
-		f.committing = false
+		c.endCommit(f)
 		return nil
 	}
 	for _, o := range ops {
@@ -242,14 +248,13 @@ func (c *Core) FinishCommit(request *wire.CommitRequest, reply *wire.CommitReply
 		return
 	}
 	f := ops[0].folder
-	f.committing = false
+	c.endCommit(f)
 	c.sendable.raise()
 	if len(reply.GetOutcomes()) == len(ops) {
 		for i, o := range ops {
 			o.state, o.outcome = opAnswered, reply.Outcomes[i]
 		}
 		c.finishAnswered(f)
-		c.announceChange()
 		return
 	}
 	missing := map[wire.Hash]bool{}

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -208,4 +209,27 @@ func TestOnAFullDiskAStaleIndexDoesNotVouchForItsOwnLastSave(t *testing.T) {
 		_, err = a.tryOpen("doc", os.O_RDONLY)
 		require.ErrorIs(t, err, syscall.EIO)
 	})
+}
+
+func TestARebuildGoesOnOnceTheServersAskForAnOldOpsBytes(t *testing.T) {
+	for range 20 { // The answer takes a moment in most.
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.disconnect()
+			a.write("doc", noise(1, 2*megabyte))
+			time.Sleep(time.Minute)
+			backup, err := a.disk.Snapshot("index")
+			require.NoError(t, err)
+			a.mkdir("later")
+			time.Sleep(time.Minute)
+			require.NoError(t, a.disk.Restore(backup))
+			a.stop()
+			a.start()
+			time.Sleep(time.Minute)
+			a.holdUploads = true
+			a.connect()
+			time.Sleep(100 * time.Millisecond)
+			require.NotContains(t, fmt.Sprint(a.Status().Problems), "out of date")
+		})
+	}
 }

@@ -193,6 +193,7 @@ func (c *Core) FinishUpload(upload *Upload, err error) {
 	}
 	c.mu.Lock()
 	defer c.unlock()
+	c.announceChange()
 	if upload.refused.Load() && o.troubleSince.IsZero() {
 		o.troubleSince = time.Now()
 	}
