@@ -192,6 +192,15 @@ Random backups among the mishaps lost a revision in 3 of 4,800 seeds, for two re
 - After a restart any op answered at an exit's name ended it, even a backup's replayed one. An exit now says whether its program has written.
 - A backup from the midst of a quick save sent that save's deletion by itself. The deletion is now void if the exit has ended.
 
+One in 20,000 further seeds showed that a deleted revision was not brought back if a stale edit had revived its file meanwhile. It now is, at the price
+of a needless copy when a colleague's edit merely beat the deletion. A review found that the copy outside was believed even after a run that could not use it.
+Both copies now count the runs that changed them.
+
+**What is left** is the loss of both at one restart. We considered doubting every running program whenever the copy in `/dev/shm` is missing. But it is missing after
+every boot, and a backup from an earlier boot under an emptied `/dev/shm` looks exactly like that. Each shell that was opened before the client would then make a
+conflict of `echo > file`. A boot id would catch only backups from the same boot, and no doubt brings back a deletion whose record is gone. A container's
+restart, which does empty `/dev/shm`, also ends every program that the client can see, unless it shares the host's process ids.
+
 ### Paths, not files
 
 Asking which name an open came by showed a wider hole that needed no race. Views were of files, and passed to another file only when

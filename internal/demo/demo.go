@@ -262,6 +262,7 @@ func (d *Demo) Stop() {
 	stopping.Wait()
 	for _, dev := range d.Devices {
 		_ = mount.Clear(dev.State, dev.Mount) // The device's next start tries again, and reports.
+		_ = device.FreeMemory(dev.State)      // Otherwise the next boot does.
 	}
 	d.lock.Close()
 }

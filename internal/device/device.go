@@ -18,7 +18,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -179,21 +178,6 @@ func (d *Device) openCore(cfg Config) (err error) {
 	}
 	d.closers = append(d.closers, d.core.Close)
 	return nil
-}
-
-// openOutside opens the device's directory in shared memory, which goes at Close if it is empty.
-func (d *Device) openOutside() (disk.FS, error) {
-	// Another cluster's ids would mean other files.
-	path, err := shm.For(d.state, d.Name()+string(d.credentials.Cluster())).Directory()
-	if err != nil {
-		return nil, err
-	}
-	dir, err := disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	d.closers = append(d.closers, dir.Close, func() error { _ = os.Remove(path); return nil })
-	return dir, nil
 }
 
 func (d *Device) startServing() error {

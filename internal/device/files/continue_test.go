@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -251,8 +252,12 @@ func TestRandomCrashesLeaveAnEditorOneConflictCopy(t *testing.T) {
 			step := steps[random.IntN(len(steps))]
 			switch t.Log(step); step {
 			case "save", "save by rename":
+				if _, err := a.stat("doc"); err != nil { // As the kernel does first. Offline, a rebuild may not know the name.
+					require.ErrorIs(t, err, syscall.EIO)
+					continue
+				}
 				name := map[string]string{"save": "doc", "save by rename": fmt.Sprint("doc.tmp", i)}[step]
-				if f, err := a.as(editor).tryOpen(name, overwrite); err == nil { // Offline, a rebuild may not know the name.
+				if f, err := a.as(editor).tryOpen(name, overwrite); err == nil {
 					f.write(fmt.Sprint("mine ", i)).close()
 					_ = a.as(editor).tryRename(name, "doc", files.Replace)
 				}

@@ -109,11 +109,12 @@ func (c *Core) voidDeletion(gone *exit) {
 	}
 	k := key{f, gone.file}
 	if e := c.get(k); e != nil && e.Vacated() {
-		c.unseen[k] = struct{}{}
+		c.unseen[k], c.due[k] = struct{}{}, c.cfg.Stopwatch() // At once, since the next start will not know.
 	}
 	for _, o := range c.queued[k] {
 		if o.Op.Verb == wire.Op_DELETE {
 			o.Op.Parent = noRevision
+			c.saveOp(o)
 		}
 	}
 }
@@ -146,9 +147,9 @@ func (c *Core) loadExits() {
 	})
 	for _, gone := range found {
 		v := gone.viewer
-		if c.addExit(gone); gone.filled {
+		if c.addExit(gone); gone.filled && c.exitFile.Outdated() {
 			c.voidDeletion(gone)
-		} else if gone.written {
+		} else if gone.written && !gone.filled {
 			c.awaitRefill(gone)
 		}
 		if gone.unseen != nil && v.files[gone.viewKey] == nil {

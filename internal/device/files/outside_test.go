@@ -180,6 +180,46 @@ func TestTheOldOpsOfABackupDoNotEndASlowSave(t *testing.T) {
 	})
 }
 
+func TestACopyOutsideThatHasMissedARunIsNotBelieved(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.joinWithOutside(), s.join("b"), newEditor()
+		a.write("doc", "5")
+		settle(a, b)
+		a.as(editor).read("doc")
+		a.stop()
+		outside := a.outside
+		a.outside = nil
+		a.comeBack()
+		b.write("doc", "6")
+		settle(b, a)
+		a.stop()
+		a.outside = outside
+		a.comeBack()
+		a.as(editor).write("doc", "mine")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAFinishedSlowSaveUndoesNoLaterDeletionAtARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.joinWithOutside(), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		settle(a, b)
+		b.write("doc", "6")
+		settle(b, a)
+		editor.remove("doc")
+		time.Sleep(time.Minute)
+		editor.write("doc", "mine")
+		time.Sleep(time.Minute)
+		a.disconnect()
+		a.remove("doc")
+		a.stop()
+		a.comeBack()
+		require.Equal(t, []string{"mine"}, contents(requireSame(a, b)))
+	})
+}
+
 func TestACleanStopLeavesNothingOutsideThatNoProgramNeeds(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.joinWithOutside()

@@ -131,7 +131,7 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	switch _, stays := overruled[w]; {
 	case stays && e != nil && e.Place == nil && e.Agreed == nil: // Its deletion will be dropped, so it need only move back.
 		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
-	case !e.exists():
+	case !e.exists(), e.Place.EqualVT(place) && !entry.SameContent(e.Saved.GetContent(), gone.content): // A stale edit may have revived it.
 		c.undelete(k, gone, place)
 	case c.at(f, place) == nil && c.leaver(f, place) == nil:
 		c.takeBackMove(e, place)

@@ -357,3 +357,22 @@ func TestWhatASlowSaveDeletedComesBackThoughTheIndexIsLostAfterIt(t *testing.T) 
 		require.Equal(t, "6", requireSame(a, b)["doc"])
 	})
 }
+
+func TestASlowSaveBringsBackWhatItDeletedBesideAnEditThatRevivedTheFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, c := s.join("a"), s.join("b"), s.join("c")
+		editor := a.as(newEditor())
+		editor.write("doc", "5")
+		settle(a, b, c)
+		c.disconnect()
+		c.write("doc", "offline")
+		b.write("doc", "6")
+		settle(b, a)
+		editor.remove("doc")
+		settle(a, b)
+		c.connect()
+		settle(c, a)
+		editor.write("doc", "mine")
+		require.Equal(t, []string{"6", "mine", "offline"}, contents(requireSame(a, b, c)))
+	})
+}

@@ -16,6 +16,7 @@ type replica struct {
 	reserved Slot
 	file     disk.File // Nil unless it is whole.
 	size     int       // When it was opened.
+	run      uint64    // The last that changed it.
 	unsynced bool
 }
 
@@ -44,6 +45,8 @@ func (r *replica) open(running func(process uint32, started uint64) bool) (found
 	}
 	if r.file, r.size = file, len(data); !whole {
 		r.spoil()
+	} else {
+		r.run = order.Uint64(data[slotBytes-8:])
 	}
 	return found
 }
@@ -54,7 +57,7 @@ func (r *replica) shrink(end Slot) {
 	}
 }
 
-func (r *replica) mend(image []byte) {
+func (r *replica) mend(image []byte, run uint64) {
 	if r.whole() || r.disk == nil {
 		return
 	}
@@ -65,7 +68,14 @@ func (r *replica) mend(image []byte) {
 	r.file, r.unsynced = file, true
 	r.write(0, make([]byte, r.reserved*slotBytes))
 	r.write(0, image)
-	r.write(0, []byte(magic))
+	r.sign(run)
+}
+
+func (r *replica) sign(run uint64) {
+	header := make([]byte, slotBytes-8, slotBytes)
+	copy(header, magic)
+	r.run = run
+	r.write(0, order.AppendUint64(header, run))
 }
 
 func (r *replica) sync() {

@@ -4,10 +4,11 @@
 // It lies outside the index, whose loss the programs may survive. It is never
 // synced after the start, because no program survives a power cut. They survive
 // the loss of the state directory too, or its return from a backup, so a second
-// copy lies outside that, and is believed first.
+// copy lies outside that, and is believed unless it has missed a run.
 //
 // The file is an array of 64-byte slots, each changed by one write. The first
-// holds the magic text, and is written last. Any other is all zeros, or:
+// holds the magic text and, in its last 8 bytes, how many runs of the client have
+// changed the file. It is written last. Any other is all zeros, or:
 //
 //	process  flags  started  folder  file  name  revision  checksum
 //	4        4      8        8       8     8     16        8
@@ -93,6 +94,7 @@ type File struct {
 	image          []byte // What each copy should hold, but for the magic text.
 	free           []Slot
 	outdated       bool
+	run            uint64
 }
 
 // Open returns the records of the processes that are running. A file whose
@@ -100,7 +102,9 @@ type File struct {
 func Open(homes Homes, name string, running func(process uint32, started uint64) bool) (*File, []Placed) {
 	f := &File{state: replica{disk: homes.State, name: name, reserved: reserved}, outside: replica{disk: homes.Outside, name: name, reserved: 1}}
 	found, outside := f.state.open(running), f.outside.open(running)
-	if f.outside.whole() && (!f.state.whole() || !slices.Equal(found, outside)) {
+	if f.run = max(f.state.run, f.outside.run) + 1; f.state.run > f.outside.run {
+		f.outside.spoil()
+	} else if f.outside.whole() && (!f.state.whole() || !slices.Equal(found, outside)) {
 		found, f.outdated = outside, true
 		f.state.spoil()
 	}
@@ -131,8 +135,8 @@ func (f *File) Outdated() bool { return f.outdated }
 
 // Mend makes each copy that is not whole anew, if its disk allows.
 func (f *File) Mend() {
-	f.outside.mend(f.image)
-	f.state.mend(f.image)
+	f.outside.mend(f.image, f.run)
+	f.state.mend(f.image, f.run)
 }
 
 // Sync keeps a power cut from making a mended file look damaged.
@@ -167,8 +171,12 @@ func (f *File) Close(needed bool) error {
 
 func (f *File) write(slot Slot, data []byte) {
 	copy(f.image[slot*slotBytes:], data)
-	f.outside.write(slot, data)
-	f.state.write(slot, data)
+	for _, r := range [...]*replica{&f.outside, &f.state} {
+		if r.run != f.run {
+			r.sign(f.run)
+		}
+		r.write(slot, data)
+	}
 }
 
 var order = binary.BigEndian
