@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/device/files"
+	"vouch/internal/wire"
 )
 
 func TestAnEditorContinuesTheConflictCopyOfSavesThatWereQueuedAtACrash(t *testing.T) {
@@ -225,6 +227,31 @@ func TestAnEditorContinuesTheConflictCopyOfASaveThatWasQueuedBetweenTouches(t *t
 		b.wait()
 		a.comeBack()
 		a.as(editor).replace("doc", "my last")
+		require.Equal(t, []string{"6", "my last"}, contents(requireSame(a, b)), s.story())
+	})
+}
+
+func TestAnEditorContinuesAConflictCopyThatADoubtedIndexSentBeforeItWasLost(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("doc", "5")
+		settle(b, a)
+		a.as(editor).read("doc")
+		a.disconnect()
+		a.as(editor).write("doc", "queued")
+		a.crashWithADoubtedIndex()
+		b.write("doc", "6")
+		b.wait()
+		a.start()
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		block := []byte("queued")
+		request.Blocks = []*wire.Block{blockcodec.Encode(wire.Sum(block), block)}
+		require.Len(t, s.commit(a.name, request).Outcomes, 1)
+		a.kill()
+		a.loseIndex()
+		a.comeBack()
+		a.as(editor).write("doc", "my last")
 		require.Equal(t, []string{"6", "my last"}, contents(requireSame(a, b)), s.story())
 	})
 }

@@ -122,11 +122,17 @@ func (c *Core) noteSending(o *op) {
 		return
 	}
 	for _, v := range c.viewers {
-		if w := v.of(o.key()); w != nil && !w.stale && !w.doubted {
+		if w := v.of(o.key()); w != nil && !w.stale && (!w.doubted || w.leadsTo(c.queued[o.key()])) {
 			w.sent = wire.ID(o.Op.Id)
 			c.storeSent(v, o.key().viewed(), w)
 		}
 	}
+}
+
+// leadsTo reports whether a file's queue goes on from a view, and the view knows of no save beyond it.
+func (w *view) leadsTo(queue []*op) bool {
+	return bytes.Equal(w.revision[:], queue[0].Op.Parent) &&
+		(w.sent == wire.ID{} || slices.ContainsFunc(queue, func(o *op) bool { return bytes.Equal(w.sent[:], o.Op.Id) }))
 }
 
 // noteCopyShown has an editor continue the conflict copy that its unanswered save went into.
