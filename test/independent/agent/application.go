@@ -48,14 +48,14 @@ func (a *application) do(j Job) (record.Save, error) {
 		file, a.file, err = readFile(j.name(), j.flags(os.O_RDWR), 0)
 		read.Read.Shape = shapeOf(a.file)
 		a.rec.Finish(read, err)
-		if err != nil || !j.inPlace() {
+		if err != nil || !j.Pattern.InPlace() {
 			file.Close()
 		}
 		if err != nil {
 			return record.Save{}, err
 		}
 	}
-	if j.Pattern == "" || a.file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete || record.IsLeaf(j.Path) && j.inPlace()) {
+	if j.Pattern == "" || a.file == nil && (j.Pattern == record.Rename || j.Pattern == record.Delete || record.IsLeaf(j.Path) && j.Pattern.InPlace()) {
 		return record.Save{}, nil
 	}
 	if a.file == nil && j.Pattern != record.Replace {
@@ -68,7 +68,7 @@ func (a *application) do(j Job) (record.Save, error) {
 	e := record.Event{Start: time.Now(), Save: &j.Save}
 	a.rec.Add(e)
 	var err error
-	if j.Blind && j.inPlace() {
+	if j.Blind && j.Pattern.InPlace() {
 		file, err = os.OpenFile(j.name(), j.flags(os.O_WRONLY), 0)
 	}
 	unfinished = file
@@ -85,17 +85,13 @@ var unfinished *os.File
 
 func (j Job) name() string { return filepath.Join(j.Dir, j.Path) }
 
-func (j Job) inPlace() bool {
-	return slices.Contains([]record.Pattern{record.InPlace, record.Punch, record.Mapped, record.Shorten, record.Append}, j.Pattern)
-}
-
 // flags opens an edit in place for writing at once, so that it changes the
 // very revision that it read.
 func (j Job) flags(writing int) int {
 	switch {
 	case j.Pattern == record.Append:
 		return writing | os.O_APPEND
-	case j.inPlace():
+	case j.Pattern.InPlace():
 		return writing
 	}
 	return os.O_RDONLY
@@ -255,7 +251,7 @@ func (j Job) write(file *os.File, offset int, data []byte) error {
 	return j.finish(file)
 }
 
-func (j Job) syncsEachWrite() bool { return j.Fsync && !j.inPlace() && j.ID>>24%4 == 0 }
+func (j Job) syncsEachWrite() bool { return j.Fsync && !j.Pattern.InPlace() && j.ID>>24%4 == 0 }
 
 func (j Job) finish(file *os.File) error {
 	time.Sleep(j.Dawdle)

@@ -42,7 +42,7 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	restart := func() error {
 		fault := d.fault(kind)
 		if kind == record.OldIndex {
-			fault.Detail = "index"
+			fault.Detail = pick(dice, "index", record.IndexAndDrafts)
 		}
 		if kind == record.LostPart {
 			fault.Detail = pick(dice, "drafts", "store", "store files", "store drafts index index.witness views exits files* waiting")

@@ -230,7 +230,7 @@ func (d *device) nextJob(dice *rand.Rand) Job {
 		job.Path = ownName(d.node, dice.IntN(ownFiles))
 	case roll < 76:
 		job.Path = pick(dice, largeName(d.node.Name), largeName(d.node.Name), largeName("raced"))
-		if !job.inPlace() {
+		if !job.Pattern.InPlace() {
 			job.Bytes = someSize(dice, pick(dice, 10<<20, 10<<20, 10<<20, 10<<20, 5<<20, 5<<20, 36<<20), 4<<20)
 		}
 	default:

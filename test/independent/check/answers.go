@@ -186,7 +186,10 @@ func (c *checker) checkQuarantine() {
 	for _, e := range c.saves {
 		// Unsynced stores to a mapping reach the client only as their process exits, and fail unseen on a full disk.
 		unseen := e.Save.Pattern == record.Mapped && !e.Save.Fsync && c.struck(e.Node, append([]record.FaultKind{record.FullDisk}, crashes...), e.Start, e.End.Add(exiting))
-		if e.Save.Killed && e.Err == "killed" && !unseen && !c.accepted(e) && !c.struck(e.Node, lostBytes, e.Start, c.settled(e.Node, e.End).Add(discarding)) {
+		if e.Err != "killed" || unseen || c.accepted(e) {
+			continue
+		}
+		if released := c.settled(e.Node, e.End).Add(discarding); !c.struck(e.Node, lostBytes, e.Start, released) && !c.overwritten(e, released) {
 			c.demand(SetAside, c.quarantined(e.Node, holding(e)), "%v is not in quarantine", e)
 		}
 	}

@@ -200,6 +200,15 @@ func crashAfterSave(kind record.FaultKind, fsync bool) func(*story) {
 	}
 }
 
+// oldDrafts adds a save that never reaches the history, and later an old index with its drafts.
+func oldDrafts(pattern record.Pattern, fsync bool, seconds float64) func(*story) {
+	return func(s *story) {
+		e := s.save("dev2", 50, 5, second, later)
+		e.Save.Pattern, e.Save.Fsync = pattern, fsync
+		s.add("dev2", seconds, record.Event{Fault: &record.Fault{Kind: record.OldIndex, Detail: record.IndexAndDrafts}})
+	}
+}
+
 func TestHonestRecordsPass(t *testing.T) {
 	for what, tell := range map[string]func(*story){
 		"as it is":                   func(*story) {},
@@ -222,6 +231,7 @@ func TestHonestRecordsPass(t *testing.T) {
 		},
 		"a mapping meets a full disk":   func(s *story) { s.failMapping(52) },
 		"a full disk loses a seal":      func(s *story) { s.loseSeal(52, 55) },
+		"old drafts replace an edit":    oldDrafts(record.InPlace, true, 51),
 		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":   func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":      (*story).follow,
@@ -424,6 +434,8 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a failed mapping's base is quarantined after its draft has gone", NotNeedless, func(s *story) { s.failMapping(55) }},
 		{"a seal is lost once there is room", NotNeedless, func(s *story) { s.loseSeal(54, 55) }},
 		{"a lost seal excuses a later quarantine", NotNeedless, func(s *story) { s.loseSeal(52, 61) }},
+		{"old drafts take a whole save", Survives, oldDrafts(record.Replace, true, 51)},
+		{"old drafts take a save that was closed long before", Survives, oldDrafts(record.Replace, false, 55)},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

@@ -85,7 +85,7 @@ func (c *checker) checkKept(e *event, kept bool) {
 	switch {
 	case !struck(crashes...) && !rotted:
 		c.demand(Acknowledged, kept, "%v is not in the history, though wait returned at %v", e, settled)
-	case struck(newDisk...), !e.Save.Fsync && struck(powerCuts...):
+	case struck(newDisk...), !e.Save.Fsync && struck(powerCuts...), c.overwritten(e, settled):
 		// Nothing is promised.
 	case rotted:
 		// A few flipped bits can put a tiny save beyond recognition.
@@ -97,6 +97,19 @@ func (c *checker) checkKept(e *event, kept bool) {
 	default:
 		c.demand(Survives, kept, "%v was fsynced and closed, and is not in the history", e)
 	}
+}
+
+// overwritten reports whether an old index came with its drafts by t, and so may have destroyed a save:
+// an edit in place, whose pages were there, or one that was new and not synced.
+func (f *facts) overwritten(save *event, t time.Time) bool {
+	inPlace := slices.ContainsFunc(f.family[record.Family(save.Save.Path)], func(e *event) bool {
+		// An accepted draft has the id of its killed writer.
+		return e.Save.ID == save.Save.ID && e.Save.Pattern.InPlace()
+	})
+	return slices.ContainsFunc(f.faultsOf[save.Node], func(e *event) bool {
+		return e.Fault.Detail == record.IndexAndDrafts && e.overlaps(save.Start, t) &&
+			(inPlace || !save.Save.Fsync && f.struck(save.Node, crashes, save.Start, save.End.Add(syncing)))
+	})
 }
 
 // firstUnsent is the start of the earliest save beneath this one that no wait had vouched for.

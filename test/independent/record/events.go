@@ -48,6 +48,11 @@ const (
 	Delete    Pattern = "delete"
 )
 
+// InPlace reports whether the pattern changes a part of the file that is there.
+func (p Pattern) InPlace() bool {
+	return slices.Contains([]Pattern{InPlace, Punch, Mapped, Shorten, Append}, p)
+}
+
 // Save is one change, by a process that first read the file.
 type Save struct {
 	ID      uint64
@@ -99,6 +104,9 @@ const (
 	Starved   FaultKind = "starved"   // the machine did not run the recorder for a second
 	Died      FaultKind = "died"      // the node exited by itself
 )
+
+// IndexAndDrafts is the detail of an OldIndex that brings its drafts with it.
+const IndexAndDrafts = "index drafts"
 
 // Fault lasts until its node serves again.
 type Fault struct {
