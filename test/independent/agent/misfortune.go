@@ -41,10 +41,12 @@ func (d *device) fail(ctx context.Context, dice *rand.Rand) error {
 	}
 	restart := func() error {
 		fault := d.fault(kind)
-		if kind == record.OldIndex {
+		switch kind {
+		case record.Kill:
+			fault.Detail = record.BackedUp
+		case record.OldIndex:
 			fault.Detail = pick(dice, "index", record.IndexAndDrafts)
-		}
-		if kind == record.LostPart {
+		case record.LostPart:
 			fault.Detail = pick(dice, "drafts", "store", "store files", "store drafts index index.witness views exits files* waiting")
 		}
 		return d.during(fault, func() error { return d.restart(ctx, dice, fault) })

@@ -126,6 +126,19 @@ func (s *story) resurface(kind record.FaultKind) {
 	s.log[len(s.log)-1].Time = at(62)
 }
 
+// bringBack has an editor on dev2 outlive an old disk, and delete the conflict copy that was made there around second 4.
+func (s *story) bringBack(backup float64) {
+	s.add("dev2", backup, record.Event{Fault: &record.Fault{Kind: record.Kill, Detail: record.BackedUp}})
+	s.fault("dev2", 49, record.OldDisk)
+	e := s.save("dev2", 50, 5, second, later)
+	e.Save.Pattern, e.Save.Opened, e.End = record.MoveAway, at(48), at(51)
+	s.revise("r4", "r3", backupName, loser)
+	s.revise("r5", "r4", backupName, content.Absent)
+	s.revise("r6", "r2", name, later)
+	s.log[3].Device = "dev2"
+	delete(s.files, copyName)
+}
+
 // forget has dev2 find no file after a fault and an old index.
 func (s *story) forget(first record.FaultKind) {
 	s.fault("dev2", 50, first)
@@ -229,14 +242,15 @@ func TestHonestRecordsPass(t *testing.T) {
 			s.fault("dev2", 53, record.PowerCut)
 			s.read("dev2", 54, second)
 		},
-		"a mapping meets a full disk":   func(s *story) { s.failMapping(52) },
-		"a full disk loses a seal":      func(s *story) { s.loseSeal(52, 55) },
-		"old drafts replace an edit":    oldDrafts(record.InPlace, true, 51),
-		"a leaf's copy is moved":        func(s *story) { s.twin("dev1") },
-		"an old disk has a lost save":   func(s *story) { s.resurface(record.OldDisk) },
-		"edits follow a slow move":      (*story).follow,
-		"a name with no trace, offline": func(s *story) { s.forget(record.Unlink) },
-		"a power cut before fsync":      crashAfterSave(record.PowerCut, false),
+		"a mapping meets a full disk":      func(s *story) { s.failMapping(52) },
+		"a full disk loses a seal":         func(s *story) { s.loseSeal(52, 55) },
+		"old drafts replace an edit":       oldDrafts(record.InPlace, true, 51),
+		"an old disk shows an unsent save": func(s *story) { s.bringBack(5) },
+		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
+		"an old disk has a lost save":      func(s *story) { s.resurface(record.OldDisk) },
+		"edits follow a slow move":         (*story).follow,
+		"a name with no trace, offline":    func(s *story) { s.forget(record.Unlink) },
+		"a power cut before fsync":         crashAfterSave(record.PowerCut, false),
 		"a lost index, and quarantine": func(s *story) {
 			crashAfterSave(record.NoIndex, true)(s)
 			s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
@@ -436,6 +450,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a lost seal excuses a later quarantine", NotNeedless, func(s *story) { s.loseSeal(52, 61) }},
 		{"old drafts take a whole save", Survives, oldDrafts(record.Replace, true, 51)},
 		{"old drafts take a save that was closed long before", Survives, oldDrafts(record.Replace, false, 55)},
+		{"an old disk costs a save that it had sent", Visible, func(s *story) { s.bringBack(45) }},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

@@ -113,10 +113,30 @@ func (c *checker) lineage(save *event) []content.Shape {
 	for {
 		base := c.author[seen[len(seen)-1]]
 		if base == nil || base.Node != save.Node || c.published[base.Save.Result] && !c.resurfaced(base, save) {
-			return seen
+			return append(seen, c.broughtBack(save)...)
 		}
 		seen = append(seen, base.Save.Base)
 	}
+}
+
+// broughtBack lists the device's own saves that an old disk may have put under save's name after its program read it.
+// They were unsent at the kill that the disk dates from. Programs on one device never conflict, so it may replace those unread.
+func (f *facts) broughtBack(save *event) (shapes []content.Shape) {
+	var copied *event
+	for _, fault := range f.faultsOf[save.Node] {
+		if fault.Fault.Detail == record.BackedUp {
+			copied = fault
+		}
+		if fault.Fault.Kind != record.OldDisk || copied == nil || !fault.overlaps(save.Save.Opened, save.Start) {
+			continue
+		}
+		for _, e := range f.family[record.Family(save.Save.Path)] {
+			if e.Node == save.Node && e.Save.Result != content.Absent && copied.overlaps(e.Start, f.settled(e.Node, e.End)) {
+				shapes = append(shapes, e.Save.Result)
+			}
+		}
+	}
+	return shapes
 }
 
 // resurfaced reports whether base was published only after save, by an old disk that still had it.

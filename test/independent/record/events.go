@@ -105,8 +105,11 @@ const (
 	Died      FaultKind = "died"      // the node exited by itself
 )
 
-// IndexAndDrafts is the detail of an OldIndex that brings its drafts with it.
-const IndexAndDrafts = "index drafts"
+// Details of a device's faults.
+const (
+	IndexAndDrafts = "index drafts" // an OldIndex that brings its drafts with it
+	BackedUp       = "backed up"    // a Kill after which the state is copied, for old disks and indexes
+)
 
 // Fault lasts until its node serves again.
 type Fault struct {
