@@ -139,6 +139,14 @@ func (s *story) bringBack(backup float64) {
 	delete(s.files, copyName)
 }
 
+// missFile has an editor outlive a lost state directory at second 50, and find its file gone.
+func (s *story) missFile(seconds float64) {
+	s.fault("dev2", 50, record.LostPart)
+	s.wait("dev2", 52)
+	e := s.save("dev2", seconds, 5, second, later)
+	e.Save.Opened, e.Err = at(49), "no such file or directory"
+}
+
 // forget has dev2 find no file after a fault and an old index.
 func (s *story) forget(first record.FaultKind) {
 	s.fault("dev2", 50, first)
@@ -246,6 +254,7 @@ func TestHonestRecordsPass(t *testing.T) {
 		"a full disk loses a seal":         func(s *story) { s.loseSeal(52, 55) },
 		"old drafts replace an edit":       oldDrafts(record.InPlace, true, 51),
 		"an old disk shows an unsent save": func(s *story) { s.bringBack(5) },
+		"a file has yet to come back":      func(s *story) { s.missFile(51) },
 		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":      func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":         (*story).follow,
@@ -451,6 +460,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"old drafts take a whole save", Survives, oldDrafts(record.Replace, true, 51)},
 		{"old drafts take a save that was closed long before", Survives, oldDrafts(record.Replace, false, 55)},
 		{"an old disk costs a save that it had sent", Visible, func(s *story) { s.bringBack(45) }},
+		{"a file is not back after a wait", Available, func(s *story) { s.missFile(53) }},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

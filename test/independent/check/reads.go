@@ -203,8 +203,17 @@ func (c *checker) checkError(e *event, name string) {
 	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
 	// A backup that was a rotten, unsent save has no good revision to go back to.
 	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
-	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost)
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost || c.notBackYet(e))
 	c.demand(Available, e.succeeded() || full || c.inheritsError(e) || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
+}
+
+// notBackYet reports whether e's program read its file before the disk was replaced, and no wait has passed since.
+// The name may be absent until then, as it may be for a read.
+func (f *facts) notBackYet(e *event) bool {
+	return e.Save != nil && slices.ContainsFunc(f.faultsOf[e.Node], func(fault *event) bool {
+		return (fault.Fault.Kind == record.OldDisk || fault.Fault.Kind == record.LostPart) &&
+			fault.overlaps(e.Save.Opened, e.Start) && f.lastWait(e.Node, e.Start).Before(fault.End)
+	})
 }
 
 // refused reports whether e is an accept that found no draft under its name.
