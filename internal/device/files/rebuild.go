@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path"
@@ -80,6 +81,19 @@ func (c *Core) fetchInRebuild(ctx context.Context, name content.Name, hash wire.
 		}
 	}
 	return nil, errRebuilding
+}
+
+// withoutWaiting runs background work that may need a repair. That would wait for the
+// rebuild, which may be waiting for the work, so it fails at once and is tried again.
+func (c *Core) withoutWaiting(ctx context.Context, folder uint64, work func(context.Context) error) error {
+	if _, rebuilding := c.gate.Load(folder); !rebuilding {
+		return work(ctx)
+	}
+	err := work(withoutFetch(ctx))
+	if errors.Is(err, errNoFetch) { // The servers may have it.
+		return fmt.Errorf("%w: %w", content.ErrUnavailable, errRebuilding)
+	}
+	return err
 }
 
 // plainBlock returns a block from a file under files/, or nil if that holds something else.

@@ -233,3 +233,28 @@ func TestARebuildGoesOnOnceTheServersAskForAnOldOpsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUploadThatNeedsARepairDoesNotHoldUpTheRebuildThatItWaitsFor(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.disconnect()
+		a.write("rotten", noise(1, 2*megabyte))
+		a.write("gone", "its bytes")
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		a.holdUploads = true
+		a.connect()
+		time.Sleep(time.Minute)
+		a.scrub() // The journal forgets the small save.
+		a.flipBit("rotten", 0)
+		require.NoError(t, a.disk.Restore(backup))
+		a.stop()
+		clear(s.blocks) // So both old ops are asked for their bytes.
+		a.holdUploads = false
+		a.start()
+		a.connect()
+		time.Sleep(3 * time.Second)
+		require.NotContains(t, fmt.Sprint(a.Status().Problems), "Until the servers can be reached")
+	})
+}

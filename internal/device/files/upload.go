@@ -72,7 +72,10 @@ func (u *Upload) read(ctx context.Context, block UploadBlock) (data []byte, err 
 		ctx = withoutFetch(ctx)
 	}
 	read := func() error {
-		data, err = u.version.Block(ctx, block.Index)
+		err = u.core.withoutWaiting(ctx, u.Folder, func(ctx context.Context) (err error) {
+			data, err = u.version.Block(ctx, block.Index)
+			return err
+		})
 		return err
 	}
 	u.core.searches.noteMissing(block.Hash)
