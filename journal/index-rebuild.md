@@ -157,7 +157,7 @@ The independent check saw a read go back 4.5 s after a plain kill. The disk had 
 | Note the changed names in a page that is written in place | The same trouble with copy-on-write, and the fallback is that every name fails. Not built |
 | **Note them in a file's name** | Chosen |
 
-A rename needs no block, and is atomic, so there is nothing to checksum. The name holds a Bloom filter of 1,120 bits over places and
+A rename needs no block (500 in a row worked on a filled ext4 and a filled xfs), and is atomic, so there is nothing to checksum. The name holds a Bloom filter of 1,120 bits over places and
 their directories, and the index's position. An index that got that far makes the note void, so a failed sync and a kill cost nothing.
 Nothing is written on a healthy disk: the filter is kept in memory, and a lookup that hits it first flushes the index. Only if that fails is
 the file renamed, and only if that fails too does the lookup. That also closed the moment between a transaction and its write, in which a kill
@@ -197,7 +197,10 @@ some file under `store/` or `files/` still holds.
 It lost a save in 363 of 1,000 seeds before, in 7 with all but the last row, and in none of 2,000 with that.
 
 Fresh seeds of it then found a stall that any stale index could have met. A rebuild waits until its old ops have been asked about, and the answer
-"blocks are missing" changed nothing in the index, so nobody was woken. Some other change nearly always did that.
+"blocks are missing" changed nothing in the index, so nobody was woken. Some other change nearly always did that. The independent check saw
+another stall at the same place, of 30 s, with three saves of one large file queued. An upload that meets rot waited for the rebuild to end, holding
+its blocks' claims, while the rebuild waited for a later upload. It now fails at once and is tried again. We reproduced that wait in the core's
+tests, and infer from the records that it was the one seen.
 
 | Option | Verdict |
 |---|---|

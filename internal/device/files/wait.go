@@ -63,10 +63,14 @@ func (c *Core) Wait(ctx context.Context) error {
 			return err
 		}
 		// So that files/ shows it all, and any damage found on the way is dealt with too.
-		c.locked(c.retryMarks)
+		var repaired int
+		c.locked(func() {
+			c.retryMarks()
+			repaired = c.repaired
+		})
 		err := c.settle(false)
 		done := false
-		c.locked(func() { done = c.reached(heads) })
+		c.locked(func() { done = c.reached(heads) && c.repaired == repaired }) // A repair that has just ended may have a link to make.
 		if done && err == nil {
 			return nil
 		}
