@@ -103,11 +103,20 @@ func (d *device) startDevice(ctx context.Context) error {
 
 func (d *device) awaitMount(ctx context.Context) error {
 	return eventually(ctx, "the mount", func() error {
-		if _, err := os.Stat(d.folder()); err != nil {
+		if err := served(d.folder()); err != nil {
 			return err
 		}
 		return d.discardHeld(ctx, "")
 	})
+}
+
+// served opens a directory of a mount. A stat could be answered from what the kernel kept of a dead client.
+func served(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return dir.Close()
 }
 
 // held lists the files that status says are held.

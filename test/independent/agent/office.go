@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -67,10 +66,7 @@ func (o *office) stage(ctx context.Context) story.Stage {
 			device.Stop = func() { p.stop(syscall.SIGTERM) }
 			device.Kill = func() { p.stop(syscall.SIGKILL) }
 			device.Start = func() error {
-				return errors.Join(p.start(), eventually(ctx, name, func() error {
-					_, err := os.Stat(filepath.Join(node.Mount, folders[0]))
-					return err
-				}))
+				return errors.Join(p.start(), eventually(ctx, name, func() error { return served(filepath.Join(node.Mount, folders[0])) }))
 			}
 			return device, errors.Join(o.enrol(ctx, node, folders...), device.Start())
 		},

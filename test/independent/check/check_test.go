@@ -461,6 +461,11 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"old drafts take a save that was closed long before", Survives, oldDrafts(record.Replace, false, 55)},
 		{"an old disk costs a save that it had sent", Visible, func(s *story) { s.bringBack(45) }},
 		{"a file is not back after a wait", Available, func(s *story) { s.missFile(53) }},
+		{"an editor makes a copy once its file is back", NoFalseCopy, func(s *story) {
+			s.missFile(53)
+			s.events[len(s.events)-1].Err = ""
+			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
+		}},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

@@ -180,7 +180,7 @@ func (c *checker) checkHistory() {
 		}
 		if strings.Contains(r.name, "conflict") && r.parent == nil {
 			c.Happened["conflict copies"]++
-			if base := first[save.Save.Base]; base != nil {
+			if base := first[save.Save.Base]; base != nil && !c.notBackYet(save) {
 				c.demand(NoFalseCopy, replaced[base.shape], "%v became %v, though nothing had replaced %v", save, r, base)
 			}
 		}

@@ -100,7 +100,7 @@ func (c *checker) checkOwnSave(read *event) {
 		if !e.Save.Fsync {
 			takes = crashes
 		}
-		if e.Save.Base != content.Absent && e.Save.Result != content.Absent &&
+		if e.Save.Base != content.Absent && e.Save.Result != content.Absent && !c.notBackYet(e) &&
 			!c.struck(e.Node, takes, e.Start, read.End) && !c.rotted(e.Node, e.Save.Path, c.firstUnsent(e), c.settled(e.Node, e.End)) {
 			c.demand(OwnSaves, read.Read.Shape != e.Save.Base, "%v shows what %v replaced", read, e)
 		}
@@ -208,7 +208,7 @@ func (c *checker) checkError(e *event, name string) {
 }
 
 // notBackYet reports whether e's program read its file before the disk was replaced, and no wait has passed since.
-// The name may be absent until then, as it may be for a read.
+// The name may be absent until then, as it may be for a read, and a save is then a new file whose name is taken.
 func (f *facts) notBackYet(e *event) bool {
 	return e.Save != nil && slices.ContainsFunc(f.faultsOf[e.Node], func(fault *event) bool {
 		return (fault.Fault.Kind == record.OldDisk || fault.Fault.Kind == record.LostPart) &&
