@@ -218,6 +218,18 @@ An open that found a node by its old name may arrive any time later, and we had 
 | Every later open may have come by the old name | `cp` from a moved file over its successor would make a conflict |
 | **Only a process that started before the kernel heard of the move may have** | Chosen. No time limit, and `cp` is a new process. A file manager that was running must read the successor first |
 
+`TestRandomChangesOfHandsOverwriteNothingUnseen` then set two editors, a colleague who moves and replaces files and directories, a local program that tidies
+them away, and every loss of state against each other. It lost a revision in 9 of 2,000 seeds, then 11 of 8,000, 4 of 12,000 and 2 of 28,000, as these were fixed:
+
+| What happened | Now |
+|---|---|
+| Another program deleted or moved the file, and it came back with a colleague's edit. Only a *replacement* made views stale | So does a return with other content |
+| The directory changed hands between a save's deletion and its write | Exits are looked for in every directory that has had that path |
+| A restart forgot the name that a program had moved a file from, or had first read it by | Exits and aliases keep those |
+| A program moved a namesake that this device had written, an edit followed, and it deleted that as its backup | The move gives it a view |
+| A restored index still showed the deleted file, so nothing was brought back | It is sent all the same. If the file is alive, the servers merge the two |
+| That merge was a revision by this device, so after a lost index the colleague's bytes counted as its own | Only a signed op id, or a restore in this run, counts |
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

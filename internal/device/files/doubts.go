@@ -190,7 +190,7 @@ func (c *Core) noteShown(e *file, revision *wire.Revision) {
 		return
 	}
 	for v := range c.survivors {
-		if w := v.of(e.key); w != nil && w.doubted && !bytes.Equal(w.revision[:], revision.Id) && !bytes.Equal(w.revision[:], revision.ContentId) {
+		if w := v.of(e.key); w != nil && w.doubted && !w.isOf(revision) {
 			c.setView(v, e.key, w.revision[:])
 		}
 	}

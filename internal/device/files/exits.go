@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -53,6 +54,13 @@ func (c *Core) addExit(gone *exit) {
 	v.exits.unfilled[gone.from] = gone
 }
 
+func (c *Core) noteWritten(gone *exit) {
+	delete(gone.viewer.exits.unfilled, gone.from)
+	gone.written = true
+	c.storeExit(gone)
+	c.awaitRefill(gone)
+}
+
 // awaitRefill has the next op that is answered at an exit's name end it.
 func (c *Core) awaitRefill(gone *exit) {
 	if !slices.Contains(c.refilling[gone.from], gone) {
@@ -101,7 +109,7 @@ func (c *Core) undeleteAgain(f *folder, current bool) {
 	}
 }
 
-// voidDeletion keeps an index from a backup, made in the midst of a stale save that has ended since, from sending only its first half.
+// voidDeletion keeps an index from a backup, made in the midst of a stale save that has gone on since, from sending only its first half.
 func (c *Core) voidDeletion(gone *exit) {
 	f := c.folderWithID(gone.folder)
 	if f == nil || gone.viewer.files[gone.viewKey].parent() == nil {
@@ -147,11 +155,13 @@ func (c *Core) loadExits() {
 	})
 	for _, gone := range found {
 		v := gone.viewer
-		if c.addExit(gone); gone.filled && c.exitFile.Outdated() {
-			c.voidDeletion(gone)
-		} else if gone.written && !gone.filled {
+		if c.addExit(gone); gone.written && !gone.filled {
 			c.awaitRefill(gone)
 		}
+		if (gone.written || gone.filled) && c.exitFile.Outdated() {
+			c.voidDeletion(gone)
+		}
+		v.names[gone.from] = cmp.Or(v.names[gone.from], gone.file)
 		if gone.unseen != nil && v.files[gone.viewKey] == nil {
 			w := &view{stale: true, name: gone.from}
 			c.recallView(v, gone.viewKey, w)

@@ -94,13 +94,22 @@ func (v *viewer) recallAlias(a alias, slot viewfile.Slot) {
 	}
 }
 
+// formerPlaces returns where a place's path led when a process read by it, if that was in other directories.
+func (c *Core) formerPlaces(v *viewer, f *folder, place *wire.Place) (places []*wire.Place) {
+	if len(v.directories) == 0 {
+		return nil
+	}
+	for _, id := range v.directories[c.pathsTo(c.get(key{f, place.Directory}), nil)[0]] {
+		if id != place.Directory {
+			places = append(places, &wire.Place{Directory: id, Name: place.Name})
+		}
+	}
+	return places
+}
+
 // readNamesake reports whether a process, which has no view of a file, may have read another at its path.
 func (c *Core) readNamesake(v *viewer, e *file) bool {
-	place := whereabouts(e)
-	if v.names[nameHash(e.folder, place)] != 0 {
-		return true
-	}
-	return len(v.directories) > 0 && slices.ContainsFunc(v.directories[c.pathsTo(c.get(key{e.folder, place.Directory}), nil)[0]], func(id uint64) bool {
-		return id != place.Directory && (v.flags&viewfile.ReadAll != 0 || v.names[nameHash(e.folder, placeIn(id, string(place.Name)))] != 0)
-	})
+	knows := func(place *wire.Place) bool { return v.names[nameHash(e.folder, place)] != 0 }
+	former := c.formerPlaces(v, e.folder, whereabouts(e))
+	return knows(whereabouts(e)) || slices.ContainsFunc(former, knows) || len(former) > 0 && v.flags&viewfile.ReadAll != 0
 }

@@ -152,3 +152,103 @@ func TestANameThatAnotherProgramEmptiedIsNotOverwritten(t *testing.T) {
 		}
 	}
 }
+
+func TestNoChangeOfHandsLetsAnEditorLoseWhatItNeverSaw(t *testing.T) {
+	replaceDirectory := func(a, b *member, old string) {
+		b.rename("d", old)
+		b.mkdir("d")
+		settle(b, a)
+	}
+	// Each begins once the editor has read d/doc, and ends before it writes there.
+	for name, play := range map[string]func(a, b, editor *member){
+		"an edit undoes another program's deletion": func(a, b, _ *member) {
+			a.disconnect()
+			a.remove("d/doc")
+			time.Sleep(time.Second)
+			b.write("d/doc", "theirs")
+			b.wait()
+			a.connect()
+		},
+		"the directory is replaced after its deletion": func(a, b, editor *member) {
+			replaceDirectory(a, b, "older")
+			b.write("d/doc", "theirs")
+			settle(b, a)
+			editor.remove("d/doc")
+			settle(a, b)
+			replaceDirectory(a, b, "old")
+		},
+		"the directory is replaced after its move": func(a, b, editor *member) {
+			editor.rename("d/doc", "d/doc~")
+			settle(a, b)
+			replaceDirectory(a, b, "old")
+			b.write("d/doc", "theirs")
+			a.kill()
+			a.comeBack()
+		},
+		"it has read the file under a new name too": func(a, b, editor *member) {
+			b.rename("d/doc", "d/old")
+			settle(b, a)
+			a.kill()
+			a.comeBack()
+			a.as(editor.process).read("d/old")
+			a.kill()
+			a.comeBack()
+			b.write("d/doc", "theirs")
+		},
+		"an edit follows its move of a file that it never read": func(a, b, editor *member) {
+			a.remove("d/doc")
+			settle(a, b)
+			a.write("d/doc", "another program's")
+			settle(a, b)
+			b.disconnect()
+			b.write("d/doc", "theirs")
+			editor.rename("d/doc", "d/doc~")
+			a.wait()
+			b.connect()
+			settle(b, a)
+			editor.remove("d/doc~")
+		},
+		"what another editor brought back merged, and the index is lost": func(a, b, _ *member) {
+			other := a.as(newEditor())
+			other.read("d/doc")
+			replaceDirectory(a, b, "old")
+			b.write("d/doc", "theirs")
+			settle(b, a)
+			a.disconnect()
+			other.remove("d/doc")
+			a.loseIndex()
+			a.comeBack()
+			a.as(other.process).write("d/doc", "the other's")
+			settle(a, b)
+			a.loseIndex()
+			a.comeBack()
+		},
+		"a backup shows what it has deleted": func(a, b, editor *member) {
+			b.write("d/doc", "theirs")
+			settle(b, a)
+			time.Sleep(time.Minute)
+			backup := a.backUp()
+			editor.remove("d/doc")
+			settle(a, b)
+			a.kill()
+			require.NoError(a.t, a.disk.Restore(backup))
+			a.start()
+			a.as(editor.process).write("d/doc", "mine, offline")
+			a.connect()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.joinWithOutside(), s.join("b")
+				editor := a.as(newEditor())
+				editor.mkdir("d")
+				editor.write("d/doc", "5")
+				settle(a, b)
+				play(a, b, editor)
+				settle(b, a)
+				a.as(editor.process).write("d/doc", "mine")
+				require.Subset(t, contents(requireSame(a, b)), []string{"theirs", "mine"}, s.story())
+			})
+		})
+	}
+}

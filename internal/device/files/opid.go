@@ -14,14 +14,10 @@ import (
 // name. So a revision's content id tells whether this device wrote it, with no index.
 const randomOpIDBytes = 11
 
-// broughtBack signs, after the device's name, an op that only brings back what another wrote.
-const broughtBack = "\x00back"
-
 func (c *Core) newOpID() []byte { return signOpID(c.cfg.Device, c.draw(randomOpIDBytes)) }
 
-func (c *Core) newBroughtBackID() []byte {
-	return signOpID(c.cfg.Device+broughtBack, c.draw(randomOpIDBytes))
-}
+// newBroughtBackID is unsigned, since its op only brings back what another wrote.
+func (c *Core) newBroughtBackID() []byte { return c.draw(wire.IDSize) }
 
 func signOpID(signer string, random []byte) []byte {
 	signature := xxh3.HashSeed(random, xxh3.HashString(signer))
@@ -32,9 +28,8 @@ func isSignedBy(signer string, id []byte) bool {
 	return len(id) == wire.IDSize && bytes.Equal(id, signOpID(signer, id[:randomOpIDBytes]))
 }
 
-// wroteHere reports whether a revision's content is this device's own. A touch or a move
-// carries whatever content the file had by then. A restore's id is not the core's.
+// wroteHere reports whether a revision's content is known to be this device's own. Its author
+// does not say: a touch, a move or a merge carries whatever content the file had by then.
 func (c *Core) wroteHere(revision *wire.Revision) bool {
-	return isSignedBy(c.cfg.Device, revision.ContentId) ||
-		revision.Device == c.cfg.Device && revision.WroteContent() && !isSignedBy(c.cfg.Device+broughtBack, revision.ContentId)
+	return isSignedBy(c.cfg.Device, revision.ContentId) || c.restores.Contains(string(revision.ContentId))
 }

@@ -18,7 +18,7 @@ func (c *Core) noteMove(p Process, e *file) {
 		return
 	}
 	v.overruled = nil
-	if c.suspect(p, e); v.flags&(viewfile.Unsure|viewfile.ReadAll) != 0 && v.of(e.key) == nil && e.Kind == wire.Kind_FILE {
+	if c.suspect(p, e); v.of(e.key) == nil && e.Kind == wire.Kind_FILE && (v.flags&(viewfile.Unsure|viewfile.ReadAll) != 0 || c.readNamesake(v, e)) {
 		c.setView(v, e.key, nil)
 	}
 	c.noteExit(p, e)
@@ -31,6 +31,7 @@ func (c *Core) noteExit(p Process, e *file) {
 		return
 	}
 	gone := &exit{viewKey: e.viewed(), viewer: v, from: nameHash(e.folder, e.Place), content: e.Saved.Content, unseen: c.unseenBy(p, e)}
+	c.noteWays(v, e)
 	c.addExit(gone)
 	c.storeExit(gone)
 }
@@ -109,16 +110,19 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	if v == nil || len(v.exits.unfilled) == 0 {
 		return
 	}
+	for _, former := range c.formerPlaces(v, f, place) { // The directory has changed hands in the midst of the save.
+		if gone := v.exits.unfilled[nameHash(f, former)]; gone != nil && mayBeDeleted(c.get(key{f, gone.file}), former) {
+			c.noteWritten(gone)
+			c.undelete(key{f, gone.file}, gone, former)
+		}
+	}
 	gone := v.exits.unfilled[nameHash(f, place)]
 	if gone == nil {
 		return
 	}
-	delete(v.exits.unfilled, gone.from)
 	overruled := v.overruled
 	v.overruled = nil
-	gone.written = true
-	c.storeExit(gone)
-	c.awaitRefill(gone)
+	c.noteWritten(gone)
 	k := key{f, gone.file}
 	e := c.get(k)
 	if e.exists() {
@@ -131,12 +135,15 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	switch _, stays := overruled[w]; {
 	case stays && e != nil && e.Place == nil && e.Agreed == nil: // Its deletion will be dropped, so it need only move back.
 		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
-	case !e.exists(), e.Place.EqualVT(place) && !entry.SameContent(e.Saved.GetContent(), gone.content): // A stale edit may have revived it.
+	case mayBeDeleted(e, place):
 		c.undelete(k, gone, place)
 	case c.at(f, place) == nil && c.leaver(f, place) == nil:
 		c.takeBackMove(e, place)
 	}
 }
+
+// mayBeDeleted is about a file that left a place. If it is there again, a stale edit may have revived it, or the index may be from a backup.
+func mayBeDeleted(e *file, place *wire.Place) bool { return !e.exists() || e.Place.EqualVT(place) }
 
 // takeBackMove makes a moved file the leaver of its old place again, as in a quick save. Its backup stays as a new file.
 func (c *Core) takeBackMove(e *file, place *wire.Place) {

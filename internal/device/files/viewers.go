@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -75,6 +76,10 @@ func (w *view) parent() []byte {
 	return revision[:]
 }
 
+func (w *view) isOf(revision *wire.Revision) bool {
+	return bytes.Equal(w.revision[:], revision.Id) || bytes.Equal(w.revision[:], revision.ContentId)
+}
+
 // of returns nil unless there is a viewer, and it has a view of the file.
 func (v *viewer) of(k key) *view {
 	if v == nil {
@@ -134,6 +139,9 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 		if parent == nil {
 			parent, v.names[next.name] = c.acknowledged(e), e.id
 		}
+	}
+	if w.name != 0 && w.name != next.name { // It may still have the file open under both.
+		c.addAlias(v, alias{viewfile.OtherName, w.name, k.id})
 	}
 	if copy(next.revision[:], parent); next != *w {
 		*w = next

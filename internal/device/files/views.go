@@ -136,6 +136,18 @@ func (c *Core) noteArrival(e *file) {
 	if e.Kind == wire.Kind_FILE {
 		c.outdateExits(e)
 	}
+	if e.Kind == wire.Kind_FILE && e.Saved == nil && !c.wroteHere(e.Remote) {
+		c.outdateReturned(e)
+	}
+}
+
+// outdateReturned runs as a file that had gone from here comes back, as when an edit has undone its deletion.
+func (c *Core) outdateReturned(e *file) {
+	for _, v := range c.viewers {
+		if w := v.of(e.key); w != nil && !w.stale && !w.doubted && !w.isOf(e.Remote) {
+			c.setView(v, e.key, w.revision[:])
+		}
+	}
 }
 
 // passViews runs when the servers have taken one file for another.
