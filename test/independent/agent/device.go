@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -110,14 +109,8 @@ func (d *device) awaitMount(ctx context.Context) error {
 	})
 }
 
-// served opens a directory of a mount. A stat could be answered from what the kernel kept of a dead client.
-func served(name string) error {
-	dir, err := os.Open(name)
-	if err != nil {
-		return err
-	}
-	return dir.Close()
-}
+// served asks a mount about one of its directories. The kernel answers stat and open from what it kept of a dead client, but never statfs.
+func served(name string) error { return syscall.Statfs(name, &syscall.Statfs_t{}) }
 
 // held lists the files that status says are held.
 func (d *device) held(ctx context.Context) (names []string, err error) {
