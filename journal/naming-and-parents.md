@@ -230,6 +230,10 @@ them away, and every loss of state against each other. It lost a revision in 9 o
 | A restored index still showed the deleted file, so nothing was brought back | It is sent all the same. If the file is alive, the servers merge the two |
 | That merge was a revision by this device, so after a lost index the colleague's bytes counted as its own | Only a signed op id, or a restore in this run, counts |
 
+A review's own random test added one: a backup's move can follow a stale save into its conflict copy, and the exit stayed with the original's id. Deleting the
+backup then deleted a colleague's edit of the copy. The exit now passes on when the servers answer the move. Passing it when the entries merge was too late,
+since an edited copy has arrived by itself and never merges.
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

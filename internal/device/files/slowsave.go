@@ -1,6 +1,8 @@
 package files
 
 import (
+	"bytes"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/device/viewfile"
 	"vouch/internal/wire"
@@ -53,6 +55,27 @@ func (c *Core) outdateExits(e *file) {
 	}
 }
 
+// passExits hears of each op that the servers have answered. A move that followed a save into
+// a conflict copy has made that copy the backup, and a colleague may have edited it, or the rest of the save may follow.
+func (c *Core) passExits(o *op) {
+	if o.Op.Verb != wire.Op_MOVE || o.outcome.File == o.Entry || o.outcome.File == 0 {
+		return
+	}
+	copied := key{o.folder, o.outcome.File}
+	for _, v := range c.viewers {
+		if gone := v.exits.byFile[o.key().viewed()]; gone != nil {
+			moved := &exit{viewKey: copied.viewed(), viewer: v, from: gone.from, filled: true}
+			parent := v.of(o.key()).parent()
+			if e := c.get(copied); parent == nil && e != nil && e.Alive() && !c.wroteHere(e.Remote) {
+				parent = o.Op.Id
+			}
+			c.setView(v, copied, parent)
+			c.addExit(moved)
+			c.storeExit(moved)
+		}
+	}
+}
+
 func (c *Core) staleView(p Process, e *file) *view {
 	w := c.viewers[p].of(e.key)
 	if w.parent() == nil || e.Kind != wire.Kind_FILE || e.Agreed == nil || c.liveViewer(p) == nil {
@@ -90,7 +113,7 @@ func (c *Core) noteUnlink(p Process, e *file) (atOnce bool) {
 
 // unseenBy returns what an exit keeps of a file, or nil if the process has seen it or it is unsent.
 func (c *Core) unseenBy(p Process, e *file) *wire.Op {
-	if e.Unsent != nil || e.Saved == nil || c.staleView(p, e) == nil {
+	if w := c.staleView(p, e); e.Unsent != nil || e.Saved == nil || w == nil || bytes.Equal(w.revision[:], e.Agreed.Parent) { // It may show its own stale save.
 		return nil
 	}
 	return &wire.Op{Content: e.Saved.Content, Attributes: e.Saved.Attributes}

@@ -376,3 +376,53 @@ func TestASlowSaveBringsBackWhatItDeletedBesideAnEditThatRevivedTheFile(t *testi
 		require.Equal(t, []string{"6", "mine", "offline"}, contents(requireSame(a, b, c)))
 	})
 }
+
+func TestABackupThatIsAConflictCopyKeepsAnEditOfIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "1")
+		settle(a, b)
+		b.write("doc", "2")
+		settle(b, a)
+		editor.write("doc", "mine")
+		time.Sleep(100 * time.Millisecond)
+		a.disconnect()
+		for name, text := range b.tree() {
+			if text == "mine" {
+				b.write(name, "theirs")
+			}
+		}
+		b.wait()
+		editor.rename("doc", "doc~")
+		a.connect()
+		settle(a, b)
+		editor.write("doc", "mine again")
+		editor.remove("doc~")
+		require.Subset(t, contents(requireSame(a, b)), []string{"2", "theirs", "mine again"})
+	})
+}
+
+func TestASlowSaveDoesNotBringBackItsOwnLastOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.write("doc", "mine")
+		editor.remove("doc")
+		time.Sleep(time.Minute)
+		editor.write("doc", "mine again")
+		require.Equal(t, []string{"*.ignored\n", "6", "mine again"}, contents(requireSame(a, b)), s.story())
+	})
+}
+
+func TestABackupThatIsAConflictCopyKeepsTheSaveThatContinuesIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.write("doc", "mine")
+		editor.rename("doc", "doc~")
+		time.Sleep(time.Minute)
+		editor.write("doc", "mine again")
+		time.Sleep(time.Minute)
+		editor.remove("doc~")
+		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine again"}, s.story())
+	})
+}
