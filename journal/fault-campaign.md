@@ -221,6 +221,28 @@ with every sync failing, the index's fails first and the `syncfs` is never tried
 The core's random tests passed 14,000 fresh seeds each; the one for slow saves came later, and passed at least 9,700. Unused seeds gave two finds,
 and both looked harmless. The three that lost or spread data showed as such only under a fault that was written for them.
 
+## What the tests cost
+
+Under the race detector, this package and the core's took 478 s and 487 s of CI's 15 minutes. We suspected the simulated disk's copying. It was
+under a tenth of the time, and we left it alone. The rows are a slice of the crash-point tests, run once each on five cores of a busy machine.
+
+| Change | Why | Elapsed | User | Kernel |
+|---|---|---|---|---|
+| None | | 76 s | 81 s | 113 s |
+| Skip the empty slots of `views` and `exits` | Each start decoded 2,046 of them by reflection | 70 s | 63 s | 108 s |
+| **And `GORACE=clear_shadow_mmap_threshold`** | The detector maps a large buffer's shadow afresh. Each page then faults back in, and interrupts the other cores | 22 s | 44 s | 9 s |
+| `GOGC=400` as well | Not kept | 21 s | 42 s | 6 s |
+
+Go's own profile cannot show time in the kernel; `perf` did. With the long tests also run beside each other, the packages took 131 s and 94 s
+on those five cores. No case or seed was dropped.
+
+The tests that remove a defence stop at 20 violations or 5,000 faults, so they could fail by chance. In one count, the scarcest had 5 of the
+kind that it needs, and the slowest had 17 when its faults ran out.
+
+Repeating the kernel tests found one fault, in a test. A mount namespace that another test makes keeps a copy of every mount, so
+a file system that was shut down stayed alive, and mounting its image again brought back the dead one. `unshare -m sleep 12` beside the test reproduces it.
+Every remount now uses a copy of the image.
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
