@@ -224,7 +224,7 @@ and both looked harmless. The three that lost or spread data showed as such only
 ## What the tests cost
 
 Under the race detector, this package and the core's took 478 s and 487 s of CI's 15 minutes. We suspected the simulated disk's copying. It was
-under a tenth of the time, and we left it alone. The rows are a slice of the crash-point tests, run once each on five cores of a busy machine.
+a seventh of the time, and we left it alone. The rows are a slice of the crash-point tests, run once each on five cores of a busy machine.
 
 | Change | Why | Elapsed | User | Kernel |
 |---|---|---|---|---|
