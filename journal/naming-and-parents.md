@@ -234,6 +234,9 @@ A review's own random test added one: a backup's move can follow a stale save in
 backup then deleted a colleague's edit of the copy. The exit now passes on when the servers answer the move. Passing it when the entries merge was too late,
 since an edited copy has arrived by itself and never merges.
 
+Two more seeds in 15,000 had one cause: a doubted view was judged only as a revision arrived, and an old index can already show one that the program never saw.
+It is now judged at the save too. The test of slow saves also demands the editor's own last save.
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

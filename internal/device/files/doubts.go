@@ -203,6 +203,10 @@ func (c *Core) suspect(p Process, e *file) {
 	if v != nil && v.of(e.key) == nil && e.Saved.GetForeign() && (v.flags&viewfile.Unsure != 0 || c.readNamesake(v, e)) && c.liveViewer(p) != nil {
 		c.setView(v, e.key, noRevision)
 	}
+	// An old index may show another's revision that never arrives anew. The servers know whether the view had its content.
+	if w := v.of(e.key); w != nil && w.doubted && !w.stale && e.Saved.GetForeign() && !bytes.Equal(w.revision[:], e.Agreed.GetParent()) {
+		c.setView(v, e.key, w.revision[:])
+	}
 	if bytes.Equal(v.of(e.key).parent(), noRevision) {
 		own := c.get(key{e.folder, v.names[nameHash(e.folder, whereabouts(e))]})
 		if own.exists() && isConflict(own.Entry) && own.ConflictOf == e.id && own.Agreed != nil && !own.Saved.GetForeign() {

@@ -68,6 +68,7 @@ func playSlowSaves(t *testing.T, a, b *member, random *rand.Rand, mishaps map[st
 	require.NoError(t, err)
 	editor, unseen := a.as(newEditor()), map[string]bool{}
 	editor.read("doc")
+	last := "" // The editor's own last save is owed too, unless a mishap may have taken it unsent.
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 	pause := func() {
 		for range random.IntN(4) {
@@ -109,7 +110,9 @@ func playSlowSaves(t *testing.T, a, b *member, random *rand.Rand, mishaps map[st
 				time.Sleep(10 * time.Millisecond)
 			case "crash":
 				mishap := pick(slices.Sorted(maps.Keys(mishaps))...)
-				t.Log(mishap)
+				if t.Log(mishap); mishap != "only a crash" {
+					delete(unseen, last)
+				}
 				a.kill()
 				require.NoError(t, errors.Join(a.disk.Settle(), mishaps[mishap](a, oldIndex)))
 				a.comeBack()
@@ -137,10 +140,12 @@ func playSlowSaves(t *testing.T, a, b *member, random *rand.Rand, mishaps map[st
 		}
 		pause()
 		t.Log("write")
-		if random.IntN(2) == 0 {
-			editor.write("doc", fmt.Sprint("mine ", i))
+		delete(unseen, last)
+		last = fmt.Sprint("mine ", i)
+		if unseen[last] = true; random.IntN(2) == 0 {
+			editor.write("doc", last)
 		} else {
-			editor.replace("doc", fmt.Sprint("mine ", i))
+			editor.replace("doc", last)
 		}
 		if pause(); moved {
 			t.Log("remove the backup")

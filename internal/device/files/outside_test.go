@@ -220,6 +220,26 @@ func TestAFinishedSlowSaveUndoesNoLaterDeletionAtARestart(t *testing.T) {
 	})
 }
 
+func TestAnEditorThatReadAStaleSaveHasNotSeenWhatAnOldStateShows(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, first, second := s.joinWithOutside(), s.join("b"), newEditor(), newEditor()
+		a.as(first).write("doc", "5")
+		settle(a, b)
+		b.write("doc", "6")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		backup := a.backUp()
+		a.disconnect()
+		a.as(first).write("doc", "stale")
+		a.as(second).read("doc")
+		a.kill()
+		require.NoError(t, a.disk.Restore(backup))
+		a.comeBack()
+		a.as(second).write("doc", "mine")
+		require.Equal(t, []string{"6", "mine"}, contents(requireSame(a, b)))
+	})
+}
+
 func TestACleanStopLeavesNothingOutsideThatNoProgramNeeds(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.joinWithOutside()
