@@ -163,6 +163,28 @@ func TestTheOpsOfTwoDirectoriesThatMergeAllFinish(t *testing.T) {
 	})
 }
 
+func TestANameThatAFileIsLeavingKeepsOneHistoryWhenDirectoriesMerge(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.mkdir("d")
+		a.write("d/doc", "first")
+		settle(a, b)
+		a.disconnect()
+		b.rename("d", "e")
+		b.wait()
+		a.mkdir("e")
+		a.write("e/doc", "second")
+		a.rename("d/doc", "moved")
+		a.connect()
+		time.Sleep(20 * time.Millisecond)
+		for _, entry := range a.list("e") {
+			a.rename("e/"+entry.Name, "also moved")
+		}
+		require.NoError(t, a.Audit())
+		require.ElementsMatch(t, []string{"/", "first", "second"}, contents(requireSame(a, b)))
+	})
+}
+
 func TestAnAppliedEditIsSentThoughTheJournalOfDraftsIsGone(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, text := s.join("a"), noise(1, 400_000)

@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -39,9 +40,22 @@ func (c *Core) absorb(survivor, e *file) {
 	c.inherit(survivor, e)
 }
 
+// vacateShared publishes the departures from one directory whose names the other uses. A name has one history.
+func (c *Core) vacateShared(from, other *file) {
+	f := from.folder
+	for _, name := range slices.Sorted(maps.Keys(f.vacated[from.id])) {
+		leaver, there := c.leaver(f, placeIn(from.id, name)), placeIn(other.id, name)
+		if leaver != nil && (c.at(f, there) != nil || c.leaver(f, there) != nil) {
+			c.publish(leaver, true)
+		}
+	}
+}
+
 // inherit gives survivor the children and queued ops of e, which ends.
 func (c *Core) inherit(survivor, e *file) {
 	f := e.folder
+	c.vacateShared(e, survivor)
+	c.vacateShared(survivor, e)
 	leavers := slices.Collect(func(yield func(*file) bool) {
 		for _, id := range f.vacated[e.id] {
 			yield(c.get(key{f, id}))
