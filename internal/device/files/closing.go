@@ -89,8 +89,10 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		return nil
 	}
 	// Attributes and the name may have changed since the Sync.
-	defer c.advanceAnchor(false)
-	return asErrno(together(w.draft.Mark, c.index.Sync))
+	return asErrno(together(w.draft.Mark, func() error {
+		c.advanceAnchor(false) // As far as the Sync will do: a journal with that has all the bytes.
+		return c.index.Sync()
+	}))
 }
 
 // MayEndSave reports whether a program may have let go of a handle whose release would end a save.
