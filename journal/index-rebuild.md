@@ -194,7 +194,17 @@ some file under `store/` or `files/` still holds.
 | A download's body is kept only if it has a block that no revision has or, if small, such a size | Otherwise each part of a file on demand, and each torn download, would go to quarantine |
 | A leftover's other names are counted | The rebuild's own hashing gave it a second, and it then passed for linked |
 
-It lost a save in 363 of 1,000 seeds before, in 7 with all but the last row, and in none of 2,000 with that.
+The anchor first moved after the close's fsync, and one comparison with `5ac21e6` gave p50s 0.1 to 1.2 ms higher. It now moves during that fsync. We could
+not find its cost again. `vouch-sim bench pair mixed`, three alternate runs on a quiet 32-core AMD EPYC virtual machine, in ms:
+
+| The anchor moves | `pair`, p50 | `mixed`, p50 | `mixed`, p99 |
+|---|---|---|---|
+| Only when tidying, at `5ac21e6` | 6.1, 5.7, 5.9 | 6.8, 8.1, 7.3 | 41, 47, 45 |
+| After the fsync | 6.1, 6.0, 5.8 | | |
+| **During it** | 5.7, 5.9, 5.8 | 8.0, 7.5, 7.3 | 51, 42, 50 |
+| Only when tidying, in the same code | 5.8, 5.8, 5.6 | 8.0, 7.2, 7.1 | 49, 32, 32 |
+
+The test lost a save in 363 of 1,000 seeds before, in 7 with all but the last row, and in none of 2,000 with that.
 
 Fresh seeds of it then found a stall that any stale index could have met. A rebuild waits until its old ops have been asked about, and the answer
 "blocks are missing" changed nothing in the index, so nobody was woken. Some other change nearly always did that. The independent check saw

@@ -17,6 +17,7 @@ import (
 // orphanage has markers, since a start writes the journal anew and the rebuild may be cut short.
 type orphanage struct {
 	orphans, anyBody misgiving // With the second, an edit in place may be in a body of any origin.
+	journalIsBehind  bool      // As this start found it.
 	inJournal        map[content.ID]bool
 	heldInJournal    map[contentKey]bool
 }
@@ -38,12 +39,13 @@ func (m *misgiving) set(on bool) {
 }
 
 func (c *Core) loadOrphanage() {
-	c.orphanage = orphanage{c.loadMisgiving("orphans"), c.loadMisgiving("orphans.edited"), map[content.ID]bool{}, map[contentKey]bool{}}
+	c.orphans, c.anyBody = c.loadMisgiving("orphans"), c.loadMisgiving("orphans.edited")
+	c.inJournal, c.heldInJournal = map[content.ID]bool{}, map[contentKey]bool{}
 }
 
 // suspectOrphans runs as the content store is opened, which then syncs the markers' names.
 func (c *Core) suspectOrphans(condition index.Condition, journalIsBehind bool) {
-	if condition != index.Sound {
+	if c.journalIsBehind = journalIsBehind; condition != index.Sound {
 		c.orphans.set(true)
 		c.anyBody.set(c.anyBody.holds || journalIsBehind)
 	}

@@ -284,3 +284,30 @@ func TestASaveWhoseSealOnlyTheIndexHadRoomForIsNotTorn(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditThatWasJustCopiedInIsNoRotOnceTheJournalIsLost(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, text := s.join("a"), s.join("b"), noise(1, 400_000)
+			a.write("doc", text)
+			settle(a, b)
+			time.Sleep(time.Minute)
+			if own {
+				a.disconnect()
+				a.patchDoc(0, "edit")
+			} else {
+				b.patchDoc(0, "edit")
+			}
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "store", Skip: 1}) // The page is copied, and then it stops.
+			time.Sleep(200 * time.Millisecond)
+			require.NoError(t, a.disk.Destroy("drafts"))
+			a.stop()
+			a.disk.Heal()
+			a.comeBack()
+			require.Empty(t, a.scrub().Damaged)
+			require.Equal(t, brief(tree{"doc": patched(text, 0, "edit")}), brief(requireSame(a, b)))
+			require.Zero(t, a.Status().Repaired)
+			a.requireNothingSetAside()
+		})
+	}
+}

@@ -152,6 +152,14 @@ func (c *Core) reclaimVersion(r *recovery, name content.Name, id uint64, want *w
 	}
 }
 
+// wasCopiedIn reports whether an edit in place that the journal has lost had reached its body.
+func (c *Core) wasCopiedIn(r *recovery, edit *entry.Stored) (holds bool) {
+	if c.journalIsBehind && r.found[edit.Version] == nil && edit.Body != edit.Version && !r.stale && r.failure == nil {
+		holds, r.failure = c.holds(content.Path(content.ID(edit.Body)), edit.Content)
+	}
+	return holds
+}
+
 // keepRemains quarantines the body of a draft that nothing vouches for any more, if it has any bytes.
 func (c *Core) keepRemains(r *recovery, e *file, id uint64) {
 	if r.stale || r.failure != nil || c.index.Get(asideTable.key(id)) != nil {
@@ -219,6 +227,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	for _, stored := range e.Copies() {
 		if stored.Fresh {
 			c.reclaimVersion(r, c.nameOf(e), stored.Version, stored.Content)
+			stored.Fresh = !c.wasCopiedIn(r, stored)
 		}
 		switch {
 		case c.claimVersion(r, stored.Version, stored.Content):
