@@ -105,6 +105,8 @@ costs 0.9 s. A lost one still costs 21 s, since none of this touches the snapsho
 
 - A body that was filled on demand had its bytes synced but not its name. Its link under `files/` could outlive it and
   be quarantined as a stray. Rebuilds made an old fault common.
+- A directory under `files/` that the index did not know was marked to be removed. If a new one took its name first, it was kept with its old
+  links, which outlived their bodies and were quarantined as strays. Our first guess, a directory that moved during the survey, was already covered.
 - Two bodies could get one inode: an entry's own file was vouched for by path, so under another name it was free for
   the taking. Owners are now found by inode, first.
 - Found by a random fleet workload: an unsent copy vanished without a word, because its bytes were on the servers. Content

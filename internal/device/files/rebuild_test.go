@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -318,5 +320,46 @@ func TestADirectoryThatMovesDuringARebuildLeavesNoLinkBehind(t *testing.T) {
 		time.Sleep(time.Second)
 		finish()
 		require.Equal(t, tree{"d": "/", "moved": "/", "moved/file": "first"}, requireSame(a, b))
+	})
+}
+
+// listHook runs a func before a directory is first listed.
+type listHook struct {
+	disk.FS
+	name   string
+	before func()
+}
+
+func (d listHook) List(name string) ([]disk.Entry, error) {
+	if name == d.name {
+		d.before()
+	}
+	return d.FS.List(name)
+}
+
+func TestADirectoryMadeDuringTheSurveyInheritsNoOldLinks(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.mkdir("d")
+		b.write("d/kept", "kept")
+		settle(b, a)
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		b.write("other", "forgotten")
+		settle(b, a)
+		require.NoError(t, a.disk.Restore(backup))
+		a.stop()
+		b.rename("d", "e")
+		b.wait()
+		reuse := sync.OnceFunc(func() {
+			b.mkdir("d")
+			time.Sleep(time.Second)
+		})
+		a.wrap = func(fsys disk.FS) disk.FS { return listHook{fsys, "files/shared/d", reuse} }
+		a.comeBack()
+		time.Sleep(time.Minute)
+		require.Equal(t, tree{"d": "/", "e": "/", "e/kept": "kept", "other": "forgotten"}, requireSame(a, b))
+		a.requireNothingSetAside()
 	})
 }

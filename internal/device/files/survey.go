@@ -66,8 +66,8 @@ func (r *rebuilder) survey() error {
 			case item.Type.IsRegular() && !r.vouchedFor(item.Inode, e):
 				r.plain = append(r.plain, &finding{path: within, inode: item.Inode})
 			}
-			if at.id != 0 {
-				r.markPlace(r.folder, placeIn(at.id, item.Name))
+			if at.id != 0 { // Deeply, since a new directory may take an unknown one's name before the mirror gets there.
+				r.mark(spot{r.folder, at.id, item.Name}, item.Type == fs.ModeDir)
 			}
 		})
 	}
