@@ -62,13 +62,18 @@ func (c *Core) reflect(job chore) error {
 func (c *Core) reflectFile(job chore) error {
 	body := content.Path(content.ID(job.want.body))
 	err := c.cfg.Disk.Link(body, job.path)
+	var stored fs.FileInfo
+	var bodyErr error
+	if err != nil {
+		if stored, bodyErr = c.cfg.Disk.Lstat(body); isAbsence(bodyErr) {
+			return c.rescueBody(job, body)
+		} else if isAbsence(err) { // A repair may have made the body in between.
+			err = c.cfg.Disk.Link(body, job.path)
+		}
+	}
 	if err == nil {
 		c.noteRelinked(job)
 		return c.dress(body, job.want.attributes)
-	}
-	stored, bodyErr := c.cfg.Disk.Lstat(body)
-	if isAbsence(bodyErr) {
-		return c.rescueBody(job, body)
 	}
 	// Whatever the link's error, an old one may be there, and must go before its body does.
 	shown, shownErr := c.cfg.Disk.Lstat(job.path)

@@ -3,12 +3,15 @@ package files_test
 import (
 	"errors"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
 )
@@ -206,5 +209,36 @@ func TestAScrubFreesWhatAPowerCutLeftOfAForgottenDraft(t *testing.T) {
 		a.scrub()
 		_, err = a.fs.Lstat(leftover)
 		require.ErrorIs(t, err, os.ErrNotExist)
+	})
+}
+
+// lateBodies makes the first link to files/ miss its body, as if a repair had made that just afterwards.
+type lateBodies struct {
+	disk.FS
+	missed *atomic.Bool
+}
+
+func (d lateBodies) Link(from, to string) error {
+	if strings.HasPrefix(to, "files/") && !d.missed.Swap(true) {
+		return os.ErrNotExist
+	}
+	return d.FS.Link(from, to)
+}
+
+func TestAScrubDoesNotFailOnABodyThatARepairHasJustMade(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("A")
+		a.write("doc", "text")
+		time.Sleep(time.Minute)
+		a.stop()
+		var missed atomic.Bool
+		missed.Store(true)
+		a.wrap = func(fsys disk.FS) disk.FS { return lateBodies{fsys, &missed} }
+		a.comeBack()
+		time.Sleep(time.Minute)
+		require.NoError(t, a.fs.Remove("files/shared/doc"))
+		missed.Store(false)
+		a.scrub()
+		require.Equal(t, tree{"doc": "text"}, a.plainTree())
 	})
 }
