@@ -238,6 +238,8 @@ func TestAScrubDoesNotFailOnABodyThatARepairHasJustMade(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, a.fs.Remove("files/shared/doc"))
 		missed.Store(false)
+		a.SetConnected(true) // That retries now, so the next retry is a second away.
+		time.Sleep(time.Millisecond)
 		a.scrub()
 		require.Equal(t, tree{"doc": "text"}, a.plainTree())
 	})
