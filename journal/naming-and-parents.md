@@ -237,6 +237,8 @@ since an edited copy has arrived by itself and never merges.
 Two more seeds in 15,000 had one cause: a doubted view was judged only as a revision arrived, and an old index can already show one that the program never saw.
 It is now judged at the save too. The test of slow saves also demands the editor's own last save.
 
+That demand failed once in 21,000 seeds: a rebuild refreshed the view of such a backup, on seeing the program's own save there. It now leaves a backup's view stale.
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

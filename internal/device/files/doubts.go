@@ -149,6 +149,9 @@ func (c *Core) noteCopyShown(f *folder, copied *wire.Revision) {
 // rebuild may have passed another's earlier revision, and taken that for a later one.
 func (c *Core) noteSaveShown(e *file, save []byte) {
 	for v := range c.survivors {
+		if gone := v.exits.byFile[e.viewed()]; gone != nil && gone.from != nameHash(e.folder, e.Place) {
+			continue // It is a backup, which later saves may follow: see passExits.
+		}
 		if w := v.of(e.key); w.parent() != nil && (bytes.Equal(w.sent[:], save) || bytes.Equal(w.revision[:], save)) {
 			c.setView(v, e.key, nil)
 		}

@@ -426,3 +426,24 @@ func TestABackupThatIsAConflictCopyKeepsTheSaveThatContinuesIt(t *testing.T) {
 		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine again"}, s.story())
 	})
 }
+
+func TestABackupThatIsAConflictCopyKeepsItsSaveAcrossLostIndexes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := staleEditor(s)
+		editor.write("doc", "mine")
+		editor.rename("doc", "doc~")
+		time.Sleep(time.Minute)
+		a.loseIndex()
+		a.comeBack()
+		a.disconnect()
+		a.as(editor.process).write("doc", "mine again")
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		s.commit(a.name, request)
+		a.kill()
+		a.loseIndex()
+		a.comeBack()
+		a.as(editor.process).remove("doc~")
+		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine again"}, s.story())
+	})
+}
