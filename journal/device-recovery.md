@@ -106,3 +106,18 @@ there was a save, and the index about what it held. Both were wrong once.
 |---|---|---|
 | One seed in about 5,000 of the storm test | A program synced a file, closed one descriptor and wrote on through another. A power cut took the draft back to that close, which is a finished save, while the index kept the later seal. The device sent the earlier bytes under the later hashes, which the servers refuse for ever | The index takes on the content that survived. The op keeps its id, in case the later save was committed |
 | The independent check, on a disk that stays full | The index had room for the seal and the journal had not. After a kill an acknowledged save was quarantined as torn | A draft that hashes to what the index says is sealed again |
+
+## What repeating the tests found
+
+Fresh seeds find wrong decisions. Repeating the same tests under the race detector, on a loaded machine, finds wrong orders.
+
+| Found by | Fault | Cure |
+|---|---|---|
+| A seed | A file that was moved over its equal kept its id. A colleague's edit of the old name followed it, and replaced the only copy | It becomes a new file. As a write to the old one it would be lost to a deletion, which is why it had been a move |
+| A seed | Two directories merged while a file was leaving a name that the other used, and a second then left that name too | The first departure is published before the merge |
+| A repeat, then 11 of 600 | A repair ended between a wait's last round and its last look, so the wait returned before the link was made | It goes round again if anything was repaired. None in 1,400 |
+| A repeat | A repair made a body between the mirror's failed link and its look at why, which failed a scrub | It links again |
+
+Two tidy-ups were weighed and left. A lost store's lacking bodies could be noted in the index as files on demand, in place of a marker and a scrub. But
+unsent and hard-linked files cannot be on demand, so the scrub would stay for those. And `Draft.Spoiled` is no duplicate of a failed write: that may leave an append held, while
+a write that was answered and then lost must send it to quarantine.

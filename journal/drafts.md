@@ -74,6 +74,10 @@ We got this wrong for `syncfs`, and a review caught it. The kernel reports a dro
 asks first. We had three callers, and only the one that got the error wrote anything again, so a queued save could be
 called durable and be gone after a power cut. The store now counts failures, and every sync compares the count.
 
+A scrub drops the cache, which after a failed sync may hold the only copy of an edit in place. We first left the cache alone for any untidied edit once any
+sync had failed, and then had `vouch scrub` tidy at its start. That missed the background scrub, and a file edited during a scrub. Now each check asks
+whether a failure is still to be made up for, and tidies first if so.
+
 ## A full disk
 
 Space is freed only after the index durably says that nothing needs it, and the index needs space to say so. A test
