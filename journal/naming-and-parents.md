@@ -239,6 +239,9 @@ It is now judged at the save too. The test of slow saves also demands the editor
 
 That demand failed once in 21,000 seeds: a rebuild refreshed the view of such a backup, on seeing the program's own save there. It now leaves a backup's view stale.
 
+Guarding that backup lost nothing, but the independent check (seed 5098) showed the editor's work living on under a name that it believed deleted. The write now moves the
+copy back, onto the taken name, so that the servers give it a conflict name. Which file to move back is known only in memory, so after a restart the guard alone remains.
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

@@ -20,8 +20,9 @@ type exit struct {
 	// unseen has the content and attributes if the process had not seen them, and the servers have them or will.
 	// Once the process has written the name again, it is the whole op that brings them back.
 	unseen  *wire.Op
-	written bool // The process has written that name again.
-	filled  bool // The servers have something at that name again, so no crash can leave it empty.
+	written bool   // The process has written that name again.
+	filled  bool   // The servers have something at that name again, so no crash can leave it empty.
+	copied  uint64 // The conflict copy that its move turned out to move. A restart forgets it.
 	slots   []viewfile.Slot
 }
 

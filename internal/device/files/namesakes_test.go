@@ -252,3 +252,19 @@ func TestNoChangeOfHandsLetsAnEditorLoseWhatItNeverSaw(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnsavedFileThatWasMovedAwayKeepsItsNameAcrossACrash(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.joinWithOutside(), s.join("b"), newEditor()
+		a.open("doc", overwrite).write("unfinished")
+		a.as(editor).read("doc")
+		a.as(editor).rename("doc", "doc~")
+		a.kill()
+		a.comeBack()
+		b.write("doc", "theirs")
+		settle(b, a)
+		a.as(editor).write("doc", "mine")
+		settle(a, b)
+		require.Subset(t, contents(b.tree()), []string{"theirs", "mine"})
+	})
+}

@@ -64,6 +64,7 @@ func (c *Core) passExits(o *op) {
 	copied := key{o.folder, o.outcome.File}
 	for _, v := range c.viewers {
 		if gone := v.exits.byFile[o.key().viewed()]; gone != nil {
+			gone.copied = copied.id
 			moved := &exit{viewKey: copied.viewed(), viewer: v, from: gone.from, filled: true}
 			parent := v.of(o.key()).parent()
 			if e := c.get(copied); parent == nil && e != nil && e.Alive() && !c.wroteHere(e.Remote) {
@@ -156,6 +157,12 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 		return
 	}
 	switch _, stays := overruled[w]; {
+	case gone.copied != 0 && !bytes.Equal(w.parent(), noRevision):
+		c.takeBackCopy(c.get(key{f, gone.copied}), place)
+		if e != nil && e.Place == nil && e.Agreed == nil && c.at(f, place) == nil && c.leaver(f, place) == nil {
+			e.Agreed = &entry.Agreed{Parent: w.parent(), Place: place} // The original is not back yet, so it is the leaver, as in a quick save.
+			c.save(e)
+		}
 	case stays && e != nil && e.Place == nil && e.Agreed == nil: // Its deletion will be dropped, so it need only move back.
 		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
 	case mayBeDeleted(e, place):
@@ -178,6 +185,19 @@ func (c *Core) takeBackMove(e *file, place *wire.Place) {
 	c.enqueue(e, wire.Op_MOVE)
 	e.Place = nil
 	c.save(e)
+}
+
+// takeBackCopy frees a conflict copy, which the save will continue, from being its backup. That stays as
+// a new file. The servers find the place taken, and give the copy a conflict name again.
+func (c *Core) takeBackCopy(e *file, place *wire.Place) {
+	if e == nil || !e.Alive() || e.Draft != nil || e.Unsent != nil || e.Vacated() {
+		return
+	}
+	move := &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: e.id, Parent: e.Remote.Id, Kind: e.Kind, Place: place}
+	if c.push(e.folder, &entry.Queued{Entry: e.id, Op: move, From: e.Remote.Place}); e.exists() {
+		c.split(e)
+		c.withdraw(e)
+	}
 }
 
 // undelete queues the deleted content ahead of the save, which then finds its name taken.

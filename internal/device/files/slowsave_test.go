@@ -447,3 +447,33 @@ func TestABackupThatIsAConflictCopyKeepsItsSaveAcrossLostIndexes(t *testing.T) {
 		require.Subset(t, contents(requireSame(a, b)), []string{"6", "mine again"}, s.story())
 	})
 }
+
+func TestASlowSaveContinuesItsConflictCopyUnderAConflictName(t *testing.T) {
+	for way, save := range slowSaves((*member).remove) {
+		for _, pause := range []time.Duration{405 * time.Millisecond, time.Second, time.Minute} {
+			if !strings.HasPrefix(way, "move to doc~") {
+				continue
+			}
+			t.Run(fmt.Sprint(way, ", pause ", pause), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b, editor := staleEditor(s)
+					editor.write("doc", "mine")
+					time.Sleep(100 * time.Millisecond) // The name still shows it.
+					b.wait()
+					copies := b.Conflicts()
+					require.Len(t, copies, 1)
+					first, err := b.stat(strings.TrimPrefix(copies[0].Path, "shared/"))
+					require.NoError(t, err)
+					save(editor, "mine again", func() { time.Sleep(pause) })
+					time.Sleep(time.Minute)
+					require.Equal(t, []string{"*.ignored\n", "6", "mine again"}, contents(requireSame(a, b)), s.story())
+					require.Len(t, b.Conflicts(), 1, s.story())
+					for _, r := range s.revisions() {
+						require.True(t, s.text(r.Content) != "mine again" || r.File == first.Inode, s.story())
+					}
+					require.NoError(t, a.Audit())
+				})
+			})
+		}
+	}
+}

@@ -153,6 +153,9 @@ func (c *Core) setView(v *viewer, k key, parent []byte) {
 func (c *Core) noteName(p Process, e *file) {
 	v := c.viewers[p]
 	if w := v.of(e.key); w != nil && e.Place != nil && w.name != nameHash(e.folder, e.Place) {
+		if w.name != 0 {
+			c.addAlias(v, alias{viewfile.OtherName, w.name, e.id})
+		}
 		w.name = nameHash(e.folder, e.Place)
 		v.names[w.name] = e.id
 		c.noteWays(v, e)
