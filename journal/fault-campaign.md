@@ -243,6 +243,15 @@ Repeating the kernel tests found one fault, in a test. A mount namespace that an
 a file system that was shut down stayed alive, and mounting its image again brought back the dead one. `unshare -m sleep 12` beside the test reproduces it.
 Every remount now uses a copy of the image.
 
+| Repeated on a busy machine | Runs | Failed |
+|---|---|---|
+| The kernel tests, with the race detector | 16 | That one |
+| This package, with the race detector | 9 | None |
+| Campaigns from seed 40,000,000, while the device was changing | 247,934 faults | None |
+| From 1, 41,000,000 and 42,000,000, on the final code | 183,059 faults | None |
+
+The device's own tests and the independent check found faults in those same builds, so a clean campaign says little outside its limits.
+
 ## Limits
 
 It has one sick device, a peer that never races with it, and servers that never fail. It does not use symbolic
