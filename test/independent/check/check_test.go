@@ -147,6 +147,14 @@ func (s *story) missFile(seconds float64) {
 	e.Save.Opened, e.Err = at(49), "no such file or directory"
 }
 
+// loseFile has dev2 save on top of base, lose that with its index, and then find the file gone.
+func (s *story) loseFile(base content.Shape) {
+	s.save("dev2", 50, 5, base, later)
+	s.fault("dev2", 51, record.OldIndex)
+	s.save("dev2", 52, 6, later, "0000000000000006*4").Err = "no such file or directory"
+	s.quarantine = append(s.quarantine, record.Item{ID: "q2", Shape: later})
+}
+
 // forget has dev2 find no file after a fault and an old index.
 func (s *story) forget(first record.FaultKind) {
 	s.fault("dev2", 50, first)
@@ -255,6 +263,7 @@ func TestHonestRecordsPass(t *testing.T) {
 		"old drafts replace an edit":       oldDrafts(record.InPlace, true, 51),
 		"an old disk shows an unsent save": func(s *story) { s.bringBack(5) },
 		"a file has yet to come back":      func(s *story) { s.missFile(51) },
+		"a new file is lost unsent":        func(s *story) { s.loseFile(content.Absent) },
 		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":      func(s *story) { s.resurface(record.OldDisk) },
 		"edits follow a slow move":         (*story).follow,
@@ -466,6 +475,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.events[len(s.events)-1].Err = ""
 			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
 		}},
+		{"a lost edit takes its file along", Available, func(s *story) { s.loseFile(second) }},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},

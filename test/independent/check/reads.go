@@ -203,8 +203,17 @@ func (c *checker) checkError(e *event, name string) {
 	unfetched := eio && (lacking && !c.undisturbed(e, e.Start.Add(-reconnecting)) || c.rottedUnsent(e, name))
 	// A backup that was a rotten, unsent save has no good revision to go back to.
 	backupLost := strings.HasPrefix(e.Err, "remove") && strings.Contains(e.Err, record.BackupMark) && c.rottedUnsent(e, name)
-	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost || c.notBackYet(e))
+	gone := strings.Contains(e.Err, "no such file") && (record.IsLeaf(name) || c.deletedUnder(e) || backupLost || c.notBackYet(e) || c.creationLost(e))
 	c.demand(Available, e.succeeded() || full || c.inheritsError(e) || unfetched || gone || e.refused() && c.overtaken(e), "%v", e)
+}
+
+// creationLost reports whether e's file was created on its device and never published, and a fault has since taken it.
+func (c *checker) creationLost(e *event) bool {
+	if e.Save == nil {
+		return false
+	}
+	base := c.author[e.Save.Base]
+	return base != nil && slices.Contains(c.lineage(e), content.Absent) && c.struck(e.Node, setBack, base.Start, e.Start)
 }
 
 // notBackYet reports whether e's program read its file before the disk was replaced, and no wait has passed since.
