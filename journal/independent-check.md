@@ -143,7 +143,7 @@ The others are fixed, each with a test. For 1210, 1234, 1506 and 3011 the cause 
 | `c86aab7`, meant to be final | 31 | 3 | 0 | Seed 2002 passed, with 6,204 |
 | `73729c1` | 6 | 0 | 0 | |
 | `ba8180e` | 22 | 0 | 0 | Seed 2003 passed, with 6,355 |
-| `9b1dca5`, final | 6 | 0 | 0 | Seed 2004 passed, with 5,705 |
+| `9b1dca5` | 6 | 0 | 0 | Seed 2004 passed, with 5,705 |
 
 The wrong guess, again, was that the findings had dried up: the first five were followed by 43 runs that found none, and the worst came last.
 The rate stayed near one run in ten, at which 22 clean runs have one chance in ten, so they are no proof that it fell. Eleven of the
@@ -152,8 +152,43 @@ Every one was on a device, and over half concern what a program has read or wher
 
 Three of the twelve power cuts of devices on separate machines took 5 s to complete, and the others half a second. The cause was not found.
 
+| Product | Run | Load | Saves, killed writers | Faults on servers, on devices | Servers added |
+|---|---|---|---|---|---|
+| `9b1dca5` | 16 virtual machines of 2 cores, devices 20 ms away. Seed 2004, `-pace 300ms` | 150 s | 5,705, 166 | 53, 403 | 17 |
+| `9b1dca5` | 3 or 4 cores of a busy AMD EPYC. Seeds 4001–4006; 4002, 4003 and 4006 with `-pace 300ms`, and 4003 with `-often full-disk,rot` | 6 × 90 s | 14,169, 381 | 268, 2,268 | 59 |
+| `ba8180e` | 16 virtual machines of 2 or 3 cores, devices 20 ms away. Seed 2003, `-pace 300ms` | 180 s | 6,355, 203 | 55, 486 | 17 |
+| `ba8180e` | 4 or 5 cores of a busy AMD EPYC. Seeds 3015–3020, 3116–3120, 3217–3222 and 3309–3313, `-pace` 300 or 200 ms, 17 of them with `-often` | 22 × 90 s | 58,371, 1,795 | 887, 12,452 | 219 |
+
+Those runs all passed, and the ninety days at `ba8180e` kept 6,474 blocks until day 91 and 3,236 after it.
+
 A fix to the scrub followed `ba8180e`, so the check ran again, with no rerun and without the ninety days. One of its three power cuts of devices took 5 s too.
 This check had passed without that fix, so the new runs show only that it broke nothing that they reach.
+
+## Closing the gaps
+
+The manual's list of what was not checked became the work list. Each gap was first shown to fail on the product as it was, where a
+failure was known, and joined the check only with its fix.
+
+- **A full disk was too kind.** A kill on a full disk and an offline start passed on a build that was known to fail it: the client freed room as it went, and
+  used that. Once the ballast took whatever was freed, every 5 ms, the same run gave 17 reads that went back.
+- **Random load missed the editor over an old disk,** in two runs aimed at it. A story hit it every time, as it did the loss of `exits`.
+- **Two lost metadata disks and a 300 MiB file get a cluster of their own,** on the office's machine. In the main one the first
+  would void every rule that assumes one server out, and the second would be copied at each backup of a block server. They add about 20 s on four cores, so only runs over a
+  minute play them. Both passed at once, as did the expiry of a token, which `--valid 2s` plays without a clock.
+
+| Seed | Finding | Broke | Outcome |
+|---|---|---|---|
+| 5010 | With `index` and `drafts` put back together, whole unsent saves were neither sent nor quarantined | Real work | Fixed. Edits in place are gone with `drafts`, and the manual says so |
+| 5016 | After a kill on a full disk, an offline start showed older revisions, or no file | Order | Fixed |
+| 5016 | An unsynced save that ended on that disk was acknowledged, and then quarantined as torn | Nothing is lost | Allowed, and in the manual |
+| 5027 | A stale editor overwrote a colleague after the loss of `exits`, or a state directory from a backup | One chain | Fixed |
+| 5054 | After an old index and a moment's full disk, every call waited 30 s and failed | Time | Fixed in the same shape; the cause is inferred |
+| 5063 | The loss of `drafts` just after a download in place quarantined the whole new revision as rot | No healthy revision is quarantined | Fixed |
+| 5076 | After a rebuild, links in a directory that was being moved were taken for strays | The same | Fixed in the same shape; the cause is inferred |
+| 5088 | A save that had become a conflict copy beside a backup was read under its old name, and the next began a second copy | An editor continues its copy | **Not fixed.** Sixteen scripted variants did not repeat it |
+| 5098 | A slow move-away save carried an editor's conflict copy to the backup's name, and its later saves went on there | The same | Fixed |
+| 5120, 2005 | After a crash, a stale editor's next save brought back a colleague's revision that had never left, as a needless copy. One of that day's fixes caused it | A save takes effect once | **Not fixed** |
+| 5128 | `index` and `drafts` from a backup, and a start on a full disk, lost six whole unsent saves | Real work | **Not fixed** |
 
 ## Where the check was wrong
 
@@ -182,6 +217,11 @@ its time: one early allowance for held files also hid the first finding above.
 | A draft is gone once `discard` has been tried | Not on a dead disk, where commands fail and the mount goes on | The agent keeps the file until the client stops |
 | A whole revision in quarantine is always needless | It may be a failed save's untouched draft, or an unsynced save whose seal a power cut took | Those two are known by their bytes |
 | A forgotten name is never absent | With its link removed too, nothing on the disk names it. The manual said both, and now says this | Allowed until the device has caught up |
+| A failed save excuses its base in quarantine for ever | Only until its draft has gone | The excuse ends at the first wait that overlaps no draft |
+| An editor that outlives its disk still finds its file | A device that has lost everything is a new one, whose files appear as they arrive | Until the next wait its save may fail, or become a conflict copy |
+| It replaces only what it read | An old disk can put an unsent save of the same device under the name, and programs on one device never conflict | Saves that were unsent when the disk was copied count as read |
+| A file that a program has saved is there | Not if it was new, and an old index lost it unsent | ENOENT is allowed then |
+| A mount that answers `stat` is alive | The kernel answers for a killed client from its cache. Opening the directory was tried next, and was worse: it failed three of four runs | `statfs`, which is never cached |
 
 Three changes were wrong the other way, as a later reading showed. Two exempted a device that is rebuilding its index,
 from the 10 s and from ENOENT; they were then counted without failing a run, and are now gone. The third voided every
