@@ -242,6 +242,9 @@ That demand failed once in 21,000 seeds: a rebuild refreshed the view of such a 
 Guarding that backup lost nothing, but the independent check (seed 5098) showed the editor's work living on under a name that it believed deleted. The write now moves the
 copy back, onto the taken name, so that the servers give it a conflict name. Which file to move back is known only in memory, so after a restart the guard alone remains.
 
+Bringing back a file that is at its name went too far. After a restart it also applied to a move, and to a save that had ended, so a colleague's superseded revision
+came back as a needless copy (the independent check's seed 5120). The random tests ask only that nothing is lost, and could not see it. It now needs a queued deletion, and no write since.
+
 ### CI's seed 107
 
 It failed 2 runs in 200, and the fault was the test's. Its colleague found no file, the file arrived, and the colleague's `O_TRUNC` replaced it

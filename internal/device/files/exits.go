@@ -20,6 +20,7 @@ type exit struct {
 	// unseen has the content and attributes if the process had not seen them, and the servers have them or will.
 	// Once the process has written the name again, it is the whole op that brings them back.
 	unseen  *wire.Op
+	deleted bool   // Its deletion has been queued.
 	written bool   // The process has written that name again.
 	filled  bool   // The servers have something at that name again, so no crash can leave it empty.
 	copied  uint64 // The conflict copy that its move turned out to move. A restart forgets it.
@@ -132,7 +133,7 @@ func (c *Core) storeExit(gone *exit) {
 	if v := gone.viewer; v.alive {
 		unseen, _ := gone.unseen.MarshalVT()
 		gone.slots = c.exitFile.PutExit(gone.slots, viewfile.Exit{
-			Process: uint32(v.process), Started: v.started, Folder: gone.folder, File: gone.file, Name: gone.from, Written: gone.written, Filled: gone.filled, Unseen: unseen,
+			Process: uint32(v.process), Started: v.started, Folder: gone.folder, File: gone.file, Name: gone.from, Deleted: gone.deleted, Written: gone.written, Filled: gone.filled, Unseen: unseen,
 		})
 	}
 }
@@ -148,7 +149,7 @@ func (c *Core) forgetExits(v *viewer) {
 func (c *Core) loadExits() {
 	var found []*exit
 	c.exitFile = viewfile.OpenExits(c.viewHomes(), c.survives, func(stored viewfile.Exit, slots []viewfile.Slot) {
-		gone := &exit{viewKey: viewKey{stored.Folder, stored.File}, viewer: c.viewers[Process(stored.Process)], from: stored.Name, written: stored.Written, filled: stored.Filled, slots: slots}
+		gone := &exit{viewKey: viewKey{stored.Folder, stored.File}, viewer: c.viewers[Process(stored.Process)], from: stored.Name, deleted: stored.Deleted, written: stored.Written, filled: stored.Filled, slots: slots}
 		if held := new(wire.Op); stored.Unseen != nil && held.UnmarshalVT(stored.Unseen) == nil {
 			gone.unseen, gone.content = held, held.Content
 		}

@@ -142,6 +142,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		for _, id := range slices.Sorted(maps.Values(e.folder.vacated[e.id])) {
 			c.publish(c.get(key{e.folder, id}), true)
 		}
+		c.noteDeletion(e.key)
 		request.Place, queued.From, request.Parent = e.Agreed.Place, e.Agreed.Place, c.parentOfDeletion(e)
 	case wire.Op_MOVE:
 		queued.From = e.Agreed.Place

@@ -135,7 +135,7 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 		return
 	}
 	for _, former := range c.formerPlaces(v, f, place) { // The directory has changed hands in the midst of the save.
-		if gone := v.exits.unfilled[nameHash(f, former)]; gone != nil && mayBeDeleted(c.get(key{f, gone.file}), former) {
+		if gone := v.exits.unfilled[nameHash(f, former)]; gone != nil && gone.mayBeDeleted(c.get(key{f, gone.file}), former) {
 			c.noteWritten(gone)
 			c.undelete(key{f, gone.file}, gone, former)
 		}
@@ -146,9 +146,10 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 	}
 	overruled := v.overruled
 	v.overruled = nil
-	c.noteWritten(gone)
 	k := key{f, gone.file}
 	e := c.get(k)
+	deleted := gone.mayBeDeleted(e, place)
+	c.noteWritten(gone)
 	if e.exists() {
 		c.suspect(p, e)
 	}
@@ -165,15 +166,28 @@ func (c *Core) recallExit(p Process, f *folder, place *wire.Place) {
 		}
 	case stays && e != nil && e.Place == nil && e.Agreed == nil: // Its deletion will be dropped, so it need only move back.
 		c.push(f, &entry.Queued{Entry: k.id, Op: &wire.Op{Id: c.newOpID(), Verb: wire.Op_MOVE, File: k.id, Parent: noRevision, Kind: e.Kind, Place: place}})
-	case mayBeDeleted(e, place):
+	case deleted:
 		c.undelete(k, gone, place)
 	case c.at(f, place) == nil && c.leaver(f, place) == nil:
 		c.takeBackMove(e, place)
 	}
 }
 
-// mayBeDeleted is about a file that left a place. If it is there again, a stale edit may have revived it, or the index may be from a backup.
-func mayBeDeleted(e *file, place *wire.Place) bool { return !e.exists() || e.Place.EqualVT(place) }
+// mayBeDeleted is about the file that left a place. If it is there again after a deletion that
+// no write has dealt with, a stale edit may have revived it, or the index may be from a backup.
+func (gone *exit) mayBeDeleted(e *file, place *wire.Place) bool {
+	return !e.exists() || gone.deleted && !gone.written && e.Place.EqualVT(place)
+}
+
+// noteDeletion runs as a file's deletion is queued.
+func (c *Core) noteDeletion(k key) {
+	for _, v := range c.viewers {
+		if gone := v.exits.byFile[k.viewed()]; gone != nil && gone.unseen != nil {
+			gone.deleted = true
+			c.storeExit(gone)
+		}
+	}
+}
 
 // takeBackMove makes a moved file the leaver of its old place again, as in a quick save. Its backup stays as a new file.
 func (c *Core) takeBackMove(e *file, place *wire.Place) {

@@ -477,3 +477,28 @@ func TestASlowSaveContinuesItsConflictCopyUnderAConflictName(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveAfterARestartBringsBackNothingThatWasOnlyMoved(t *testing.T) {
+	for _, written := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, editor := staleEditor(s)
+			a.disconnect()
+			editor.rename("doc", "doc~")
+			if time.Sleep(time.Second); written {
+				editor.write("doc", "mine")
+				editor.remove("doc~")
+			}
+			b.write("doc", "7")
+			b.wait()
+			if a.kill(); written {
+				a.start()
+			} else {
+				a.loseIndex()
+				a.comeBack()
+			}
+			a.as(editor.process).replace("doc", "mine again")
+			a.connect()
+			require.Equal(t, []string{"*.ignored\n", "7", "mine again"}, contents(requireSame(a, b)), s.story())
+		})
+	}
+}

@@ -20,6 +20,7 @@ type Exit struct {
 	Folder  uint64
 	File    uint64
 	Name    uint64 // A hash of the place that it left.
+	Deleted bool   // Its deletion has been queued.
 	Written bool   // The process has written at that place since.
 	Filled  bool   // The servers have something at that place again.
 	Unseen  []byte // What the file held, if the process had not seen that.
@@ -47,7 +48,7 @@ func OpenExits(homes Homes, running func(process uint32, started uint64) bool, k
 			f.erase(slots)
 			continue
 		}
-		exit := Exit{head.Process, head.Started, head.Folder, head.File, head.Name, head.Flags&Written != 0, head.Flags&Filled != 0, nil}
+		exit := Exit{head.Process, head.Started, head.Folder, head.File, head.Name, head.Flags&Deleted != 0, head.Flags&Written != 0, head.Flags&Filled != 0, nil}
 		data = data[wire.IDSize:]
 		if data = data[:min(order.Uint64(head.Revision[:]), uint64(len(data)))]; len(data) > 0 && summary(data) == head.Revision {
 			exit.Unseen = data
@@ -62,6 +63,9 @@ func (f *File) PutExit(slots []Slot, exit Exit) []Slot {
 	head := Record{Process: exit.Process, Started: exit.Started, Folder: exit.Folder, File: exit.File, Name: exit.Name, Revision: summary(exit.Unseen)}
 	if exit.Filled {
 		head.Flags = Filled
+	}
+	if exit.Deleted {
+		head.Flags |= Deleted
 	}
 	if exit.Written {
 		head.Flags |= Written

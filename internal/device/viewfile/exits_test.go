@@ -23,7 +23,7 @@ func TestAnExitComesBackAsItWasLastPut(t *testing.T) {
 	f.PutExit(nil, Exit{Process: 8, File: 3, Unseen: []byte("its process has ended")})
 	f.Mend()
 	for _, unseen := range [][]byte{[]byte("x"), bytes.Repeat([]byte("long"), 9000), make([]byte, 32), nil} {
-		exit := Exit{Process: 7, Started: 1, Folder: 2, File: 3, Name: 4, Written: len(unseen) > 1, Filled: unseen == nil, Unseen: unseen}
+		exit := Exit{Process: 7, Started: 1, Folder: 2, File: 3, Name: 4, Deleted: len(unseen) == 1, Written: len(unseen) > 1, Filled: unseen == nil, Unseen: unseen}
 		f.PutExit(slots, exit)
 		require.NoError(t, f.Close(true))
 		f = open()

@@ -63,6 +63,8 @@ const (
 	Directory
 	// Doubted says that the index may be behind what was read.
 	Doubted
+	// Deleted is for the file of exits.
+	Deleted
 )
 
 // Record is what one process has read of one file, or with no file, its own flags.
