@@ -196,6 +196,9 @@ some file under `store/` or `files/` still holds.
 | A download's body is kept only if it has a block that no revision has or, if small, such a size | Otherwise each part of a file on demand, and each torn download, would go to quarantine |
 | A leftover's other names are counted | The rebuild's own hashing gave it a second, and it then passed for linked |
 
+The independent check then lost six saves to a restore that started on a full disk. The markers could not be made, the journal was written anew once there was
+room, and a crash before the rebuild's end left no trace of the doubt. The store now makes no file, its journal included, until the markers exist.
+
 The anchor first moved after the close's fsync, and one comparison with `5ac21e6` gave p50s 0.1 to 1.2 ms higher. It now moves during that fsync. We could
 not find its cost again. `vouch-sim bench pair mixed`, three alternate runs on a quiet 32-core AMD EPYC virtual machine, in ms:
 

@@ -13,7 +13,8 @@ import (
 // them. Until then they list as empty, and making a file fails as on any full disk.
 type withDirectories struct {
 	disk.FS
-	made atomic.Bool
+	made  atomic.Bool
+	first func() error // If set, it must succeed before any file is made.
 }
 
 func (d *withDirectories) make() error {
@@ -25,6 +26,11 @@ func (d *withDirectories) make() error {
 			continue
 		}
 		if err := d.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	if d.first != nil {
+		if err := d.first(); err != nil {
 			return err
 		}
 	}

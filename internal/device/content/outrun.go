@@ -23,7 +23,7 @@ func (r *recovery) readJournal() ([]*record.Replayed, uint64, error) {
 		return replayed, lastOrder, err
 	}
 	if r.cfg.Harmed != nil {
-		r.cfg.Harmed(behind)
+		r.directories.first = r.cfg.Harmed(behind)
 	}
 	if behind {
 		replayed, err = r.forgetOutrun(replayed)

@@ -20,8 +20,9 @@ import (
 // recovery rebuilds what was in flight from the journal.
 type recovery struct {
 	*Store
-	versions map[uint64]*Version
-	reported []Recovered
+	directories *withDirectories
+	versions    map[uint64]*Version
+	reported    []Recovered
 }
 
 // Open finishes any interrupted Apply and reports what was in flight, oldest
@@ -31,13 +32,14 @@ func Open(cfg Config) (*Store, []Recovered, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	cfg.Disk = &withDirectories{FS: cfg.Disk}
+	directories := &withDirectories{FS: cfg.Disk}
+	cfg.Disk = directories
 	s := &Store{
 		cfg: cfg, sums: sums, hashers: make(chan struct{}, parallelism), spool: spool{home: cfg.Memory},
 		bodies: map[ID]*body{}, untidy: map[*Version]struct{}{}, swept: map[*body]struct{}{}, torn: map[*Version]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	r := &recovery{Store: s, versions: map[uint64]*Version{}}
+	r := &recovery{Store: s, directories: directories, versions: map[uint64]*Version{}}
 	if err := r.run(); err != nil {
 		s.cancel()
 		return nil, nil, fmt.Errorf("recover drafts: %w", err)

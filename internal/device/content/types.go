@@ -55,7 +55,8 @@ type Config struct {
 	Reached uint64
 	// Harmed, if set, hears from Open that the journal is missing or damaged, before it is written anew.
 	// If it is behind Reached, any body may have changed without its knowing.
-	Harmed func(behind bool)
+	// Until what it returns has succeeded, the journal stays as it is.
+	Harmed func(behind bool) (note func() error)
 	// IndexIsBehind lets Open then rename such bodies, since the caller is wrong about them too.
 	IndexIsBehind bool
 }

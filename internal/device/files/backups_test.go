@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,4 +157,32 @@ func TestRandomRestoresOfIndexAndDraftsLoseNothingThatIsLeft(t *testing.T) {
 			require.Equal(t, briefly(text), briefly(shown[name]), name)
 		}
 	})
+}
+
+func TestARestoreThatStartsOnAFullDiskIsRememberedAcrossACrash(t *testing.T) {
+	for _, full := range []string{"", "orphans", "orphans.edited"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			a.write("doc", "sent")
+			time.Sleep(time.Minute)
+			index, indexErr := a.disk.Snapshot("index")
+			drafts, err := a.disk.Snapshot("drafts")
+			require.NoError(t, errors.Join(indexErr, err))
+			a.disconnect()
+			a.open("doc", overwrite).write("first").sync().close()
+			a.open("doc", overwrite).write("second").sync().close()
+			require.NoError(t, errors.Join(a.disk.Restore(index), a.disk.Restore(drafts)))
+			a.stop()
+			a.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes | faultdisk.Creates, Under: full, Err: syscall.ENOSPC})
+			a.start()
+			if time.Sleep(5 * time.Second); full == "" {
+				a.disk.Heal()
+				time.Sleep(time.Minute)
+			}
+			a.kill()
+			a.disk.Heal()
+			a.comeBack()
+			require.ElementsMatch(t, []string{"first", "second"}, a.quarantined(), full)
+		})
+	}
 }

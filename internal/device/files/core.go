@@ -87,11 +87,12 @@ func Open(cfg Config) (*Core, error) {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	c.loadOrphanage()
+	doubtful := condition != index.Sound || c.inDoubt()
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Memory: cfg.Memory, Quarantine: c.quarantine, Random: c.random,
 		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
-		BodiesMissing: c.anchored == "", Reached: c.anchored.lastOrder(), IndexIsBehind: condition != index.Sound,
-		Harmed: func(behind bool) { c.suspectOrphans(condition, behind) },
+		BodiesMissing: c.anchored == "", Reached: c.anchored.lastOrder(), IndexIsBehind: doubtful,
+		Harmed: func(behind bool) func() error { return c.suspectOrphans(doubtful, behind) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)

@@ -2,10 +2,10 @@ package files
 
 import (
 	"maps"
+	"os"
 	"slices"
 
 	"vouch/internal/device/content"
-	"vouch/internal/device/index"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -33,6 +33,12 @@ func (c *Core) loadMisgiving(name string) misgiving {
 	return misgiving{m, m.exists}
 }
 
+// assume leaves making the marker to the caller, and returns its name.
+func (m *misgiving) assume() string {
+	m.holds, m.exists = true, true
+	return m.name
+}
+
 func (m *misgiving) set(on bool) {
 	m.holds = on
 	m.marker.set(on)
@@ -43,11 +49,25 @@ func (c *Core) loadOrphanage() {
 	c.inJournal, c.heldInJournal = map[content.ID]bool{}, map[contentKey]bool{}
 }
 
-// suspectOrphans runs as the content store is opened, which then syncs the markers' names.
-func (c *Core) suspectOrphans(condition index.Condition, journalIsBehind bool) {
-	if c.journalIsBehind = journalIsBehind; condition != index.Sound {
-		c.orphans.set(true)
-		c.anyBody.set(c.anyBody.holds || journalIsBehind)
+// suspectOrphans runs as the content store is opened. It returns what makes the markers,
+// which the store tries until there is room, and syncs before it replaces the evidence.
+func (c *Core) suspectOrphans(indexIsBehind, journalIsBehind bool) func() error {
+	if c.journalIsBehind = journalIsBehind; !indexIsBehind {
+		return nil
+	}
+	names := []string{c.orphans.assume()}
+	if journalIsBehind {
+		names = append(names, c.anyBody.assume())
+	}
+	return func() error {
+		for _, name := range names {
+			file, err := c.cfg.Disk.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
+			if err != nil {
+				return err
+			}
+			_ = file.Close() // It is empty.
+		}
+		return nil
 	}
 }
 
