@@ -221,6 +221,7 @@ its time: one early allowance for held files also hid the first finding above.
 | An editor that outlives its disk still finds its file | A device that has lost everything is a new one, whose files appear as they arrive | Until the next wait its save may fail, or become a conflict copy |
 | It replaces only what it read | An old disk can put an unsent save of the same device under the name, and programs on one device never conflict | Saves that were unsent when the disk was copied count as read |
 | A file that a program has saved is there | Not if it was new, and an old index lost it unsent | ENOENT is allowed then |
+| A command works as soon as every server is ready | One failed, with a clear error, a second after a blackout and with a gateway paused | A story may stop at that error for 5 s. The load's `log` and `cat` already had 10 |
 | A mount that answers `stat` is alive | The kernel answers for a killed client from its cache. Opening the directory was tried next, and was worse: it failed three of four runs | `statfs`, which is never cached |
 
 Three changes were wrong the other way, as a later reading showed. Two exempted a device that is rebuilding its index,

@@ -54,7 +54,10 @@ func (c *checker) checkCommands() {
 	}
 }
 
-const noRecord = "has no record of"
+const (
+	noRecord    = "has no record of"
+	unreachable = "the servers cannot be reached"
+)
 
 // checkLog demands that the log of a name has what was acknowledged under it
 // before the device's last wait, or ten seconds ago, unless it has since left that name.
@@ -97,7 +100,12 @@ func (f *facts) repairWaits(wait *event) bool {
 func (c *checker) checkClaims() {
 	for _, e := range c.claims {
 		apart := e.Claim.Topic == record.Disasters || e.Claim.Topic == record.LargeFiles
-		if e.Err == "" || apart || c.withinAssumptions(e.Start, e.End) {
+		from := e.Start
+		// A gateway may still be looking for the servers just after they are all back.
+		if strings.Contains(e.Err, unreachable) {
+			from = from.Add(-reconnecting)
+		}
+		if e.Err == "" || apart || c.withinAssumptions(from, e.End) {
 			c.demand(Story(e.Claim.Topic), e.Err == "" && e.Claim.Got == e.Claim.Want, "%v", e)
 		}
 	}

@@ -476,6 +476,10 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.revise("r4", "", "a (conflict from dev2 2).bin", later)
 		}},
 		{"a lost edit takes its file along", Available, func(s *story) { s.loseFile(second) }},
+		{"a story finds no servers long after an outage", Story(record.History), func(s *story) {
+			s.freeze("meta1", "meta2")
+			s.add(record.Office, 58, record.Event{Claim: &record.Claim{Topic: record.History}}).Err = unreachable
+		}},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
 		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},
