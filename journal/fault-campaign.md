@@ -248,7 +248,8 @@ Every remount now uses a copy of the image.
 | The kernel tests, with the race detector | 16 | That one |
 | This package, with the race detector | 9 | None |
 | Campaigns from seed 40,000,000, while the device was changing | 247,934 faults | None |
-| From 1, 41,000,000 and 42,000,000, on the final code | 183,059 faults | None |
+| From 1, 41,000,000 and 42,000,000, at `c5fd728` | 183,059 faults | None |
+| From 1 and 43,000,000, at `021c6b1` | 123,087 faults | None |
 
 The device's own tests and the independent check found faults in those same builds, so a clean campaign says little outside its limits.
 

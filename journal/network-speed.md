@@ -323,3 +323,6 @@ reader can get the pages again: the slowest of five took 53 and 58 ms in two run
   The spool gained its checksums between them, but [the trials above](#with-the-spool) had those too, and wrote in 1.11 to 1.26 s.
 - The p99 of `mixed` is 41 to 46 ms, and was 18 to 21 at `5bfe2f9`, on another machine. Nor were those two.
 - With 20 devices the median save is 0.5 to 0.9 ms slower than the baseline's, in three alternating runs. With two it is 0.4 to 0.9 ms faster.
+- At `c5fd728`, a lone save timed straight after the run of 10,000 files took 6.8, 7.0 and 7.6 ms, against the baseline's 6.3, 6.0 and 6.4 (whose first
+  run had nothing before it). Two small fixes later, timed alone on a fresh machine, it took 5.5, 5.5 and 5.6 against 6.4, 6.0 and 5.9. Ext4 is slow to
+  create files after many deletions, but why that should cost today's client more than the baseline was not traced.
