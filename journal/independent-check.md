@@ -132,10 +132,10 @@ The check then ran without a break on each new commit, 90 s a run, with seven mi
 | 1503 | An old index resent edits of a rotten file under stand-in hashes. They were given up though acknowledged, and the next became a conflict copy | No conflict without a race |
 | 1506 | After a lost state, a full disk and an old index, a connected device served the old revisions | Order |
 | 3208 | A power cut 0.4 s into fetching a lost store left a file without its bytes, and `wait` returned 0 | `wait` |
-| 3110 | An editor's unsent save became a conflict copy during a restart with a rotten index, and its next save began another. **Not fixed** | An editor continues its copy |
+| 3110 | An editor's unsent save became a conflict copy during a restart with a rotten index, and its next save began another. A touch was queued ahead of it | An editor continues its copy |
 | 3011 | A program opened a file just as it lost its name, and its save replaced the colleague's file that took it | One chain |
 
-The others are fixed, each with a test. For 1210, 1234, 1506 and 3011 the cause was reproduced in the same shape, and not proved from the record.
+All are fixed, each with a test. For 1210, 1234, 1506 and 3011 the cause was reproduced in the same shape, and not proved from the record.
 
 | Code | Runs on one machine | Found a fault | False alarm only | On separate machines |
 |---|---|---|---|---|
@@ -187,8 +187,12 @@ failure was known, and joined the check only with its fix.
 | 5076 | After a rebuild, links in a directory that was being moved were taken for strays | The same | Fixed in the same shape; the cause is inferred |
 | 5088 | A save that had become a conflict copy beside a backup was read under its old name, and the next began a second copy | An editor continues its copy | **Not fixed.** Sixteen scripted variants did not repeat it |
 | 5098 | A slow move-away save carried an editor's conflict copy to the backup's name, and its later saves went on there | The same | Fixed |
-| 5120, 2005 | After a crash, a stale editor's next save brought back a colleague's revision that had never left, as a needless copy. One of that day's fixes caused it | A save takes effect once | **Not fixed** |
-| 5128 | `index` and `drafts` from a backup, and a start on a full disk, lost six whole unsent saves | Real work | **Not fixed** |
+| 5120, 2005 | After a crash, a stale editor's next save brought back a colleague's revision that had never left, as a needless copy. One of that day's fixes caused it | A save takes effect once | Fixed |
+| 5128 | `index` and `drafts` from a backup, and a start on a full disk, lost six whole unsent saves | Real work | Fixed |
+
+`c5fd728` was meant to be final, and 5120, 2005 and 5128 came from its own runs: 2005 on separate machines, with 5,154 saves, and 5120 from the form that CI runs.
+Both fixes landed, and everything was run again at `021c6b1`. Its 16 clean runs, three of them with the faults of 5128, are weak evidence: that
+fault showed in one of four such runs. Each fix has a test that repeats its fault.
 
 ## Where the check was wrong
 
