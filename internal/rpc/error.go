@@ -73,9 +73,7 @@ func Retryable(err error) bool {
 
 func errorFrame(call uint32, err error) Frame {
 	payload, _ := json.Marshal(AsError(err)) // Cannot fail: plain fields only.
-	frame := newFrame(header{length: uint32(len(payload)), kind: kindError, call: call})
-	copy(frame[headerSize:], payload)
-	return frame
+	return newFrame(header{kind: kindError, call: call}, payload)
 }
 
 // notServed ends the answer to an unknown method. Earlier releases send the same words, and no code of its own.

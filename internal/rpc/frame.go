@@ -60,20 +60,29 @@ func checkLength(length int) error {
 	return nil
 }
 
-// Frame is an encoded frame. It is never changed, so many connections can share it.
-type Frame []byte
+// Frame is an encoded frame, in parts. None is ever changed, so many connections can share it.
+type Frame [][]byte
 
-// newFrame returns a frame whose payload is still to be filled in.
-func newFrame(h header) Frame {
-	return h.put(make(Frame, headerSize+int(h.length)))
+// Len returns the frame's bytes.
+func (f Frame) Len() (bytes int) {
+	for _, part := range f {
+		bytes += len(part)
+	}
+	return bytes
 }
 
-func (h header) put(frame Frame) Frame {
-	binary.BigEndian.PutUint32(frame, h.length)
-	frame[4] = byte(h.kind)
-	binary.BigEndian.PutUint16(frame[5:], h.method)
-	binary.BigEndian.PutUint32(frame[7:], h.call)
-	return frame
+// newFrame puts a header before a payload, which it does not copy.
+func newFrame(h header, payload ...[]byte) Frame {
+	h.length = uint32(Frame(payload).Len())
+	return append(append(make(Frame, 0, 1+len(payload)), h.put(make([]byte, headerSize))), payload...)
+}
+
+func (h header) put(b []byte) []byte {
+	binary.BigEndian.PutUint32(b, h.length)
+	b[4] = byte(h.kind)
+	binary.BigEndian.PutUint16(b[5:], h.method)
+	binary.BigEndian.PutUint32(b[7:], h.call)
+	return b
 }
 
 // message is what the protobuf generator gives every type in package wire.
@@ -84,17 +93,16 @@ type message interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
-// Tailed is a message that may end in many bytes which never change. They are sent
+// Parted is a message that may hold many bytes which never change. They are sent
 // from where they lie, without a copy.
-type Tailed interface {
-	// SplitTail returns the message's encoding in two parts, or nil to be encoded as usual.
-	SplitTail() (head, tail []byte)
+type Parted interface {
+	// Parts returns the message's encoding, in pieces.
+	Parts() [][]byte
 }
 
 // packet is a frame on its way out.
 type packet struct {
 	frame    Frame
-	tail     []byte  // The rest of the frame.
 	borrowed *[]byte // What to give back to spare once the frame is written.
 }
 
@@ -108,56 +116,58 @@ func spareClass(size int) (class, capacity int) {
 	return class, 1<<class + envelope
 }
 
-// borrow returns a packet whose frame has this size, and holds whatever it last held.
-func borrow(size int) packet {
+// borrow returns a buffer of this length, which holds whatever it last held.
+func borrow(size int) *[]byte {
 	class, capacity := spareClass(size)
 	buffer, ok := spare[class].Get().(*[]byte)
 	if !ok {
 		buffer = new(make([]byte, capacity))
 	}
-	return packet{frame: (*buffer)[:size], borrowed: buffer}
+	*buffer = (*buffer)[:size]
+	return buffer
 }
 
-func (p packet) release() {
-	if p.borrowed != nil {
-		class, _ := spareClass(len(*p.borrowed))
-		spare[class].Put(p.borrowed)
+// giveBack takes what borrow returned, or nil.
+func giveBack(buffer *[]byte) {
+	if buffer != nil {
+		class, _ := spareClass(cap(*buffer))
+		spare[class].Put(buffer)
 	}
 }
+
+// copiedBytes is the size below which a copy is cheaper than parts or a borrowed buffer.
+const copiedBytes = 4 << 10
 
 // pack encodes a frame for one connection.
 func pack(h header, m message) (packet, error) {
 	size := m.SizeVT()
-	if size < recordBytes/4 || size > MaxPayload {
-		frame, err := encode(h, m)
+	if _, parted := m.(Parted); parted || size < copiedBytes || size > MaxPayload {
+		frame, err := encode(h, m, size)
 		return packet{frame: frame}, err
 	}
-	if tailed, ok := m.(Tailed); ok {
-		if head, tail := tailed.SplitTail(); tail != nil {
-			h.length = uint32(len(head) + len(tail))
-			return packet{frame: append(h.put(make(Frame, headerSize, headerSize+len(head))), head...), tail: tail}, nil
-		}
-	}
-	p := borrow(headerSize + size)
-	_, err := fill(p.frame, h, m)
-	return p, err
+	buffer := borrow(headerSize + size)
+	frame, err := fill(*buffer, h, m)
+	return packet{frame: frame, borrowed: buffer}, err
 }
 
 // encode makes a frame that many connections can share.
-func encode(h header, m message) (Frame, error) {
-	size := m.SizeVT()
+func encode(h header, m message, size int) (Frame, error) {
 	if err := checkLength(size); err != nil {
 		return nil, err
 	}
-	return fill(make(Frame, headerSize+size), h, m)
+	if parted, ok := m.(Parted); ok && size >= copiedBytes {
+		frame := newFrame(h, parted.Parts()...)
+		return frame, checkLength(frame.Len() - headerSize)
+	}
+	return fill(make([]byte, headerSize+size), h, m)
 }
 
-func fill(frame Frame, h header, m message) (Frame, error) {
-	h.length = uint32(len(frame) - headerSize)
-	if _, err := m.MarshalToSizedBufferVT(frame[headerSize:]); err != nil {
+func fill(b []byte, h header, m message) (Frame, error) {
+	h.length = uint32(len(b) - headerSize)
+	if _, err := m.MarshalToSizedBufferVT(b[headerSize:]); err != nil {
 		return nil, fmt.Errorf("encode %T: %w", m, err)
 	}
-	return h.put(frame), nil
+	return Frame{h.put(b)}, nil
 }
 
 // decode reads a T. With alias set its byte fields point into payload, which

@@ -92,7 +92,8 @@ func (p Push[Message]) Bulk() Push[Message] {
 
 // Encode prepares a push once, for Conn.Send on many connections.
 func (p Push[Message]) Encode(m *Message) (Frame, error) {
-	return encode(header{kind: kindPush, method: p.ID}, any(m).(message))
+	encodable := any(m).(message)
+	return encode(header{kind: kindPush, method: p.ID}, encodable, encodable.SizeVT())
 }
 
 // Send never blocks, and fails as Conn.Send does.

@@ -30,7 +30,7 @@ func (c *Conn) SendPromptly(frame Frame) error { return c.send(frame, c.sendProm
 // sendPromptly writes a small frame itself if the connection is quiet, since
 // waking a writer takes longer than that. It never waits for the peer.
 func (c *Conn) sendPromptly(p packet) {
-	bytes := len(p.frame) + len(p.tail)
+	bytes := p.frame.Len()
 	if _, can := c.socket.Conn.(hastyWriter); !can || bytes > promptBytes || crowded() || !c.out.takeIfQuiet(bytes) {
 		c.enqueuePacket(p)
 		return

@@ -89,13 +89,15 @@ func (c *Conn) receiveRequest(h header) error {
 		}
 		return c.SendWait(c.ctx, errorFrame(h.call, refusal))
 	}
-	var request packet
+	var request []byte
+	var borrowed *[]byte
 	if handler.borrowed {
-		request = borrow(int(h.length))
+		borrowed = borrow(int(h.length))
+		request = *borrowed
 	} else {
-		request.frame = make(Frame, h.length)
+		request = make([]byte, h.length)
 	}
-	if err := c.readInto(request.frame, len(request.frame)); err != nil {
+	if err := c.readInto(request, len(request)); err != nil {
 		done()
 		return err
 	}
@@ -104,8 +106,8 @@ func (c *Conn) receiveRequest(h header) error {
 		stack.Reserve()
 		defer done()
 		defer c.stopServing(h.call)
-		reply, err := handler.serve(ctx, c, request.frame)
-		request.release()
+		reply, err := handler.serve(ctx, c, request)
+		giveBack(borrowed)
 		if err == nil {
 			err = c.sendMessage(ctx, header{kind: kindReply, call: h.call}, reply)
 		}

@@ -105,7 +105,7 @@ func (o *outbox) add(p packet) (idle bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.packets = append(o.packets, p)
-	o.bytes += len(p.frame) + len(p.tail)
+	o.bytes += p.frame.Len()
 	idle, o.writing = !o.writing, true
 	return idle
 }
@@ -129,9 +129,9 @@ func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
 		c.socket.cork()
 		defer func() { err = cmp.Or(err, c.socket.uncork()) }()
 	}
-	if only := packets[0]; len(packets) == 1 && only.tail == nil && bytes < longBytes {
-		defer only.release()
-		_, err = c.tls.Write(only.frame)
+	if only := packets[0]; len(packets) == 1 && len(only.frame) == 1 && bytes < longBytes {
+		defer giveBack(only.borrowed)
+		_, err = c.tls.Write(only.frame[0])
 		return err
 	}
 	records := recordWriters.Get().(*bufio.Writer)
@@ -139,14 +139,14 @@ func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
 	defer records.Reset(nil)
 	records.Reset(c.tls)
 	for _, p := range packets {
-		for _, part := range [][]byte{p.frame, p.tail} {
+		for _, part := range p.frame {
 			if len(part) < longBytes {
 				_, _ = records.Write(part) // Flush reports the error.
 			} else if err := cmp.Or(records.Flush(), c.writeLong(part)); err != nil {
 				return err
 			}
 		}
-		p.release()
+		giveBack(p.borrowed)
 	}
 	return records.Flush()
 }
