@@ -92,6 +92,31 @@ func sizeClass(t *check.Timing) int64 {
 	return class
 }
 
+// rates holds each folder's saves a second.
+type rates map[int32]float64
+
+func folderRates(timings []check.Timing, duration time.Duration) rates {
+	r := rates{}
+	for i := range timings {
+		r[timings[i].Folder]++
+	}
+	for folder := range r {
+		r[folder] /= duration.Seconds()
+	}
+	return r
+}
+
+// class rounds the rate of a save's folder up to a power of ten, of at least 1.
+func (r rates) class(t *check.Timing) int {
+	class := 1
+	for float64(class) < r[t.Folder] {
+		class *= 10
+	}
+	return class
+}
+
+func rateName(class int) string { return fmt.Sprintf("in folders of up to %d saves/s", class) }
+
 // isSmall holds for the saves that the latency goals speak of.
 func isSmall(t *check.Timing) bool { return t.Size <= check.SmallFile }
 

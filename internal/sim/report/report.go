@@ -33,6 +33,7 @@ type Report struct {
 	ByFolderSize []Group      `json:"by_folder_size"`
 	ByFileSize   []Group      `json:"by_file_size"`
 	SmallFiles   []Group      `json:"small_files_by_folder_size"`
+	ByFolderRate []Group      `json:"small_files_by_folder_rate"`
 	ByKind       []Group      `json:"by_kind"`
 	ByAuthor     []Group      `json:"by_author"`
 	ByDistance   []Group      `json:"small_files_by_distance,omitempty"`
@@ -95,6 +96,8 @@ type Event struct {
 	// During is the small saves that were due while it lasted, and CommitsPerS the rate of all commits then.
 	During      Latency `json:"small_saves_during_ms"`
 	CommitsPerS float64 `json:"commits_per_s"`
+	// Quiet is those of During in folders with at most one save a second, over the whole run.
+	Quiet Latency `json:"small_saves_in_quiet_folders_ms"`
 	// Recovery runs from the event's end until each victim was in sync.
 	Recovery Latency `json:"recovery_ms"`
 }
@@ -184,13 +187,15 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool, layout Layo
 	r.addRates(result.Timings, start, plan.Duration.Duration)
 	r.Queued = toLast(result.Timings, func(t *check.Timing) bool { return t.Queued })
 	live := keep(result.Timings, func(t *check.Timing) bool { return !t.Queued || t.ToLast == check.Infinite })
+	rates := folderRates(result.Timings, plan.Duration.Duration)
 	r.addLatencies(live)
+	r.ByFolderRate = groupBy(keep(live, isSmall), rates.class, rateName)
 	r.addStages(live, layout)
 	r.addDistances(live, plan, layout)
 	r.addTimeline(live, start)
 	r.addRaces(result.Races, live)
 	for _, hit := range plan.Hits {
-		r.Events = append(r.Events, describe(hit, start, live, history.Outages))
+		r.Events = append(r.Events, describe(hit, start, live, rates, history.Outages))
 	}
 	r.addUsage(records)
 	r.addCost(records, result.Timings)
@@ -283,7 +288,7 @@ func (r *Report) addRaces(races map[int32]*check.Race, timings []check.Timing) {
 	r.Races.ToLast = toLast(timings, func(t *check.Timing) bool { return t.Racing })
 }
 
-func describe(hit workload.Hit, start check.Time, timings []check.Timing, outages []check.Outage) Event {
+func describe(hit workload.Hit, start check.Time, timings []check.Timing, rates rates, outages []check.Outage) Event {
 	event := Event{Name: string(hit.Kind), From: hit.From.Seconds(), To: hit.To.Seconds()}
 	switch {
 	case hit.Kind == workload.Burst:
@@ -296,7 +301,9 @@ func describe(hit workload.Hit, start check.Time, timings []check.Timing, outage
 	from, to := start.Add(hit.From-time.Second), start.Add(hit.To+aftermath)
 	event.SmallSaves = toLast(timings, func(t *check.Timing) bool { return isSmall(t) && t.Due >= from && t.Due < to })
 	if from, to := start.Add(hit.From), start.Add(hit.To); from < to {
-		event.During = toLast(timings, func(t *check.Timing) bool { return isSmall(t) && t.Due >= from && t.Due < to })
+		during := func(t *check.Timing) bool { return isSmall(t) && t.Due >= from && t.Due < to }
+		event.During = toLast(timings, during)
+		event.Quiet = toLast(timings, func(t *check.Timing) bool { return during(t) && rates.class(t) == 1 })
 		commits := toLast(timings, func(t *check.Timing) bool { return t.Committed >= from && t.Committed < to }).Count
 		event.CommitsPerS = float64(commits) / to.Sub(from).Seconds()
 	}

@@ -36,13 +36,16 @@ func (r *Report) WriteText(out io.Writer) error {
 		row("  "+group.Name, group.Latency)
 	}
 	row("up to 1 MiB", r.SmallToLast)
-	for _, group := range slices.Concat(r.SmallFiles, r.ByDistance) {
+	for _, group := range slices.Concat(r.SmallFiles, r.ByFolderRate, r.ByDistance) {
 		row("up to 1 MiB, "+group.Name, group.Latency)
 	}
 	for _, event := range r.Events {
 		row(fmt.Sprintf("up to 1 MiB, around %s at %g s", event.Name, event.From), event.SmallSaves)
 		if event.During.Count > 0 {
 			row(fmt.Sprintf("  while it lasted, at %.0f commits/s", event.CommitsPerS), event.During)
+		}
+		if event.Quiet.Count > 0 {
+			row("  of which, in quiet folders", event.Quiet)
 		}
 		if event.Recovery.Count > 0 {
 			row("  its devices back in sync", event.Recovery)
