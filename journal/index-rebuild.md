@@ -302,3 +302,6 @@ The simulated disk reserves nothing, so the tests there take the halting path, a
 `TestRandomLossesOfTheIndexShowNothingOld -seed 500244` fails, and 1,000 other seeds passed. A revision of an evicted file arrives, the disk fills before the index is synced,
 a program reads the revision, and the index is then restored. No sync has moved the witness, so the start looks like one after a power cut, and the old revision shows again.
 A floor in a log with its own reserve would end it. Another marker for this one case would not be worth having.
+
+We tried moving the witness after the whole-disk sync, so that whatever outlasts a power cut also exposes a rollback. The seed still failed: the simulated disk refuses writes in place too, as one that
+copies on write does. Where writes in place work, the index's reserve already lets the round succeed. So the case needs such a disk to fill within a round of the arrival, and the change was dropped.
