@@ -1,6 +1,7 @@
 // Command blockbench measures the block service, checking every byte.
 //
 //	go run ./test/blockbench cluster DIR
+//	go run ./test/blockbench peak DIR PROGRAM
 //	go run ./test/blockbench index DIR ENTRIES
 //
 // DIR must not exist, and is removed afterwards.
@@ -41,12 +42,14 @@ func run(ctx context.Context, args []string) error {
 	switch {
 	case len(args) == 2 && args[0] == "cluster":
 		return inNewDir(func() error { return measureCluster(ctx, args[1]) })
+	case len(args) == 3 && args[0] == "peak":
+		return inNewDir(func() error { return measurePeak(ctx, args[1], args[2]) })
 	case len(args) == 3 && args[0] == "index":
 		return inNewDir(func() error { return measureIndex(ctx, args[1], args[2]) })
 	case len(args) == 3 && phases[args[0]] != nil:
 		return runPhase(ctx, args[0], args[1], args[2])
 	}
-	return errors.New("usage: blockbench cluster DIR | index DIR ENTRIES")
+	return errors.New("usage: blockbench cluster DIR | peak DIR PROGRAM | index DIR ENTRIES")
 }
 
 // timed runs count operations, so many at once, and prints their rate and latency.
