@@ -7,7 +7,7 @@ import (
 )
 
 func diskOf(store *pack.Store) reserve.Disk {
-	total, room := store.Room()
+	total, room := store.RecentRoom()
 	return reserve.Disk{Total: total, Room: room}
 }
 

@@ -58,6 +58,9 @@ type session struct {
 	users    sync.WaitGroup
 }
 
+// gatherTime bounds a busy server to 250 fsyncs a second, and adds half as much to its median store.
+const gatherTime = 4 * time.Millisecond
+
 var errOpening = rpc.Errorf(rpc.Unavailable, "the block store is being opened")
 
 // Open prepares a server. Run opens the store, which can take long if the
@@ -100,7 +103,9 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) runSession(ctx context.Context) (err error) {
 	cfg := s.cfg
-	store, err := pack.Open(ctx, pack.Config{FS: cfg.FS, IndexFS: cfg.IndexFS, Boot: rand.Uint64(), Clock: cfg.Clock, Logger: cfg.Logger})
+	store, err := pack.Open(ctx, pack.Config{
+		FS: cfg.FS, IndexFS: cfg.IndexFS, Boot: rand.Uint64(), Clock: cfg.Clock, Logger: cfg.Logger, Gather: gatherTime,
+	})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Direct does nothing, since macOS has no such flag.
+const Direct = 0
+
 const unlinkedDirectory = unix.EPERM
 
 var systemDamage = []error{unix.EDEVERR}

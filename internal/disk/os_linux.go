@@ -8,6 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Direct is a flag for OpenFile: writes bypass the page cache. They still need Sync.
+const Direct = unix.O_DIRECT
+
 const unlinkedDirectory = unix.EISDIR
 
 var systemDamage = []error{unix.EUCLEAN} // The file system found its own records corrupt.

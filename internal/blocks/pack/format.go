@@ -8,15 +8,16 @@ import (
 	"hash/crc32"
 	"io"
 
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
-// A pack is named NUMBER-LANE-BOOT.v1, and holds records, then perhaps zeros (padding.go):
+// A pack is named NUMBER-LANE-BOOT.v1, and holds records, then perhaps zeros (disk.Padding):
 //
 //	0      3      4        8        12      20    60         64
 //	| VBK  | kind | length | synced | stamp | key | checksum | length bytes of data |
 //
-// Numbers are big-endian. kind is D for a block, or S for a stamp alone. The
+// Numbers are big-endian. kind is D for a block, S for a stamp alone, or F for zeros that fill a page. The
 // block's hash, which is part of the key, guards the data. The checksum is a
 // CRC-32C of the boot, the record's offset and the header, so a record that
 // was misplaced, or that sits inside a user's file, is not mistaken for one.
@@ -35,8 +36,9 @@ const (
 type kind byte
 
 const (
-	kindData  kind = 'D'
-	kindStamp kind = 'S'
+	kindData   kind = 'D'
+	kindStamp  kind = 'S'
+	kindFiller kind = 'F'
 )
 
 // packID is what a pack's name says. Number zero means no pack.
@@ -107,7 +109,8 @@ func parseHeader(raw []byte, boot uint64, offset uint32) (header, bool) {
 		key:    wire.ReadKey(raw[20:]),
 		offset: offset,
 	}
-	return h, h.synced <= offset && (h.kind == kindData && h.length <= wire.BlockSize || h.kind == kindStamp && h.length == 0)
+	return h, h.synced <= offset && (h.kind == kindData && h.length <= wire.BlockSize || h.kind == kindStamp && h.length == 0 ||
+		h.kind == kindFiller && h.length < disk.PageSize)
 }
 
 // survey is what the headers in part of a pack say.
@@ -131,7 +134,9 @@ func scan(file io.ReaderAt, boot uint64, from, size int64) (survey, error) {
 			return s, err
 		}
 		if h, ok := parseHeader(raw[:n], boot, uint32(at)); ok && h.end() <= size {
-			s.headers, s.synced, at = append(s.headers, h), max(s.synced, int64(h.synced)), h.end()
+			if s.synced, at = max(s.synced, int64(h.synced)), h.end(); h.kind != kindFiller {
+				s.headers = append(s.headers, h)
+			}
 			continue
 		}
 		s.firstGap = min(s.firstGap, at)

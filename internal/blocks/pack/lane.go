@@ -1,13 +1,10 @@
 package pack
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"slices"
 	"sync"
+	"time"
 
-	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -19,50 +16,56 @@ const (
 	lanes
 )
 
-func laneFor(records []record) int {
-	if slices.ContainsFunc(records, func(r record) bool { return len(r.data) > wire.MaxSmallBytes }) {
-		return largeLane
-	}
-	return smallLane
-}
+const (
+	// A group that has this much is worth an fsync at once.
+	enoughBytes = 2 << 20
+	groupBytes  = 16 << 20
+)
 
-// lane appends to one pack at a time. Records are written as they come, and
-// all that arrive during one fsync share the next.
+// lane appends to one pack at a time. All that arrives during one group's write
+// and fsync shares the next. Its goroutine runs only while something waits.
 type lane struct {
+	mu      sync.Mutex
+	queue   []*request
+	queued  int64 // Bytes.
+	running bool
+
 	// turn guards the rest. It is a channel because it is held across disk
 	// calls, and testing/synctest cannot see past a mutex.
 	turn   chan struct{}
 	active *writer
-	open   *group // The group that new records join.
-	last   *group
 }
 
 func (l *lane) lock()   { l.turn <- struct{}{} }
 func (l *lane) unlock() { <-l.turn }
 
-// writer is a pack that is open for writing.
-type writer struct {
-	id          packID
-	file        disk.File
-	end, synced int64
-	padding     disk.Padding
-	groups      int   // Those not finished yet.
-	failed      error // After a failed fsync, no later one proves anything.
-}
-
-// unpad ends a pack with its last record. If that fails, it only looks torn.
-func (w *writer) unpad() {
-	if w.failed == nil && w.padding.End > w.end && w.file.Truncate(w.end) == nil {
-		_ = w.file.Sync()
-	}
-}
-
-// group is the records that share an fsync.
-type group struct {
-	writer  *writer
+// request is one caller's records.
+type request struct {
 	records []record
-	done    chan struct{}
-	err     error
+	bytes   int64
+	done    func(error)
+}
+
+func sizeOf(records []record) (bytes int64) {
+	for i := range records {
+		bytes += headerSize + int64(len(records[i].data))
+	}
+	return bytes
+}
+
+// laneFor lets a block of middling size share the small records' fsync, unless much waits there already.
+func (s *Store) laneFor(records []record) int {
+	largest := 0
+	for i := range records {
+		largest = max(largest, len(records[i].data))
+	}
+	l := &s.lanes[smallLane]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if largest <= wire.MaxSmallBytes || largest <= wire.MaxInlineBlockBytes && l.queued+sizeOf(records) < enoughBytes {
+		return smallLane
+	}
+	return largeLane
 }
 
 // write returns once the records are durable and in the index.
@@ -70,146 +73,112 @@ func (s *Store) write(number int, records []record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	l := &s.lanes[number]
-	l.lock()
-	if err := s.append(number, records); err != nil {
-		l.unlock()
-		return err
-	}
-	g, previous := l.open, l.last
-	leads := g == nil
-	if leads {
-		g = &group{writer: l.active, done: make(chan struct{})}
-		l.open, l.last = g, g
-		l.active.groups++
-	}
-	g.records = append(g.records, records...)
-	l.unlock()
-	if leads {
-		if previous != nil {
-			<-previous.done
-		}
-		g.err, g.records = s.commit(l, g), nil
-		close(g.done)
-	}
-	<-g.done
-	return g.err
+	done := make(chan error, 1)
+	s.submit(number, records, func(err error) { done <- err })
+	return <-done
 }
 
-var joinBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// submit is write for a caller that does not wait. done must not block.
+func (s *Store) submit(number int, records []record, done func(error)) {
+	l, r := &s.lanes[number], &request{records, sizeOf(records), done}
+	l.mu.Lock()
+	l.queue, l.queued = append(l.queue, r), l.queued+r.bytes
+	idle := !l.running
+	l.running = true
+	l.mu.Unlock()
+	if idle {
+		s.writers.Go(func() { s.drain(number) })
+	}
+}
 
-// append writes records at the end of the lane, and fills in their offsets.
-func (s *Store) append(number int, records []record) (err error) {
+// drain commits groups until nothing waits. Once callers overlap, it spaces the groups out, since
+// an fsync costs the processor as much as several blocks. A caller that is alone never waits.
+func (s *Store) drain(number int) {
 	l := &s.lanes[number]
+	for busy := false; ; {
+		began, group := time.Now(), l.take(min(groupBytes, s.packSize))
+		if len(group) == 0 {
+			return
+		}
+		var records []record
+		for _, r := range group {
+			records = append(records, r.records...)
+		}
+		shares := number == smallLane && s.gather > 0
+		err := s.commit(number, records, shares && (busy || len(records) > 1))
+		for _, r := range group {
+			r.done(err)
+		}
+		if busy = shares && len(group) > 1; busy && l.waiting() < enoughBytes {
+			time.Sleep(s.gather - time.Since(began))
+		}
+	}
+}
+
+// take returns the next group. If there is none, the lane's goroutine has to end.
+func (l *lane) take(limit int64) []*request {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	count, bytes := 0, int64(0)
+	for ; count < len(l.queue) && bytes < limit; count++ {
+		bytes += l.queue[count].bytes
+	}
+	group := slices.Clone(l.queue[:count])
+	l.queue, l.queued, l.running = slices.Delete(l.queue, 0, count), l.queued-bytes, count > 0
+	return group
+}
+
+func (l *lane) waiting() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queued
+}
+
+// commit writes a group, syncs it and indexes it.
+func (s *Store) commit(number int, records []record, wholePages bool) (err error) {
+	l := &s.lanes[number]
+	l.lock()
+	defer l.unlock()
+	defer s.space.Store(nil)
 	if l.active != nil && l.active.end >= s.packSize {
 		s.seal(l)
 	}
 	if l.active == nil {
 		if l.active, err = s.create(number); err != nil {
-			return fmt.Errorf("start a pack: %w", err)
+			return err
 		}
 	}
 	w := l.active
-	end := w.end
-	put := func(data []byte) {
-		if err == nil && len(data) > 0 {
-			_, err = w.file.WriteAt(data, end)
-		}
-		end += int64(len(data))
-	}
-	buffer := joinBuffers.Get().(*[]byte)
-	defer joinBuffers.Put(buffer)
-	room := 0
-	for i := range records {
-		if room += headerSize; len(records[i].data) <= wire.MaxSmallBytes {
-			room += len(records[i].data)
-		}
-	}
-	joined := slices.Grow((*buffer)[:0], room)
-	for i := range records {
-		r := &records[i]
-		r.offset, r.synced = uint32(end)+uint32(len(joined)), uint32(w.synced)
-		if joined = r.append(joined, w.id.boot); len(r.data) <= wire.MaxSmallBytes {
-			joined = append(joined, r.data...)
-			continue
-		}
-		put(joined)
-		put(r.data)
-		joined = joined[:0]
-	}
-	put(joined)
-	*buffer = joined
+	end, err := w.append(records, wholePages)
 	if err != nil {
-		_ = w.file.Truncate(w.end) // Only to free the space: the next write covers what is left.
+		w.cutBack() // Only to free the space: the next write covers what is left.
 		return err
 	}
-	if w.end = end; number == smallLane {
-		w.padding.Follow(w.file, w.end, s.now())
+	if number == smallLane {
+		w.padding.Follow(w.file, end, s.now())
 	}
+	err = w.file.Sync()
+	if err == nil {
+		err = s.update(func(c *change) error { return c.index(w.id, records, end, records[len(records)-1].end()) })
+	}
+	if err != nil {
+		// After a failed fsync, no later one proves anything. Replay rereads from the medium whatever this leaves.
+		w.cutBack()
+		s.seal(l)
+		return err
+	}
+	w.end = end
 	return nil
 }
 
-func (s *Store) create(lane int) (*writer, error) {
-	s.mu.Lock()
-	s.lastPack++
-	id := packID{number: s.lastPack, lane: lane, boot: s.boot}
-	s.mu.Unlock()
-	file, err := s.fs.OpenFile(id.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, os.ErrNotExist) {
-		s.index.markDamaged(err) // The disk was emptied under a running server.
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := s.fs.SyncDir(packDir); err != nil {
-		return nil, errors.Join(err, file.Close(), s.fs.Remove(id.path()))
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.packs[id.number] = &packInfo{id: id, writing: true}
-	return &writer{id: id, file: file}, nil
-}
-
-// commit closes a group, syncs it and indexes it. Groups commit in order.
-func (s *Store) commit(l *lane, g *group) error {
-	w := g.writer
-	l.lock()
-	if l.open == g {
-		l.open = nil
-	}
-	end, err := g.records[len(g.records)-1].end(), w.failed
-	l.unlock()
-	if err == nil {
-		err = w.file.Sync()
-	}
-	if err == nil {
-		err = s.update(func(c *change) error { return c.index(w.id, g.records, end, end) })
-	}
-	l.lock()
-	defer l.unlock()
-	if w.groups--; err == nil {
-		w.synced = end
-	} else {
-		w.failed = err
-	}
-	if l.active != w {
-		s.retire(w)
-	} else if err != nil {
-		s.seal(l)
-	}
-	return err
-}
-
-// stopWriting gives a pack no more records. Those it has are in the index once
-// the returned group, if any, is done.
-func (s *Store) stopWriting(id packID) *group {
+// stopWriting gives a pack no more records. Those that it has are in the index.
+func (s *Store) stopWriting(id packID) {
 	l := &s.lanes[id.lane]
 	l.lock()
 	defer l.unlock()
 	if l.active != nil && l.active.id == id {
 		s.seal(l)
 	}
-	return l.last
 }
 
 // DropPadding gives back the zeros ahead of the small records, by ending their pack.
@@ -224,22 +193,12 @@ func (s *Store) DropPadding() {
 
 // seal ends the lane's pack; the next write starts another.
 func (s *Store) seal(l *lane) {
-	if w := l.active; w != nil {
-		l.active, l.open = nil, nil
-		s.retire(w)
-	}
-}
-
-// retire closes a sealed pack once its last group has finished.
-func (s *Store) retire(w *writer) {
-	if w.groups > 0 {
+	w := l.active
+	if w == nil {
 		return
 	}
-	if w.failed != nil {
-		_ = w.file.Truncate(w.synced) // Replay rereads from the medium whatever this leaves.
-	}
-	w.unpad()
-	w.file.Close()
+	l.active = nil
+	w.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.packs[w.id.number].writing = false

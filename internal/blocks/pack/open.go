@@ -34,6 +34,9 @@ type Config struct {
 	Logger *slog.Logger
 	// PackSize is where a pack ends. Zero means 256 MiB, or less on a small disk.
 	PackSize int64
+	// Gather is the time between two fsyncs of small blocks while callers overlap. Such groups
+	// are also written in whole pages, past the page cache. With zero, neither happens.
+	Gather time.Duration
 }
 
 // Open recovers a store from whatever its disk holds. That costs what was
@@ -51,7 +54,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		fs: cfg.FS, now: cfg.Clock, log: cfg.Logger, boot: cfg.Boot, rewrites: make(chan struct{}, 1),
+		fs: cfg.FS, now: cfg.Clock, log: cfg.Logger, boot: cfg.Boot, gather: cfg.Gather, rewrites: make(chan struct{}, 1),
 		packSize: cmp.Or(cfg.PackSize, int64(min(maxPackSize, space.Total/32))),
 	}
 	for i := range s.lanes {
@@ -241,6 +244,7 @@ func (s *Store) Damaged() <-chan struct{} { return s.index.damaged }
 
 // Close flushes the index, so that the next Open has nothing to replay.
 func (s *Store) Close() error {
+	s.writers.Wait()
 	for i := range s.lanes {
 		s.seal(&s.lanes[i])
 	}

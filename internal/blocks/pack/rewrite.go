@@ -53,9 +53,7 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if last := s.stopWriting(id); last != nil {
-		<-last.done
-	}
+	s.stopWriting(id)
 	keys, _, err := s.contents(id.number)
 	if err == nil {
 		err = s.move(ctx, id.number, keys)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"time"
 )
 
 // Room returns the disk's size, and what Put can still store. Two packs' worth is kept back for
@@ -22,21 +23,37 @@ func (s *Store) Full() bool {
 	return room < 0
 }
 
-// writeIfRoom counts the writes under way, which together could take what rewriting needs.
-func (s *Store) writeIfRoom(records []record) error {
-	if len(records) == 0 {
-		return nil
+// measured is the disk's room at one moment. It is believed until the next group has been written.
+type measured struct {
+	total, room int64
+	at          time.Time
+}
+
+// RecentRoom is Room without a system call for each block.
+func (s *Store) RecentRoom() (total, room int64) {
+	const believedFor = 10 * time.Millisecond // Others use the disk too.
+	m, now := s.space.Load(), s.now()
+	if m == nil || m.room < 0 || aged(m.at, now, believedFor) {
+		m = &measured{at: now}
+		m.total, m.room = s.Room()
+		s.space.Store(m)
 	}
-	bytes := int64(0)
-	for i := range records {
-		bytes += headerSize + int64(len(records[i].data))
-	}
+	return m.total, m.room
+}
+
+// submitIfRoom counts the writes under way, which together could take what rewriting needs.
+func (s *Store) submitIfRoom(records []record, done func(error)) {
+	bytes := sizeOf(records)
 	others := s.putting.Add(bytes) - bytes
-	defer s.putting.Add(-bytes)
-	if _, room := s.Room(); room < others {
-		return ErrFull
+	finish := func(err error) {
+		s.putting.Add(-bytes)
+		done(err)
 	}
-	return s.write(laneFor(records), records)
+	if _, room := s.RecentRoom(); room < others {
+		finish(ErrFull)
+	} else {
+		s.submit(s.laneFor(records), records, finish)
+	}
 }
 
 // MakeRoom deletes the files of packs that hold only garbage, if the disk is too full to flush the

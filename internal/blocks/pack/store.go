@@ -41,8 +41,11 @@ type Store struct {
 	log      *slog.Logger
 	boot     uint64
 	packSize int64
+	gather   time.Duration
 	index    *index
 	lanes    [lanes]lane
+	writers  sync.WaitGroup // The lanes' goroutines.
+	space    atomic.Pointer[measured]
 	rewrites chan struct{} // Held by whoever is emptying a pack.
 	putting  atomic.Int64  // The bytes that Put is writing.
 
@@ -68,9 +71,30 @@ type Block struct {
 
 // Put returns once the blocks and their stamps are durable. The state of each
 // is GOOD, or BAD if it does not match its hash and so was not stored.
-func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
-	states := make([]wire.CopyState, len(blocks))
-	var records []record
+func (s *Store) Put(blocks []Block) (states []wire.CopyState, err error) {
+	done := make(chan struct{})
+	s.StartPut(blocks, func(result []wire.CopyState, failure error) {
+		states, err = result, failure
+		close(done)
+	})
+	<-done
+	return states, err
+}
+
+// StartPut is Put for a caller that does not wait for the write. done is called once, perhaps
+// before StartPut returns, and must not block. The blocks' data is in use until then.
+func (s *Store) StartPut(blocks []Block, done func([]wire.CopyState, error)) {
+	states, records, err := s.check(blocks)
+	if err != nil || len(records) == 0 {
+		done(states, err)
+		return
+	}
+	s.submitIfRoom(records, func(err error) { done(states, err) })
+}
+
+// check returns the state that each block will have, and the records that this takes.
+func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record, err error) {
+	states = make([]wire.CopyState, len(blocks))
 	for i, block := range blocks {
 		if len(block.Data) > wire.BlockSize || wire.Sum(block.Data) != block.Key.Hash {
 			states[i] = wire.CopyState_BAD
@@ -80,7 +104,7 @@ func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
 		changes := s.changesTo(block.Key).Load()
 		e, err := s.verify(block.Key)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		// A higher stamp is written with the data: a stamp alone could lose a
 		// race with a delete, and Put must not fail for that.
@@ -90,7 +114,7 @@ func (s *Store) Put(blocks []Block) ([]wire.CopyState, error) {
 			records = append(records, r)
 		}
 	}
-	return states, s.writeIfRoom(records)
+	return states, records, nil
 }
 
 func (s *Store) changesTo(key wire.BlockKey) *atomic.Uint64 {

@@ -43,7 +43,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 
 func (r *rig) config(files disk.FS) Config {
 	return Config{
-		FS: files, IndexFS: r.index, Boot: r.random.Uint64(), PackSize: 20_000,
+		FS: files, IndexFS: r.index, Boot: r.random.Uint64(), PackSize: 20_000, Gather: time.Microsecond,
 		Clock: func() time.Time { return r.date }, Logger: slog.New(slog.DiscardHandler),
 	}
 }
