@@ -7,22 +7,13 @@ import (
 	"time"
 
 	"vouch/internal/blocks/pack"
-	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// What may wait for a slow disk before the server refuses more.
-const (
-	maxSmallBacklog = 128 << 20
-	maxLargeBacklog = 1 << 30
-)
-
 // Register adds the server's calls to mux.
 func (s *Server) Register(mux *rpc.Mux) {
-	wire.StoreBlocks.Handle(mux, func(_ context.Context, conn *rpc.Conn, request *wire.StoreBlocksRequest) (*wire.ProbeReply, error) {
-		return inSession(s, func(current *session) (*wire.ProbeReply, error) { return s.store(current, conn.Peer().Role, request) })
-	})
+	wire.StoreBlocks.HandleLater(mux, s.store)
 	handle(s, mux, wire.ReadBlock, s.read)
 	handle(s, mux, wire.ProbeBlocks, s.probe)
 	handle(s, mux, wire.FetchBlocks, s.fetch)
@@ -36,18 +27,14 @@ func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, 
 	serve func(context.Context, *session, *Request) (*Reply, error),
 ) {
 	call.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Reply, error) {
-		return inSession(s, func(current *session) (*Reply, error) { return serve(ctx, current, request) })
+		current, err := s.join()
+		if err != nil {
+			return nil, err
+		}
+		defer current.users.Done()
+		reply, err := serve(ctx, current, request)
+		return reply, s.classify(err)
 	})
-}
-
-func inSession[Reply any](s *Server, serve func(*session) (*Reply, error)) (*Reply, error) {
-	current, err := s.join()
-	if err != nil {
-		return nil, err
-	}
-	defer current.users.Done()
-	reply, err := serve(current)
-	return reply, s.classify(err)
 }
 
 // bind also ends ctx with the session, for calls that may wait on others.
@@ -86,36 +73,6 @@ func parseProbe(request *wire.ProbeRequest) ([]wire.BlockKey, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "%d stamps for %d keys", len(request.Stamps), len(keys))
 	}
 	return keys, err
-}
-
-func (s *Server) store(current *session, from identity.Role, request *wire.StoreBlocksRequest) (*wire.ProbeReply, error) {
-	blocks := make([]pack.Block, len(request.Blocks))
-	backlog, limit, bytes := &s.smallBacklog, int64(maxSmallBacklog), int64(0)
-	for i, block := range request.Blocks {
-		keys, err := parseKeys(block.Key, 1, 1)
-		if err != nil {
-			return nil, err
-		}
-		blocks[i] = pack.Block{Key: keys[0], Stamp: block.Stamp, Data: block.Data}
-		if bytes += int64(len(block.Data)); len(block.Data) > wire.MaxSmallBytes {
-			backlog, limit = &s.largeBacklog, maxLargeBacklog
-		}
-	}
-	defer backlog.Add(-bytes)
-	if backlog.Add(bytes) > limit {
-		return nil, rpc.Errorf(rpc.Overloaded, "the disk is not keeping up")
-	}
-	start := time.Now()
-	put := s.putShare
-	if from == identity.Admin { // What it stores has been saved before.
-		put = (*pack.Store).Put
-	}
-	states, err := put(current.store, blocks)
-	if err == nil {
-		s.metrics.storeSeconds.Observe(time.Since(start).Seconds())
-		s.metrics.storedBytes.Add(float64(bytes))
-	}
-	return &wire.ProbeReply{States: states}, err
 }
 
 func (s *Server) read(_ context.Context, current *session, request *wire.ReadBlockRequest) (*wire.ReadBlockReply, error) {

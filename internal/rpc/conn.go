@@ -29,11 +29,12 @@ type Conn struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	ticks       atomic.Int32 // Of the watchdog, since anything arrived.
+	received    atomic.Int64
 	out         outbox
 
 	mu       sync.Mutex
 	lastCall uint32
-	waiting  map[uint32]chan<- result
+	waiting  map[uint32]func(result)
 	serving  map[uint32]context.CancelFunc
 	watchdog *time.Timer
 	beats    *time.Timer
@@ -119,11 +120,19 @@ func (c *Conn) fail(cause error) {
 			timer.Stop()
 		}
 	}
+	if waiting := c.waiting; len(waiting) > 0 {
+		c.waiting = nil
+		go func() { // Whoever closes the connection may hold a lock that they need.
+			for _, done := range waiting {
+				done(result{err: context.Cause(c.ctx)})
+			}
+		}()
+	}
 }
 
 func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([]byte, error) {
 	done := make(chan result, 1)
-	call := c.expect(done)
+	call := c.expect(func(r result) { done <- r })
 	defer c.settle(call, result{})
 	if err := c.sendMessage(ctx, header{kind: kindRequest, method: method, call: call}, request); err != nil {
 		return nil, err
@@ -140,14 +149,14 @@ func (c *Conn) roundTrip(ctx context.Context, method uint16, request message) ([
 }
 
 // expect numbers a call. Zero is left out: it addresses the whole connection.
-func (c *Conn) expect(done chan<- result) uint32 {
+func (c *Conn) expect(done func(result)) uint32 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.lastCall++; c.lastCall == 0 || c.waiting[c.lastCall] != nil; {
 		c.lastCall++
 	}
 	if c.waiting == nil {
-		c.waiting = map[uint32]chan<- result{}
+		c.waiting = map[uint32]func(result){}
 	}
 	c.waiting[c.lastCall] = done
 	return c.lastCall
@@ -165,6 +174,6 @@ func (c *Conn) settle(call uint32, r result) {
 	delete(c.waiting, call)
 	c.mu.Unlock()
 	if done != nil {
-		done <- r
+		done(r)
 	}
 }

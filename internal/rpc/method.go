@@ -134,6 +134,7 @@ type handler struct {
 	Method
 	kind  kind
 	serve func(context.Context, *Conn, []byte) (message, error)
+	start func(*Conn, []byte, func(message, error)) // Instead of serve, for HandleLater.
 }
 
 func (m *Mux) add(k kind, method Method, serve func(context.Context, *Conn, []byte) (message, error)) {
@@ -143,7 +144,7 @@ func (m *Mux) add(k kind, method Method, serve func(context.Context, *Conn, []by
 	if m.handlers == nil {
 		m.handlers = map[uint16]handler{}
 	}
-	m.handlers[method.ID] = handler{method, k, serve}
+	m.handlers[method.ID] = handler{Method: method, kind: k, serve: serve}
 }
 
 // admit finds a frame's handler, and leave to run it.

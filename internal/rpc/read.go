@@ -101,6 +101,9 @@ func (c *Conn) receiveRequest(h header) error {
 		done()
 		return err
 	}
+	if handler.start != nil {
+		return c.serveLater(handler, h.call, request, func() { giveBack(borrowed); done() })
+	}
 	ctx := c.startServing(h.call)
 	go func() {
 		stack.Reserve()
@@ -138,6 +141,7 @@ func (c *Conn) readInto(buffer []byte, length int) error {
 			return err
 		}
 		c.ticks.Store(0)
+		c.received.Add(int64(n))
 		if read < length && time.Since(lastPong) > pongWhileReading {
 			lastPong = time.Now()
 			c.enqueue(pongFrame)
