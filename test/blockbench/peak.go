@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/cluster"
 	"vouch/internal/demo"
@@ -36,7 +35,6 @@ func peakBlocks() (blocks []blockclient.Block) {
 		for i := range count {
 			data := workload.Content{Size: size, Seed: rand.Uint64(), Text: i%10 < 3}.Block(0)
 			blocks = append(blocks, blockclient.Block{Hash: wire.Sum(data), Data: data})
-			_ = blockcodec.Encode
 		}
 	}
 	rand.Shuffle(len(blocks), func(i, j int) { blocks[i], blocks[j] = blocks[j], blocks[i] })
