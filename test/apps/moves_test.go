@@ -102,3 +102,17 @@ for _ in range(255): os.makedirs('n' * 255, exist_ok=True); os.chdir('n' * 255)
 	require.Empty(t, a.Status().Problems)
 	require.Empty(t, b.Status().Problems)
 }
+
+func TestASaveThatIsTypedOnOneLineShowsNoGap(t *testing.T) {
+	need(t, "script")
+	bed, a, b := pair(t)
+	terminal := startSession(t, a, "script -qE never -c 'bash --norc --noediting -i' /dev/null", "echo answered")
+	for i, save := range []string{"rm %s; sleep 0.06; echo new >%[1]s", "mv %s moved.txt; x=$(sleep 0.06); echo new >%[1]s", "sh -c 'rm %s'; sleep 0.06; echo new >%[1]s"} {
+		name := fmt.Sprint(i, ".txt")
+		a.Write(name, "old\n")
+		bed.Sync()
+		terminal.do(fmt.Sprintf(save, name))
+		bed.Sync()
+		require.Equal(t, []string{"old\n", "new\n"}, versions(b, name), save)
+	}
+}

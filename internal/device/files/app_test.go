@@ -253,7 +253,7 @@ func (m *member) tryRemoveAll(name string) error {
 	for _, entry := range m.list(name) {
 		_ = m.tryRemoveAll(name + "/" + entry.Name)
 	}
-	return m.in(name, m.Rmdir)
+	return m.in(name, func(directory files.Node, base string) error { return m.Rmdir(m.pid(), directory, base) })
 }
 
 func (m *member) remove(name string) {

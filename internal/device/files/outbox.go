@@ -34,7 +34,7 @@ func (o *op) key() key { return key{o.folder, o.Entry} }
 
 type outgoing struct {
 	outbox          *outbox.Outbox[*op]
-	due             map[key]time.Time // When each settling entry is published.
+	due             map[key]settling
 	queued          map[key][]*op
 	borrowers       map[uint64][]*op
 	lastPosition    uint64
@@ -46,7 +46,7 @@ type outgoing struct {
 func newOutgoing() outgoing {
 	return outgoing{
 		vacancies: 1, // The last run may have left some unsynced.
-		due:       map[key]time.Time{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
+		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
 		outbox: outbox.New[*op](),
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
@@ -35,7 +35,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 	if !c.reviewDatabase(e) {
 		return false
 	}
-	verbs, settle := plan.Outgoing(e.Entry)
+	verbs, wait := plan.Outgoing(e.Entry)
 	if len(verbs) == 0 {
 		c.reviewSharing(e)
 		delete(c.due, e.key)
@@ -53,10 +53,10 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			return c.waitsForRules(e)
 		}
 		if born, _ := c.births.Peek(e.inode()); born.unique || !e.isDir() && sharing.Stem(string(e.Place.Name)) != "" {
-			settle = max(settle, plan.SettleTemporary)
+			wait = max(wait, settle.Temporary)
 		}
 	}
-	if !force && (c.copySettles(e) || settle > 0 && !c.hasSettled(e.key, settle)) {
+	if !force && (c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
 		return true
 	}
 	delete(c.due, e.key)
@@ -103,45 +103,6 @@ func (c *Core) rejoin(e *file) {
 	}
 	e.Unsent, e.AttributesUnsent, e.Ignored = nil, false, false
 	c.save(e)
-}
-
-// dueGrain has the changes of a burst share their deadlines.
-const dueGrain = 5 * time.Millisecond
-
-func (c *Core) hasSettled(k key, settle time.Duration) bool {
-	deadline, waiting := c.due[k]
-	if !waiting {
-		now := c.cfg.Stopwatch()
-		late := time.Duration(now.UnixNano()) % dueGrain
-		deadline = now.Add(settle + dueGrain - late + late/1000) // The last term keeps them in order.
-		if c.due[k] = deadline; c.wakeAt.IsZero() || deadline.Before(c.wakeAt) {
-			c.wakeAt = deadline
-			c.attend.raise()
-		}
-		return false
-	}
-	return !c.cfg.Stopwatch().Before(deadline)
-}
-
-// publishDue publishes what has settled, or everything that is waiting to.
-func (c *Core) publishDue(all bool) {
-	var ready []key
-	c.locked(func() {
-		now := c.cfg.Stopwatch()
-		for k, deadline := range c.due {
-			if all || !now.Before(deadline) {
-				ready = append(ready, k)
-			}
-		}
-		slices.SortFunc(ready, func(a, b key) int { return c.due[a].Compare(c.due[b]) })
-	})
-	inChunks(c, ready, func(k key) {
-		if e := c.get(k); e != nil {
-			c.publish(e, all)
-		} else {
-			delete(c.due, k)
-		}
-	})
 }
 
 // amend puts an entry's attributes in its last op, if that can still take them.

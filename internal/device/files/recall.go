@@ -8,7 +8,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -130,7 +130,7 @@ func (r *rebuilder) suspect(c *wire.Content, m *mystery) *mystery {
 func (r *rebuilder) recallHistory() error {
 	for _, found := range r.unclaimed {
 		if found.Version != nil && !found.Download {
-			m := &mystery{path: pathInFolder(found.Name.Path), file: found.Name.File, former: found.Former, temporary: plan.Temporary(path.Base(found.Name.Path))}
+			m := &mystery{path: pathInFolder(found.Name.Path), file: found.Name.File, former: found.Former, temporary: settle.IsTemporary(path.Base(found.Name.Path))}
 			r.judged[found.ID] = r.suspect(found.Version.Manifest().Content, m)
 		}
 	}

@@ -2,6 +2,8 @@ package files
 
 import (
 	"syscall"
+
+	"vouch/internal/device/settle"
 )
 
 // Unlink removes a name that is not a directory's.
@@ -10,7 +12,9 @@ func (c *Core) Unlink(p Process, directory Node, name string) error {
 }
 
 // Rmdir removes an empty directory.
-func (c *Core) Rmdir(directory Node, name string) error { return c.remove(0, directory, name, true) }
+func (c *Core) Rmdir(p Process, directory Node, name string) error {
+	return c.remove(p, directory, name, true)
+}
 
 func (c *Core) remove(p Process, directory Node, name string, isDir bool) error {
 	c.decideBeforeName(0, directory, name)
@@ -28,6 +32,9 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	e.ByVersionControl = e.Agreed != nil && !isDir && c.seen.Program(p).IsVersionControl()
 	c.lingerIfLastChance(e)
 	c.unlink(e)
+	if e.Agreed != nil {
+		c.noteStep(e, c.seen.Program(p), settle.Evidence{Step: settle.Clear})
+	}
 	return nil
 }
 

@@ -6,8 +6,8 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
-	"vouch/internal/device/plan"
 	"vouch/internal/device/seen"
+	"vouch/internal/device/settle"
 	"vouch/internal/wire"
 )
 
@@ -69,11 +69,11 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 // the name. Anything else takes three moves, which order.Commit keeps in one commit.
 func (c *Core) exchange(p Process, e, other *file) {
 	// The one that moves aside is judged as a new file. That suits neither a saved file nor a conflict copy.
-	if e.ConflictOf == other.id || !plan.Temporary(string(e.Place.Name)) && (other.Agreed == nil || plan.Temporary(string(other.Place.Name))) {
+	if e.ConflictOf == other.id || !settle.IsTemporary(string(e.Place.Name)) && (other.Agreed == nil || settle.IsTemporary(string(other.Place.Name))) {
 		e, other = other, e
 	}
 	for _, side := range []*file{e, other} {
-		if side.Agreed != nil && !plan.Temporary(string(side.Place.Name)) {
+		if side.Agreed != nil && !settle.IsTemporary(string(side.Place.Name)) {
 			c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
 		}
 	}
@@ -90,7 +90,7 @@ func (c *Core) exchange(p Process, e, other *file) {
 // move puts e's inode at a place, in the stead of whatever is there.
 func (c *Core) move(p Process, e *file, place *wire.Place) {
 	mover, from, fromName := c.seen.Program(p), c.targetOf(e), string(e.Place.Name)
-	backsUp := plan.IsBackup(e.Place, place)
+	backsUp, evidence := settle.IsBackup(e.Place, place), settle.Evidence{Step: settle.OfMove(e.Place, place), Knew: mover.Knows(from)}
 	e = c.guardBackup(p, e, place)
 	if occupant := c.at(e.folder, place); occupant != nil {
 		if occupant.Vacated() {
@@ -148,8 +148,11 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 			mover.Take(to)
 		}
 	}
-	if isSave && (born.unique || plan.Temporary(fromName)) {
+	if isSave && (born.unique || settle.IsTemporary(fromName)) {
 		born.author.Forget(from)
+	}
+	if e.Vacated() && (heir != nil || !c.leavesSync(e, place)) {
+		c.noteStep(e, mover, evidence)
 	}
 	if heir == nil {
 		c.publish(e, replacesEqual)

@@ -165,11 +165,12 @@ type member struct {
 var (
 	lastProcess atomic.Uint32
 	parents     sync.Map
+	ended       sync.Map // Editors that have.
 )
 
 func newProcess() files.Process { return files.Process(lastProcess.Add(1)) }
 
-// editors has the processes from newEditor run for ever. Any other is gone once it has made its calls.
+// editors has the processes from newEditor run until they are in ended. Any other is gone once it has made its calls.
 // It is also a kernel that hears everything at once.
 type editors struct{ running *sync.Map }
 
@@ -200,7 +201,8 @@ func (editors) Fence() func(uint64) bool {
 
 func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 	parent, _ := parents.LoadOrStore(p, files.Process(0))
-	return files.ProcessInfo{Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process)}, p >= firstEditor
+	_, hasEnded := ended.Load(p)
+	return files.ProcessInfo{Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process)}, p >= firstEditor && !hasEnded
 }
 
 func (s *servers) join(name string) *member {

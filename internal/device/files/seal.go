@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -110,7 +111,9 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 			c.noteStarved()
 		}
 		c.noteSaveBy(w.author, e, stored.CloneVT(), op, parent, e.Saved.GetContent())
-		c.setTurn(e, w.turn)
+		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
+			c.noteStep(e, w.author, settle.Evidence{Step: settle.Clear})
+		}
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/plan"
 	"vouch/internal/device/seen"
+	"vouch/internal/device/settle"
 	"vouch/internal/wire"
 )
 
@@ -112,7 +112,7 @@ func (c *Core) guardBackup(p Process, e *file, place *wire.Place) *file {
 	if e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Stale(c.targetOf(e), seen.Replace) {
 		return e
 	}
-	if !plan.IsBackup(e.Place, place) && !c.leavesSync(e, place) || !c.guardDeletion(p, e) {
+	if !settle.IsBackup(e.Place, place) && !c.leavesSync(e, place) || !c.guardDeletion(p, e) {
 		return e
 	}
 	return markAsCopy(c.split(e))
@@ -194,7 +194,7 @@ func (c *Core) followsRemote(e *file) bool {
 // temporary reports whether renaming e is the last step of a save, rather than a person moving a file.
 func (c *Core) temporary(mover *seen.Program, e *file) (birth, bool) {
 	born, here := c.births.Peek(e.inode())
-	looksTemporary := e.Agreed == nil || plan.Temporary(string(e.Place.Name))
+	looksTemporary := e.Agreed == nil || settle.IsTemporary(string(e.Place.Name))
 	if !here { // Its birth may have been forgotten among many others, or in a restart.
 		isOwn := e.Kind == wire.Kind_FILE && e.ConflictOf == 0 && entry.VersionOf(e.Saved).Theirs == 0
 		return birth{tick: e.Saved.GetArrivedNs()}, isOwn && (looksTemporary || e.Saved.GetArrivedNs() != 0 && mover.HasOnlySaved(c.targetOf(e)))

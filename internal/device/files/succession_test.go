@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/plan"
+	steps "vouch/internal/device/settle"
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
@@ -308,7 +308,7 @@ func TestASettledDeletionLeavesOnTimeAndNotWhenSomethingIsRead(t *testing.T) {
 			a.remove("first")
 			time.Sleep(time.Duration(offset) * time.Millisecond)
 			a.remove("second")
-			time.Sleep(plan.SettleAbsence)
+			time.Sleep(steps.Long)
 			synctest.Wait()
 			unread := a.Unsettled()
 			a.read("other")

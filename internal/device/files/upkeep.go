@@ -50,8 +50,8 @@ func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
 			first = deadline
 		}
 	}
-	for _, deadline := range c.due {
-		consider(deadline)
+	for _, wait := range c.due {
+		consider(wait.until)
 	}
 	now := c.cfg.Stopwatch()
 	if len(c.lingering) > 0 {

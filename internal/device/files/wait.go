@@ -109,19 +109,26 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 
 // awaitSettling lets what is settling take its time, since it may be the first step of somebody's save.
 func (c *Core) awaitSettling(ctx context.Context) error {
-	var settled time.Time
-	c.locked(func() {
-		for _, deadline := range c.due {
-			if deadline.After(settled) {
-				settled = deadline
+	for began := c.cfg.Stopwatch(); ; {
+		var settled time.Time
+		var mayGoOn bool
+		c.locked(func() {
+			for _, wait := range c.due {
+				if wait.step != nil && wait.step.made.After(began) {
+					continue
+				}
+				if mayGoOn = mayGoOn || wait.step != nil; wait.until.After(settled) {
+					settled = wait.until
+				}
 			}
+		})
+		if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
+			return ctx.Err()
 		}
-	})
-	if left := settled.Sub(c.cfg.Stopwatch()); left > 0 && !clock.Sleep(ctx, left) {
-		return ctx.Err()
+		if c.publishDue(false); !mayGoOn || c.cfg.Stopwatch().Before(settled) {
+			return nil
+		}
 	}
-	c.publishDue(false)
-	return nil
 }
 
 func (c *Core) until(ctx context.Context, ready func() bool) error {

@@ -198,7 +198,7 @@ func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse
 }
 
 func (a *adapter) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return status(a.core.Rmdir(files.Node(in.NodeId), name))
+	return status(a.core.Rmdir(a.processes.Owner(in.Pid), files.Node(in.NodeId), name))
 }
 
 var renameModes = map[uint32]files.RenameMode{

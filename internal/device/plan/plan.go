@@ -8,12 +8,12 @@ package plan
 
 import (
 	"path"
-	"regexp"
 	"time"
 	"unicode/utf8"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
+	"vouch/internal/device/settle"
 	"vouch/internal/wire"
 )
 
@@ -100,40 +100,34 @@ func lacksContent(e *entry.Entry) bool {
 	return e.Saved == nil || !entry.SameContent(e.Saved.Content, e.Remote.Content)
 }
 
-// How long a change waits for the rest of a multi-step save.
-const (
-	SettleAbsence   = 400 * time.Millisecond
-	SettleTemporary = 200 * time.Millisecond
-)
-
 // Outgoing returns the ops that an entry's local changes call for, in order, and
-// how long to leave them alone first.
-func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, settle time.Duration) {
+// the longest to leave them alone first.
+func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, wait time.Duration) {
 	// A file that was emptied and is being written again is mid-save, however long it takes.
 	empty := e.Kind == wire.Kind_FILE && e.Unsent != nil && e.Saved.GetContent().GetSize() == 0
 	written := e.Unsent != nil && (!empty || e.Draft == nil) && !e.Saved.GetNeedsJournal()
 	if written && empty {
-		settle = SettleAbsence
+		wait = settle.Long
 	}
 	switch {
 	case e.Agreed == nil && (e.Place == nil || !written || e.Refused != ""):
 		return nil, 0
 	case e.Agreed == nil:
-		if e.Kind != wire.Kind_DIRECTORY && Temporary(string(e.Place.Name)) {
-			settle = max(settle, SettleTemporary)
+		if e.Kind != wire.Kind_DIRECTORY && settle.IsTemporary(string(e.Place.Name)) {
+			wait = max(wait, settle.Temporary)
 		}
 		if e.Unsent.Parent != nil {
-			return []wire.Op_Verb{wire.Op_WRITE}, settle
+			return []wire.Op_Verb{wire.Op_WRITE}, wait
 		}
-		return []wire.Op_Verb{wire.Op_CREATE}, settle
+		return []wire.Op_Verb{wire.Op_CREATE}, wait
 	case e.Place == nil:
-		return []wire.Op_Verb{wire.Op_DELETE}, SettleAbsence
+		return []wire.Op_Verb{wire.Op_DELETE}, settle.Long
 	}
 	if e.Vacated() {
 		verbs = append(verbs, wire.Op_MOVE)
 		// Directories move at once, so that no order of ops can form a cycle.
 		if e.Kind != wire.Kind_DIRECTORY && !written {
-			settle = SettleAbsence
+			wait = settle.Long
 		}
 	}
 	if written {
@@ -141,10 +135,10 @@ func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, settle time.Duration) {
 	} else if e.AttributesUnsent && e.Unsent == nil {
 		verbs = append(verbs, wire.Op_SET_ATTRIBUTES)
 		if e.Kind != wire.Kind_DIRECTORY || !e.Vacated() {
-			settle = max(settle, settleAttributes(e.Saved.GetAttributes()))
+			wait = max(wait, settleAttributes(e.Saved.GetAttributes()))
 		}
 	}
-	return verbs, settle
+	return verbs, wait
 }
 
 // settleAttributes lets a burst of changes share a revision, since each revision holds every attribute.
@@ -153,14 +147,8 @@ func settleAttributes(attributes *wire.Attributes) time.Duration {
 	if attributes.XattrBytes() <= fewBytes {
 		return 0
 	}
-	return SettleAbsence
+	return settle.Long
 }
-
-var temporary = regexp.MustCompile(`(?i)^[.~#]|(^|[^a-z])(tmp|temp[^a-z])|[.](temp|new|lock|part|partial|crdownload)$|[~@]$|^sed[a-z0-9]{6}$`)
-
-// Temporary guesses whether a new file is about to be renamed. A wrong guess
-// costs either a short delay or a needless revision, never a wrong result.
-func Temporary(name string) bool { return temporary.MatchString(name) }
 
 // Suffixed puts a note before a name's extension, and shortens the rest to fit.
 func Suffixed(name, note string) string {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/settle"
 	"vouch/internal/wire"
 )
 
@@ -95,27 +96,18 @@ func TestOutgoing(t *testing.T) {
 	}{
 		{[]change{theyEdit, weWrite}, nil, 0},
 		{[]change{weSave}, verbs{wire.Op_WRITE}, 0},
-		{[]change{weEmpty}, verbs{wire.Op_WRITE}, SettleAbsence},
+		{[]change{weEmpty}, verbs{wire.Op_WRITE}, settle.Long},
 		{[]change{weEmpty, weWrite}, nil, 0},
-		{[]change{weMove}, verbs{wire.Op_MOVE}, SettleAbsence},
+		{[]change{weMove}, verbs{wire.Op_MOVE}, settle.Long},
 		{[]change{weMove, weSave}, verbs{wire.Op_MOVE, wire.Op_WRITE}, 0},
-		{[]change{weDelete}, verbs{wire.Op_DELETE}, SettleAbsence},
+		{[]change{weDelete}, verbs{wire.Op_DELETE}, settle.Long},
 		{[]change{onlyHere, weSave}, verbs{wire.Op_CREATE}, 0},
-		{[]change{onlyHere, weSave, weMove}, verbs{wire.Op_CREATE}, SettleTemporary},
+		{[]change{onlyHere, weSave, weMove}, verbs{wire.Op_CREATE}, settle.Temporary},
 		{[]change{onlyHere, weSave, weDelete}, nil, 0},
 	} {
-		got, settle := Outgoing(agreedEntry(c.changes))
+		got, wait := Outgoing(agreedEntry(c.changes))
 		require.Equal(t, c.want, got, "case %d", i)
-		require.Equal(t, c.settle, settle, "case %d", i)
-	}
-}
-
-func TestTemporary(t *testing.T) {
-	for _, name := range []string{"a.tmp", ".a.Xy12", "tmp_obj_1", "index.lock", "sedAb12Cd", "~$report.docx", "a.blend@"} {
-		require.True(t, Temporary(name), name)
-	}
-	for _, name := range []string{"template.odt", "attempt.txt", "cover.psd", "sedan.png"} {
-		require.False(t, Temporary(name), name)
+		require.Equal(t, c.settle, wait, "case %d", i)
 	}
 }
 

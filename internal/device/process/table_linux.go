@@ -133,6 +133,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	case visible:
 		info = files.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent}
 		info.IsFork, info.Image, info.Group = stat.forked, stat.stack, stat.group
+		info.HasTerminal, info.Rests = stat.hasTerminal, func() bool { return t.rests(p) }
 	default:
 		// A terminal cannot be seen either. Most leaders of a session have one.
 		session, _ := unix.Getsid(int(p))
@@ -144,7 +145,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	if info.Stamp == 0 || !visible && !hidesProcesses() {
 		return files.ProcessInfo{}, !w.isReaped()
 	}
-	if stat.session == p && stat.hasTerminal {
+	if info.HasHiddenParent = !visible || info.Parent == 0; stat.session == p && stat.hasTerminal {
 		info.Parent = 0
 	}
 	executable, arguments := commandOf(p)

@@ -109,11 +109,14 @@ func (w *watch) look() finished.Status {
 	return status
 }
 
+// awaitsMount is where in the kernel a thread waits for a FUSE server.
+const awaitsMount = "request_wait_answer"
+
 // AwaitsMount needs the right to trace the process.
 func (w *watch) AwaitsMount() bool {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	return string(w.table.read(fmt.Sprintf("/proc/%d/wchan", w.id))) == "request_wait_answer"
+	return string(w.table.read(fmt.Sprintf("/proc/%d/wchan", w.id))) == awaitsMount
 }
 
 func (w *watch) ending(leader threadStat) finished.Status {

@@ -24,6 +24,10 @@ type ProcessInfo struct {
 	IsFork           bool    // It still runs the program of the process that started it.
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
+	HasTerminal      bool
+	HasHiddenParent  bool // Parent is zero only because that cannot be seen, as from a container.
+	// Rests reports whether it has no child just now, and does nothing until some input comes. It may be nil.
+	Rests func() bool
 	// Descriptors returns what it has open just now, by number: a path, or the name of a pipe. It may be nil.
 	Descriptors func() map[int]string
 }

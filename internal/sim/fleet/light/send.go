@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/device/outbox"
-	"vouch/internal/device/plan"
+	"vouch/internal/device/settle"
 	"vouch/internal/sim/check"
 	"vouch/internal/wire"
 )
@@ -19,9 +19,16 @@ type op struct {
 	record *check.Save
 }
 
-// settles reports whether a real device would take the op for the first step of a longer save.
-func (o *op) settles() bool {
-	return o.From != nil || o.bytes != nil && o.Op.Content.GetSize() == 0
+// wait returns how long a real device would take the op for the first step of a longer save.
+// Each save is a program of its own, as on a full device, so its job is over by then.
+func (o *op) wait() time.Duration {
+	switch {
+	case o.Op.Verb == wire.Op_MOVE:
+		return settle.Evidence{Step: settle.OfMove(o.From, o.Op.Place), Job: settle.Over}.Wait()
+	case o.Op.Verb == wire.Op_DELETE, o.bytes != nil && o.Op.Content.GetSize() == 0:
+		return settle.Evidence{Step: settle.Clear, Job: settle.Over}.Wait()
+	}
+	return 0
 }
 
 // follows reports whether the op builds on an earlier one's file or name.
@@ -34,10 +41,10 @@ func (d *Device) enqueue(m *membership, o *op) {
 	d.endSettling(m, o.follows)
 	m.lastPosition++
 	o.Position = m.lastPosition
-	if m.queue.Push(o); o.settles() {
+	if m.queue.Push(o); o.wait() > 0 {
 		m.settling = append(m.settling, o)
 		m.queue.Waiting.Hold(o.Position)
-		time.AfterFunc(plan.SettleAbsence, func() {
+		time.AfterFunc(time.Until(settle.Deadline(time.Now(), o.wait())), func() {
 			d.locked(func() { d.endSettling(m, func(other *op) bool { return other == o }) })
 		})
 	}

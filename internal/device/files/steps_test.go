@@ -1,0 +1,57 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	steps "vouch/internal/device/settle"
+)
+
+func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {
+	command := func(m *member) *member {
+		p := newEditor()
+		time.AfterFunc(time.Millisecond, func() { ended.Store(p, true) })
+		return m.as(p)
+	}
+	inScript := func(m *member) *member {
+		m = command(m)
+		parents.Store(m.process, newEditor())
+		return m
+	}
+	for name, c := range map[string]struct {
+		change func(m *member)
+		wait   time.Duration
+	}{
+		"rm":                    {func(m *member) { command(m).remove("d/f.txt") }, steps.Short},
+		"rm -r":                 {func(m *member) { command(m).remove("d") }, steps.Short},
+		"mv":                    {func(m *member) { command(m).rename("d/f.txt", "g.txt") }, steps.Short},
+		"mv over a file":        {func(m *member) { command(m).rename("d/f.txt", "other.txt") }, steps.Short},
+		"touch":                 {func(m *member) { command(m).write("DONE", "") }, steps.Short},
+		"mv to a backup":        {func(m *member) { command(m).rename("d/f.txt", "d/f.bak") }, steps.Long},
+		"mv to an ignored name": {func(m *member) { command(m).rename("d/f.txt", "d/mine.txt") }, steps.Long},
+		"rm in a script":        {func(m *member) { inScript(m).remove("d/f.txt") }, steps.Long},
+		"mv in a script":        {func(m *member) { inScript(m).rename("d/f.txt", "g.txt") }, steps.Long},
+		"a running program":     {func(m *member) { m.as(newEditor()).remove("d/f.txt") }, steps.Long},
+		"a backup after a move": {func(m *member) { command(m).rename("d/f.txt", "g.txt"); command(m).rename("g.txt", "g.txt~") }, steps.Long},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				a.write(".vouchignore", "mine.txt\n")
+				a.mkdir("d")
+				a.write("d/f.txt", "one")
+				a.write("other.txt", "two")
+				a.wait()
+				c.change(a)
+				a.write("later.txt", "three")
+				time.Sleep(c.wait - time.Millisecond)
+				require.NotContains(t, s.story(), "later.txt=three")
+				time.Sleep(steps.Short)
+				require.Contains(t, s.story(), "later.txt=three")
+				require.Zero(t, a.Unsettled())
+			})
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package seen
+
+import "vouch/internal/device/settle"
+
+// Lineage is a program and those that started it, nearest first.
+type Lineage struct {
+	processes []Process
+	isWhole   bool // Nothing that cannot be seen started the last.
+}
+
+// Lineage stays true after any of them has ended.
+func (p *Program) Lineage() (l Lineage) {
+	for ; p != nil && len(l.processes) < maxAncestors; p = p.parent {
+		l.processes = append(l.processes, p.process)
+		l.isWhole = p.info.Stamp != 0 && p.info.Stamp != gone && p.info.Parent == 0 && !p.info.HasHiddenParent
+	}
+	return l
+}
+
+// Knows reports whether p, or a program that it works for, has read or saved the target.
+func (p *Program) Knows(t Target) bool {
+	informant, _ := p.informant(t)
+	return informant != nil
+}
+
+// Jobs is one look at the running programs. It asks about each only once, and needs no Table.
+type Jobs struct {
+	describe func(Process) (ProcessInfo, bool)
+	found    map[Process]sighting
+}
+
+type sighting struct {
+	job   settle.Job
+	alive bool
+}
+
+// NewJobs begins a look.
+func NewJobs(describe func(Process) (ProcessInfo, bool)) Jobs {
+	return Jobs{describe, map[Process]sighting{}}
+}
+
+// Of judges by the nearest of a lineage that still runs.
+func (j Jobs) Of(l Lineage) settle.Job {
+	for _, process := range l.processes {
+		found, known := j.found[process]
+		if !known {
+			info, alive := j.describe(process)
+			found = sighting{jobOf(info), alive}
+			j.found[process] = found
+		}
+		if found.alive {
+			return found.job
+		}
+	}
+	if l.isWhole {
+		return settle.Over
+	}
+	return settle.Working
+}
+
+func jobOf(info ProcessInfo) settle.Job {
+	switch {
+	case info.Rests == nil || !info.Rests():
+		return settle.Working
+	case info.IsShell && info.HasTerminal:
+		return settle.Over
+	}
+	return settle.Resting
+}

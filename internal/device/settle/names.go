@@ -1,0 +1,31 @@
+package settle
+
+import (
+	"bytes"
+	"path"
+	"regexp"
+
+	"vouch/internal/wire"
+)
+
+var (
+	temporary = regexp.MustCompile(`(?i)^[.~#]|(^|[^a-z])(tmp|temp[^a-z])|[.](temp|new|lock|part|partial|crdownload)$|[~@]$|^sed[a-z0-9]{6}$`)
+	former    = regexp.MustCompile(`(?i)(^|[^a-z])(bak|backup|old|orig|prev|previous)([^a-z]|$)`)
+)
+
+// IsTemporary guesses whether a new file is about to be renamed. A wrong guess
+// costs either a short delay or a needless revision, never a wrong result.
+func IsTemporary(name string) bool { return temporary.MatchString(name) }
+
+// IsBackup guesses whether a move puts a file out of the way of a save.
+func IsBackup(from, to *wire.Place) bool {
+	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)
+}
+
+// OfMove takes more names for backups than IsBackup does, since a wrong guess here only costs time.
+func OfMove(from, to *wire.Place) Step {
+	if IsBackup(from, to) || path.Ext(string(from.Name)) != path.Ext(string(to.Name)) || former.Match(to.Name) {
+		return Aside
+	}
+	return Move
+}

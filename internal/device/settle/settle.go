@@ -1,0 +1,74 @@
+// Package settle decides how long a change waits in case it is the first step of a longer save.
+// It sees values only: no disk, clock or lock.
+//
+//	A change waits while whoever made it may be about to fill the name again.
+//
+// All later changes of its folder wait with it, so evidence ends the wait early. Doubt never does.
+package settle
+
+import "time"
+
+const (
+	// Long covers a script that runs a slow command between two steps.
+	Long = 400 * time.Millisecond
+	// Temporary is for a new file that looks as if it is about to be renamed.
+	Temporary = 200 * time.Millisecond
+	// Short covers a program that is handed its next step by another, and sleeps until then.
+	Short = 20 * time.Millisecond
+
+	grain = 5 * time.Millisecond
+)
+
+// Step is a change that a save may begin with.
+type Step uint8
+
+const (
+	// Aside leaves a file under a name that is made for the midst of a save.
+	Aside Step = iota
+	// Clear deletes a file, or leaves it empty.
+	Clear
+	// Move gives a file another ordinary name.
+	Move
+)
+
+// Job is how it stands with the program that made a change or, once that has ended, with the nearest that started it.
+type Job uint8
+
+const (
+	// Working is also a job of which nothing is known.
+	Working Job = iota
+	// Resting waits for input, which may come from a server at any moment.
+	Resting
+	// Over has ended, or is a terminal's shell that waits for its person.
+	Over
+)
+
+// Evidence is what is known of a change.
+type Evidence struct {
+	Step Step
+	Knew bool // The program has read or saved the file, so it may hold a document to write.
+	Job  Job
+}
+
+// Wait returns how long the change waits in all.
+func (e Evidence) Wait() time.Duration {
+	if e.Job == Over && e.Step != Aside || e.Job == Resting && e.Step == Move && !e.Knew {
+		return Short
+	}
+	return Long
+}
+
+// Left returns how much longer a change waits before its job is looked at again, or zero if it has settled.
+// Each look doubles the wait, so that a change costs five looks at most.
+func (e Evidence) Left(waited time.Duration) time.Duration {
+	if waited >= e.Wait() {
+		return 0
+	}
+	return min(max(waited, Short), Long-waited)
+}
+
+// Deadline rounds the end of a wait up, so that the changes of a burst share their wake-ups and keep their order.
+func Deadline(now time.Time, wait time.Duration) time.Time {
+	late := time.Duration(now.UnixNano()) % grain
+	return now.Add(wait + grain - late + late/1000)
+}

@@ -1,0 +1,70 @@
+package settle
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		Evidence
+		want time.Duration
+	}{
+		"nothing is known":                    {Evidence{}, Long},
+		"rm at a prompt":                      {Evidence{Clear, false, Over}, Short},
+		"a program that read it and ended":    {Evidence{Clear, true, Over}, Short},
+		"rm in a script that goes on":         {Evidence{Clear, false, Working}, Long},
+		"a downloader that awaits its server": {Evidence{Clear, false, Resting}, Long},
+		"mv at a prompt":                      {Evidence{Move, true, Over}, Short},
+		"mv in a script that goes on":         {Evidence{Move, false, Working}, Long},
+		"a file manager's rename":             {Evidence{Move, false, Resting}, Short},
+		"an editor's rename":                  {Evidence{Move, true, Resting}, Long},
+		"a move to a backup, at rest":         {Evidence{Aside, false, Resting}, Long},
+		"a move to a backup at a prompt":      {Evidence{Aside, false, Over}, Long},
+	} {
+		if got := c.Wait(); got != c.want {
+			t.Errorf("%s: waits %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestLooksDoubleUpToTheLongWait(t *testing.T) {
+	var looks []time.Duration
+	for waited := time.Duration(0); (Evidence{}).Left(waited) > 0; {
+		waited += Evidence{}.Left(waited)
+		looks = append(looks, waited/time.Millisecond)
+	}
+	if want := []time.Duration{20, 40, 80, 160, 320, 400}; !slices.Equal(looks, want) {
+		t.Errorf("looks at %d ms, want %d", looks, want)
+	}
+	if over := (Evidence{Step: Clear, Job: Over}); over.Left(0) != Short || over.Left(Short) != 0 {
+		t.Error("a job that is over must wait just the short time")
+	}
+}
+
+func TestOfMove(t *testing.T) {
+	for want, names := range map[Step][]string{
+		Aside: {"plan.dwg~", "plan.dwg.1", "plan.dwg1", "plan.bak", "plan_old.dwg", "Backup of plan.dwg", ".plan.dwg", "~WRL0001.tmp", "5F3A9C00"},
+		Move:  {"floor.dwg", "plan-2.dwg", "golden plan.dwg"},
+	} {
+		for _, name := range names {
+			if got := OfMove(&wire.Place{Name: []byte("plan.dwg")}, &wire.Place{Name: []byte(name)}); got != want {
+				t.Errorf("to %q: step %d, want %d", name, got, want)
+			}
+		}
+	}
+}
+
+func TestTemporary(t *testing.T) {
+	for _, name := range []string{"a.tmp", ".a.Xy12", "tmp_obj_1", "index.lock", "sedAb12Cd", "~$report.docx", "a.blend@"} {
+		require.True(t, IsTemporary(name), name)
+	}
+	for _, name := range []string{"template.odt", "attempt.txt", "cover.psd", "sedan.png"} {
+		require.False(t, IsTemporary(name), name)
+	}
+}

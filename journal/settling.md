@@ -1,0 +1,51 @@
+# How long a change waits for the rest of a save
+
+## The problem
+
+A deletion, a file's move and an empty file waited 400 ms in case they began a longer save. They are 7% of the peak's saves, and since nothing
+[overtakes them](cause-before-effect.md), an idle fleet's p99 was 410 ms and a busy device's median nearly that ([busy-device.md](busy-device.md), cause 4).
+Deletions alone are 3%, so no rule that leaves them at 400 ms can reach a p99 of 250.
+
+All figures are from a 32-core machine that other work held at a load of 5 to 100.
+
+## What real programs do
+
+The time from a name's going to its coming back, seen by inotify on a plain disk, 15 times each. `rsync -b` and `perl -i.bak` leave no gap.
+
+| Program | Median, ms | Most |
+|---|---|---|
+| vim, emacs, `git checkout`, `tar x`, `install`, `cp -b`, `ld`, `sed -i.bak`, Python's `fileinput` | 0.0 to 0.6 | 1.6 |
+| `rm f; date > f` | 0.6 | 0.9 |
+| `mv f g; sort g -o f`, and `make` with `rm` and then `ar` | 2.9, 3.4 | 4.0 |
+| `rm f; python3 ...` | 36 | 45 |
+| `rm f; gcc ... -o f` | 47 | 60 |
+
+One program is always quick. The long gaps are all between *two* programs, and the first has ended by then. So the plan with which I began,
+to end the wait when the deleting program exits, is wrong in just the cases that the wait is for.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A shorter wait for all | 20 ms shows the gap of `rm; gcc`, and any figure shows that of a starved script |
+| End it when the program ends | See above |
+| End it when the program goes on to another name | `rm a b; make` and `git checkout` go on to other names and then come back. Not built |
+| End a deletion's wait when its program sleeps | A downloader that awaits its server looks just like a file manager that awaits its person. A gap is worse than a slow deletion. Not built |
+| Learn each program's habits | An interpreter has none, and the first mistake is a gap. Not built |
+| End it when the process group is empty | One system call, but a terminal's shell gives each command of a line its own group |
+| **Look at the nearest of the program and its ancestors that still runs** | Chosen |
+
+If there is none, or it is a terminal's shell that has no child and sleeps on input, the job is over. If it is any other program that so rests, only a move between ordinary
+names is let go, and only if the program never knew the file: a mistake there splits a history, but the bytes stay in sight. Whatever cannot be seen counts as working.
+The looks come at 20, 40, 80, 160 and 320 ms, outside the core's lock, and one look serves all the changes of a burst.
+
+| Until the name is gone on another device; `vouch demo`, median of 7 | Before | After |
+|---|---|---|
+| `rm f` at a prompt | 416 ms | 43 |
+| `mv f g` at a prompt | 417 | 39 |
+| `rm f; sleep 0.1` at a prompt | 417 | 223 |
+| A rename by a program that then waits for input | 421 | 33 |
+| A deletion by such a program | 420 | 413 |
+
+**The simulator flatters this rule.** Each of its saves has always been a program of its own, with no parent, so all its jobs are over at the first look. A studio whose deletions
+come from file managers and long scripts, at over 1% of its saves, still has a p99 above 400 ms.
