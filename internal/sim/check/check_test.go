@@ -125,6 +125,23 @@ func TestEqualBytesInMovedFilesAreMatchedByStem(t *testing.T) {
 	require.Equal(t, []int{0, 1}, q.landed)
 }
 
+func TestADeletionThatFollowsASaveIntoItsConflictCopyIsNotTakenForALaterOne(t *testing.T) {
+	q := &inquiry{circumstances: &circumstances{History: &History{}}, Result: newResult(), folder: &Folder{
+		Log: []Revision{
+			{Seq: 1, ID: wire.ID{1}, File: 2, Name: "file1 (conflict).dat", Content: 7},
+			{Seq: 2, ID: wire.ID{2}, Parent: wire.ID{1}, File: 2, Name: "file1 (conflict).dat", Deleted: true},
+		},
+		Saves: []Save{
+			{Kind: workload.Replace, Name: "file1.dat", Content: 7, Started: at(1), Finished: at(1)},
+			{Kind: workload.Delete, Name: "file1.dat", Started: at(2), Finished: at(2)},
+			{Kind: workload.Delete, Name: "file2.dat", Started: at(3), Finished: at(3)}, // It lost to an edit.
+		},
+	}}
+	require.True(t, q.linkChains())
+	q.matchSaves()
+	require.Equal(t, []int{0, 1, unneeded}, q.landed)
+}
+
 func TestAnAbsentMemberIsNeitherLateNorLast(t *testing.T) {
 	h, f := goodHistory()
 	f.Sightings[11].At = at(30_000)

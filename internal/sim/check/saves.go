@@ -54,7 +54,7 @@ type trace struct {
 
 func (e *entry) traces() []trace {
 	if e.Deleted {
-		return []trace{{device: e.Device, deleted: true, name: e.Name}, {device: e.Device, deleted: true}}
+		return []trace{{device: e.Device, deleted: true, name: e.Name}, {device: e.Device, deleted: true, stem: workload.Stem(e.Name)}}
 	}
 	traces := []trace{{device: e.Device, mtime: e.Mtime}}
 	if moved := e.previous == nil || e.previous.Name != e.Name; moved || e.wrote() {
@@ -73,7 +73,7 @@ func (s *Save) traces() [3]trace {
 	switch {
 	case s.Kind == workload.Delete:
 		exact := trace{device: s.Device, deleted: true, name: s.Name}
-		return [3]trace{exact, exact, {device: s.Device, deleted: true}}
+		return [3]trace{exact, exact, {device: s.Device, deleted: true, stem: workload.Stem(s.Name)}}
 	case s.Mtime != 0:
 		exact := trace{device: s.Device, mtime: s.Mtime}
 		return [3]trace{exact, exact, exact}
