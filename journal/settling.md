@@ -54,5 +54,5 @@ come from file managers and long scripts, at over 1% of its saves, still has a p
 
 The reference fleet reported that a backlogged full device had committed a deletion of its own conflict copy before 5,400 earlier saves. A full device's saves are matched to revisions by their
 traces. This deletion had followed a lost save into its copy, so its name did not match, and the last resort was *any* deletion by that device, latest first. That picked one which had lost a race
-half a minute later and had no revision; 5,400 saves is that device's backlog. The run's history was not kept, so this is by reading, and by a test that shows the same mismatch.
+half a minute later and had no revision; 5,400 saves is that device's backlog. That run's history was not kept, but `busy-device.toml` at 20 ms gave the same report, and a test shows the mismatch.
 A deletion must now match by the stem of its name, which is stricter.
