@@ -46,8 +46,6 @@ type Client struct {
 	hedges    prometheus.Counter
 	abandoned prometheus.Counter
 
-	smallReads, largeReads, smallPolls timing
-
 	mu    sync.Mutex
 	peers map[string]*peer // By address.
 }
@@ -63,10 +61,6 @@ func New(cfg Config) *Client {
 		hedges:    counter("hedges_total", "Times that a slow answer made the client ask one more server."),
 		abandoned: counter("abandoned_total", "Requests to a lagging server that were left for repair to finish."),
 		peers:     map[string]*peer{},
-
-		smallReads: timing{least: 25 * time.Millisecond, most: time.Second},
-		largeReads: timing{least: 250 * time.Millisecond, most: time.Second},
-		smallPolls: timing{least: 500 * time.Millisecond, most: 3 * time.Second},
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	return c
@@ -86,12 +80,12 @@ func (c *Client) peer(server *wire.Server) *peer {
 	return p
 }
 
-// rank keeps the servers' order, except that those to avoid come last.
-func (c *Client) rank(servers []*wire.Server, avoid func(*peer) bool) []*peer {
+// rank keeps the servers' order, except that those that are down come last.
+func (c *Client) rank(servers []*wire.Server) []*peer {
 	peers := make([]*peer, 0, len(servers))
 	var last []*peer
 	for _, server := range servers {
-		if p := c.peer(server); avoid(p) {
+		if p := c.peer(server); p.down() {
 			last = append(last, p)
 		} else {
 			peers = append(peers, p)

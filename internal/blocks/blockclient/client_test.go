@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/blocks/placement"
@@ -23,8 +25,50 @@ import (
 type stub struct {
 	hangsAbove atomic.Int64 // On blocks larger than this.
 	calls      atomic.Int64
+	in         sync.RWMutex // While it is held, the server reads nothing.
+	out        sync.RWMutex // And sends nothing.
 	serves     atomic.Pointer[[]byte]
 	release    chan struct{}
+}
+
+type gatedListener struct {
+	net.Listener
+	stub *stub
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return gatedConn{conn, l.stub}, err
+}
+
+type gatedConn struct {
+	net.Conn
+	stub *stub
+}
+
+func pass(gate *sync.RWMutex) {
+	gate.RLock()
+	defer gate.RUnlock()
+}
+
+func (c gatedConn) Read(b []byte) (int, error) {
+	defer pass(&c.stub.in)
+	return c.Conn.Read(b)
+}
+
+func (c gatedConn) Write(b []byte) (int, error) {
+	pass(&c.stub.out)
+	return c.Conn.Write(b)
+}
+
+func connectAll(t *testing.T, client *Client) {
+	for _, server := range client.Layout().Servers {
+		p := client.peer(server)
+		for _, l := range append(p.large[:], p.small, p.reading) {
+			_, err := wire.ProbeBlocks.Do(t.Context(), l, &wire.ProbeRequest{})
+			require.NoError(t, err)
+		}
+	}
 }
 
 func startStubs(t *testing.T, count int) (*Client, map[string]*stub) {
@@ -56,12 +100,17 @@ func startStubs(t *testing.T, count int) (*Client, map[string]*stub) {
 			hang(ctx, 1)
 			return &wire.ReadBlockReply{Data: *s.serves.Load()}, nil
 		})
+		wire.ProbeBlocks.Handle(mux, func(context.Context, *rpc.Conn, *wire.ProbeRequest) (*wire.ProbeReply, error) {
+			return &wire.ProbeReply{}, nil
+		})
 		listener := rpctest.Listen(t)
-		rpctest.Serve(t, listener, trust.Dialer(identity.Block, name).Credentials, mux)
+		rpctest.Serve(t, gatedListener{listener, s}, trust.Dialer(identity.Block, name).Credentials, mux)
 		cluster.Servers = append(cluster.Servers, &wire.Server{Name: name, Role: "block", Address: listener.Addr().String()})
 		stubs[name] = s
 	}
-	client := New(Config{Dialer: trust.Dialer(identity.Gateway, "gateway1"), Map: func() *wire.ClusterMap { return cluster }})
+	dialer := trust.Dialer(identity.Gateway, "gateway1")
+	dialer.KeepAlive = time.Minute
+	client := New(Config{Dialer: dialer, Map: func() *wire.ClusterMap { return cluster }})
 	t.Cleanup(client.Close)
 	return client, stubs
 }
@@ -74,16 +123,48 @@ func numbered(n, size int) Block {
 
 func TestAHungServerHoldsUpNothingAndCostsBoundedMemory(t *testing.T) {
 	client, stubs := startStubs(t, 3)
-	stubs["block0"].hangsAbove.Store(0)
+	connectAll(t, client)
+	stubs["block0"].in.Lock()
+	release := sync.OnceFunc(stubs["block0"].in.Unlock)
+	defer release()
 	hung := client.peer(client.Layout().Servers[0])
 	block := numbered(1, wire.BlockSize)
-	for folder := range uint64(stragglerBytes/wire.BlockSize + 5) {
+	for folder := range uint64(40) {
 		require.NoError(t, client.Put(t.Context(), folder, 1, block))
-		require.Eventually(t, func() bool { return hung.straggles.Load() <= stragglerBytes }, time.Minute, time.Millisecond)
+		for _, l := range hung.large {
+			require.LessOrEqual(t, l.Connected().Backlog(), rpc.MaxBacklog+wire.BlockSize+1024)
+		}
 	}
-	require.True(t, hung.down(), "with a fourth server, it would be stepped around")
-	close(stubs["block0"].release)
-	require.Eventually(t, func() bool { return hung.straggles.Load() == 0 }, time.Minute, time.Millisecond)
+	eventually(t, hung.down)
+	inFlight := func() (calls int32) {
+		for _, l := range hung.large {
+			calls += l.calls.Load()
+		}
+		return calls
+	}
+	before := inFlight()
+	require.NoError(t, client.Put(t.Context(), 1, 1, block))
+	require.LessOrEqual(t, inFlight(), before, "it is sent nothing that the quorum does not need")
+	release()
+	eventually(t, func() bool { return hung.stragglers.age() == 0 && inFlight() == 0 })
+}
+
+func TestALaggingServerIsSteppedAroundUntilItHasCaughtUp(t *testing.T) {
+	client, stubs := startStubs(t, 4)
+	block := numbered(1, 100)
+	order := client.Layout().Order(placement.PartitionOf(block.Hash))
+	slow, standIn := stubs[order[0].Name], stubs[order[3].Name]
+	slow.hangsAbove.Store(0)
+	require.NoError(t, client.Put(t.Context(), 1, 1, block))
+	eventually(t, func() bool { return client.peer(order[0]).lagging() && slow.calls.Load() == 1 })
+	before := standIn.calls.Load()
+	require.NoError(t, client.Put(t.Context(), 2, 1, block))
+	eventually(t, func() bool { return standIn.calls.Load() == before+1 })
+	require.EqualValues(t, 1, slow.calls.Load())
+	close(slow.release)
+	eventually(t, func() bool { return !client.peer(order[0]).down() })
+	require.NoError(t, client.Put(t.Context(), 3, 1, block))
+	eventually(t, func() bool { return slow.calls.Load() == 2 })
 }
 
 func TestTwoHungServersBringInAFourth(t *testing.T) {
@@ -95,44 +176,23 @@ func TestTwoHungServersBringInAFourth(t *testing.T) {
 	require.NoError(t, client.Put(t.Context(), 1, 1, block))
 }
 
-func TestSmallBlocksPassLargeOnesAndShareCalls(t *testing.T) {
+func TestSmallBlocksPassLargeOnes(t *testing.T) {
 	client, stubs := startStubs(t, 3)
 	var puts sync.WaitGroup
-	put := func(block Block, want rpc.Code) {
-		puts.Go(func() {
-			if err := client.Put(t.Context(), 1, 1, block); rpc.CodeOf(err) != want {
-				t.Errorf("put: %v", err)
-			}
-		})
-	}
 	for _, s := range stubs {
 		s.hangsAbove.Store(wire.MaxSmallBytes)
 	}
-	const large, small = 2 * smallCalls, 200
+	const large = 16
 	for n := range large {
-		put(numbered(n, wire.MaxSmallBytes+1), rpc.OK)
+		puts.Go(func() { assert.NoError(t, client.Put(t.Context(), 1, 1, numbered(n, wire.MaxSmallBytes+1))) })
 	}
-	require.Eventually(t, func() bool { return stubs["block0"].calls.Load() == large }, time.Minute, time.Millisecond)
+	eventually(t, func() bool { return stubs["block0"].calls.Load() == large })
 	require.NoError(t, client.Put(t.Context(), 1, 1, numbered(0, 100)))
-
-	for _, s := range stubs {
-		s.hangsAbove.Store(0)
-	}
-	put(Block{Data: []byte("forged")}, rpc.Corrupt) // It must not fail the others in its batch.
-	for n := range small {
-		put(numbered(n, 100), rpc.OK)
-	}
-	first := client.peer(client.Layout().Servers[0])
-	require.Eventually(t, func() bool {
-		first.mu.Lock()
-		defer first.mu.Unlock()
-		return len(first.queue) > 1 && first.senders == smallCalls
-	}, time.Minute, time.Millisecond)
+	require.Equal(t, rpc.Corrupt, rpc.CodeOf(client.Put(t.Context(), 1, 1, Block{Data: []byte("forged")})))
 	for _, s := range stubs {
 		close(s.release)
 	}
 	puts.Wait()
-	require.Less(t, stubs["block0"].calls.Load(), int64(large+small))
 }
 
 func TestGetPassesOverHungAndLyingServers(t *testing.T) {
@@ -160,17 +220,64 @@ func TestWithoutAMapNothingIsPromised(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 }
 
-func TestRequestsThatAreAllSlowAreNotHedged(t *testing.T) {
-	times := timing{least: 25 * time.Millisecond, most: time.Second}
-	note := func(took time.Duration) {
-		for range 100 {
-			times.note(took)
+func TestAReadIsNotRepeatedWhileNothingGetsThrough(t *testing.T) {
+	client, stubs := startStubs(t, 3)
+	connectAll(t, client)
+	block := numbered(1, 10_000)
+	reads := func() (total int64) {
+		for _, s := range stubs {
+			total += s.calls.Load()
 		}
+		return total
 	}
-	note(time.Millisecond)
-	require.Equal(t, times.least, times.patience())
-	note(200 * time.Millisecond)
-	require.Greater(t, times.patience(), 300*time.Millisecond)
-	note(time.Minute)
-	require.Equal(t, times.most, times.patience())
+	for _, s := range stubs {
+		s.serves.Store(&block.Data)
+		s.out.Lock()
+	}
+	got := make(chan error)
+	go func() {
+		_, err := client.Get(t.Context(), 1, block.Hash)
+		got <- err
+	}()
+	eventually(t, func() bool { return reads() > 0 })
+	time.Sleep(10 * firstSilence)
+	assert.EqualValues(t, 1, reads())
+	for _, s := range stubs {
+		s.out.Unlock()
+	}
+	require.NoError(t, <-got)
+}
+
+func TestReadsAvoidAServerThatOwesOne(t *testing.T) {
+	client, stubs := startStubs(t, 3)
+	block := numbered(1, 10_000)
+	for _, s := range stubs {
+		s.serves.Store(&block.Data)
+	}
+	hung := stubs[client.Layout().Homes(placement.PartitionOf(block.Hash))[0].Name]
+	hung.hangsAbove.Store(0)
+	for range 5 {
+		_, err := client.Get(t.Context(), 1, block.Hash)
+		require.NoError(t, err)
+	}
+	require.LessOrEqual(t, hung.calls.Load(), int64(1))
+}
+
+func TestABlockThatIsArrivingIsNotSuspect(t *testing.T) {
+	var w watch
+	began := time.Now()
+	w.restart(progress{}, began)
+	for _, step := range []struct {
+		at      time.Duration
+		bytes   int64
+		suspect bool
+	}{
+		{firstSilence, 0, true},
+		{2 * firstSilence, 1, false},
+		{longSilence, 1, false},
+		{time.Minute, 2, false},
+		{time.Minute + longSilence, 2, true},
+	} {
+		require.Equal(t, step.suspect, w.suspects(progress{bytes: step.bytes}, began.Add(step.at)), "%+v", step)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blocks/placement"
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -63,17 +64,16 @@ func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, h
 	for i, hash := range hashes {
 		keys[i] = wire.BlockKey{Folder: folder, Hash: hash}
 		c.flights.await(ctx, keys[i])
-		p.ballots[i] = ballot{unasked: c.rank(layout.Order(placement.PartitionOf(hash)), (*peer).down), weight: each}
+		p.ballots[i] = ballot{unasked: c.rank(layout.Order(placement.PartitionOf(hash))), weight: each}
 	}
 	p.hopeless = func(b *ballot) bool { return how.settles(b, p.overdue) }
-	p.ask = func(ctx context.Context, to *peer, ballots []int) ([]wire.CopyState, error) {
+	ask := func(q *question) (*link, sender) {
 		request := &wire.ProbeRequest{
-			Keys: wire.JoinKeys(pick(keys, ballots)), Depth: how.depth, Stamps: slices.Repeat([]uint64{how.stamp}, len(ballots)),
+			Keys: wire.JoinKeys(pick(keys, q.ballots)), Depth: how.depth, Stamps: slices.Repeat([]uint64{how.stamp}, len(q.ballots)),
 		}
-		reply, err := wire.ProbeBlocks.Do(ctx, to.small, request)
-		return reply.GetStates(), checkStates(reply, len(ballots), err)
+		return q.to.small, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { wire.ProbeBlocks.Start(conn, request, done) }
 	}
-	if err := c.run(ctx, p); err != nil {
+	if err := c.run(ctx, p, ask); err != nil {
 		return nil, err
 	}
 	var single []wire.Hash

@@ -1,8 +1,11 @@
 package blockclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/blocks/placement"
@@ -10,57 +13,63 @@ import (
 	"vouch/internal/wire"
 )
 
-// reading is news from one server: the block, a failure, or that the block is
-// large and on its way.
-type reading struct {
-	data  []byte
-	err   error
-	large bool
-}
+const (
+	// A read is suspect after this much silence: before its block has begun to arrive, and
+	// after, when a lost packet may be the cause.
+	firstSilence = 25 * time.Millisecond
+	longSilence  = time.Second
+)
 
 // Get returns a block's bytes, checked against its hash. If no server has them
 // it returns ErrNotFound, and if some did not answer, ErrUnavailable.
+//
+// It asks a second server only if the first sends nothing in all the time that the second takes to
+// answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
 func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
-	key := wire.BlockKey{Folder: folder, Hash: hash}
-	peers := c.rank(c.Layout().Order(placement.PartitionOf(hash)), (*peer).downOrSlow)
+	peers := c.sources(hash)
 	if len(peers) == 0 {
 		return nil, ErrUnavailable
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	news := make(chan reading, 2*len(peers))
-	patience := c.smallReads.patience()
-	hedge := time.NewTimer(patience)
-	defer hedge.Stop()
+	results, key := make(chan *read, len(peers)), wire.BlockKey{Folder: folder, Hash: hash}
+	check := time.NewTicker(firstSilence)
+	defer check.Stop()
+	var newest *read
+	var watch watch
+	var witness chan error // Set while the next server is being asked an empty question.
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
-			go c.read(ctx, peers[asked], key, news)
+			newest, witness = c.startRead(ctx, peers[asked], key, results), nil
+			watch.restart(newest.progress(), time.Now())
 			asked++
-			hedge.Reset(patience)
+			check.Reset(firstSilence)
 		}
 	}
 	for askNext(); failed < len(peers); {
 		select {
-		case r := <-news:
-			switch {
-			case r.large:
-				hedge.Reset(c.largeReads.patience())
-			case r.err == nil:
+		case r := <-results:
+			if r.err == nil {
 				return r.data, nil
-			default:
-				if !hasNoGoodCopy(r.err) {
-					verdict = unavailable(r.err)
-				}
-				failed++
+			} else if !hasNoGoodCopy(r.err) {
+				verdict = unavailable(r.err)
+			}
+			if failed++; r == newest {
 				askNext()
 			}
-		case <-hedge.C:
-			c.hedges.Inc()
-			peers[asked-1].slow.start(slowFor)
-			c.doubt(peers[asked-1])
-			patience = min(2*patience, c.smallReads.most)
-			askNext()
+		case now := <-check.C:
+			if !watch.suspects(newest.progress(), now) {
+				witness = nil
+			} else if witness == nil && asked < len(peers) {
+				witness = c.witness(ctx, peers[asked])
+			}
+		case <-witness:
+			if witness = nil; watch.suspects(newest.progress(), time.Now()) {
+				c.hedges.Inc()
+				c.doubt(newest.from)
+				askNext()
+			}
 		case <-ctx.Done():
 			return nil, unavailable(ctx.Err())
 		}
@@ -68,28 +77,108 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 	return nil, fmt.Errorf("block %s: %w", hash, verdict)
 }
 
+// sources lists the servers to read from: first the homes, by how far behind they are.
+func (c *Client) sources(hash wire.Hash) []*peer {
+	order := c.Layout().Order(placement.PartitionOf(hash))
+	peers, behind := c.rank(order), map[*peer]time.Duration{}
+	homes := 0
+	for ; homes < min(placement.Copies, len(peers)) && slices.ContainsFunc(order[:min(placement.Copies, len(order))], peers[homes].is); homes++ {
+		p := peers[homes]
+		behind[p] = max(p.stragglers.age(), p.reads.age()).Truncate(firstSilence)
+	}
+	slices.SortStableFunc(peers[:homes], func(a, b *peer) int { return cmp.Compare(behind[a], behind[b]) })
+	return peers
+}
+
+func (p *peer) is(server *wire.Server) bool { return server.Address == p.address }
+
+// witness reports when a server has answered an empty question, or failed to in ample time.
+func (c *Client) witness(ctx context.Context, p *peer) chan error {
+	answered := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, longestWait)
+		defer cancel()
+		_, err := wire.ProbeBlocks.Do(ctx, p.small, &wire.ProbeRequest{})
+		answered <- err
+	}()
+	return answered
+}
+
+// progress is how much has arrived on the connection that a read is using. Other
+// reads' bytes count too, since this one's are next in line.
+type progress struct {
+	link  *link
+	bytes int64
+}
+
+// watch follows a read's progress. It does no I/O.
+type watch struct {
+	seen    progress
+	since   time.Time
+	flowing bool
+}
+
+func (w *watch) restart(p progress, now time.Time) { *w = watch{seen: p, since: now} }
+
+// suspects reports whether the read has been silent for too long.
+func (w *watch) suspects(p progress, now time.Time) bool {
+	if p != w.seen {
+		w.seen, w.since, w.flowing = p, now, true
+	}
+	return !w.flowing || now.Sub(w.since) >= longSilence
+}
+
+// read is one request for a block to one server.
+type read struct {
+	from *peer
+	link atomic.Pointer[link]
+	data []byte
+	err  error
+}
+
+func (r *read) progress() progress {
+	p := progress{link: r.link.Load()}
+	if conn := p.link.Connected(); conn != nil {
+		p.bytes = conn.Received()
+	}
+	return p
+}
+
 func hasNoGoodCopy(err error) bool {
 	code := rpc.CodeOf(err)
 	return code == rpc.NotFound || code == rpc.Corrupt
 }
 
-func (c *Client) read(ctx context.Context, p *peer, key wire.BlockKey, news chan<- reading) {
-	raw, began, times := key.Append(nil), time.Now(), &c.smallReads
-	reply, err := wire.ReadBlock.Do(ctx, p.small, &wire.ReadBlockRequest{Key: raw, SmallOnly: true})
-	if reply.GetLarge() {
-		news <- reading{large: true}
-		times = &c.largeReads
-		reply, err = wire.ReadBlock.Do(ctx, p.largeLink(), &wire.ReadBlockRequest{Key: raw})
+// startRead lets a request outlast its caller, so that a silent server is seen to be behind.
+func (c *Client) startRead(wanted context.Context, p *peer, key wire.BlockKey, results chan<- *read) *read {
+	r := &read{from: p}
+	r.link.Store(p.reading)
+	request := func(over *link, smallOnly bool) (*wire.ReadBlockReply, error) {
+		var answered atomic.Bool
+		defer answered.Store(true)
+		defer over.calls.Add(-1)
+		over.calls.Add(1)
+		r.link.Store(over)
+		p.reads.add(over.Client, &answered)
+		return wire.ReadBlock.Do(c.life, over, &wire.ReadBlockRequest{Key: key.Append(nil), SmallOnly: smallOnly})
 	}
-	if err == nil {
-		times.note(time.Since(began))
-	}
-	if err == nil && wire.Sum(reply.Data) != key.Hash {
-		err = rpc.Errorf(rpc.Corrupt, "block %s changed on its way", key.Hash)
-	}
-	if err != nil && ctx.Err() == nil && !hasNoGoodCopy(err) {
-		p.failed.start(failedFor)
-		c.doubt(p)
-	}
-	news <- reading{data: reply.GetData(), err: err}
+	go func() {
+		reply, err := request(p.reading, true)
+		if reply.GetLarge() {
+			if wanted.Err() != nil {
+				return
+			}
+			reply, err = request(p.largeLink(), false)
+		}
+		if err == nil && wire.Sum(reply.Data) != key.Hash {
+			err = rpc.Errorf(rpc.Corrupt, "block %s changed on its way", key.Hash)
+		}
+		if err != nil && !hasNoGoodCopy(err) {
+			p.fail()
+			c.doubt(p)
+		}
+		r.data, r.err = reply.GetData(), err
+		results <- r
+	}()
+	return r
 }

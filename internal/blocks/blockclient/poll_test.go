@@ -3,11 +3,12 @@ package blockclient
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -22,13 +23,13 @@ func pollOver(servers []*peer, weights ...int) *poll {
 func TestAPollAsksAnotherServerForEachThatDisappoints(t *testing.T) {
 	servers := []*peer{{}, {}, {}, {}, {}, {}, {}}
 	p := pollOver(servers, 1)
-	open, _ := p.next(3)
+	open, _ := p.next()
 	require.Len(t, open, 3)
 	failure := errors.New("no answer")
 	for i, answer := range []*question{{states: []wire.CopyState{wire.CopyState_ABSENT}}, {states: []wire.CopyState{wire.CopyState_BAD}}, {err: failure}} {
 		open[i].states, open[i].err = answer.states, answer.err
 		p.count(open[i])
-		more, _ := p.next(3)
+		more, _ := p.next()
 		require.Len(t, more, 1)
 		require.Same(t, servers[3+i], more[0].to)
 		open = append(open, more...)
@@ -36,7 +37,7 @@ func TestAPollAsksAnotherServerForEachThatDisappoints(t *testing.T) {
 	for i, undecided := range []bool{true, false} {
 		open[3+i].states = []wire.CopyState{wire.CopyState_GOOD}
 		p.count(open[3+i])
-		more, stillOpen := p.next(3)
+		more, stillOpen := p.next()
 		require.Empty(t, more, "a yes brings in nobody")
 		require.Equal(t, undecided, stillOpen)
 	}
@@ -46,21 +47,21 @@ func TestAPollAsksAnotherServerForEachThatDisappoints(t *testing.T) {
 
 func TestAPollEndsWhenNoServerIsLeft(t *testing.T) {
 	p := pollOver([]*peer{{}, {}}, 1)
-	questions, _ := p.next(3)
+	questions, _ := p.next()
 	for i, state := range []wire.CopyState{wire.CopyState_GOOD, wire.CopyState_ABSENT} {
-		_, open := p.next(3)
+		_, open := p.next()
 		require.True(t, open)
 		questions[i].states = []wire.CopyState{state}
 		p.count(questions[i])
 	}
-	_, open := p.next(3)
+	_, open := p.next()
 	require.False(t, open)
 	require.False(t, p.ballots[0].confirmed())
 }
 
 func TestBallotsShareQuestionsUpToABatch(t *testing.T) {
 	server := &peer{}
-	questions, _ := pollOver([]*peer{server}, 1, smallBatchBytes-1, 1, smallBatchBytes, 1).next(3)
+	questions, _ := pollOver([]*peer{server}, 1, smallBatchBytes-1, 1, smallBatchBytes, 1).next()
 	var ballots [][]int
 	for _, q := range questions {
 		ballots = append(ballots, q.ballots)
@@ -68,20 +69,37 @@ func TestBallotsShareQuestionsUpToABatch(t *testing.T) {
 	require.Equal(t, [][]int{{0, 1}, {2}, {3}, {4}}, ballots)
 }
 
+func TestALaggingServerIsAskedOnlyIfTheQuorumNeedsIt(t *testing.T) {
+	servers := []*peer{{}, {}, {}}
+	p := pollOver(servers, 1)
+	p.spares = func(to *peer) bool { return to == servers[2] }
+	questions, _ := p.next()
+	require.Len(t, questions, 2)
+	questions[0].err = errors.New("no answer")
+	require.True(t, p.count(questions[0]))
+	questions, _ = p.next()
+	require.Len(t, questions, 1)
+}
+
+func TestRequestsThatAreAllSlowAreNotHedged(t *testing.T) {
+	require.True(t, isOverdue(pollCheck, time.Millisecond))
+	require.False(t, isOverdue(2*pollCheck, pollCheck), "the one that answered was slow too")
+	require.False(t, isOverdue(2*pollCheck, 0))
+	require.True(t, isOverdue(longestWait, 0))
+}
+
 func TestAQuestionOutlivesItsCaller(t *testing.T) {
 	client, _ := startStubs(t, 1)
 	server := client.peer(client.Layout().Servers[0])
 	ctx, cancel := context.WithCancel(t.Context())
-	p, release, ended := pollOver([]*peer{server}, 7), make(chan struct{}), make(chan error, 1)
-	p.ask = func(ctx context.Context, _ *peer, ballots []int) ([]wire.CopyState, error) {
+	sent := make(chan func(*wire.ProbeReply, error), 1)
+	ask := func(q *question) (*link, sender) {
 		cancel()
-		<-release
-		ended <- ctx.Err()
-		return slices.Repeat([]wire.CopyState{wire.CopyState_GOOD}, len(ballots)), nil
+		return q.to.small, func(_ *rpc.Conn, done func(*wire.ProbeReply, error)) { sent <- done }
 	}
-	require.ErrorIs(t, client.run(ctx, p), context.Canceled)
-	require.EqualValues(t, 7, server.straggles.Load())
-	close(release)
-	require.NoError(t, <-ended)
-	eventually(t, func() bool { return server.straggles.Load() == 0 })
+	require.ErrorIs(t, client.run(ctx, pollOver([]*peer{server}, 7), ask), context.Canceled)
+	done := <-sent
+	require.Positive(t, server.stragglers.age())
+	done(&wire.ProbeReply{States: []wire.CopyState{wire.CopyState_GOOD}}, nil)
+	require.Zero(t, server.stragglers.age())
 }

@@ -19,7 +19,7 @@ type Block struct {
 func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block) error {
 	layout := c.Layout()
 	stamped := make([]*wire.StampedBlock, len(blocks))
-	p := &poll{ballots: make([]ballot, len(blocks))}
+	p := &poll{ballots: make([]ballot, len(blocks)), spares: (*peer).lagging}
 	var large []wire.BlockKey
 	for i, block := range blocks {
 		if len(block.Data) > wire.BlockSize {
@@ -28,7 +28,7 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
 		stamped[i] = &wire.StampedBlock{Key: key.Append(nil), Stamp: epoch, Data: block.Data}
 		servers := layout.Writable(placement.PartitionOf(block.Hash))
-		p.ballots[i] = ballot{unasked: c.rank(servers, (*peer).down), weight: weight(block.Data)}
+		p.ballots[i] = ballot{unasked: c.rank(servers), weight: weight(block.Data)}
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.
 			p.ballots[i].weight = max(p.ballots[i].weight, smallBatchBytes)
@@ -38,14 +38,14 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	}
 	defer c.flights.begin(large)()
 	p.hopeless = func(b *ballot) bool { return b.bad >= placement.Quorum }
-	p.ask = func(ctx context.Context, to *peer, ballots []int) ([]wire.CopyState, error) {
-		batch := pick(stamped, ballots)
-		if isLarge(batch[0].Data) {
-			return store(ctx, to.largeLink(), batch)
+	ask := func(q *question) (*link, sender) {
+		request, over := &wire.StoreBlocksRequest{Blocks: pick(stamped, q.ballots)}, q.to.small
+		if isLarge(request.Blocks[0].Data) {
+			over = q.to.largeLink()
 		}
-		return to.storeSmall(ctx, batch)
+		return over, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { wire.StoreBlocks.Start(conn, request, done) }
 	}
-	if err := c.run(ctx, p); err != nil {
+	if err := c.run(ctx, p, ask); err != nil {
 		return err
 	}
 	for i := range p.ballots {
