@@ -1,19 +1,46 @@
 package rpc
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Silent ticks of the watchdog before each step.
 const (
-	idlePingTicks  = 2
-	silentTicks    = 3
-	reprievedTicks = 16
+	callingPingTicks = 1
+	idlePingTicks    = 2
+	silentTicks      = 3
+	reprievedTicks   = 16
 )
 
 var (
 	pingFrame = newFrame(header{kind: kindPing})
 	pongFrame = newFrame(header{kind: kindPong})
-	beatFrame = newFrame(header{kind: kindBeat})
 )
+
+// liveness is what a connection knows of its peer's silence, and owes it in beats.
+type liveness struct {
+	ticks    atomic.Int32 // Of the watchdog, since anything arrived, apart from excused ones.
+	excused  atomic.Int32 // Ticks in which the peer's next beat was not yet due.
+	promised atomic.Int64 // The period of the peer's beats, or zero.
+	beat     atomic.Pointer[Frame]
+}
+
+func (l *liveness) heard() {
+	l.ticks.Store(0)
+	l.excused.Store(0)
+}
+
+// excuse spends a tick in waiting for a slow beat. It keeps the count just short of a call's
+// first ping, so that a call which begins meanwhile is watched as closely as ever.
+func (l *liveness) excuse(tick time.Duration) bool {
+	waited := time.Duration(l.excused.Load()+idlePingTicks) * tick
+	if l.ticks.Load() != callingPingTicks || waited >= time.Duration(l.promised.Load()) {
+		return false
+	}
+	l.excused.Add(1)
+	return true
+}
 
 // watch ends a silent connection. Counting ticks, not time, means that pausing
 // this process blames no peer.
@@ -22,19 +49,26 @@ func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
 	if onSilence != nil {
 		limit = reprievedTicks
 	}
-	c.repeat(&c.watchdog, tick, func() time.Duration {
+	repeat(tick, func() time.Duration {
+		if c.ctx.Err() != nil {
+			return 0
+		}
 		if c.socket.midFrame.Swap(false) { // On a slow link, one TLS record can take several ticks.
-			c.ticks.Store(0)
+			c.alive.heard()
 			if onMidFrame != nil {
 				onMidFrame(c)
 			}
 		}
-		switch silent := c.ticks.Add(1) - 1; {
+		calling := c.calling()
+		if !calling && c.alive.excuse(tick) {
+			return tick
+		}
+		switch silent := c.alive.ticks.Add(1) - 1; {
 		case silent >= limit:
-			c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))
+			go c.fail(Errorf(Unavailable, "no answer for %v", time.Duration(limit)*tick))
 		case silent == silentTicks:
 			onSilence(c)
-		case silent >= idlePingTicks, silent > 0 && c.calling():
+		case silent >= idlePingTicks, silent >= callingPingTicks && calling:
 			c.enqueue(pingFrame)
 		}
 		return tick
@@ -42,43 +76,32 @@ func (c *Conn) watch(tick time.Duration, onSilence, onMidFrame func(*Conn)) {
 }
 
 // Silent reports whether the peer has left a ping unanswered.
-func (c *Conn) Silent() bool { return c.ticks.Load() > silentTicks }
+func (c *Conn) Silent() bool { return c.alive.ticks.Load() > silentTicks }
 
-// Beat sends a sign of life whenever nothing has been sent for period, so that
-// the peer need not ask. That is one packet, where a ping and its answer are two.
-func (c *Conn) Beat(period time.Duration) {
-	c.repeat(&c.beats, period, func() time.Duration {
-		c.out.mu.Lock()
-		left, busy := period-time.Since(c.out.written), c.out.writing
-		c.out.mu.Unlock()
-		if left > period/slotsPerPeriod*2 {
-			return left
-		}
-		if !busy && c.out.add(packet{frame: beatFrame}) {
-			c.write()
-		}
-		return period
-	})
+// Doubt pings the peer now, without waiting for its beat. It counts as silent unless it is heard within two ticks.
+func (c *Conn) Doubt() {
+	if ticks := c.alive.ticks.Load(); ticks < idlePingTicks && c.alive.ticks.CompareAndSwap(ticks, idlePingTicks) {
+		c.enqueue(pingFrame)
+	}
 }
 
-// slotsPerPeriod makes all connections' timers fire in a few batches. Waking a
-// thread for each one cost more than the work that it woke for.
-const slotsPerPeriod = 20
-
-// repeat runs step after the wait that it last returned, until the connection ends.
-func (c *Conn) repeat(timer **time.Timer, period time.Duration, step func() time.Duration) {
-	toSlot := func(wait time.Duration) time.Duration {
-		return wait - time.Duration(time.Now().Add(wait).UnixNano())%max(period/slotsPerPeriod, 1)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	*timer = time.AfterFunc(toSlot(period), func() {
-		wait := step()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.ctx.Err() == nil {
-			(*timer).Reset(toSlot(wait))
+// Beat sends a sign of life whenever nothing has been sent for period, so that the peer need
+// not ask. That is one packet, where a ping and its answer are two. Each names the period,
+// and the peer waits that long unless it has a call in flight. A later Beat replaces an earlier one.
+func (c *Conn) Beat(period time.Duration) {
+	beat := new(newFrame(header{kind: kindBeat, call: uint32(period.Milliseconds())}))
+	c.alive.beat.Store(beat)
+	c.enqueue(*beat)
+	repeat(period, func() time.Duration {
+		if c.ctx.Err() != nil || c.alive.beat.Load() != beat {
+			return 0
 		}
+		idle := c.out.idleFor()
+		if left := period - idle; left > period/10 {
+			return left
+		}
+		c.enqueue(*beat)
+		return period
 	})
 }
 

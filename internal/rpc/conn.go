@@ -28,16 +28,14 @@ type Conn struct {
 	handshake   time.Duration
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
-	ticks       atomic.Int32 // Of the watchdog, since anything arrived.
 	received    atomic.Int64
+	alive       liveness
 	out         outbox
 
 	mu       sync.Mutex
 	lastCall uint32
 	waiting  map[uint32]func(result)
 	serving  map[uint32]context.CancelFunc
-	watchdog *time.Timer
-	beats    *time.Timer
 }
 
 type result struct {
@@ -66,6 +64,7 @@ func handshake(ctx context.Context, secured *tls.Conn, credentials *identity.Cre
 	}
 	c := &Conn{socket: secured.NetConn().(*socket), tls: secured, peer: peer, credentials: credentials, mux: mux, handshake: time.Since(began)}
 	c.socket.midFrame.Store(false)
+	c.socket.gathering = true
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
@@ -115,11 +114,6 @@ func (c *Conn) fail(cause error) {
 	c.socket.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, timer := range []*time.Timer{c.watchdog, c.beats} {
-		if timer != nil {
-			timer.Stop()
-		}
-	}
 	if waiting := c.waiting; len(waiting) > 0 {
 		c.waiting = nil
 		go func() { // Whoever closes the connection may hold a lock that they need.

@@ -26,7 +26,7 @@ func (c *Conn) read() {
 		h, err := parseHeader(&raw)
 		// A beat does not show that the peer can hear, which matters once a call waits.
 		if h.kind != kindBeat || !c.calling() {
-			c.ticks.Store(0)
+			c.alive.heard()
 		}
 		if err == nil {
 			err = c.receive(h)
@@ -62,6 +62,8 @@ func (c *Conn) receive(h header) error {
 		c.settle(h.call, result{err: explainNotServed(parseError(payload), c.peer)})
 	case h.kind == kindCancel:
 		c.stopServing(h.call)
+	case h.kind == kindBeat:
+		c.alive.promised.Store(int64(time.Duration(h.call) * time.Millisecond))
 	case h.kind == kindPing && c.Backlog() == 0: // Anything queued is as good as a pong.
 		c.enqueue(pongFrame)
 	}
@@ -140,8 +142,8 @@ func (c *Conn) readInto(buffer []byte, length int) error {
 		if read += n; err != nil && read < length {
 			return err
 		}
-		c.ticks.Store(0)
 		c.received.Add(int64(n))
+		c.alive.heard()
 		if read < length && time.Since(lastPong) > pongWhileReading {
 			lastPong = time.Now()
 			c.enqueue(pongFrame)

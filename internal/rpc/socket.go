@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -13,12 +14,12 @@ const (
 )
 
 // Buffers are borrowed for one burst, so that an idle connection holds none.
-var (
-	burstWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, burstBytes) }}
-	burstReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, burstBytes) }}
-)
+var burstReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, burstBytes) }}
 
-// socket sits beneath TLS, which by itself makes a system call for every record.
+// hastyWriter writes what it can without waiting. The next Write reports any failure.
+type hastyWriter interface{ WriteAtOnce(b []byte) int }
+
+// socket sits beneath TLS, which by itself makes a system call for every record, and waits in it.
 type socket struct {
 	net.Conn
 
@@ -26,10 +27,9 @@ type socket struct {
 	in        *bufio.Reader
 	midFrame  atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
 
-	mu    sync.Mutex // TLS may write an alert while it reads.
-	out   *bufio.Writer
-	held  []byte // Encrypted in haste, and not taken by the kernel. It leaves first.
-	hasty bool
+	gathering bool       // Set once the handshake is over. Write then only adds to records.
+	mu        sync.Mutex // TLS may write while it reads. That leaves with the next frame.
+	records   *[]byte    // Borrowed, or nil.
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -51,75 +51,51 @@ func (s *socket) Read(b []byte) (int, error) {
 }
 
 func (s *socket) Write(b []byte) (int, error) {
+	if !s.gathering {
+		return s.Conn.Write(b)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.out != nil {
-		return s.out.Write(b)
+	s.makeRoom(len(b))
+	if len(*s.records) > 2*burstBytes {
+		return 0, errors.New("the peer asks too much of TLS itself")
 	}
-	return uncorked{s}.Write(b)
+	*s.records = append(*s.records, b...)
+	return len(b), nil
 }
 
-// uncorked is the socket beneath its cork. It needs s.mu.
-type uncorked struct{ s *socket }
-
-func (w uncorked) Write(b []byte) (int, error) {
-	s := w.s
-	if s.hasty {
-		sent := 0
-		if len(s.held) == 0 {
-			sent = s.Conn.(hastyWriter).WriteAtOnce(b)
+// makeRoom needs s.mu.
+func (s *socket) makeRoom(bytes int) {
+	var held []byte
+	if s.records != nil {
+		if held = *s.records; len(held)+bytes <= cap(held) {
+			return
 		}
-		s.held = append(s.held, b[sent:]...)
-		return len(b), nil
 	}
-	if err := s.sendHeld(); err != nil {
-		return 0, err
+	larger := borrow(len(held) + bytes)
+	*larger = append((*larger)[:0], held...)
+	giveBack(s.records)
+	s.records = larger
+}
+
+// gather returns the records that seal makes of so many bytes. The caller gives them back.
+func (s *socket) gather(bytes int, seal func() error) (*[]byte, error) {
+	const recordOverhead = 22
+	s.mu.Lock()
+	s.makeRoom(bytes + (bytes/recordBytes+1)*recordOverhead)
+	s.mu.Unlock()
+	err := seal()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records := s.records
+	s.records = nil
+	return records, err
+}
+
+// writeAtOnce returns what the kernel has not taken.
+func (s *socket) writeAtOnce(b []byte) (rest []byte) {
+	if hasty, ok := s.Conn.(hastyWriter); ok {
+		return b[hasty.WriteAtOnce(b):]
 	}
-	return s.Conn.Write(b)
-}
-
-// setHasty starts or ends a spell in which no write waits, and reports whether bytes are held.
-func (s *socket) setHasty(hasty bool) (holds bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.hasty = hasty
-	return len(s.held) > 0
-}
-
-func (s *socket) sendHeld() (err error) {
-	if len(s.held) > 0 {
-		_, err = s.Conn.Write(s.held)
-		s.held = nil
-	}
-	return err
-}
-
-func (s *socket) finishHaste() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.sendHeld()
-}
-
-// cork gathers writes until uncork.
-func (s *socket) cork() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.out = burstWriters.Get().(*bufio.Writer)
-	s.out.Reset(uncorked{s})
-}
-
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.out.Flush()
-}
-
-func (s *socket) uncork() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	err := s.out.Flush()
-	s.out.Reset(nil)
-	burstWriters.Put(s.out)
-	s.out = nil
-	return err
+	return b
 }

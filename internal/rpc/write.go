@@ -11,24 +11,30 @@ import (
 // MaxBacklog is how many queued bytes make a connection refuse more.
 const MaxBacklog = 16 << 20
 
+// quietTime without a write makes a connection quiet. A busy one's frames queue, and so share packets.
+const quietTime = time.Millisecond
+
 // ErrBacklog means that the peer reads too slowly to take another frame now.
 var ErrBacklog = &Error{Code: Overloaded, Message: "the peer is not keeping up"}
 
-// outbox queues frames for a writer that runs only while there are some.
-type outbox struct {
-	mu      sync.Mutex
-	packets []packet
-	bytes   int // Queued or being written.
-	writing bool
-	written time.Time     // When the last burst ended.
-	drained chan struct{} // Closed when bytes falls; nil if nobody waits.
-	pace    pace          // Only the writer uses it.
-}
-
-var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
-
-// Send queues a frame without blocking, or returns ErrBacklog.
+// Send queues a frame, or returns ErrBacklog. It costs the caller no system call, and so suits a fan-out under a lock.
 func (c *Conn) Send(frame Frame) error { return c.send(frame, c.enqueuePacket) }
+
+// SendPromptly is Send at the caller's expense, which is sooner. It never waits for the peer.
+func (c *Conn) SendPromptly(frame Frame) error { return c.send(frame, c.sendPromptly) }
+
+// SendWithin is Send for a frame that may wait so long for others to share its packet.
+// Those that are sent meanwhile wait with it.
+func (c *Conn) SendWithin(frame Frame, wait time.Duration) error {
+	if wait <= 0 {
+		return c.Send(frame)
+	}
+	return c.send(frame, func(p packet) {
+		if mine, _ := c.out.add(p); mine {
+			time.AfterFunc(wait, c.writeBurst)
+		}
+	})
+}
 
 func (c *Conn) send(frame Frame, put func(packet)) error {
 	if c.ctx.Err() != nil {
@@ -63,25 +69,15 @@ func (c *Conn) sendMessage(ctx context.Context, h header, m message) error {
 }
 
 // Backlog returns how many bytes are not yet handed to the kernel.
-func (c *Conn) Backlog() int {
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	return c.out.bytes
-}
+func (c *Conn) Backlog() int { return int(c.out.bytes.Load()) }
 
 // WaitForBacklog returns once Backlog is at most limit.
 func (c *Conn) WaitForBacklog(ctx context.Context, limit int) error {
 	for {
-		c.out.mu.Lock()
-		if c.out.bytes <= limit {
-			c.out.mu.Unlock()
+		drained := c.out.whenBelow(limit)
+		if drained == nil {
 			return context.Cause(c.ctx)
 		}
-		if c.out.drained == nil {
-			c.out.drained = make(chan struct{})
-		}
-		drained := c.out.drained
-		c.out.mu.Unlock()
 		select {
 		case <-drained:
 		case <-ctx.Done():
@@ -95,74 +91,59 @@ func (c *Conn) WaitForBacklog(ctx context.Context, limit int) error {
 func (c *Conn) enqueue(frame Frame) { c.enqueuePacket(packet{frame: frame}) }
 
 func (c *Conn) enqueuePacket(p packet) {
-	if c.out.add(p) {
-		go c.write()
+	if mine, _ := c.out.add(p); mine {
+		writers.add(c)
 	}
 }
 
-// add reports whether the caller must start the writer.
-func (o *outbox) add(p packet) (idle bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.packets = append(o.packets, p)
-	o.bytes += p.frame.Len()
-	idle, o.writing = !o.writing, true
-	return idle
-}
-
-func (c *Conn) write() {
-	letOthersSend()
-	c.writeAfter(0)
-}
-
-func (c *Conn) writeAfter(written int) {
-	for packets, bytes := c.out.next(written); packets != nil; packets, bytes = c.out.next(bytes) {
-		if err := c.writeBurst(packets, bytes); err != nil {
-			c.fail(err)
-		}
+// sendPromptly writes a small frame itself if the connection is quiet, since waking a writer takes longer than that.
+func (c *Conn) sendPromptly(p packet) {
+	switch mine, written := c.out.add(p); {
+	case !mine:
+	case c.Backlog() <= smallBacklog && sinceStart()-written >= quietTime:
+		c.writeBurst()
+	default:
+		writers.add(c)
 	}
 }
 
-// writeBurst joins small frames into one TLS record, and records into one system call.
-func (c *Conn) writeBurst(packets []packet, bytes int) (err error) {
-	if bytes > recordBytes {
-		c.socket.cork()
-		defer func() { err = cmp.Or(err, c.socket.uncork()) }()
+// writeBurst hands the kernel some of a busy outbox in one system call, and arranges for the rest.
+// It never waits: only a connection whose socket is full has a goroutine of its own.
+func (c *Conn) writeBurst() {
+	bytes := min(c.Backlog(), burstBytes)
+	records, err := c.socket.gather(bytes, func() error { return c.seal(bytes) })
+	if err = cmp.Or(err, context.Cause(c.ctx)); err != nil {
+		c.endBurst(records, bytes, err)
+	} else if rest := c.socket.writeAtOnce(*records); len(rest) == 0 {
+		c.endBurst(records, bytes, nil)
+	} else {
+		go func() {
+			_, err := c.socket.Conn.Write(rest)
+			c.endBurst(records, bytes, err)
+		}()
 	}
-	if only := packets[0]; len(packets) == 1 && len(only.frame) == 1 && bytes < longBytes {
-		defer giveBack(only.borrowed)
-		_, err = c.tls.Write(only.frame[0])
-		return err
-	}
-	records := recordWriters.Get().(*bufio.Writer)
-	defer recordWriters.Put(records)
-	defer records.Reset(nil)
-	records.Reset(c.tls)
-	for _, p := range packets {
-		for _, part := range p.frame {
-			if len(part) < longBytes {
-				_, _ = records.Write(part) // Flush reports the error.
-			} else if err := cmp.Or(records.Flush(), c.writeLong(part)); err != nil {
-				return err
-			}
-		}
-		giveBack(p.borrowed)
-	}
-	return records.Flush()
 }
 
-// next accounts for what was written and takes what has been queued since.
-func (o *outbox) next(written int) (packets []packet, bytes int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.bytes -= written
-	if o.drained != nil {
-		close(o.drained)
-		o.drained = nil
+var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}
+
+// seal encrypts so many of the queued bytes. Small frames share a TLS record.
+func (c *Conn) seal(bytes int) error {
+	w := recordWriters.Get().(*bufio.Writer)
+	defer recordWriters.Put(w)
+	defer w.Reset(nil)
+	w.Reset(c.tls)
+	c.out.copyTo(w, bytes)
+	return w.Flush()
+}
+
+// endBurst drops an ended connection's frames, which a timer might otherwise keep for many seconds.
+func (c *Conn) endBurst(records *[]byte, bytes int, err error) {
+	giveBack(records)
+	switch {
+	case err != nil:
+		c.out.abandon()
+		go c.fail(err) // Closing a socket may wait for its reader.
+	case c.out.wrote(bytes):
+		writers.add(c)
 	}
-	if packets = o.packets; packets == nil {
-		o.written = time.Now()
-	}
-	o.packets, o.writing = nil, packets != nil
-	return packets, o.bytes
 }

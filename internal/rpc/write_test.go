@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -82,5 +84,64 @@ func TestAPushNeverWaitsForAPeerThatDoesNotRead(t *testing.T) {
 	close(resume)
 	for i := range sent {
 		require.Equal(t, byte(i), <-received)
+	}
+}
+
+// accepted serves a gateway, and returns its end of each connection.
+func accepted(t *testing.T) (rpctest.Trust, string, <-chan *rpc.Conn) {
+	trust, listener, conns := rpctest.NewTrust(t), rpctest.Listen(t), make(chan *rpc.Conn, 1)
+	mux := &rpc.Mux{Accept: func(conn *rpc.Conn) error { conns <- conn; return nil }}
+	stall.Handle(mux, func(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wire.Empty, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, mux)
+	return trust, listener.Addr().String(), conns
+}
+
+func TestSharedFramesReachEveryMemberWholeAndInOrderPastStalledOnes(t *testing.T) {
+	const members, stalled, updates = 40, 34, 60
+	push := rpc.NewPush[wire.Update](8, "update", identity.Gateway)
+	content := make([]byte, 1<<20)
+	for i := range content {
+		content[i] = byte(rand.Int())
+	}
+	blocksOf := func(i uint64) []*wire.Block {
+		return []*wire.Block{{Data: content[i : i+i*i*i]}, {}, {Data: content[:i%3*70_000]}}[:i%4]
+	}
+	trust, address, conns := accepted(t)
+	resume, done := make(chan struct{}), make(chan struct{}, members)
+	var ends []*rpc.Conn
+	for member := range members {
+		var mux rpc.Mux
+		var next uint64
+		push.Handle(&mux, func(_ *rpc.Conn, update *wire.Update) {
+			if member < stalled {
+				<-resume
+			}
+			assert.True(t, proto.Equal(update, &wire.Update{Folder: next, Blocks: blocksOf(next)}), "update %d", next)
+			if next++; next == updates {
+				done <- struct{}{}
+			}
+		})
+		dialer := trust.Dialer(identity.Device, "d")
+		dialer.KeepAlive = time.Hour
+		conn, err := dialer.Dial(t.Context(), address, identity.Gateway, &mux)
+		require.NoError(t, err)
+		defer conn.Close()
+		ends = append(ends, <-conns)
+	}
+	for i := range uint64(updates) {
+		frame, err := push.Encode(&wire.Update{Folder: i, Blocks: blocksOf(i)})
+		require.NoError(t, err)
+		for _, end := range ends {
+			require.NoError(t, end.Send(frame))
+		}
+	}
+	for member := range members {
+		if member == members-stalled {
+			close(resume)
+		}
+		<-done
 	}
 }
