@@ -18,8 +18,6 @@ const (
 	mostRelief     = 500 // To one gateway in one interval.
 
 	roomyLag, strainedLag = 300 * time.Millisecond, time.Second
-	// trialLag sizes the steps while the lag may be the devices' own, which handshakes would add to.
-	trialLag = 500 * time.Millisecond
 	// backlogLag is the most that a backlog counts for, since it outlasts its cause.
 	backlogLag = 1500 * time.Millisecond
 	// lostLag is when a gateway gives up all its devices.
@@ -34,19 +32,17 @@ func (s *Server) balance() {
 	var before time.Duration
 	for clock.Sleep(s.life, balanceInterval) {
 		roomy, inTouch := s.neighbours.roomy()
-		following := time.Duration(s.load.following.Load())
-		own := max(following, s.missed(inTouch), min(s.load.backlog(), backlogLag))
-		lag := max(time.Duration(s.load.lag.Load()), own)
+		lag := max(min(time.Duration(s.load.lag.Load()), backlogLag), s.missed(inTouch))
 		lasting := min(lag, 2*before) // One bad moment moves nobody.
-		// A few devices are left alone, unless the whole fleet's commits would wait for them.
-		few := s.load.devices.Load() == 0 || s.load.devices.Load() <= balanceSlack && following <= loneLag
+		// A few devices are left alone.
+		few := s.load.devices.Load() <= balanceSlack
 		if before = lag; few || len(roomy) == 0 {
 			continue
 		}
 		moves := planMoves(int(s.load.devices.Load()), roomy)
 		if lasting > strainedLag && 2*len(roomy) > len(s.neighbours.standings()) { // A few could not take in the many.
 			s.load.strained.set(time.Now())
-			moves = planRelief(int(s.load.devices.Load()), min(lasting, max(own, trialLag)), roomy)
+			moves = planRelief(int(s.load.devices.Load()), lasting, roomy)
 			s.log.Warn("sent devices to gateways with room", "devices", len(moves), "lag", lasting.String())
 		}
 		if len(moves) > 0 {

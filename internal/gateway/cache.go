@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +22,7 @@ const (
 	unusedTime        = 3 * time.Second
 	hotUnusedTime     = time.Hour
 	// crowd is how many subscribers here make a folder's large blocks worth keeping.
-	crowd           = 4
-	maxUpdateInline = wire.BlockSize // In one update.
+	crowd = 4
 	// receipts covers a quarter of a terabyte of uploads in progress.
 	receiptCount = 1 << 16
 	receiptTime  = 10 * time.Minute
@@ -88,10 +89,10 @@ func (c *cache) add(key blockKey, block *wire.Block, members int) {
 // expire keeps an idle gateway small, until ctx ends. Only a crowd comes back for a block after long.
 func (c *cache) expire(ctx context.Context) {
 	for clock.Sleep(ctx, time.Second) {
-		for _, s := range []*shelf{c.small, c.inline, c.passing} {
-			s.expire(unusedTime)
+		for _, s := range []*shelf{c.small, c.inline, c.owed} {
+			s.expire(longestWait)
 		}
-		c.owed.expire(longestWait)
+		c.passing.expire(unusedTime)
 		c.hot.expire(hotUnusedTime)
 	}
 }
@@ -131,19 +132,23 @@ func (c *cache) smallContent(folder uint64, revisions []*wire.Revision, device s
 	})
 }
 
-// gather collects what find has for the blocks of newly written content.
+// gather collects what find has for the blocks of newly written content, smallest first.
+// It leaves out content that a later one of the revisions replaces or deletes.
 func gather(folder uint64, revisions []*wire.Revision, find func(*wire.Revision, blockKey) *wire.Block) (blocks []*wire.Block) {
-	room := maxUpdateInline
-	for _, r := range revisions {
-		if !r.WroteContent() {
-			continue
-		}
-		for i := range len(r.Content.GetHashes()) / wire.HashSize {
-			if block := find(r, blockKey{folder: folder, hash: r.Content.BlockHash(i)}); block != nil && len(block.Data) <= room {
-				blocks, room = append(blocks, block), room-len(block.Data)
+	replaced := map[uint64]bool{}
+	for _, r := range slices.Backward(revisions) {
+		if r.WroteContent() && !replaced[r.File] {
+			for i := range len(r.Content.GetHashes()) / wire.HashSize {
+				if block := find(r, blockKey{folder: folder, hash: r.Content.BlockHash(i)}); block != nil {
+					blocks = append(blocks, block)
+				}
 			}
 		}
+		if r.WroteContent() || r.Deleted {
+			replaced[r.File] = true
+		}
 	}
+	slices.SortFunc(blocks, func(a, b *wire.Block) int { return cmp.Compare(len(a.Data), len(b.Data)) })
 	return blocks
 }
 

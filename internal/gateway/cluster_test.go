@@ -43,6 +43,7 @@ type cluster struct {
 	gateways []*gatewayNode
 	admin    *metaclient.Client
 	folder   uint64
+	name     string // The folder's.
 }
 
 type gatewayNode struct {
@@ -102,8 +103,14 @@ func startCluster(t *testing.T, limits gateway.Limits) *cluster {
 	}
 	c.admin = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: c.Dialer(identity.Admin, "admin")})
 	t.Cleanup(c.admin.Close)
-	c.folder = c.change(&wire.Change{CreateFolders: []string{"shared"}}).Folders[0].Id
-	return c
+	return c.beside("shared")
+}
+
+// beside returns the same cluster with a new folder, which devices then join.
+func (c *cluster) beside(name string) *cluster {
+	other := *c
+	other.name, other.folder = name, c.change(&wire.Change{CreateFolders: []string{name}}).Folders[0].Id
+	return &other
 }
 
 func run(t *testing.T, s server, listener net.Listener, credentials *identity.Credentials) (stop func()) {
@@ -130,7 +137,7 @@ func (c *cluster) change(change *wire.Change) *wire.ChangeReply {
 }
 
 func (c *cluster) permit(device string, permission wire.Permission) {
-	c.change(&wire.Change{Memberships: []*wire.Membership{{Folder: "shared", Device: device, Permission: permission}}})
+	c.change(&wire.Change{Memberships: []*wire.Membership{{Folder: c.name, Device: device, Permission: permission}}})
 }
 
 func (c *cluster) head() uint64 {

@@ -41,14 +41,22 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 	if err != nil {
 		return nil, err
 	}
-	// Nothing is promised of a commit yet, so it may wait where updates may not.
-	if err := s.awaitRoom(ctx, s.load.ops, len(request.Ops)+wire.DataBytes(e.inline...)/leastPlace); err != nil {
+	bytesEach := deliveryBytes(len(request.Ops), e, lengths)
+	place, err := s.reserveDelivery(ctx, folder, bytesEach)
+	if err != nil {
 		return nil, err
 	}
+	defer place.Leave()
 	for {
 		epoch := sh.epoch.Load()
 		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
 		if err != nil {
+			return nil, err
+		}
+		if len(missing) > 0 {
+			bytesEach = 0
+		}
+		if err := s.relayAhead(ctx, folder, checked(e.inline, missing), bytesEach); err != nil {
 			return nil, err
 		}
 		if len(missing) > 0 {
@@ -131,16 +139,14 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.
 func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
-	began := time.Now()
-	leave, err := s.load.stores.enter(ctx, placeFor(e.inline))
-	if err != nil && ctx.Err() != nil {
-		return nil, err
-	} else if err != nil {
-		return nil, s.refuse("line", "the gateway has been too busy to store a commit for %v", longestWait)
+	if len(e.inline) > 0 {
+		place, err := awaitTurn(ctx, s, "line", s.load.stores, folder, max(wire.DataBytes(e.inline...), leastStore), 0)
+		if err != nil {
+			return nil, err
+		}
+		defer place.Leave()
 	}
-	defer leave()
 	entered := time.Now()
-	s.metrics.waited("line", entered.Sub(began))
 	defer func() { s.metrics.waited("store", time.Since(entered)) }()
 	var checks errgroup.Group
 	var mu sync.Mutex
@@ -167,12 +173,12 @@ func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, 
 	return nil, storeErr
 }
 
-// placeFor returns a commit's share of storeWindow.
-func placeFor(blocks []*wire.Block) int64 {
-	if len(blocks) == 0 {
-		return 0
+// checked returns the blocks that have been stored, and so match their hashes.
+func checked(blocks []*wire.Block, missing []wire.Hash) []*wire.Block {
+	if len(missing) == 0 {
+		return blocks
 	}
-	return int64(min(max(wire.DataBytes(blocks...), leastPlace), wire.MaxInlineBlockBytes))
+	return slices.DeleteFunc(slices.Clone(blocks), func(block *wire.Block) bool { return slices.Contains(missing, wire.Hash(block.Hash)) })
 }
 
 func hashesOf(blocks []*wire.Block) []wire.Hash {

@@ -18,19 +18,31 @@ const (
 	searchRate, searchBurst = 2, 32
 )
 
-// get serves a block, no faster than updates can bear.
-func (s *Server) get(ctx context.Context, c *session, request *wire.GetBlockRequest) (*wire.Block, error) {
-	began := time.Now()
-	block, err := s.find(ctx, c, request)
-	if err != nil {
-		return nil, err
-	}
-	s.metrics.waited("find", time.Since(began))
-	valve := s.load.content
-	if request.Background || len(block.Data) > wire.MaxInlineBlockBytes {
-		valve = s.load.large
-	}
-	return block, s.awaitRoom(ctx, valve, len(block.Data))
+// get serves a block in its turn. replied ends once the reply has been queued.
+func (s *Server) get(replied context.Context, conn *rpc.Conn, request *wire.GetBlockRequest) (*wire.Block, error) {
+	return serveFolder(s, wire.Permission_READ, func(ctx context.Context, c *session, request *wire.GetBlockRequest) (*wire.Block, error) {
+		began := time.Now()
+		block, err := s.find(ctx, c, request)
+		if err != nil {
+			return nil, err
+		}
+		s.metrics.waited("find", time.Since(began))
+		step, w, from := "fetch_line", s.load.deliveries, stream{folder: request.Folder, fetched: true}
+		if request.Background || len(block.Data) > wire.MaxInlineBlockBytes {
+			step, w = "large_line", s.load.large
+		}
+		bytes := updateBytes + len(block.Data)
+		place, err := awaitTurn(ctx, s, step, w, from, bytes, 0)
+		if err != nil {
+			return nil, err
+		}
+		place.Expire(echoPatience)
+		context.AfterFunc(replied, func() {
+			c.sent(w, from, bytes)
+			place.Leave()
+		})
+		return block, nil
+	})(replied, conn, request)
 }
 
 // find gets a block from the cache, the block servers or, failing both, a member.
@@ -60,7 +72,7 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 		}
 		defer done()
 	}
-	block, err := s.fetch(ctx, key)
+	block, err := s.fetch(ctx, key, int(min(request.Size, wire.BlockSize)))
 	if rpc.CodeOf(err) == rpc.NotFound {
 		if !c.device.searches.Allow() {
 			return nil, s.refuse("device_searches", "the device is over its limit of %d requests a second for blocks that no server has", searchRate)
@@ -84,8 +96,8 @@ func (c *session) awaitReader(ctx context.Context) error {
 	return err
 }
 
-// fetch reads a block, or makes a patch, once however many are asking.
-func (s *Server) fetch(ctx context.Context, key blockKey) (*wire.Block, error) {
+// fetch reads a block, or makes a patch, once however many are asking. size is zero if unknown.
+func (s *Server) fetch(ctx context.Context, key blockKey, size int) (*wire.Block, error) {
 	if block := s.cache.get(key); block != nil {
 		return block, nil
 	}
@@ -97,9 +109,9 @@ func (s *Server) fetch(ctx context.Context, key blockKey) (*wire.Block, error) {
 			return block, nil
 		}
 		if key.base != (wire.Hash{}) {
-			return s.makePatch(ctx, key)
+			return s.makePatch(ctx, key, size)
 		}
-		return s.readWhole(ctx, key)
+		return s.readWhole(ctx, key, size)
 	})
 	select {
 	case result := <-flight:
@@ -109,25 +121,25 @@ func (s *Server) fetch(ctx context.Context, key blockKey) (*wire.Block, error) {
 	}
 }
 
-func (s *Server) readWhole(ctx context.Context, key blockKey) (*wire.Block, error) {
-	leave, err := s.load.fetches.enter(ctx, 1)
+func (s *Server) readWhole(ctx context.Context, key blockKey, size int) (*wire.Block, error) {
+	place, err := awaitTurn(ctx, s, "read_line", s.load.reads, key.folder, max(size, leastRead), 0)
 	if err != nil {
 		return nil, err
 	}
-	defer leave()
+	defer place.Leave()
 	data, err := s.blocks.Get(ctx, key.folder, key.hash)
 	if err != nil {
 		return nil, err
 	}
 	s.metrics.blockReads.Inc()
 	block := blockcodec.Encode(key.hash, data)
-	s.cache.add(key, block, len(s.members(key.folder)))
+	s.cache.add(key, block, s.countMembers(key.folder))
 	return block, nil
 }
 
 // makePatch returns the whole block if a patch would not be much smaller.
-func (s *Server) makePatch(ctx context.Context, key blockKey) (*wire.Block, error) {
-	block, err := s.fetch(ctx, blockKey{folder: key.folder, hash: key.hash})
+func (s *Server) makePatch(ctx context.Context, key blockKey, size int) (*wire.Block, error) {
+	block, err := s.fetch(ctx, blockKey{folder: key.folder, hash: key.hash}, size)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +149,7 @@ func (s *Server) makePatch(ctx context.Context, key blockKey) (*wire.Block, erro
 			block = blockcodec.EncodePatch(key.hash, data, key.base, ranges)
 		}
 	}
-	s.cache.add(key, block, len(s.members(key.folder)))
+	s.cache.add(key, block, s.countMembers(key.folder))
 	return block, nil
 }
 

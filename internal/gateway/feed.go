@@ -3,10 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
 
-	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
@@ -70,49 +68,6 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	s.stopwatch.consider(f, revisions)
 	s.metrics.delivered(delivered, s.cfg.Clock().Sub(time.Unix(0, revisions[0].TimeNs)))
 	return true
-}
-
-// fanOut returns how many subscribers were sent the update. It goes with its
-// inline blocks or without, so there are two encodings at most.
-func (f *feed) fanOut(update *wire.Update, inline []*wire.Block) (sent int) {
-	author, bytes := soleAuthor(update.Revisions), wire.DataBytes(inline...)
-	var bare, laden rpc.Frame
-	lone, owed := rpc.Lone(len(f.subscribers)), false
-	for _, sub := range f.subscribers {
-		if !sub.live {
-			continue
-		}
-		c, frame, inlineBytes := sub.session, &laden, bytes
-		needed := len(inline) > 0 && c.device.peer.Name != author
-		if update.Blocks = inline; !needed || !c.mayInline(bytes) {
-			frame, update.Blocks, inlineBytes, owed = &bare, nil, 0, owed || needed
-		}
-		if *frame == nil {
-			*frame, _ = wire.DeviceUpdate.Encode(update) // If too large it stays nil, and is read in pages.
-		}
-		send := c.conn.Send
-		if lone && c.device.peer.Name != author {
-			send = c.conn.SendPromptly
-		}
-		if *frame != nil && sub.keepsUp() && send(*frame) == nil {
-			c.follow(inlineBytes)
-			sent++
-		} else {
-			sub.fallBack()
-		}
-	}
-	if owed {
-		f.shard.server.cache.owe(f.folder, inline)
-	}
-	return sent
-}
-
-func soleAuthor(revisions []*wire.Revision) string {
-	author := revisions[0].Device
-	if slices.ContainsFunc(revisions, func(r *wire.Revision) bool { return r.Device != author }) {
-		return ""
-	}
-	return author
 }
 
 func (f *feed) forgetOld() {

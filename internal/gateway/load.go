@@ -1,54 +1,101 @@
 package gateway
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"vouch/internal/clock"
+	"vouch/internal/gateway/window"
 )
 
 const (
-	// Slots for work that waits on other servers. Catch-up has few, so that it cannot crowd out saves.
+	// Slots for work that waits on the shards. Catch-up has few, so that it cannot crowd out saves.
 	backgroundSlots = 32
 	logSlots        = 32
-	fetchSlots      = 128
+
+	// What is let into a window reaches devices in about deliverySpan, however much is offered.
+	deliverySpan = 500 * time.Millisecond
+	// Large blocks have a window apart, so that neither they nor small saves can starve the other.
+	deliveryFloor, largeFloor = 16 << 20, 64 << 20
 
 	// storeWindow is how much content may be on its way to the block servers for commits. Worked on all
 	// at once, they would delay heartbeats and updates until devices took the gateway for dead.
-	storeWindow = 8 << 20
-	leastPlace  = 64 << 10
+	storeWindow, leastStore = 16 << 20, 64 << 10
+	readWindow, leastRead   = 64 << 20, 256 << 10
+
+	measureInterval = 250 * time.Millisecond
 )
 
-// load is the work in progress.
+// load is the work in progress. Every queue in a gateway is before one of its windows.
 type load struct {
 	connections atomic.Int64
 	devices     atomic.Int64 // Main connections.
 	commits     atomic.Int64
 	bytes       atomic.Int64
 
-	lag       atomic.Int64 // Nanoseconds, as told to the other gateways.
-	following atomic.Int64 // The part of that which is between the shards and here.
-	strained  instant      // When it last sent devices away for lagging.
-	juries    juries
+	lag      atomic.Int64 // Nanoseconds that work has waited for a full window, as told to the other gateways.
+	strained instant      // When it last sent devices away for lagging.
 
-	ops, content, large *valve
-	stores, fetches     *line // For the block servers.
-	returns             appointments
-	background          *semaphore.Weighted
-	logs                *semaphore.Weighted // Apart from background, so that news waits behind no content.
+	deliveries, large *window.Window[stream] // To devices.
+	stores, reads     *window.Window[uint64] // With the block servers, by folder.
+	returns           appointments
+	background        *semaphore.Weighted
+	logs              *semaphore.Weighted // Apart from background, so that news waits behind no content.
+}
+
+// stream is what a folder sends to its members. Fetches take turns apart from commits,
+// so that neither a crowd that returns nor a flood of saves can starve the other.
+type stream struct {
+	folder  uint64
+	fetched bool
 }
 
 func newLoad() *load {
 	return &load{
-		ops: newValve(commitPolicy), content: newValve(contentPolicy), large: newValve(largePolicy), stores: newLine(storeWindow),
-		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots), fetches: newLine(fetchSlots),
+		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, deliverySpan),
+		stores: window.New[uint64](storeWindow, 0), reads: window.New[uint64](readWindow, 0),
+		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots),
 	}
 }
 
-// backlog is about how long work now waits for a turn with the block servers.
-func (l *load) backlog() time.Duration { return max(l.stores.delay(), l.fetches.delay()) }
-
-// commitDelay is about how long a commit now waits for its turn.
+// commitDelay is how long the slowest commit has waited for its turn.
 func (l *load) commitDelay() time.Duration {
-	return l.ops.delay() + l.stores.delay()
+	return max(l.deliveries.State().Waited, l.stores.State().Waited)
+}
+
+// measure reports how the windows stand, until the gateway stops. Nothing here acts on it.
+func (s *Server) measure() {
+	for clock.Sleep(s.life, measureInterval) {
+		var lag time.Duration
+		for work, state := range map[string]window.State{
+			"commits": s.load.deliveries.State(), "large": s.load.large.State(), "stores": s.load.stores.State(), "reads": s.load.reads.State(),
+		} {
+			if state.Waited > measureInterval {
+				s.metrics.heldSeconds.WithLabelValues(work).Add(measureInterval.Seconds())
+			}
+			if state.Full && work != "large" {
+				lag = max(lag, state.Waited)
+			}
+		}
+		s.load.lag.Store(int64(lag))
+	}
+}
+
+// awaitTurn takes a place in a window, or refuses the request after longestWait.
+func awaitTurn[K comparable](ctx context.Context, s *Server, step string, w *window.Window[K], key K, bytes, limit int) (*window.Place[K], error) {
+	if place := w.TryTake(key, bytes, limit); place != nil {
+		return place, nil
+	}
+	began := time.Now()
+	patience, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	place, err := w.Take(patience, key, bytes, limit)
+	s.metrics.waited(step, time.Since(began))
+	if err != nil && ctx.Err() == nil {
+		return nil, s.refuse("line", "the gateway is past its capacity, and the request has had no turn for %v", longestWait)
+	}
+	return place, err
 }

@@ -23,7 +23,6 @@ type metrics struct {
 	commitLatency, commitToPush                  prometheus.Histogram
 	inlineSent, inlineShed, inlineBytes          prometheus.Counter
 	heldSeconds                                  *prometheus.CounterVec
-	following                                    prometheus.Histogram
 	steps                                        *prometheus.HistogramVec
 }
 
@@ -47,8 +46,9 @@ func newMetrics(s *Server) *metrics {
 	gauge("devices", "Connected devices.", func() int { return int(s.load.devices.Load()) })
 	gauge("devices_behind", "Connected devices that have lacked a revision for over 10 s.", s.countBehind)
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
-	gauge("commits_in_line", "Commits waiting for a turn to store their content.", func() int { return int(s.load.stores.waiting.Load()) })
-	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How late updates reach most devices, beyond their round trip.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
+	gauge("commits_in_line", "Commits and fetches waiting for a turn.", func() int { return s.load.deliveries.State().Waiting + s.load.stores.State().Waiting })
+	gauge("undelivered_bytes", "Updates and small blocks on their way to devices.", func() int { return s.load.deliveries.State().Held })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("lag_seconds", "How long work has been waiting because the gateway is past its capacity.")), func() float64 { return time.Duration(s.load.lag.Load()).Seconds() })
 	gauge("stale_groups", "Metadata groups whose leader has gone silent.", func() int { _, stale := s.freshness(); return len(stale) })
 	m := &metrics{
 		ops:             counter("ops_total", "Ops in acknowledged commits."),
@@ -63,15 +63,14 @@ func newMetrics(s *Server) *metrics {
 		refusals:        counters("refusals_total", "Requests refused with a time to retry.", "reason"),
 		commitLatency:   histogram("commit_seconds", "From a commit's arrival to its acknowledgment."),
 		inlineSent:      counter("riders_sent_total", "Updates with their content inline."),
-		inlineShed:      counter("riders_shed_total", "Updates sent without their content, because the device or the gateway was behind."),
+		inlineShed:      counter("riders_shed_total", "Updates sent without some of their content, because the device or the gateway had no room."),
 		inlineBytes:     counter("rider_bytes_total", "Bytes of content that went inline with updates."),
-		heldSeconds:     counters("held_seconds_total", "Time for which work was held back because updates lagged.", "work"),
-		following:       histogram("follow_delay_seconds", "How long the slowest shard's events take to arrive, beyond their best."),
+		heldSeconds:     counters("held_seconds_total", "Time for which work had waited over 250 ms for its turn.", "work"),
 		steps:           with.NewHistogramVec(prometheus.HistogramOpts{Name: "vouch_gateway_step_seconds", Help: "The steps of commits, deliveries and fetches.", Buckets: latencyBuckets}, []string{"step"}),
 		commitToPush:    histogram("commit_to_push_seconds", "From the shard's time on a revision until it is queued for the last subscriber here. Includes clock error."),
 	}
 	m.refusals.WithLabelValues("commits") // Otherwise a gateway that has refused nothing reports no figure at all.
-	m.heldSeconds.WithLabelValues(commitPolicy.work)
+	m.heldSeconds.WithLabelValues("commits")
 	return m
 }
 
@@ -91,12 +90,18 @@ func (m *metrics) waited(step string, took time.Duration) {
 	m.steps.WithLabelValues(step).Observe(took.Seconds())
 }
 
-func (m *metrics) echoed(inlineBytes int, lag time.Duration) {
+func (m *metrics) inlined(whole, shed, bytes int) {
+	m.inlineSent.Add(float64(whole))
+	m.inlineShed.Add(float64(shed))
+	m.inlineBytes.Add(float64(bytes))
+}
+
+func (m *metrics) echoed(bytes int, took time.Duration) {
 	step := "delivery_small"
-	if inlineBytes > wire.MaxSmallBytes {
+	if bytes > wire.MaxInlineBlockBytes+echoBytes {
 		step = "delivery_large"
 	}
-	m.waited(step, lag)
+	m.waited(step, took)
 }
 
 func (m *metrics) served(block *wire.Block, source string) {

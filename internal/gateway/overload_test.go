@@ -2,10 +2,14 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/gateway"
 	"vouch/internal/wire"
 )
@@ -30,30 +34,111 @@ func TestADeviceThatIsBehindGetsNewsWithoutContentAndSlowsNobody(t *testing.T) {
 	require.Zero(t, c.gateways[0].count("fallbacks_total"))
 }
 
-func TestCommitsOnEveryGatewayWaitWhileMostDevicesOfOneLagUnlessThatIsFutile(t *testing.T) {
+// crowd joins members to a gateway, and returns once each has heard of the first save.
+func (c *cluster) crowd(count, gateway int) (members []*device) {
+	for i := range count {
+		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, gateway))
+		members[i].hears(1)
+	}
+	return members
+}
+
+func TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot(t *testing.T) {
+	const members, writers, saves, size = 18, 8, 5, 256 << 10
 	c := startCluster(t, gateway.Limits{})
 	author := c.join("author", wire.Permission_WRITE, 0)
 	author.save(random(10))
-	var members []*device
-	for i := range 18 {
-		members = append(members, c.join(fmt.Sprint("member", i), wire.Permission_READ, 1))
-		members[i].hears(1)
-		members[i].gate.Lock()
+	crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
+	elsewhere := c.beside("quiet")
+	other := elsewhere.join("other", wire.Permission_WRITE, 1)
+	for _, member := range crowd {
+		member.cable.speed.Store(full)
 	}
-	saves := 1
-	for ; c.gateways[0].count("held_seconds_total") == 0; saves++ {
+	saving := saveMany(saves, size, slices.Repeat([]*device{author}, writers)...)
+	c.eventually(func() bool { return c.gateways[1].count("commits_in_line") > 0 })
+	other.save(random(10))
+	require.Less(t, c.head(), uint64(1+writers*saves), "the quiet folder waited for the busy one")
+	for acknowledged := 0; acknowledged < writers*saves; time.Sleep(50 * time.Millisecond) {
+		acknowledged = int(c.head()) - 1
+		undelivered := acknowledged * size * members
+		for _, member := range crowd {
+			undelivered -= int(member.cable.received.Load())
+		}
+		require.Less(t, undelivered, 64<<20, "of 180 MiB")
+	}
+	require.NoError(t, saving.Wait())
+	for _, member := range crowd {
+		member.download(member.hears(1 + writers*saves)[writers*saves])
+	}
+	require.Zero(t, c.gateways[1].count("block_reads_total"))
+}
+
+func TestFrozenMembersDoNotHoldAFolderForLong(t *testing.T) {
+	const saves = 2000
+	c := startCluster(t, gateway.Limits{})
+	author := c.join("author", wire.Permission_WRITE, 0)
+	author.save(random(10))
+	crowd := c.crowd(18, 1)
+	for _, member := range crowd {
+		member.gate.Lock()
+	}
+	for range 8 {
+		author.save(random(1 << 20))
+	}
+	// If each waited for the members, these would take far longer than the test may.
+	for range saves {
 		author.save(nil)
 	}
-	// The members stay frozen. At the valve's floor these would take far longer than the test may.
-	for range 2000 {
-		author.save(nil)
-		saves++
-	}
-	for _, member := range members {
+	for _, member := range crowd {
 		member.gate.Unlock()
+		member.hears(1 + 8 + saves)
 	}
+}
+
+func TestContentCrossesASlowLinkBetweenGatewaysOnce(t *testing.T) {
+	const writers, saves, size = 8, 4, 512 << 10
+	c := startCluster(t, gateway.Limits{})
+	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+	author.save(random(10))
+	reader.hears(1)
+	c.gateways[0].upstream.speed.Store(rate.NewLimiter(16<<20, packetBytes))
+	require.NoError(t, saveMany(saves, size, slices.Repeat([]*device{author}, writers)...).Wait())
+	for _, revision := range reader.hears(1 + writers*saves)[1:] {
+		reader.download(revision)
+	}
+	require.Zero(t, c.gateways[1].count("block_reads_total"))
+	require.Less(t, reader.cable.received.Load(), int64(writers*saves*size*11/10))
+}
+
+func TestASilentGatewayIsPassedOver(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+	author.save(random(10))
+	reader.hears(1)
+	c.gateways[0].upstream.stall(func(address string) bool { return address == c.gateways[1].address })
+	data := random(1000)
+	for range 200 { // If each waited for it, these would take far longer than the test may.
+		author.save(data)
+	}
+	require.Equal(t, data, reader.download(reader.hears(201)[200]))
+}
+
+func TestAnUpdateCarriesItsSmallestBlocksAndNoneThatItReplaces(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 0)
 	author.save(nil)
-	for _, member := range members {
-		member.hears(saves + 1)
+	reader.hears(1)
+	request := &wire.CommitRequest{}
+	for _, size := range []int{1 << 20, 1 << 20, 1 << 20, 100, 200} {
+		data := random(size)
+		request.Ops, request.Blocks = append(request.Ops, author.create(data)), append(request.Blocks, blockcodec.Encode(wire.Sum(data), data))
 	}
+	first, second := request.Ops[3], request.Ops[4]
+	second.Verb, second.File, second.Place, second.Parent = wire.Op_WRITE, first.File, first.Place, first.Id
+	require.NoError(t, author.insist(request))
+	reader.hears(6)
+	reader.locked(func() {
+		require.Len(t, reader.inline, 2)
+		require.Equal(t, 200+1<<20, wire.DataBytes(reader.inline...))
+	})
 }

@@ -2,200 +2,184 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/blockcodec"
-	"vouch/internal/clock"
-	"vouch/internal/identity"
+	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
 const (
-	// relayBacklog is how far another gateway may lag and still be sent content. Behind
-	// more, it would come after its update, and the block would cross the network twice.
-	relayBacklog = 2 << 20
-	// interestPause lets a crowd of arriving devices share the messages to each other gateway.
-	interestPause = 20 * time.Millisecond
+	// relayWindow is small, since a quiet folder's content waits behind it on one connection.
+	relayWindow = 1 << 20
+	// proposalTime is about how long after its relay another gateway's commit is published here.
+	proposalTime = 100 * time.Millisecond
 )
 
-// relay passes small content straight to the gateways that have subscribers
-// for it. It arrives while the blocks and the commit are still being fsynced,
-// so it is there to go inline with the update, and never burdens a shard. It is
-// only a shortcut: a device fetches whatever was not inline.
-type relay struct {
-	server *Server
-	mux    rpc.Mux
+// reach is a connection that carries content to another gateway, at that one's pace.
+type reach struct {
+	conn    *rpc.Conn
+	sending *window.Window[uint64] // By folder.
 
-	mu        sync.RWMutex
-	peers     map[string]*peer    // By address.
-	ours      map[uint64]struct{} // Folders with subscribers here.
-	untold    map[uint64]struct{} // Those that have joined or left ours since the peers were told.
-	telling   bool
-	listeners map[uint64][]*rpc.Conn // Gateways with subscribers, by folder.
+	mu      sync.Mutex
+	heard   context.Context // Ends when the gateway falls silent.
+	giveUp  context.CancelFunc
+	waiters map[uint64][]time.Time // When each commit began to wait for room there, by folder.
 }
 
-// peer is another gateway, which is told what this one listens for.
-type peer struct {
-	client *rpc.Client
-	stop   context.CancelFunc
-	conn   *rpc.Conn // The connection that has been told of relay.ours.
+func newReach(conn *rpc.Conn) *reach {
+	r := &reach{conn: conn, sending: window.New[uint64](relayWindow, 0), waiters: map[uint64][]time.Time{}}
+	r.heard, r.giveUp = context.WithCancel(conn.Context())
+	conn.Session.Store(r)
+	return r
 }
 
-func (r *relay) init(s *Server) {
-	r.server = s
-	r.peers, r.ours, r.listeners = map[string]*peer{}, map[uint64]struct{}{}, map[uint64][]*rpc.Conn{}
-	r.untold = map[uint64]struct{}{}
-	wire.GatewayRelay.Handle(&r.mux, func(_ *rpc.Conn, message *wire.Relay) { s.relayed(message) })
-}
-
-func (r *relay) setPeers(addresses []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for address, p := range r.peers {
-		if !slices.Contains(addresses, address) {
-			p.stop()
-			delete(r.peers, address)
-		}
-	}
-	for _, address := range addresses {
-		if r.peers[address] == nil {
-			ctx, stop := context.WithCancel(r.server.life)
-			p := &peer{client: r.server.cfg.Dialer.Client(address, identity.Gateway, &r.mux), stop: stop}
-			r.peers[address] = p
-			r.server.workers.Go(func() { r.listenTo(ctx, p) })
-		}
+func giveUpCalls(conn *rpc.Conn) {
+	if r, ok := conn.Session.Load().(*reach); ok {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.giveUp()
+		r.heard, r.giveUp = context.WithCancel(conn.Context())
 	}
 }
 
-func (r *relay) peerClients() map[string]*rpc.Client {
+// listening returns the way to each other gateway that has subscribers for a folder, and is not silent.
+func (r *relay) listening(folder uint64) (reaches []*reach) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	clients := make(map[string]*rpc.Client, len(r.peers))
-	for address, p := range r.peers {
-		clients[address] = p.client
+	for _, conn := range r.listeners[folder] {
+		if to := r.reached[conn.Peer().Name]; to != nil && !to.conn.Silent() && !slices.Contains(reaches, to) {
+			reaches = append(reaches, to)
+		}
 	}
-	return clients
+	return reaches
 }
 
-func (r *relay) listenTo(ctx context.Context, p *peer) {
-	defer p.client.Close()
-	for ok := true; ok; ok = clock.Sleep(ctx, 2*retryPause) {
-		conn, err := p.client.Connect(ctx)
-		if err != nil {
-			continue
+// waited returns for how long a folder's oldest commit has been waiting for another gateway.
+func (r *relay) waited(folder uint64) (longest time.Duration) {
+	for _, to := range r.listening(folder) {
+		to.mu.Lock()
+		if since := to.waiters[folder]; len(since) > 0 {
+			longest = max(longest, time.Since(since[0]))
 		}
+		to.mu.Unlock()
+	}
+	return longest
+}
+
+// relayAhead returns once every gateway with subscribers holds these checked blocks, and has room to send each
+// member so many bytes. Content then never comes after its update, so it crosses each link once.
+// A gateway that fails is passed over: its devices fetch from the block servers.
+func (s *Server) relayAhead(ctx context.Context, folder uint64, blocks []*wire.Block, bytesEach int) error {
+	reaches := s.relay.listening(folder)
+	if len(reaches) == 0 {
+		return nil
+	}
+	began := time.Now()
+	patience, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	request := &wire.Carry{Folder: folder, BytesEach: uint32(bytesEach)}
+	for _, block := range blocks {
+		if len(block.Data) <= wire.MaxInlineBlockBytes {
+			request.Blocks = append(request.Blocks, block)
+		}
+	}
+	if len(request.Blocks) == 0 && bytesEach == 0 {
+		return nil
+	}
+	var others errgroup.Group
+	for _, to := range reaches[1:] {
+		others.Go(func() error { return to.carry(patience, request) })
+	}
+	_, _ = reaches[0].carry(patience, request), others.Wait()
+	s.metrics.waited("relay", time.Since(began))
+	if patience.Err() != nil && ctx.Err() == nil {
+		return s.refuse("line", "another gateway has had no room for the folder's commits for %v", longestWait)
+	}
+	return ctx.Err()
+}
+
+func (r *reach) carry(ctx context.Context, request *wire.Carry) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer r.await(request.Folder, cancel)()
+	place, err := r.sending.Take(ctx, request.Folder, wire.DataBytes(request.Blocks...), 0)
+	if err != nil {
+		return err
+	}
+	reply, err := wire.GatewayCarry.Do(ctx, r.conn, request)
+	place.Leave()
+	if reply.GetFull() {
+		_, err = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Wait: true})
+	}
+	return err
+}
+
+// await notes a commit that waits for the gateway, and cancels it if that falls silent.
+func (r *reach) await(folder uint64, cancel context.CancelFunc) (done func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	since, stop := time.Now(), context.AfterFunc(r.heard, cancel)
+	r.waiters[folder] = append(r.waiters[folder], since)
+	return func() {
+		stop()
 		r.mu.Lock()
-		p.conn = conn
-		p.tell(&wire.Interest{Added: slices.Collect(maps.Keys(r.ours))})
-		r.mu.Unlock()
-		select {
-		case <-conn.Context().Done():
-		case <-ctx.Done():
+		defer r.mu.Unlock()
+		i := slices.Index(r.waiters[folder], since)
+		if r.waiters[folder] = slices.Delete(r.waiters[folder], i, i+1); len(r.waiters[folder]) == 0 {
+			delete(r.waiters, folder)
 		}
 	}
 }
 
-// tell closes a connection that missed a change, so that the next starts afresh.
-func (p *peer) tell(interest *wire.Interest) {
-	if p.conn != nil && wire.GatewayInterest.Send(p.conn, interest) != nil {
-		p.conn.Close()
-		p.conn = nil
+// carry takes in another gateway's content, and reserves room for its delivery.
+func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*wire.CarryReply, error) {
+	s.keepInline(request.Folder, request.Blocks)
+	if request.BytesEach == 0 {
+		return &wire.CarryReply{}, nil
 	}
-}
-
-func (r *relay) setInterest(folder uint64, wanted bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if wanted {
-		r.ours[folder] = struct{}{}
-	} else {
-		delete(r.ours, folder)
-	}
-	if r.untold[folder] = struct{}{}; !r.telling {
-		r.telling = true
-		go r.tellPeers()
-	}
-}
-
-// tellPeers sends changes of interest until there are no more.
-func (r *relay) tellPeers() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for len(r.untold) > 0 {
-		change := &wire.Interest{}
-		for folder := range r.untold {
-			if _, wanted := r.ours[folder]; wanted {
-				change.Added = append(change.Added, folder)
-			} else {
-				change.Removed = append(change.Removed, folder)
-			}
-		}
-		r.untold = map[uint64]struct{}{}
-		for _, p := range r.peers {
-			p.tell(change)
-		}
-		r.mu.Unlock()
-		time.Sleep(interestPause)
-		r.mu.Lock()
-	}
-	r.telling = false
-}
-
-func (r *relay) noteInterest(conn *rpc.Conn, interest *wire.Interest) {
-	if conn.Session.CompareAndSwap(nil, r) {
-		context.AfterFunc(conn.Context(), func() {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			for folder := range r.listeners {
-				r.forget(conn, folder)
-			}
-		})
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, folder := range interest.Added {
-		if conn.Context().Err() == nil && !slices.Contains(r.listeners[folder], conn) {
-			r.listeners[folder] = append(r.listeners[folder], conn)
+	from := stream{folder: request.Folder}
+	bytes, limit := s.demand(request.Folder, int(request.BytesEach))
+	place := s.load.deliveries.TryTake(from, bytes, limit)
+	if place == nil && !request.Wait {
+		return &wire.CarryReply{Full: true}, nil
+	} else if place == nil {
+		var err error
+		if place, err = s.load.deliveries.Take(ctx, from, bytes, limit); err != nil {
+			return nil, err
 		}
 	}
-	for _, folder := range interest.Removed {
-		r.forget(conn, folder)
+	place.Expire(proposalTime)
+	return &wire.CarryReply{}, nil
+}
+
+func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {
+	for _, block := range blocks {
+		if blockcodec.Check(block) == nil {
+			s.cache.addInline(folder, block)
+		}
 	}
 }
 
-func (r *relay) forget(conn *rpc.Conn, folder uint64) {
-	if r.listeners[folder] = without(r.listeners[folder], conn); len(r.listeners[folder]) == 0 {
-		delete(r.listeners, folder)
-	}
-}
-
-// spread gives a message to this gateway and every other that listens for its folder.
-func (s *Server) spread(message *wire.Relay) {
+// announce tells every member of a block that a commit will probably name soon. It is only a hint.
+func (s *Server) announce(incoming *wire.Incoming) {
+	message := &wire.Relay{Folder: incoming.Folder, Incoming: incoming}
 	s.relay.mu.RLock()
 	listeners := slices.Clone(s.relay.listeners[message.Folder])
 	s.relay.mu.RUnlock()
-	if len(listeners) > 0 {
-		if frame, err := wire.GatewayRelay.Encode(message); err == nil {
-			for _, conn := range listeners {
-				if conn.Backlog() < relayBacklog {
-					_ = conn.Send(frame) // Devices fetch what is lost.
-				}
-			}
-		}
+	for _, conn := range listeners {
+		_ = wire.GatewayRelay.Send(conn, message)
 	}
 	s.relayed(message)
 }
 
 func (s *Server) relayed(message *wire.Relay) {
-	for _, block := range message.Blocks {
-		if blockcodec.Check(block) == nil {
-			s.cache.addInline(message.Folder, block)
-		}
-	}
+	s.keepInline(message.Folder, message.Blocks)
 	if message.Incoming == nil {
 		return
 	}

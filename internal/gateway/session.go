@@ -42,7 +42,7 @@ func (s *Server) accept(conn *rpc.Conn) error {
 		return err
 	}
 	c := &session{server: s, conn: conn, since: time.Now(), fetches: semaphore.NewWeighted(connectionFetches)}
-	c.trail.allowance, c.trail.roundTrip = firstAllowance, conn.Handshake()
+	c.trail.init()
 	if s.load.connections.Load() >= int64(s.cfg.Limits.Connections) {
 		return s.refuse("connections", "the gateway is at its limit of %d connections", s.cfg.Limits.Connections)
 	}

@@ -26,8 +26,6 @@ type shard struct {
 	id      uint32
 	epoch   atomic.Uint64
 	heard   instant
-	delay   followDelay
-	mending instant       // When the reading of gaps began, if it is under way.
 	failed  atomic.Bool   // Stale here, and another gateway would do better.
 	wake    chan struct{} // Holds a token while doubtful is not empty.
 
@@ -64,11 +62,9 @@ func (sh *shard) receive(event *wire.ShardEvent) {
 	}
 	sh.raiseEpoch(event.Epoch)
 	sh.heard.set(time.Now())
-	sh.delay.note(event)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if event.Started {
-		sh.mending.clear() // Until now it was waiting for a leader.
 		for _, f := range sh.feeds {
 			sh.doubt(f)
 		}
@@ -122,14 +118,6 @@ func (sh *shard) mend() {
 	}
 }
 
-// mendingFor returns how long feeds have been waiting on a shard that is up.
-func (sh *shard) mendingFor() time.Duration {
-	if began := sh.mending.at.Load(); began != nil && sh.heard.age() < staleAfter {
-		return time.Since(*began)
-	}
-	return 0
-}
-
 func (sh *shard) sweep() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -160,8 +148,6 @@ func (sh *shard) readGaps(feeds []*feed) error {
 	if err := sh.server.meta.Select(sh.id, wanted, unwanted); err != nil || len(feeds) == 0 {
 		return err
 	}
-	sh.mending.set(time.Now())
-	defer sh.mending.clear()
 	ctx, cancel := context.WithTimeout(sh.server.life, workTimeout)
 	defer cancel()
 	confirmLocks := sh.doubtLocks(feeds)

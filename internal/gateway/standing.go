@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	standingInterval = 2 * steerInterval
+	standingInterval = 500 * time.Millisecond
 	// standingTime outlasts a starved gateway's silences. One that is silent for longer loses its devices.
 	standingTime = 2500 * time.Millisecond
 )
@@ -108,6 +108,6 @@ func (s *Server) standing() *wire.Standing {
 	return &wire.Standing{
 		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()), LagNs: s.load.lag.Load(),
 		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load() &&
-			s.load.strained.age() > strainMemory && s.load.backlog() < roomyLag,
+			s.load.strained.age() > strainMemory,
 	}
 }

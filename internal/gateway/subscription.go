@@ -81,11 +81,17 @@ func (sub *subscription) sendPage(page *wire.Update) {
 		sub.fallBack()
 		return
 	}
-	if inline := s.cache.smallContent(sub.feed.folder, page.Revisions, device.peer.Name); len(inline) > 0 && sub.session.mayInline(wire.DataBytes(inline...)) {
-		page.Blocks = inline
+	c, from := sub.session, stream{folder: sub.feed.folder, fetched: true}
+	inline := s.cache.smallContent(from.folder, page.Revisions, device.peer.Name)
+	if count, bytes := fitting(inline, c.allowance(time.Now())); count > 0 {
+		if place := s.load.deliveries.TryTake(from, bytes, 0); place != nil {
+			defer place.Leave()
+			page.Blocks = inline[:count]
+		}
 	}
 	sub.send(page)
-	sub.session.follow(wire.DataBytes(page.Blocks...))
+	c.progress.settled.Store(false)
+	c.sent(s.load.deliveries, from, updateBytes+page.SizeVT())
 	s.metrics.deliveries.Add(float64(len(page.Revisions)))
 }
 

@@ -55,13 +55,16 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if len(baseless) > 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "the base of the patch for block %s is gone: send it whole", baseless[0])
 	}
+	if err := s.relayAhead(ctx, folder, request.Blocks, 0); err != nil {
+		return nil, err
+	}
 	hashes := hashesOf(request.Blocks)
 	s.cache.giveReceipts(folder, c.device, hashes)
 	if request.Upload != 0 && len(hashes) == 1 {
-		s.spread(&wire.Relay{Folder: folder, Incoming: &wire.Incoming{
+		s.announce(&wire.Incoming{
 			Folder: folder, Upload: request.Upload, Index: request.Index,
 			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name,
-		}})
+		})
 	}
 	return &wire.Empty{}, nil
 }
@@ -128,7 +131,6 @@ func batchBlocks(blocks []*wire.Block, lengths map[wire.Hash]int) (batches [][]*
 func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error {
 	s, bytes := job.server, 0
 	var plain []blockclient.Block
-	var inline []*wire.Block
 	for _, block := range blocks {
 		data, err := job.decode(ctx, block)
 		if err != nil {
@@ -141,13 +143,10 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		s.cache.looks.note(key.hash, data)
 		plain, bytes = append(plain, blockclient.Block{Hash: key.hash, Data: data}), bytes+len(data)
 		if len(block.Data) <= wire.MaxInlineBlockBytes {
-			inline = append(inline, block.CloneVT()) // Or the cache would keep the whole request alive.
+			s.cache.addInline(job.folder, block.CloneVT()) // Or the cache would keep the whole request alive.
 		} else if block.Patch == nil {
-			s.cache.add(key, block, len(s.members(job.folder)))
+			s.cache.add(key, block, s.countMembers(job.folder))
 		}
-	}
-	if len(inline) > 0 {
-		s.spread(&wire.Relay{Folder: job.folder, Blocks: inline})
 	}
 	s.metrics.storedBytes.Add(float64(bytes))
 	return job.putBlocks(ctx, plain)

@@ -49,6 +49,8 @@ var (
 	GatewayRelay    = rpc.NewPush[Relay](151, "relay", identity.Gateway).Bulk()
 	GatewayStanding = rpc.NewCall[Empty, Standing](152, "standing", identity.Gateway)
 	GatewayObserve  = rpc.NewCall[GatewayStatsRequest, GatewayStats](153, "gateway stats", identity.Admin, identity.Meta)
+	// GatewayCarry paces a commit by a gateway that has subscribers for it.
+	GatewayCarry = rpc.NewCall[Carry, CarryReply](159, "carry", identity.Gateway).Bulk()
 	// GatewaySupply is DeviceSupply, asked of the members on another gateway.
 	GatewaySupply = rpc.NewCall[GetBlockRequest, Block](154, "supply from members", identity.Gateway).Bulk()
 	// GatewayWant returns once the gateway has stored whichever of the blocks its connected members hold.

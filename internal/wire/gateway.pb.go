@@ -976,7 +976,7 @@ func (x *Interest) GetRemoved() []uint64 {
 	return nil
 }
 
-// Relay passes to an interested gateway what its subscribers are about to need.
+// Relay passes to an interested gateway what its subscribers may soon need, with no reply.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -1037,6 +1037,119 @@ func (x *Relay) GetIncoming() *Incoming {
 	return nil
 }
 
+// Carry passes a commit's small content to an interested gateway, before the commit is proposed.
+type Carry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Blocks        []*Block               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	BytesEach     uint32                 `protobuf:"varint,3,opt,name=bytes_each,json=bytesEach,proto3" json:"bytes_each,omitempty"` // The room to reserve for each subscriber there.
+	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                            // For that room.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carry) Reset() {
+	*x = Carry{}
+	mi := &file_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carry) ProtoMessage() {}
+
+func (x *Carry) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carry.ProtoReflect.Descriptor instead.
+func (*Carry) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Carry) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Carry) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Carry) GetBytesEach() uint32 {
+	if x != nil {
+		return x.BytesEach
+	}
+	return 0
+}
+
+func (x *Carry) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+type CarryReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Full          bool                   `protobuf:"varint,1,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CarryReply) Reset() {
+	*x = CarryReply{}
+	mi := &file_gateway_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CarryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CarryReply) ProtoMessage() {}
+
+func (x *CarryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CarryReply.ProtoReflect.Descriptor instead.
+func (*CarryReply) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CarryReply) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // Standing is how a gateway is doing, for the others to compare themselves with.
 type Standing struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +1164,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1176,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1189,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetFreshGroups() []uint32 {
@@ -1127,7 +1240,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1252,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1265,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -1197,7 +1310,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1322,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1335,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1314,7 +1427,7 @@ type TimedSave struct {
 
 func (x *TimedSave) Reset() {
 	*x = TimedSave{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1439,7 @@ func (x *TimedSave) String() string {
 func (*TimedSave) ProtoMessage() {}
 
 func (x *TimedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1452,7 @@ func (x *TimedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimedSave.ProtoReflect.Descriptor instead.
 func (*TimedSave) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TimedSave) GetSave() uint64 {
@@ -1375,7 +1488,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1500,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1513,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AwaitRequest) GetFolder() uint64 {
@@ -1433,7 +1546,7 @@ type AwaitReply struct {
 
 func (x *AwaitReply) Reset() {
 	*x = AwaitReply{}
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1558,7 @@ func (x *AwaitReply) String() string {
 func (*AwaitReply) ProtoMessage() {}
 
 func (x *AwaitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1571,7 @@ func (x *AwaitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitReply.ProtoReflect.Descriptor instead.
 func (*AwaitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AwaitReply) GetSavedAgoNs() int64 {
@@ -1480,7 +1593,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1605,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1618,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -1547,7 +1660,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1672,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1685,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lag) GetFiles() uint32 {
@@ -1599,7 +1712,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1724,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1737,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1718,7 +1831,16 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\xb0\x01\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"x\n" +
+	"\x05Carry\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
+	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1d\n" +
+	"\n" +
+	"bytes_each\x18\x03 \x01(\rR\tbytesEach\x12\x12\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\" \n" +
+	"\n" +
+	"CarryReply\x12\x12\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\"\xb0\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
@@ -1782,7 +1904,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -1800,48 +1922,51 @@ var file_gateway_proto_goTypes = []any{
 	(*Wanted)(nil),              // 13: vouch.Wanted
 	(*Interest)(nil),            // 14: vouch.Interest
 	(*Relay)(nil),               // 15: vouch.Relay
-	(*Standing)(nil),            // 16: vouch.Standing
-	(*GatewayStatsRequest)(nil), // 17: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 18: vouch.GatewayStats
-	(*TimedSave)(nil),           // 19: vouch.TimedSave
-	(*AwaitRequest)(nil),        // 20: vouch.AwaitRequest
-	(*AwaitReply)(nil),          // 21: vouch.AwaitReply
-	(*ConnectedDevice)(nil),     // 22: vouch.ConnectedDevice
-	(*Lag)(nil),                 // 23: vouch.Lag
-	(*Histogram)(nil),           // 24: vouch.Histogram
-	(*Grant)(nil),               // 25: vouch.Grant
-	(*ClusterMap)(nil),          // 26: vouch.ClusterMap
-	(*Cursor)(nil),              // 27: vouch.Cursor
-	(*Revision)(nil),            // 28: vouch.Revision
-	(*Block)(nil),               // 29: vouch.Block
-	(*LockNews)(nil),            // 30: vouch.LockNews
-	(*Op)(nil),                  // 31: vouch.Op
-	(*Outcome)(nil),             // 32: vouch.Outcome
+	(*Carry)(nil),               // 16: vouch.Carry
+	(*CarryReply)(nil),          // 17: vouch.CarryReply
+	(*Standing)(nil),            // 18: vouch.Standing
+	(*GatewayStatsRequest)(nil), // 19: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 20: vouch.GatewayStats
+	(*TimedSave)(nil),           // 21: vouch.TimedSave
+	(*AwaitRequest)(nil),        // 22: vouch.AwaitRequest
+	(*AwaitReply)(nil),          // 23: vouch.AwaitReply
+	(*ConnectedDevice)(nil),     // 24: vouch.ConnectedDevice
+	(*Lag)(nil),                 // 25: vouch.Lag
+	(*Histogram)(nil),           // 26: vouch.Histogram
+	(*Grant)(nil),               // 27: vouch.Grant
+	(*ClusterMap)(nil),          // 28: vouch.ClusterMap
+	(*Cursor)(nil),              // 29: vouch.Cursor
+	(*Revision)(nil),            // 30: vouch.Revision
+	(*Block)(nil),               // 31: vouch.Block
+	(*LockNews)(nil),            // 32: vouch.LockNews
+	(*Op)(nil),                  // 33: vouch.Op
+	(*Outcome)(nil),             // 34: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	25, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	26, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
+	27, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	28, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
 	4,  // 2: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	27, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
-	28, // 4: vouch.Update.revisions:type_name -> vouch.Revision
-	29, // 5: vouch.Update.blocks:type_name -> vouch.Block
-	27, // 6: vouch.Update.after:type_name -> vouch.Cursor
-	30, // 7: vouch.Update.locks:type_name -> vouch.LockNews
-	31, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
-	29, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	32, // 10: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	29, // 11: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	29, // 12: vouch.Relay.blocks:type_name -> vouch.Block
+	29, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
+	30, // 4: vouch.Update.revisions:type_name -> vouch.Revision
+	31, // 5: vouch.Update.blocks:type_name -> vouch.Block
+	29, // 6: vouch.Update.after:type_name -> vouch.Cursor
+	32, // 7: vouch.Update.locks:type_name -> vouch.LockNews
+	33, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
+	31, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	34, // 10: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	31, // 11: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	31, // 12: vouch.Relay.blocks:type_name -> vouch.Block
 	11, // 13: vouch.Relay.incoming:type_name -> vouch.Incoming
-	22, // 14: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	22, // 15: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	24, // 16: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	19, // 17: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	31, // 14: vouch.Carry.blocks:type_name -> vouch.Block
+	24, // 15: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	24, // 16: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	26, // 17: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	21, // 18: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -1859,7 +1984,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,13 @@ func (r *Relay) Parts() [][]byte {
 	return withMessages(rest, 2, r.Blocks)
 }
 
+// Parts implements rpc.Parted.
+func (c *Carry) Parts() [][]byte {
+	rest := shallow(c)
+	rest.Blocks = nil
+	return withMessages(rest, 2, c.Blocks)
+}
+
 // shallow copies a message, which other goroutines may be reading, but nothing that it points to.
 func shallow[M any](m *M) *M { return new(*m) }
 

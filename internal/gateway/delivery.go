@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/gateway/window"
+	"vouch/internal/wire"
+)
+
+const (
+	// revisionBytes is about the size of a revision in an update.
+	revisionBytes = 256
+	// A folder's commits wait while its members have more on the way than one device is ever sent, plus memberBytes each.
+	memberBytes = 1 << 20
+	// heavyWait in line marks a folder as one of those that a gateway has too much of.
+	heavyWait, longestRest = 500 * time.Millisecond, 5 * time.Second
+)
+
+// deliveryBytes returns what each member will take in for a commit, large blocks apart.
+func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
+	bytes := updateBytes + ops*revisionBytes + wire.DataBytes(e.inline...)
+	for _, stored := range [][]wire.Hash{e.receipted, e.unknown} {
+		for _, hash := range stored {
+			if length := lengths[hash]; length <= wire.MaxInlineBlockBytes {
+				bytes += length
+			}
+		}
+	}
+	return bytes
+}
+
+// demand returns a commit's place in the window of deliveries, and its folder's limit there.
+func (s *Server) demand(folder uint64, bytesEach int) (bytes, limit int) {
+	members := s.countMembers(folder)
+	return members * bytesEach, mostAllowance + echoBytes + members*memberBytes
+}
+
+// reserveDelivery waits until the members here could be sent a commit promptly. Nothing is promised of
+// it yet, so it may wait where updates may not. Leave the place once the commit is answered: its update then counts instead.
+func (s *Server) reserveDelivery(ctx context.Context, folder uint64, bytesEach int) (*window.Place[stream], error) {
+	if err := s.checkCrowding(folder); err != nil {
+		return nil, err
+	}
+	bytes, limit := s.demand(folder, bytesEach)
+	place, err := awaitTurn(ctx, s, "delivery_line", s.load.deliveries, stream{folder: folder}, bytes, limit)
+	if err != nil {
+		return nil, err
+	}
+	return place.Expire(deliverySpan), nil // Or one shard's election would hold up the others.
+}
+
+// checkCrowding has heavy folders' commits wait on their devices, before they fill the gateway's limits for all.
+func (s *Server) checkCrowding(folder uint64) error {
+	limits := s.cfg.Limits
+	if s.load.commits.Load() < int64(limits.Commits/2) && s.load.bytes.Load() < int64(limits.Bytes/4) {
+		return nil
+	}
+	waited := max(s.load.deliveries.Waited(stream{folder: folder}), s.load.stores.Waited(folder), s.relay.waited(folder))
+	if waited < heavyWait {
+		return nil
+	}
+	s.metrics.refused("folder")
+	return overloaded(min(waited, longestRest), "the folder has more commits waiting than the gateway has room for")
+}
+
+func (s *Server) countMembers(folder uint64) int {
+	sh := s.shardOf(folder)
+	if sh == nil {
+		return 0
+	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if f := sh.feeds[folder]; f != nil {
+		return len(f.subscribers)
+	}
+	return 0
+}

@@ -1,0 +1,121 @@
+package window
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	mib   = 1 << 20
+	floor = 16 * mib
+	span  = 500 * time.Millisecond
+)
+
+// link is a model, in virtual time, of a window before a line that carries so many bytes a second in order.
+type link struct {
+	window *Window[int]
+	rate   int
+
+	mu      sync.Mutex
+	free    time.Time
+	carried map[int]int
+	waited  map[int]time.Duration // The longest wait for a turn.
+	slowest time.Duration         // From a turn until delivery.
+}
+
+// offer sends work of one size under a key, at a rate of bytes, until ctx ends.
+func (l *link) offer(ctx context.Context, running *sync.WaitGroup, key, bytes, rate int) {
+	for ; ctx.Err() == nil; time.Sleep(time.Duration(bytes) * time.Second / time.Duration(rate)) {
+		running.Go(func() {
+			asked := time.Now()
+			place, err := l.window.Take(ctx, key, bytes, 0)
+			if err != nil {
+				return
+			}
+			l.mu.Lock()
+			if l.free.Before(time.Now()) {
+				l.free = time.Now()
+			}
+			l.free = l.free.Add(time.Duration(bytes) * time.Second / time.Duration(l.rate))
+			took := time.Until(l.free) + 20*time.Millisecond
+			l.carried[key] += bytes
+			l.waited[key], l.slowest = max(l.waited[key], time.Since(asked)), max(l.slowest, took)
+			l.mu.Unlock()
+			time.Sleep(took)
+			place.Deliver(bytes)
+		})
+	}
+}
+
+func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
+	const seconds, heavy, quiet = 30, 8, -1
+	for _, rate := range []int{10 * mib, 400 * mib} {
+		for _, times := range []int{2, 4} {
+			synctest.Test(t, func(t *testing.T) {
+				l := &link{window: New[int](floor, span), rate: rate, carried: map[int]int{}, waited: map[int]time.Duration{}}
+				ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+				defer cancel()
+				var running sync.WaitGroup
+				for key := range heavy {
+					running.Go(func() { l.offer(ctx, &running, key, (1+key%2)*rate/100, times*rate/heavy) })
+				}
+				running.Go(func() { l.offer(ctx, &running, quiet, 8<<10, 80<<10) })
+				running.Wait()
+				for key := range heavy {
+					require.InEpsilon(t, rate*seconds/heavy, l.carried[key], 0.25, "an equal share")
+				}
+				require.Less(t, l.slowest, 2*span+time.Duration(floor)*time.Second/time.Duration(rate))
+				require.Less(t, l.waited[quiet], 100*time.Millisecond)
+				require.Equal(t, State{Size: l.window.Size()}, l.window.State())
+				require.Empty(t, l.window.shares)
+			})
+		}
+	}
+}
+
+func TestWorkOfAnySizePassesAndHoldsUpOnlyItsOwnKey(t *testing.T) {
+	w := New[string](floor, span)
+	huge := w.TryTake("heavy", 100*floor, 0)
+	require.NotNil(t, huge)
+	require.Nil(t, w.TryTake("heavy", 1, 0))
+	require.NotNil(t, w.TryTake("quiet", mib, 0))
+	require.Nil(t, w.TryTake("quiet", 1, mib), "past its own limit")
+	huge.Leave()
+	huge.Leave()
+	require.Equal(t, mib, w.State().Held)
+}
+
+func TestWhatHasStalledExpiresAndEnlargesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := New[int](floor, span)
+		for key := range mostCounted {
+			w.Force(key, floor).Expire(time.Second)
+		}
+		require.True(t, w.State().Full)
+		began := time.Now()
+		_, err := w.Take(t.Context(), -1, 1, 0)
+		require.NoError(t, err)
+		require.Equal(t, time.Second, time.Since(began))
+		require.Equal(t, floor, w.Size())
+	})
+}
+
+func TestOneWhoGivesUpLetsTheNextIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := New[int](floor, 0)
+		w.Force(0, mib)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() { _, _ = w.Take(ctx, 0, 1, mib) }()
+		synctest.Wait()
+		_, err := w.Take(t.Context(), 0, 1, 0)
+		require.NoError(t, err)
+		require.Error(t, ctx.Err(), "a key's work goes in order")
+		require.Zero(t, w.State().Waiting)
+	})
+}
