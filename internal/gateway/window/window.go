@@ -173,13 +173,13 @@ func (w *Window[K]) letIn() {
 	}
 }
 
-// next returns the share that has waited longest for each byte that it holds or asks for. Small
+// next returns the share that has waited longest for each byte that it asks for. Small
 // work therefore goes first, busy keys get equal bytes, and none waits for ever.
 func next[K comparable](queued []*share[K], size int, now time.Time) (best *share[K]) {
 	var most float64
 	for _, s := range queued {
 		first := s.waiters[0]
-		claim := float64(now.Sub(s.turn)+time.Millisecond) / float64(1+min(s.held+first.bytes, size/mostCounted))
+		claim := float64(now.Sub(s.turn)+time.Millisecond) / float64(1+min(first.bytes, size/mostCounted))
 		if claim > most && s.below(size, first.limit) {
 			best, most = s, claim
 		}

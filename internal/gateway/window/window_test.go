@@ -67,7 +67,7 @@ func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
 				running.Go(func() { l.offer(ctx, &running, quiet, 8<<10, 80<<10) })
 				running.Wait()
 				for key := range heavy {
-					require.InEpsilon(t, rate*seconds/heavy, l.carried[key], 0.25, "an equal share")
+					require.InEpsilon(t, rate*seconds/heavy, l.carried[key], 0.15, "an equal share")
 				}
 				require.Less(t, l.slowest, 2*span+time.Duration(floor)*time.Second/time.Duration(rate))
 				require.Less(t, l.waited[quiet], 100*time.Millisecond)
