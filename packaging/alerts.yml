@@ -114,7 +114,7 @@ groups:
         expr: rate(vouch_gateway_held_seconds_total{work="commits"}[5m]) > 0.1
         for: 5m
         annotations:
-          summary: "{{ $labels.instance }} is slowing commits, because updates lag."
+          summary: "{{ $labels.instance }} is holding commits back, because it cannot deliver more."
       - alert: VouchOverloaded
         expr: sum(rate(vouch_gateway_refusals_total[5m])) > 10
         for: 5m

@@ -47,31 +47,38 @@ func (c *session) allowance(now time.Time) int {
 
 // sent follows what has just been queued. Each echoBytes hold a place in w until their echo is answered.
 func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
-	t := &c.trail
+	ahead, standsFor := c.trail.add(bytes, c.hello.Load().GetNarrow())
+	if ahead == 0 {
+		return
+	}
+	place, asked := w.Force(from, standsFor).Expire(echoPatience), time.Now()
+	// A connection that does not serve the call refuses it, which takes the same path.
+	wire.DeviceEcho.Start(c.conn, &wire.Empty{}, func(*wire.Empty, error) {
+		if c.conn.Context().Err() != nil {
+			place.Leave()
+			return
+		}
+		place.Deliver(standsFor)
+		c.trail.answered(ahead)
+		c.server.metrics.echoed(standsFor, time.Since(asked))
+	})
+}
+
+// add returns zeros, or if an echo is due, the bytes that it will answer for and those that it stands for in the sample.
+func (t *trail) add(bytes int, narrow bool) (ahead, standsFor int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.bytes, t.unasked, t.untilEcho = t.bytes+bytes, t.unasked+bytes, t.untilEcho-bytes
-	if t.untilEcho > 0 && (t.unasked < narrowAllowance/4 || !c.hello.Load().GetNarrow()) {
-		return
+	if t.untilEcho <= 0 || narrow && t.unasked >= narrowAllowance/4 {
+		ahead, standsFor = t.unasked, echoBytes-t.untilEcho
+		t.unasked, t.untilEcho = 0, echoBytes
 	}
-	go c.echo(w.Force(from, echoBytes-t.untilEcho).Expire(echoPatience), t.unasked)
-	t.unasked, t.untilEcho = 0, echoBytes
+	return ahead, standsFor
 }
 
-func (c *session) echo(place *window.Place[stream], bytes int) {
-	asked := time.Now()
-	// A connection that does not serve the call refuses it, which takes the same path.
-	_, _ = wire.DeviceEcho.Do(c.conn.Context(), c.conn, &wire.Empty{})
-	if c.conn.Context().Err() != nil {
-		place.Leave()
-		return
-	}
-	place.Deliver(bytes)
-	t := &c.trail
+func (t *trail) answered(bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
 	t.bytes -= bytes
-	t.through.Add(now, bytes)
-	c.server.metrics.echoed(bytes, now.Sub(asked))
+	t.through.Add(time.Now(), bytes)
 }
