@@ -23,7 +23,7 @@ const (
 // of times a second under load, and during its start. This gives it room for as long as
 // that lasts, then returns the memory.
 func FitClient(ctx context.Context) {
-	debug.SetGCPercent(percentFor(0)) // The start does not wait for a goroutine.
+	debug.SetGCPercent(percentFor(0, busyRoom)) // The start does not wait for a goroutine.
 	go relaxWhenBusy(ctx)
 	go TrimWhenQuiet(ctx)
 }
@@ -57,7 +57,7 @@ func relax(ctx context.Context) {
 	defer checks.Stop()
 	for before := measure(); ; {
 		collected := nextCollection()
-		debug.SetGCPercent(percentFor(measure().live))
+		debug.SetGCPercent(percentFor(measure().live, busyRoom))
 		select {
 		case <-ctx.Done():
 			return
@@ -72,9 +72,9 @@ func relax(ctx context.Context) {
 	}
 }
 
-// percentFor is the GOGC that leaves busyRoom above the live heap. It is capped
+// percentFor is the GOGC that leaves room above the live heap. It is capped
 // because the live heap may grow a lot before the next look.
-func percentFor(live uint64) int {
+func percentFor(live, room uint64) int {
 	const highest = 400
-	return int(min(max(busyRoom*100/max(live, 1), usualPercent), highest))
+	return int(min(max(room*100/max(live, 1), usualPercent), highest))
 }

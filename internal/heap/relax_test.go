@@ -23,5 +23,5 @@ func TestRoomLastsAsLongAsTheBusySpell(t *testing.T) {
 	require.Eventually(t, func() bool { return percent() == usualPercent }, time.Minute, 50*time.Millisecond)
 	require.Eventually(t, func() bool { runtime.GC(); return percent() > usualPercent }, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return percent() == usualPercent }, time.Minute, 50*time.Millisecond)
-	require.Equal(t, usualPercent, percentFor(1<<30))
+	require.Equal(t, usualPercent, percentFor(1<<30, busyRoom))
 }

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/gateway"
 	"vouch/internal/health/survey"
+	"vouch/internal/heap"
 	"vouch/internal/identity"
 	"vouch/internal/meta"
 	"vouch/internal/meta/metaclient"
@@ -86,6 +87,7 @@ func Run(ctx context.Context, path string, seams Seams) error {
 
 	told := ctx
 	group, ctx := errgroup.WithContext(ctx)
+	go heap.FitServer(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error { return rpc.Serve(ctx, peers, credentials, &mux) })
 	group.Go(func() error {

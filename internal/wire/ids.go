@@ -2,6 +2,8 @@ package wire
 
 import (
 	"encoding/hex"
+	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -31,7 +33,22 @@ func ShardOf(folder uint64) uint32 { return uint32(folder >> shardShift) }
 type Hash [HashSize]byte
 
 // Sum names data.
-func Sum(data []byte) Hash { return blake3.Sum256(data) }
+func Sum(data []byte) (sum Hash) {
+	// The library shares more than a piece among threads. Waking them is worth it only for a large block.
+	const piece, large = 64 << 10, 1 << 20
+	if len(data) <= piece || len(data) > large {
+		return blake3.Sum256(data)
+	}
+	hasher := hashers.Get().(*blake3.Hasher)
+	defer hashers.Put(hasher)
+	hasher.Reset()
+	for part := range slices.Chunk(data, piece) {
+		_, _ = hasher.Write(part) // It never fails.
+	}
+	return Hash(hasher.Sum(sum[:0]))
+}
+
+var hashers = sync.Pool{New: func() any { return blake3.New(HashSize, nil) }}
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
