@@ -71,15 +71,22 @@ func measurePeak(ctx context.Context, dir, program string) error {
 		return err
 	}
 	fmt.Println("block servers:", servers)
-	serversBefore, ownBefore := processorTime(servers...), processorTime(os.Getpid())
+	ownBefore, each := processorTime(os.Getpid()), make([]time.Duration, len(servers))
+	for i, pid := range servers {
+		each[i] = processorTime(pid)
+	}
 	times, err := offer(ctx, gateways, blocks, peakTime)
 	if err != nil {
 		return err
 	}
-	perStore := (processorTime(servers...) - serversBefore) / time.Duration(peakCopies*len(times))
+	var perStore time.Duration
+	for i, pid := range servers {
+		each[i] = ((processorTime(pid) - each[i]) * time.Duration(len(servers)) / time.Duration(peakCopies*len(times))).Round(time.Microsecond)
+		perStore += each[i] / time.Duration(len(servers))
+	}
 	perPut := (processorTime(os.Getpid()) - ownBefore) / time.Duration(len(times))
 	slices.Sort(times)
-	fmt.Printf("server %d µs a store (%.1f cores at peak), client %d µs a put; put p50 %.1f ms, p99 %.1f ms\n", perStore.Microseconds(),
+	fmt.Printf("servers %v a store (%.1f cores at peak), client %d µs a put; put p50 %.1f ms, p99 %.1f ms\n", each,
 		perStore.Seconds()*fleetStores, perPut.Microseconds(), times[len(times)/2].Seconds()*1000, times[len(times)*99/100].Seconds()*1000)
 	return nil
 }
@@ -106,15 +113,13 @@ func offer(ctx context.Context, gateways []*blockclient.Client, blocks []blockcl
 	return times, err
 }
 
-// processorTime adds up what Linux has charged to processes.
-func processorTime(pids ...int) (total time.Duration) {
+// processorTime returns what Linux has charged to a process.
+func processorTime(pid int) (total time.Duration) {
 	const userField, tick = 13, 10 * time.Millisecond
-	for _, pid := range pids {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		for _, field := range strings.Fields(string(stat))[userField : userField+2] {
-			ticks, _ := strconv.Atoi(field)
-			total += time.Duration(ticks) * tick
-		}
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	for _, field := range strings.Fields(string(stat))[userField : userField+2] {
+		ticks, _ := strconv.Atoi(field)
+		total += time.Duration(ticks) * tick
 	}
 	return total
 }

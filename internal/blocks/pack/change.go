@@ -128,6 +128,9 @@ func (c *change) commit() error {
 		put(noteRow(lastFeedNote), appendNumbers(nil, s.lastFeed))
 	}
 	err := batch.Commit(pebble.NoSync)
+	if err == nil {
+		s.index.recent.set(c.after)
+	}
 	for key := range c.after {
 		s.changesTo(key).Add(1) // Only now, so that a count read before a look never hides a change.
 	}

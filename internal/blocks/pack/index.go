@@ -49,6 +49,7 @@ type index struct {
 	damaged chan struct{}
 	damage  sync.Once
 	log     *slog.Logger
+	recent  recent
 }
 
 func lockIndex(files vfs.FS, dir string, log *slog.Logger) (*index, error) {
@@ -178,6 +179,9 @@ func (x *index) get(row []byte) ([]byte, error) {
 }
 
 func (x *index) entry(key wire.BlockKey) (entry, error) {
+	if e, found := x.recent.get(key); found {
+		return e, nil
+	}
 	raw, err := x.get(blockRow(key))
 	if len(raw) != entrySize {
 		return entry{}, err

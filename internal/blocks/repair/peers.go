@@ -24,8 +24,9 @@ type peer struct {
 	seen     *wire.StoreMark // Covers every copy of the peer's that was counted.
 	up, full bool
 	heard    time.Time
-	failed   bool // The last question to it went unanswered. One that is only slow has not failed.
-	replaced bool // It has been down so long that stand-ins were called for.
+	failed   bool      // The last question to it went unanswered. One that is only slow has not failed.
+	failedAt time.Time // Of the first such question. Its last turn before that may be long ago.
+	replaced bool      // It has been down so long that stand-ins were called for.
 
 	// The walk through what it is owed.
 	owing   bool // The list may have entries.
@@ -109,8 +110,11 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	defer r.mu.Unlock()
 	switch {
 	case err != nil || reply.Mark == nil:
+		if !p.failed {
+			p.failedAt = r.cfg.Clock()
+		}
 		p.up, p.failed = false, true
-		if !p.replaced && r.cfg.Clock().Sub(p.heard).Abs() > r.cfg.ReplaceAfter {
+		if !p.replaced && r.cfg.Clock().Sub(p.failedAt).Abs() > r.cfg.ReplaceAfter {
 			r.cfg.Logger.Warn("copying an unreachable server's blocks to others", "server", server.Name, "error", err)
 			p.replaced = true
 			r.sweepFor(server.Name)
@@ -161,6 +165,8 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	defer r.mu.Unlock()
 	if p := r.peers[request.Peer]; p != nil && p.seen.GetBoot() == request.PeerBoot {
 		reply.PeerServed = p.full || !p.awaitsSweep && !p.awaitsWalk && p.awaitsFeed <= r.fed
+	} else if p != nil && request.Peer != r.cfg.Name {
+		p.up = false // Until Observe has checked its new boot.
 	}
 	reply.Settled = r.swept.Map.GetVersion() == reply.MapVersion && !r.unswept.any() && r.fed >= store.FeedEnd()
 	for _, p := range r.peers {

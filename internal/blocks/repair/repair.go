@@ -31,6 +31,7 @@ const (
 	// NewsDelay gives a gateway time to deliver the third copy itself.
 	NewsDelay = time.Second
 	stateNote = "repair"
+	workPause = 100 * time.Millisecond
 )
 
 // Peers reaches the block servers, this one included.
@@ -63,7 +64,8 @@ type Repairer struct {
 	peers    map[string]*peer
 	swept    *placement.Layout // The layout that unswept accounts for. Only Work changes it.
 	unswept  sweeps
-	fed      uint64 // How much of the feed is settled.
+	fed      uint64    // How much of the feed is settled.
+	feedRead time.Time // When it was last read to its end.
 	caughtUp bool
 }
 
@@ -111,28 +113,7 @@ func (r *Repairer) Run(ctx context.Context) {
 			r.cfg.Logger.Warn("repair failed, and will be tried again", "error", err)
 			clock.Sleep(ctx, time.Second)
 		} else if !more {
-			clock.Sleep(ctx, 100*time.Millisecond)
-		}
-	}
-}
-
-// watch observes each server on a goroutine of its own, so that a silent one hides no other.
-func (r *Repairer) watch(ctx context.Context) {
-	var observers sync.WaitGroup
-	defer observers.Wait()
-	var busy sync.Map
-	for ; ctx.Err() == nil; clock.Sleep(ctx, 50*time.Millisecond) {
-		for _, server := range r.cfg.Layout().Servers {
-			if _, taken := busy.LoadOrStore(server.Name, true); taken || server.Name == r.cfg.Name {
-				continue
-			}
-			observers.Go(func() {
-				defer busy.Delete(server.Name)
-				r.Observe(ctx, server)
-				if r.isUp(server.Name) && r.CaughtUp() == nil {
-					clock.Sleep(ctx, 400*time.Millisecond)
-				}
-			})
+			clock.Sleep(ctx, workPause)
 		}
 	}
 }
@@ -192,8 +173,21 @@ func keysOf(blocks []*block) []wire.BlockKey {
 	return keys
 }
 
+// feedPace spreads the feed over fewer, larger rounds as servers are added. A round
+// calls each of them once, so one server's calls a second do not grow with their number.
+func feedPace(servers int) (pause time.Duration, keys int) {
+	const most = 50
+	others := min(max(servers-1, 1), most)
+	return time.Duration(others) * workPause, (others + 1) / 2 * batchKeys
+}
+
 func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
-	news, err := r.cfg.Store.News(pack.Repair, NewsDelay, batchKeys)
+	now := r.cfg.Clock()
+	pause, limit := feedPace(len(r.swept.Servers))
+	if now.Sub(r.feedRead).Abs() < pause {
+		return false, nil
+	}
+	news, err := r.cfg.Store.News(pack.Repair, NewsDelay, limit)
 	if err == nil && len(news.Keys) > 0 {
 		if _, err = r.attend(ctx, news.Keys); err == nil {
 			err = r.cfg.Store.Pass(pack.Repair, news.Through)
@@ -205,7 +199,10 @@ func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.fed = news.Through
-	return len(news.Keys) >= batchKeys, nil
+	if more = len(news.Keys) >= limit; !more {
+		r.feedRead = now
+	}
+	return more, nil
 }
 
 func (r *Repairer) sweep(ctx context.Context) (more bool, err error) {

@@ -184,3 +184,32 @@ func TestOnlyAPeerThatFailsIsNotWaitedFor(t *testing.T) {
 	s.work()
 	require.NoError(t, s.repairer.CaughtUp())
 }
+
+func TestRoutineCallsDoNotGrowWithTheServers(t *testing.T) {
+	for _, letters := range []string{"abcd", "abcdefghijklmnopqrstuvwxyz"} {
+		s := newScene(t, letters)
+		s.work()
+		s.repairer.caughtUp = true
+		const turns = 104
+		asked := map[string]int{}
+		observe := func(ticks int) {
+			clear(asked)
+			for tick := range ticks {
+				for _, server := range s.repairer.toObserve(tick) {
+					asked[server.Name]++
+				}
+			}
+		}
+		observe(turns * int(routineEvery/watchPause))
+		require.Len(t, asked, len(letters)-1)
+		require.Equal(t, turns/len(letters), asked["d"])
+
+		_, err := s.repairer.Status(&wire.BlockStatusRequest{Peer: "d", PeerBoot: s.boot["d"] + 1})
+		require.NoError(t, err)
+		observe(1)
+		require.Equal(t, map[string]int{"d": 1}, asked, "one that has restarted is asked at once")
+
+		pause, _ := feedPace(len(letters))
+		require.Equal(t, workPause, pause/time.Duration(len(letters)-1))
+	}
+}
