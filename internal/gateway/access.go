@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/clock"
+	"vouch/internal/gateway/series"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -46,6 +47,7 @@ type device struct {
 	changes  atomic.Uint64 // Counts the times that its access went out of date.
 	loading  sync.Mutex
 	brakes   brakes
+	series   series.Table
 	sessions []*session // Guarded by roster.mu.
 }
 

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/gateway/series"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -20,74 +22,117 @@ type evidence struct {
 	unknown   []wire.Hash   // To be read again and stamped.
 }
 
-// commit proposes ops once every block that they name is on two servers.
+// commit answers one that is out of turn without an error, so that the device sends it again at once.
 func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitRequest) (*wire.CommitReply, error) {
-	began, folder := time.Now(), request.Folder
 	if len(request.Ops) == 0 || len(request.Ops) > wire.MaxCommitOps {
 		return nil, rpc.Errorf(rpc.Invalid, "a commit needs 1 to %d ops, not %d", wire.MaxCommitOps, len(request.Ops))
 	}
-	if slices.ContainsFunc(request.Ops, (*wire.Op).Altered) {
-		return nil, rpc.Errorf(rpc.Corrupt, "an op does not match its checksum")
-	}
-	if err := c.device.current().checkRestored(request); err != nil {
+	if err := checkBlocks(request.Blocks); err != nil {
 		return nil, err
+	}
+	reply := &wire.CommitReply{Ordered: true}
+	turn, err := c.device.series.Join(request)
+	if err == nil {
+		defer turn.Leave()
+		err = s.commitInTurn(ctx, c.device, turn, request, reply)
+	}
+	if err != nil && !errors.Is(err, series.ErrOutOfTurn) {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// commitInTurn proposes ops once every block that they name is on two servers.
+func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Member, request *wire.CommitRequest, reply *wire.CommitReply) error {
+	began, folder := time.Now(), request.Folder
+	if slices.ContainsFunc(request.Ops, (*wire.Op).Altered) {
+		return rpc.Errorf(rpc.Corrupt, "an op does not match its checksum")
+	}
+	if err := d.current().checkRestored(request); err != nil {
+		return err
 	}
 	sh, err := s.servingShard(folder)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	lengths := blockLengths(request.Ops)
-	e, err := sortBlocks(request, lengths, func(hash wire.Hash) bool { return s.cache.hasReceipt(folder, c.device, hash) })
+	carried, err := turn.AwaitBlocks(ctx, needs(request, lengths))
 	if err != nil {
-		return nil, err
+		return err
 	}
+	e := sortBlocks(request, lengths, carried, func(hash wire.Hash) bool { return s.cache.hasReceipt(folder, d, hash) })
 	bytesEach := deliveryBytes(len(request.Ops), e, lengths)
 	place, err := s.reserveDelivery(ctx, folder, bytesEach)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer place.Leave()
 	for {
 		epoch := sh.epoch.Load()
 		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if len(missing) > 0 {
+		if turn.Stored(len(missing) > 0); len(missing) > 0 {
 			bytesEach = 0
 		}
 		if err := s.relayAhead(ctx, folder, checked(e.inline, missing), bytesEach); err != nil {
-			return nil, err
+			return err
 		}
-		if len(missing) > 0 {
-			s.noteWaste(request, nil)
-			s.cache.giveReceipts(folder, c.device, except(slices.Concat(hashesOf(e.inline), e.unknown), missing))
-			return &wire.CommitReply{Missing: wire.JoinHashes(missing)}, nil
-		}
-		if err := s.permits(c.device, folder, wire.Permission_WRITE); err != nil {
-			return nil, err
-		}
+		var answer *wire.ShardCommitReply
 		proposed := time.Now()
-		reply, err := s.propose(ctx, c.device, &wire.ShardCommit{
-			Folder: folder, Device: c.device.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
-			SentNs: request.SentNs,
-		})
-		if !reply.GetReconfirm() {
-			s.noteWaste(request, reply.GetOutcomes())
+		if len(missing) == 0 {
+			answer, err = turn.Propose(ctx, &wire.ShardCommit{
+				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
+				SentNs: request.SentNs,
+			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
+				if err := s.permits(d, folder, wire.Permission_WRITE); err != nil {
+					return nil, err
+				}
+				return s.propose(ctx, d, commit)
+			})
 		}
-		if err != nil {
-			return nil, err
+		if !answer.GetReconfirm() {
+			s.noteWaste(request, answer.GetOutcomes())
+		}
+		if len(missing) > 0 || errors.Is(err, series.ErrOutOfTurn) {
+			s.cache.giveReceipts(folder, d, except(slices.Concat(hashesOf(e.inline), e.unknown), missing))
+			reply.Missing, reply.Stored = wire.JoinHashes(missing), true
+			return nil
+		} else if err != nil {
+			return err
 		}
 		s.metrics.waited("shard", time.Since(proposed))
-		if !reply.Reconfirm {
-			s.cache.spendReceipts(folder, c.device, e.receipted)
+		if !answer.Reconfirm {
+			s.cache.spendReceipts(folder, d, e.receipted)
 			s.load.returns.took.Store(int64(time.Since(began)))
 			s.metrics.committed(len(request.Ops), time.Since(began))
-			return &wire.CommitReply{Outcomes: reply.Outcomes}, nil
+			reply.Outcomes = answer.Outcomes
+			return nil
 		}
 		s.metrics.reconfirmations.Inc()
-		sh.raiseEpoch(reply.Epoch)
+		sh.raiseEpoch(answer.Epoch)
 		e = evidence{receipted: slices.Concat(hashesOf(e.inline), e.receipted, e.unknown), unknown: e.inherited}
+	}
+}
+
+// needs returns a test for the blocks that a commit names or patches, and does not bring.
+func needs(request *wire.CommitRequest, named map[wire.Hash]int) func(wire.Hash) bool {
+	var inline map[wire.Hash]bool // False for a base. Most commits are alone, and are never asked.
+	return func(hash wire.Hash) bool {
+		if inline == nil {
+			inline = make(map[wire.Hash]bool, len(request.Blocks))
+			for _, block := range slices.Backward(request.Blocks) {
+				if inline[wire.Hash(block.Hash)] = true; block.Patch != nil {
+					inline[wire.Hash(block.Patch.Base)] = false
+				}
+			}
+		}
+		if brought, known := inline[hash]; known {
+			return !brought
+		}
+		_, isNamed := named[hash]
+		return isNamed
 	}
 }
 
@@ -104,10 +149,8 @@ func blockLengths(ops []*wire.Op) map[wire.Hash]int {
 	return lengths
 }
 
-func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, hasReceipt func(wire.Hash) bool) (e evidence, err error) {
-	if err := checkBlocks(request.Blocks); err != nil {
-		return e, err
-	}
+// sortBlocks takes the blocks that earlier commits of the series have just stored as carried. No revision may name those yet.
+func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, carried []wire.Hash, hasReceipt func(wire.Hash) bool) (e evidence) {
 	sorted := make(map[wire.Hash]bool, len(named))
 	first := func(hash wire.Hash) bool {
 		_, isNamed := named[hash]
@@ -120,13 +163,14 @@ func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, hasReceipt
 			e.inline = append(e.inline, block)
 		}
 	}
+	e.receipted = slices.DeleteFunc(carried, func(hash wire.Hash) bool { return !first(hash) })
 	e.inherited = slices.DeleteFunc(wire.SplitHashes(request.Inherited), func(hash wire.Hash) bool { return !first(hash) })
 	for hash := range named {
 		if !sorted[hash] {
 			e.addStored(hash, hasReceipt(hash))
 		}
 	}
-	return e, nil
+	return e
 }
 
 func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {

@@ -99,18 +99,37 @@ type storing struct {
 // returns the patched blocks whose base cannot be had.
 func (s *Server) store(ctx context.Context, job *storing, blocks []*wire.Block) ([]wire.Hash, error) {
 	job.server = s
+	for len(blocks) > 0 {
+		n := independent(blocks)
+		if err := job.storeTogether(ctx, blocks[:n]); err != nil {
+			return nil, err
+		}
+		blocks = blocks[n:]
+	}
+	return job.baseless, nil
+}
+
+// independent counts the blocks before the first that is a patch to one of them.
+func independent(blocks []*wire.Block) int {
+	for i, block := range blocks {
+		if block.Patch != nil && blockcodec.Find(blocks[:i], wire.Hash(block.Patch.Base)) != nil {
+			return i
+		}
+	}
+	return len(blocks)
+}
+
+func (job *storing) storeTogether(ctx context.Context, blocks []*wire.Block) error {
 	batches := batchBlocks(blocks, job.lengths)
 	if len(batches) == 1 {
-		err := job.storeBatch(ctx, batches[0])
-		return job.baseless, err
+		return job.storeBatch(ctx, batches[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelStores)
 	for _, batch := range batches {
 		group.Go(func() error { return job.storeBatch(ctx, batch) })
 	}
-	err := group.Wait()
-	return job.baseless, err
+	return group.Wait()
 }
 
 // batchBlocks cuts blocks into runs that expand to about one full block.

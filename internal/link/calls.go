@@ -13,21 +13,6 @@ import (
 // enrolTimeout is how long one gateway has to enrol a device before the next is tried.
 const enrolTimeout = 5 * time.Second
 
-// SendCommit returns a reply that has an outcome for each op, or names missing blocks.
-func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
-	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
-		defer time.AfterFunc(slowCommit, n.checkPace).Stop()
-		if c.cfg.Clock != nil {
-			request.SentNs = c.cfg.Clock().UnixNano()
-		}
-		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayCommit, request)
-	})
-	if err == nil && len(reply.Missing) == 0 && len(reply.Outcomes) != len(request.Ops) {
-		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(request.Ops), len(reply.Outcomes))
-	}
-	return reply, err
-}
-
 // Missing asks which blocks have to be sent.
 func (c *Client) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
 	return call(ctx, c, wire.GatewayMissing, request)

@@ -69,6 +69,7 @@ type Client struct {
 
 	fetches    fetchWindow
 	narrowness narrowness
+	commits    commitRoutes
 }
 
 // Status is how the link stands.

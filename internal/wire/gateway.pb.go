@@ -402,9 +402,13 @@ type CommitRequest struct {
 	Blocks []*Block               `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"` // Small content and patches ride along.
 	// Hashes that the device believes a retained revision already names. A wrong
 	// guess costs a round trip inside the cluster, never safety.
-	Inherited     []byte  `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	SentNs        int64   `protobuf:"fixed64,5,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // By the clock that dated the ops.
-	Restored      *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
+	Inherited []byte  `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	SentNs    int64   `protobuf:"fixed64,5,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // By the clock that dated the ops.
+	Restored  *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
+	// Commits that are out together share a random series, and are numbered from zero. Each is applied only after
+	// all before it. One with a number above zero goes only where the first went, to a gateway that has said `ordered`.
+	Series        uint64 `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
+	Number        uint32 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,10 +485,26 @@ func (x *CommitRequest) GetRestored() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // One for each op, unless blocks are missing.
-	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`   // Nothing was committed: put these hashes and try again.
+	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // One for each op. If there are none, the commit is to be sent again.
+	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`   // Put these hashes first.
+	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`    // The inline blocks that are not missing need not come again.
+	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`  // This gateway keeps a series in order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +551,20 @@ func (x *CommitReply) GetMissing() []byte {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *CommitReply) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
+}
+
+func (x *CommitReply) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
 }
 
 // MissingRequest asks which of these hashes have to be sent.
@@ -1784,18 +1818,22 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
-	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xcf\x01\n" +
+	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xff\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
 	"\x06blocks\x18\x03 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1c\n" +
 	"\tinherited\x18\x04 \x01(\fR\tinherited\x12\x17\n" +
 	"\asent_ns\x18\x05 \x01(\x10R\x06sentNs\x12\x1f\n" +
-	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01B\v\n" +
-	"\t_restored\"S\n" +
+	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
+	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
+	"\x06number\x18\a \x01(\rR\x06numberB\v\n" +
+	"\t_restored\"\x85\x01\n" +
 	"\vCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\fR\amissing\"Z\n" +
+	"\amissing\x18\x02 \x01(\fR\amissing\x12\x16\n" +
+	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
+	"\aordered\x18\x04 \x01(\bR\aordered\"Z\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +

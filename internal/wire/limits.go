@@ -15,6 +15,8 @@ const (
 	MaxLinkBytes  = 4095
 	MaxXattrBytes = 64 << 10 // All of one file's names and values.
 	MaxCommitOps  = 1024
+	// MaxCommitsOut is how many commits to one folder a device may have unanswered.
+	MaxCommitsOut = 64
 	// MaxSmallBytes is the largest block that is handled as small: in batches, ahead of large ones.
 	MaxSmallBytes = 256 << 10
 	// MaxInlineBlockBytes is the largest block or patch that goes inline with a commit or an update.

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/syncer"
 	"vouch/internal/disk"
+	"vouch/internal/gateway/series/seriestest"
 	"vouch/internal/meta/folder"
 	"vouch/internal/rpc"
 	"vouch/internal/sim/faultdisk"
@@ -262,11 +263,11 @@ func (m *member) connect() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	m.hangUp = func() { cancel(); loops.Wait() }
-	core, delays := m.Core, rand.New(m.servers.newRandom())
+	core, order := m.Core, seriestest.New(m.servers.newRandom())
 	core.SetFolders([]*wire.Grant{{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: m.permission, Restored: m.servers.restored}})
 	core.SetConnected(true)
 	loops.Go(func() {
-		syncer.NewSender(&gateway{member: m, delays: delays}, slog.New(slog.DiscardHandler)).Run(ctx, core)
+		syncer.NewSender(&gateway{member: m, order: order}, slog.New(slog.DiscardHandler)).Run(ctx, core)
 	})
 	loops.Go(func() { m.follow(ctx, core) })
 }
@@ -274,17 +275,17 @@ func (m *member) connect() {
 // gateway is how a member's sender reaches the servers.
 type gateway struct {
 	*member
-	delays *rand.Rand // The one folder has one commit out at a time.
+	order *seriestest.Gateway
 }
 
-func (g *gateway) SendCommit(_ context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	g.sent.Add(int64(request.SizeVT()))
-	if deferral := g.servers.defers.Load(); deferral != nil {
-		return nil, deferral.Err()
-	}
-	reply := g.servers.commit(g.name, request)
-	time.Sleep(time.Duration(g.delays.IntN(3)) * time.Millisecond) // Either the outcome or the update may arrive first.
-	return reply, nil
+	return g.order.Commit(ctx, request, func() (*wire.CommitReply, error) {
+		if deferral := g.servers.defers.Load(); deferral != nil {
+			return nil, deferral.Err()
+		}
+		return g.servers.commit(g.name, request), nil
+	})
 }
 
 func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {

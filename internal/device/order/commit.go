@@ -37,6 +37,19 @@ func Commit[Op any](queue []Op, maxBytes int, describe func(Op) Candidate) (read
 	return withoutHalfExchange(ready, describe)
 }
 
+// Shorten cuts a commit to about so many bytes, but only between two saves of content, so that it parts no steps of one change.
+func Shorten[Op any](ops []Op, bytes int, describe func(Op) Candidate) []Op {
+	afterContent := false
+	for i, op := range ops {
+		o := describe(op)
+		if bytes -= o.InlineBytes; bytes < 0 && afterContent && o.InlineBytes > 0 && len(withoutHalfExchange(ops[:i], describe)) == i {
+			return ops[:i]
+		}
+		afterContent = o.InlineBytes > 0
+	}
+	return ops
+}
+
 // AsideName is where an entry waits in the midst of an exchange.
 func AsideName(id uint64) string { return fmt.Sprintf("exchange-%x", id) }
 

@@ -20,28 +20,33 @@ type Commit[O Op] struct {
 	Queue *Queue[O]
 	Ops   []O
 
+	oldest   *Pending  // Of the unsent ops, when it was taken.
 	contents []Content // Of each op whose blocks may go inline.
 	inline   []*wire.Block
 	tooLarge []O
+
+	request  *wire.CommitRequest
+	reply    *wire.CommitReply
+	finished bool
 }
 
-// Take picks the next commit, or returns nil. Folders take turns, and each has one commit out at a time.
+// Take picks the next commit, or returns nil. Folders take turns.
 // open returns an op's content, or nil if it is not all here.
 func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 	for range b.queues {
 		b.turn = (b.turn + 1) % len(b.queues)
 		q := b.queues[b.turn]
-		if q.committing || !q.MaySend() {
+		if !q.mayTake() || !q.MaySend() || len(q.out) > 0 && b.followers >= maxFollowers {
 			continue
 		}
 		ops := q.ready(q.Waiting)
 		if len(ops) == 0 {
 			continue
 		}
-		q.committing = true
+		q.reading = true
 		q.Deferral.Asking()
 		b.Sendable.Raise()
-		c := &Commit[O]{Queue: q, Ops: ops, contents: make([]Content, len(ops))}
+		c := &Commit[O]{Queue: q, Ops: ops, oldest: q.unsent()[0].pending(), contents: make([]Content, len(ops))}
 		for i, o := range ops {
 			if o.pending().taken = true; o.pending().inlineBytes() > 0 {
 				c.contents[i] = open(o)
@@ -53,10 +58,15 @@ func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 }
 
 func (q *Queue[O]) ready(waiting order.Waiting) []O {
-	return order.Commit(q.Front(), maxCommitBytes, func(o O) order.Candidate {
+	describe := func(o O) order.Candidate {
 		p := o.pending()
 		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waiting.Blocks(p.Position), InlineBytes: p.inlineBytes()}
-	})
+	}
+	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
+	if q.series.ordered {
+		return order.Shorten(ops, shortCommitBytes, describe)
+	}
+	return ops
 }
 
 func (p *Pending) isReady() bool { return p.State == Ready || p.State == Uploaded }
@@ -68,7 +78,7 @@ func (b *Outbox[O]) PutBack(c *Commit[O]) {
 			content.Close()
 		}
 	}
-	c.Queue.committing = false
+	c.Queue.reading = false
 }
 
 // ReadInline reads what goes with the commit, and closes the contents. It runs without the core's lock.
@@ -86,17 +96,19 @@ func (c *Commit[O]) ReadInline(ctx context.Context) {
 	c.contents = nil
 }
 
-// Send returns the request, with its blocks uncompressed, for Finish to answer.
-// If some op turns out to need an upload first, it returns nil, and the commit is to be picked again.
+// Send returns the request, with its blocks uncompressed, for Finish to answer. If some op turns out
+// to need an upload first, or an earlier one is to be sent again, it returns nil, and the commit is to be picked again.
 func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 	for _, o := range c.tooLarge {
 		b.NeedUpload(o)
 	}
-	if slices.ContainsFunc(c.Ops, func(o O) bool { return !o.pending().isReady() }) {
-		c.Queue.committing = false
+	q := c.Queue
+	q.reading = false
+	if next := q.unsent(); len(next) == 0 || next[0].pending() != c.oldest || !q.mayTake() ||
+		slices.ContainsFunc(c.Ops, func(o O) bool { return !o.pending().isReady() }) {
 		return nil
 	}
-	request := &wire.CommitRequest{Folder: c.Queue.folder.Id, Blocks: c.inline}
+	request := &wire.CommitRequest{Folder: q.folder.Id, Blocks: c.inline}
 	for _, o := range c.Ops {
 		p := o.pending()
 		p.State = Sent
@@ -108,21 +120,46 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 			}
 		}
 	}
-	b.sent[request] = c
+	if q.series.add(request); request.Number > 0 {
+		b.followers++
+	}
+	c.request, q.out, b.sent[request] = request, append(q.out, c), c
 	return request
 }
 
-// Finish takes the reply, and reports whether the ops are now Answered. If not, they are
-// offered again: at once, or after an upload if the reply names blocks of theirs as missing.
+// Finish takes a reply, and reports whether any ops are now Answered. A folder's replies count in the order
+// of its commits, and none behind one that failed, so no op is Answered before an earlier one.
 func (b *Outbox[O]) Finish(request *wire.CommitRequest, reply *wire.CommitReply) (answered bool) {
 	c := b.sent[request]
 	if delete(b.sent, request); c == nil {
 		return false
 	}
-	c.Queue.committing = false
+	q := c.Queue
+	c.reply, c.finished = reply, true
+	if len(reply.GetOutcomes()) != len(c.Ops) {
+		q.series.broken = true
+	}
+	if request.Number > 0 {
+		b.followers--
+	}
+	for len(q.out) > 0 && q.out[0].finished {
+		first := q.out[0]
+		q.out = slices.Delete(q.out, 0, 1)
+		q.series.remove(first.request)
+		answered = b.settle(first) || answered
+	}
 	b.Sendable.Raise()
-	if len(reply.GetOutcomes()) == len(c.Ops) {
-		c.Queue.Deferral.Accepted()
+	return answered
+}
+
+// settle has a commit's ops answered, or else offered again: at once, or after an upload if blocks of theirs are missing.
+func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
+	q, reply := c.Queue, c.reply
+	if len(reply.GetOutcomes()) > 0 || len(reply.GetMissing()) > 0 {
+		q.series.ordered = reply.Ordered
+	}
+	if q.series.failed = q.series.failed || len(reply.GetOutcomes()) != len(c.Ops); !q.series.failed {
+		q.Deferral.Accepted()
 		for i, o := range c.Ops {
 			p := o.pending()
 			p.State, p.Outcome = Answered, reply.Outcomes[i]
@@ -144,8 +181,8 @@ func (b *Outbox[O]) Finish(request *wire.CommitRequest, reply *wire.CommitReply)
 		if p.State = Ready; len(blocks) > 0 {
 			p.Blocks = slices.Compact(slices.Sorted(slices.Values(append(blocks, p.Blocks...))))
 			b.NeedUpload(o)
-		} else if p.uploaded {
-			p.State = Uploaded
+		} else if p.uploaded || reply.GetStored() {
+			p.WithoutBytes()
 		}
 	}
 	return false

@@ -65,16 +65,18 @@ func (p *Pending) IsInLog() bool {
 type Queue[O Op] struct {
 	origin
 	Ops []O
+	out []*Commit[O] // Oldest first.
 	// Waiting is the changes that are yet to be ops. No later op leaves before them.
 	Waiting order.Waiting
 }
 
 type origin struct {
-	Held       bool // The servers may have lost what its ops follow.
-	Deferral   deferral.State
-	folder     *entry.Folder
-	committing bool
-	barrier    uint64 // The position or turn of the last change that does more than set attributes.
+	Held     bool // The servers may have lost what its ops follow.
+	Deferral deferral.State
+	folder   *entry.Folder
+	series   series
+	reading  bool   // A commit is between Take and Send.
+	barrier  uint64 // The position or turn of the last change that does more than set attributes.
 }
 
 // MaySend reports whether the servers are thought to take the folder's changes.
@@ -110,7 +112,9 @@ func (q *Queue[O]) PositionIn(turn uint64, op *entry.Queued) (uint64, bool) {
 func (q *Queue[O]) Front() []O { return q.Ops[:min(len(q.Ops), lookahead)] }
 
 // Idle reports that no commit is out, and none could be without an upload.
-func (q *Queue[O]) Idle() bool { return !q.committing && len(q.ready(order.Waiting{})) == 0 }
+func (q *Queue[O]) Idle() bool {
+	return !q.reading && len(q.out) == 0 && len(q.ready(order.Waiting{})) == 0
+}
 
 // Compact forgets the Gone ops among the first ones.
 func (q *Queue[O]) Compact(first int) {
@@ -129,10 +133,11 @@ type Outbox[O Op] struct {
 	// Each is raised when Take or TakeUpload may have something new.
 	Sendable, Uploadable Signal
 
-	queues  []*Queue[O]
-	turn    int
-	sent    map[*wire.CommitRequest]*Commit[O]
-	uploads []O
+	queues    []*Queue[O]
+	turn      int
+	sent      map[*wire.CommitRequest]*Commit[O]
+	followers int // Commits out behind another.
+	uploads   []O
 }
 
 // New returns one with no folders.
@@ -152,7 +157,7 @@ func (b *Outbox[O]) Offer(o O) {
 	p := o.pending()
 	if p.State = Ready; len(p.Blocks) > maxInlineBlocks {
 		b.NeedUpload(o)
-	} else if !p.from.committing { // Waking a thread costs the writer more than queuing the op does.
+	} else if p.from.mayTake() { // Waking a thread costs the writer more than queuing the op does.
 		b.Sendable.Raise()
 	}
 }

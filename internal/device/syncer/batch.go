@@ -61,6 +61,7 @@ func (s *Sender) Commit(ctx context.Context, batch Batch) ([]*wire.Outcome, erro
 		if request == nil {
 			continue
 		}
+		request.Series = 0 // It must not end the one that a core has out in this folder.
 		reply, err := s.commit(ctx, request)
 		if err != nil {
 			return nil, err

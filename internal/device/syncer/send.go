@@ -13,6 +13,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// slowCommit is when a folder goes back to one commit out. More would only queue, ahead of other folders' saves.
+const slowCommit = time.Second
+
 // Gateway is what sending needs of a link.Client.
 type Gateway interface {
 	SendCommit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
@@ -47,8 +50,7 @@ func (s *Sender) Run(ctx context.Context, source Source) {
 	run.workers.Wait()
 }
 
-// sendCommits sends each commit as soon as it is offered. A folder offers
-// one at a time, so saves batch up only behind a busy link.
+// sendCommits sends each commit as soon as it is offered.
 func (s *Sender) sendCommits(run *session, source Source) {
 	for run.ctx.Err() == nil {
 		request, err := source.NextCommit(run.ctx)
@@ -58,31 +60,27 @@ func (s *Sender) sendCommits(run *session, source Source) {
 		run.workers.Go(func() {
 			stack.Reserve()
 			var reply *wire.CommitReply
-			_ = s.problems.attempt(run.ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
-				reply, err = s.commit(ctx, request)
-				return unlessDeferred(source, request.Folder, err)
-			})
-			if pause := linger(request); pause > 0 {
-				clock.Sleep(run.ctx, pause)
+			began := time.Now()
+			if request.Number > 0 { // If it fails it is sent again, and meets its error as the first of a series.
+				reply, _ = s.commit(run.ctx, request)
+			} else {
+				_ = s.problems.attempt(run.ctx, task{request.Folder, committing}, func(ctx context.Context) (err error) {
+					reply, err = s.commit(ctx, request)
+					return unlessDeferred(source, request.Folder, err)
+				})
+			}
+			if reply != nil && time.Since(began) > slowCommit {
+				reply.Ordered = false
 			}
 			source.FinishCommit(request, reply)
 		})
 	}
 }
 
-// linger is how long a folder rests after a commit. Saves that piled up behind
-// the last one are a burst, and the rest lets more of it share the next. A lone
-// save never rests, nor does a backlog that fills its commits anyway.
-func linger(request *wire.CommitRequest) time.Duration {
-	const loneOps, perOp, longest, fullBytes = 2, 2 * time.Millisecond, 25 * time.Millisecond, 1 << 20
-	if len(request.Ops) >= wire.MaxCommitOps/2 || wire.DataBytes(request.Blocks...) >= fullBytes {
-		return 0
-	}
-	return min(time.Duration(max(0, len(request.Ops)-loneOps))*perOp, longest)
-}
-
 func (s *Sender) commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
-	outgoing := &wire.CommitRequest{Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Restored: request.Restored}
+	outgoing := &wire.CommitRequest{
+		Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Restored: request.Restored, Series: request.Series, Number: request.Number,
+	}
 	for _, block := range request.Blocks {
 		outgoing.Blocks = append(outgoing.Blocks, compressed(block))
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/gateway/series/seriestest"
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
@@ -27,6 +28,7 @@ var errNoBlock = errors.New("the servers do not have that block")
 // that never fail. Like the real one, it takes any content whose hashes match.
 type servers struct {
 	shard *folder.Memory
+	order *seriestest.Gateway // Of the sick device's commits.
 	// alterNext, if set, is done to the next commit before it is looked at.
 	alterNext atomic.Pointer[func(*wire.CommitRequest)]
 
@@ -50,7 +52,8 @@ type published struct {
 
 func newServers(seed uint64) *servers {
 	return &servers{
-		shard: folder.NewMemory(), random: rand.New(rand.NewPCG(seed, 1)), changed: make(chan struct{}),
+		shard: folder.NewMemory(), order: seriestest.New(rand.NewPCG(seed, 2)),
+		random: rand.New(rand.NewPCG(seed, 1)), changed: make(chan struct{}),
 		blocks: map[wire.Hash][]byte{}, patches: map[wire.Hash]*wire.Block{},
 		heads: map[uint64]*wire.Revision{}, fetched: map[wire.Hash]bool{},
 	}

@@ -143,7 +143,11 @@ func (c *vouchClient) follow(ctx context.Context) error {
 	return nil
 }
 
-func (c *vouchClient) SendCommit(_ context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+func (c *vouchClient) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	return c.servers.order.Commit(ctx, request, func() (*wire.CommitReply, error) { return c.commit(request) })
+}
+
+func (c *vouchClient) commit(request *wire.CommitRequest) (*wire.CommitReply, error) {
 	if !c.reachable() {
 		return nil, errOffline
 	}

@@ -1,0 +1,136 @@
+package link
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// SendCommit returns a reply that has an outcome for each op, or none if the commit is to be sent again.
+// Only the first of a series is retried. The others are tried once, and are given up as soon as an earlier one fails.
+func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	r := c.commits.of(request)
+	if request.Number > 0 {
+		var leave func()
+		ctx, leave = r.follow(ctx, request.Number)
+		defer leave()
+	}
+	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
+		if !r.takes(n, request.Number) {
+			return new(wire.CommitReply), nil
+		}
+		defer time.AfterFunc(slowCommit, n.checkPace).Stop()
+		if c.cfg.Clock != nil {
+			request.SentNs = c.cfg.Clock().UnixNano()
+		}
+		reply, err := transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayCommit, request)
+		if r.note(n, request.Number, reply); err != nil && request.Number > 0 {
+			return new(wire.CommitReply), nil
+		}
+		return reply, err
+	})
+	if err != nil {
+		r.note(nil, request.Number, nil)
+	} else if len(reply.Outcomes) != len(request.Ops) && (len(reply.Outcomes) > 0 || request.Number == 0 && len(reply.Missing) == 0) {
+		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(request.Ops), len(reply.Outcomes))
+	}
+	return reply, err
+}
+
+// commitRoutes has the route of each folder's latest series. The zero value is ready.
+type commitRoutes struct {
+	mu     sync.Mutex
+	latest map[uint64]*commitRoute
+}
+
+// commitRoute keeps a series on one connection, since only a gateway that gets all of it can keep its order.
+type commitRoute struct {
+	series uint64
+
+	mu        sync.Mutex
+	ordered   *connection // The last to say, of this folder, that it keeps order. An older gateway would not.
+	used      *connection
+	failed    uint32 // The first commit that the gateway may never get.
+	followers map[uint32]context.CancelFunc
+}
+
+func (t *commitRoutes) of(request *wire.CommitRequest) *commitRoute {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := t.latest[request.Folder]
+	if last != nil && last.series == request.Series {
+		return last
+	}
+	r := &commitRoute{series: request.Series, failed: math.MaxUint32}
+	if r.series == 0 {
+		return r
+	}
+	if last != nil {
+		last.mu.Lock()
+		r.ordered = last.ordered
+		last.mu.Unlock()
+	} else if t.latest == nil {
+		t.latest = map[uint64]*commitRoute{}
+	}
+	t.latest[request.Folder] = r
+	return r
+}
+
+// follow returns a context that ends if an earlier commit fails.
+func (r *commitRoute) follow(ctx context.Context, number uint32) (_ context.Context, leave func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.followers == nil {
+		r.followers = map[uint32]context.CancelFunc{}
+	}
+	if r.followers[number] = cancel; number > r.failed {
+		cancel()
+	}
+	return ctx, func() {
+		cancel()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.followers, number)
+	}
+}
+
+// takes reports whether a commit may go on a connection. The first may go on any.
+func (r *commitRoute) takes(n *connection, number uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.used == nil {
+		r.used = n
+	}
+	if r.used == n && r.ordered == n && number < r.failed {
+		return true
+	}
+	r.fail(number)
+	return number == 0
+}
+
+// note takes a reply, or nil after an error.
+func (r *commitRoute) note(n *connection, number uint32, reply *wire.CommitReply) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if reply == nil {
+		r.fail(number)
+	} else if reply.Ordered {
+		r.ordered = n
+	}
+}
+
+func (r *commitRoute) fail(number uint32) {
+	r.failed = min(r.failed, number)
+	maps.DeleteFunc(r.followers, func(later uint32, cancel context.CancelFunc) bool {
+		if later > number {
+			cancel()
+		}
+		return later > number
+	})
+}
