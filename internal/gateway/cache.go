@@ -114,6 +114,11 @@ func (c *cache) owe(folder uint64, inline []*wire.Block) {
 	}
 }
 
+// owes reports whether a recent update had to leave the block behind.
+func (c *cache) owes(folder uint64, block *wire.Block) bool {
+	return c.owed.get(keyOf(folder, block)) != nil
+}
+
 // takeInline returns what came with these revisions' commits. Each is taken
 // once, or an edit would carry every earlier patch to its file.
 func (c *cache) takeInline(folder uint64, revisions []*wire.Revision) []*wire.Block {

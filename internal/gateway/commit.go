@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/gateway/series"
+	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -73,6 +74,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		if err != nil {
 			return err
 		}
+		place.Expire(deliverySpan) // Or one gateway, or one shard's election, would hold up all folders.
 		if turn.Stored(len(missing) > 0); len(missing) > 0 {
 			bytesEach = 0
 		}
@@ -183,15 +185,6 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.
 func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
-	if len(e.inline) > 0 {
-		place, err := awaitTurn(ctx, s, "line", s.load.stores, folder, max(wire.DataBytes(e.inline...), leastStore), 0)
-		if err != nil {
-			return nil, err
-		}
-		defer place.Leave()
-	}
-	entered := time.Now()
-	defer func() { s.metrics.waited("store", time.Since(entered)) }()
 	var checks errgroup.Group
 	var mu sync.Mutex
 	var missing []wire.Hash
@@ -210,11 +203,26 @@ func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, 
 	check(e.receipted, s.blocks.Present, epoch)
 	check(e.inherited, s.blocks.Inherited, epoch)
 	check(e.unknown, s.blocks.Confirm, epoch)
-	baseless, storeErr := s.store(ctx, &storing{folder: folder, epoch: epoch, lengths: lengths}, e.inline)
+	baseless, storeErr := s.storeInTurn(ctx, &storing{folder: folder, epoch: epoch, lengths: lengths}, e.inline)
 	if err := checks.Wait(); storeErr == nil {
 		return append(missing, baseless...), err
 	}
 	return nil, storeErr
+}
+
+func (s *Server) storeInTurn(ctx context.Context, job *storing, blocks []*wire.Block) (baseless []wire.Hash, err error) {
+	if len(blocks) == 0 {
+		return nil, nil
+	}
+	bytes := max(wire.DataBytes(blocks...), leastStore)
+	place, err := awaitTurn(ctx, s, "line", s.load.stores, job.folder, window.Work{Bytes: bytes})
+	if err != nil {
+		return nil, err
+	}
+	defer place.Deliver(bytes)
+	entered := time.Now()
+	defer func() { s.metrics.waited("store", time.Since(entered)) }()
+	return s.store(ctx, job, blocks)
 }
 
 // checked returns the blocks that have been stored, and so match their hashes.

@@ -31,9 +31,9 @@ func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
 }
 
 // demand returns a commit's place in the window of deliveries, and its folder's limit there.
-func (s *Server) demand(folder uint64, bytesEach int) (bytes, limit int) {
+func (s *Server) demand(folder uint64, bytesEach int) window.Work {
 	members := s.countMembers(folder)
-	return members * bytesEach, mostAllowance + echoBytes + members*memberBytes
+	return window.Work{Bytes: members * bytesEach, Limit: mostAllowance + echoBytes + members*memberBytes}
 }
 
 // reserveDelivery waits until the members here could be sent a commit promptly. Nothing is promised of
@@ -42,12 +42,11 @@ func (s *Server) reserveDelivery(ctx context.Context, folder uint64, bytesEach i
 	if err := s.checkCrowding(folder); err != nil {
 		return nil, err
 	}
-	bytes, limit := s.demand(folder, bytesEach)
-	place, err := awaitTurn(ctx, s, "delivery_line", s.load.deliveries, stream{folder: folder}, bytes, limit)
+	place, err := awaitTurn(ctx, s, "delivery_line", s.load.deliveries, stream{folder: folder}, s.demand(folder, bytesEach))
 	if err != nil {
 		return nil, err
 	}
-	return place.Expire(deliverySpan), nil // Or one shard's election would hold up the others.
+	return place.Expire(echoPatience), nil
 }
 
 // checkCrowding has heavy folders' commits wait on their devices, before they fill the gateway's limits for all.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/blockcodec"
+	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -27,12 +28,13 @@ func (s *Server) get(replied context.Context, conn *rpc.Conn, request *wire.GetB
 			return nil, err
 		}
 		s.metrics.waited("find", time.Since(began))
-		step, w, from := "fetch_line", s.load.deliveries, stream{folder: request.Folder, fetched: true}
+		owed := s.cache.owes(request.Folder, block)
+		step, w, from := "fetch_line", s.load.deliveries, stream{folder: request.Folder, catchUp: !owed}
 		if request.Background || len(block.Data) > wire.MaxInlineBlockBytes {
 			step, w = "large_line", s.load.large
 		}
 		bytes := updateBytes + len(block.Data)
-		place, err := awaitTurn(ctx, s, step, w, from, bytes, 0)
+		place, err := awaitTurn(ctx, s, step, w, from, window.Work{Bytes: bytes, Promised: owed})
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +124,7 @@ func (s *Server) fetch(ctx context.Context, key blockKey, size int) (*wire.Block
 }
 
 func (s *Server) readWhole(ctx context.Context, key blockKey, size int) (*wire.Block, error) {
-	place, err := awaitTurn(ctx, s, "read_line", s.load.reads, key.folder, max(size, leastRead), 0)
+	place, err := awaitTurn(ctx, s, "read_line", s.load.reads, key.folder, window.Work{Bytes: max(size, leastRead)})
 	if err != nil {
 		return nil, err
 	}

@@ -16,15 +16,15 @@ const (
 	backgroundSlots = 32
 	logSlots        = 32
 
-	// What is let into a window reaches devices in about deliverySpan, however much is offered.
-	deliverySpan = 500 * time.Millisecond
+	// What is let into a window reaches devices in about deliverySpan, however much is offered. A longer span
+	// or a higher floor fills a link with so many connections that those to the block servers starve (journal/delivery.md).
+	deliverySpan, deliveryFloor = 250 * time.Millisecond, 8 << 20
 	// Large blocks have a window apart, so that neither they nor small saves can starve the other.
-	deliveryFloor, largeFloor = 16 << 20, 64 << 20
+	largeFloor = 32 << 20
 
-	// storeWindow is how much content may be on its way to the block servers for commits. Worked on all
-	// at once, they would delay heartbeats and updates until devices took the gateway for dead.
-	storeWindow, leastStore = 16 << 20, 64 << 10
-	readWindow, leastRead   = 64 << 20, 256 << 10
+	// Stores share one connection to each block server, where a quiet folder's wait behind all that is let in.
+	storeSpan, storeFloor, leastStore = 100 * time.Millisecond, 2 << 20, 64 << 10
+	readWindow, leastRead             = 64 << 20, 256 << 10
 
 	measureInterval = 250 * time.Millisecond
 )
@@ -46,17 +46,17 @@ type load struct {
 	logs              *semaphore.Weighted // Apart from background, so that news waits behind no content.
 }
 
-// stream is what a folder sends to its members. Fetches take turns apart from commits,
-// so that neither a crowd that returns nor a flood of saves can starve the other.
+// stream is what a folder sends to its members. Catch-up takes its turns apart from
+// saves, so that neither a crowd that returns nor a flood of commits can starve the other.
 type stream struct {
 	folder  uint64
-	fetched bool
+	catchUp bool
 }
 
 func newLoad() *load {
 	return &load{
 		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, deliverySpan),
-		stores: window.New[uint64](storeWindow, 0), reads: window.New[uint64](readWindow, 0),
+		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0),
 		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots),
 	}
 }
@@ -85,14 +85,14 @@ func (s *Server) measure() {
 }
 
 // awaitTurn takes a place in a window, or refuses the request after longestWait.
-func awaitTurn[K comparable](ctx context.Context, s *Server, step string, w *window.Window[K], key K, bytes, limit int) (*window.Place[K], error) {
-	if place := w.TryTake(key, bytes, limit); place != nil {
+func awaitTurn[K comparable](ctx context.Context, s *Server, step string, w *window.Window[K], key K, work window.Work) (*window.Place[K], error) {
+	if place := w.TryTake(key, work); place != nil {
 		return place, nil
 	}
 	began := time.Now()
 	patience, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
-	place, err := w.Take(patience, key, bytes, limit)
+	place, err := w.Take(patience, key, work)
 	s.metrics.waited(step, time.Since(began))
 	if err != nil && ctx.Err() == nil {
 		return nil, s.refuse("line", "the gateway is past its capacity, and the request has had no turn for %v", longestWait)

@@ -108,7 +108,7 @@ func (r *reach) carry(ctx context.Context, request *wire.Carry) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer r.await(request.Folder, cancel)()
-	place, err := r.sending.Take(ctx, request.Folder, wire.DataBytes(request.Blocks...), 0)
+	place, err := r.sending.Take(ctx, request.Folder, window.Work{Bytes: wire.DataBytes(request.Blocks...)})
 	if err != nil {
 		return err
 	}
@@ -144,13 +144,13 @@ func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*
 		return &wire.CarryReply{}, nil
 	}
 	from := stream{folder: request.Folder}
-	bytes, limit := s.demand(request.Folder, int(request.BytesEach))
-	place := s.load.deliveries.TryTake(from, bytes, limit)
+	work := s.demand(request.Folder, int(request.BytesEach))
+	place := s.load.deliveries.TryTake(from, work)
 	if place == nil && !request.Wait {
 		return &wire.CarryReply{Full: true}, nil
 	} else if place == nil {
 		var err error
-		if place, err = s.load.deliveries.Take(ctx, from, bytes, limit); err != nil {
+		if place, err = s.load.deliveries.Take(ctx, from, work); err != nil {
 			return nil, err
 		}
 	}

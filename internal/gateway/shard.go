@@ -22,12 +22,12 @@ const (
 
 // shard follows one metadata shard on behalf of every subscriber here.
 type shard struct {
-	server  *Server
-	id      uint32
-	epoch   atomic.Uint64
-	heard   instant
-	failed  atomic.Bool   // Stale here, and another gateway would do better.
-	wake    chan struct{} // Holds a token while doubtful is not empty.
+	server *Server
+	id     uint32
+	epoch  atomic.Uint64
+	heard  instant
+	failed atomic.Bool   // Stale here, and another gateway would do better.
+	wake   chan struct{} // Holds a token while doubtful is not empty.
 
 	mu       sync.Mutex // Also guards the feeds and their subscriptions.
 	feeds    map[uint64]*feed

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -81,10 +82,10 @@ func (sub *subscription) sendPage(page *wire.Update) {
 		sub.fallBack()
 		return
 	}
-	c, from := sub.session, stream{folder: sub.feed.folder, fetched: true}
+	c, from := sub.session, stream{folder: sub.feed.folder, catchUp: true}
 	inline := s.cache.smallContent(from.folder, page.Revisions, device.peer.Name)
 	if count, bytes := fitting(inline, c.allowance(time.Now())); count > 0 {
-		if place := s.load.deliveries.TryTake(from, bytes, 0); place != nil {
+		if place := s.load.deliveries.TryTake(from, window.Work{Bytes: bytes}); place != nil {
 			defer place.Leave()
 			page.Blocks = inline[:count]
 		}

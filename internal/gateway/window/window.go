@@ -2,12 +2,14 @@
 //
 // A window's size is its floor plus what was delivered in the last span. So whatever the capacity
 // is, what has been let in takes about a span to get through, and nothing has to be configured or
-// steered. Work that does not fit waits, and each folder's waits in proportion to its bytes.
+// steered. Work that does not fit waits, and the folder that has lately taken least goes next.
 package window
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -19,6 +21,9 @@ const (
 	mostCounted = 4
 )
 
+// memory is about how long what a key has taken counts against it.
+const memory = 3 * time.Second
+
 // Window is safe for concurrent use. K tells apart those who share it.
 type Window[K comparable] struct {
 	floor int
@@ -26,41 +31,49 @@ type Window[K comparable] struct {
 	mu        sync.Mutex
 	delivered Recent
 	held      int
-	shares    map[K]*share[K] // Those that hold or wait.
-	heavy     []*share[K]     // Those that may hold more than they count for.
-	queued    []*share[K]     // Those that wait.
+	shares    map[K]*share // Those that hold or wait, or did lately.
+	heavy     []*share     // Those that may hold more than they count for.
+	queued    []*share     // Those that wait.
 	waiting   int
+	swept     time.Time
 }
 
-type share[K comparable] struct {
-	key     K
+type share struct {
 	held    int
-	waiters []*waiter // In order of arrival.
-	turn    time.Time // Since when the first of them has been first.
+	waiters []*waiter // The promised first, and then in order of arrival.
+	taken   Recent
+}
+
+// Work is what asks for a place.
+type Work struct {
+	Bytes int
+	Limit int // If not zero, it also waits until its key holds less than this.
+	// Promised work goes ahead of all that is not.
+	Promised bool
 }
 
 type waiter struct {
-	bytes, limit int
-	since        time.Time
-	entered      chan struct{}
+	Work
+	since   time.Time
+	entered chan struct{}
 }
 
 // New returns an empty window. With no span, its size is fixed.
 func New[K comparable](floor int, span time.Duration) *Window[K] {
-	return &Window[K]{floor: floor, delivered: Recent{Span: span}, shares: map[K]*share[K]{}}
+	return &Window[K]{floor: floor, delivered: Recent{Span: span}, shares: map[K]*share{}}
 }
 
-// Take waits for the key's turn, and until it holds less than limit, if that is not zero.
-func (w *Window[K]) Take(ctx context.Context, key K, bytes, limit int) (*Place[K], error) {
+// Take waits for the key's turn.
+func (w *Window[K]) Take(ctx context.Context, key K, work Work) (*Place[K], error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, s := time.Now(), w.share(key)
-	if w.open(s, limit, now) {
-		return w.place(s, bytes), nil
+	if w.open(s, work, now) {
+		return w.admit(s, work, now), nil
 	}
-	me := &waiter{bytes: bytes, limit: limit, since: now, entered: make(chan struct{})}
-	if s.waiters, w.waiting = append(s.waiters, me), w.waiting+1; len(s.waiters) == 1 {
-		s.turn, w.queued = now, append(w.queued, s)
+	me := &waiter{Work: work, since: now, entered: make(chan struct{})}
+	if s.waiters, w.waiting = slices.Insert(s.waiters, s.ahead(work), me), w.waiting+1; len(s.waiters) == 1 {
+		w.queued = append(w.queued, s)
 	}
 	w.mu.Unlock()
 	select {
@@ -70,23 +83,26 @@ func (w *Window[K]) Take(ctx context.Context, key K, bytes, limit int) (*Place[K
 	w.mu.Lock()
 	if i := slices.Index(s.waiters, me); i >= 0 {
 		w.dequeue(s, i)
-		w.add(s, 0)
 		w.letIn()
 		return nil, ctx.Err()
 	}
-	return &Place[K]{window: w, share: s, bytes: max(bytes, 1)}, nil
+	return &Place[K]{window: w, share: s, bytes: max(work.Bytes, 1)}, nil
 }
 
 // TryTake is Take with no wait. It returns nil if there is no room.
-func (w *Window[K]) TryTake(key K, bytes, limit int) *Place[K] {
+func (w *Window[K]) TryTake(key K, work Work) *Place[K] {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s := w.share(key)
-	if !w.open(s, limit, time.Now()) {
-		w.add(s, 0)
+	now, s := time.Now(), w.share(key)
+	if !w.open(s, work, now) {
 		return nil
 	}
-	return w.place(s, bytes)
+	return w.admit(s, work, now)
+}
+
+func (w *Window[K]) admit(s *share, work Work, now time.Time) *Place[K] {
+	s.taken.Add(now, work.Bytes)
+	return w.place(s, work.Bytes)
 }
 
 // Force counts bytes that are on their way already, whether they fit or not.
@@ -96,7 +112,7 @@ func (w *Window[K]) Force(key K, bytes int) *Place[K] {
 	return w.place(w.share(key), bytes)
 }
 
-// Waited returns for how long the key's oldest work has been waiting.
+// Waited returns for how long the key's next work has been waiting.
 func (w *Window[K]) Waited(key K) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -110,7 +126,7 @@ func (w *Window[K]) Waited(key K) time.Duration {
 type State struct {
 	Size, Held int
 	Waiting    int
-	Waited     time.Duration // By the oldest work that waits.
+	Waited     time.Duration // The longest, by any key's next work.
 	Full       bool          // Otherwise work waits only because its own key holds too much.
 }
 
@@ -144,14 +160,22 @@ func (w *Window[K]) full(size int) bool {
 	return counted >= size
 }
 
-func (s *share[K]) below(size, limit int) bool {
+func (s *share) below(size, limit int) bool {
 	return s.held < size/mostHeld && (limit == 0 || s.held < limit)
 }
 
+// ahead counts the waiters that go before such work.
+func (s *share) ahead(work Work) int {
+	if !work.Promised {
+		return len(s.waiters)
+	}
+	return sort.Search(len(s.waiters), func(i int) bool { return !s.waiters[i].Promised })
+}
+
 // open overtakes nobody who could go: after letIn, all who wait are at their own limits, or the window is full.
-func (w *Window[K]) open(s *share[K], limit int, now time.Time) bool {
+func (w *Window[K]) open(s *share, work Work, now time.Time) bool {
 	size := w.size(now)
-	return len(s.waiters) == 0 && s.below(size, limit) && !w.full(size)
+	return s.ahead(work) == 0 && s.below(size, work.Limit) && !w.full(size)
 }
 
 // letIn admits work for as long as there is room.
@@ -167,52 +191,55 @@ func (w *Window[K]) letIn() {
 		}
 		first := s.waiters[0]
 		w.dequeue(s, 0)
-		w.add(s, max(first.bytes, 1))
-		s.turn = now
+		w.add(s, max(first.Bytes, 1))
+		s.taken.Add(now, first.Bytes)
 		close(first.entered)
 	}
 }
 
-// next returns the share that has waited longest for each byte that it asks for. Small
-// work therefore goes first, busy keys get equal bytes, and none waits for ever.
-func next[K comparable](queued []*share[K], size int, now time.Time) (best *share[K]) {
-	var most float64
+// next returns the share that has lately taken least, among those with promised work if there are any.
+// A quiet key therefore hardly waits, whatever it asks for, and busy ones get equal bytes.
+func next(queued []*share, size int, now time.Time) (best *share) {
+	var least int
 	for _, s := range queued {
-		first := s.waiters[0]
-		claim := float64(now.Sub(s.turn)+time.Millisecond) / float64(1+min(first.bytes, size/mostCounted))
-		if claim > most && s.below(size, first.limit) {
-			best, most = s, claim
+		first, taken := s.waiters[0], s.taken.Sum(now)
+		if !s.below(size, first.Limit) {
+			continue
+		}
+		if best == nil || first.Promised && !best.waiters[0].Promised || first.Promised == best.waiters[0].Promised && taken < least {
+			best, least = s, taken
 		}
 	}
 	return best
 }
 
-func (w *Window[K]) dequeue(s *share[K], i int) {
+func (w *Window[K]) dequeue(s *share, i int) {
 	if s.waiters, w.waiting = slices.Delete(s.waiters, i, i+1), w.waiting-1; len(s.waiters) == 0 {
 		w.queued = without(w.queued, s)
 	}
 }
 
-func (w *Window[K]) share(key K) *share[K] {
-	s := w.shares[key]
-	if s == nil {
-		s = &share[K]{key: key}
-		w.shares[key] = s
+// share also forgets idle keys, now and then.
+func (w *Window[K]) share(key K) *share {
+	if s := w.shares[key]; s != nil {
+		return s
 	}
+	if now := time.Now(); now.Sub(w.swept) > memory {
+		w.swept = now
+		maps.DeleteFunc(w.shares, func(_ K, s *share) bool { return s.held == 0 && len(s.waiters) == 0 && now.Sub(s.taken.at) > 3*memory })
+	}
+	s := &share{taken: Recent{Span: memory}}
+	w.shares[key] = s
 	return s
 }
 
-// add changes what a share holds, and forgets one that is idle.
-func (w *Window[K]) add(s *share[K], bytes int) {
+func (w *Window[K]) add(s *share, bytes int) {
 	wasHeavy := s.held > w.floor/mostCounted
 	s.held, w.held = s.held+bytes, w.held+bytes
 	if heavy := s.held > w.floor/mostCounted; heavy && !wasHeavy {
 		w.heavy = append(w.heavy, s)
 	} else if wasHeavy && !heavy {
 		w.heavy = without(w.heavy, s)
-	}
-	if s.held == 0 && len(s.waiters) == 0 {
-		delete(w.shares, s.key)
 	}
 }
 

@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -33,7 +34,7 @@ func (l *link) offer(ctx context.Context, running *sync.WaitGroup, key, bytes, r
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(bytes) * time.Second / time.Duration(rate)) {
 		running.Go(func() {
 			asked := time.Now()
-			place, err := l.window.Take(ctx, key, bytes, 0)
+			place, err := l.window.Take(ctx, key, Work{Bytes: bytes})
 			if err != nil {
 				return
 			}
@@ -64,7 +65,7 @@ func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
 				for key := range heavy {
 					running.Go(func() { l.offer(ctx, &running, key, (1+key%2)*rate/100, times*rate/heavy) })
 				}
-				running.Go(func() { l.offer(ctx, &running, quiet, 8<<10, 80<<10) })
+				running.Go(func() { l.offer(ctx, &running, quiet, rate/100, rate/100) })
 				running.Wait()
 				for key := range heavy {
 					require.InEpsilon(t, rate*seconds/heavy, l.carried[key], 0.15, "an equal share")
@@ -72,7 +73,9 @@ func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
 				require.Less(t, l.slowest, 2*span+time.Duration(floor)*time.Second/time.Duration(rate))
 				require.Less(t, l.waited[quiet], 100*time.Millisecond)
 				require.Equal(t, State{Size: l.window.Size()}, l.window.State())
-				require.Empty(t, l.window.shares)
+				time.Sleep(4 * memory)
+				l.window.Force(heavy, 1)
+				require.Len(t, l.window.shares, 1)
 			})
 		}
 	}
@@ -80,11 +83,11 @@ func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
 
 func TestWorkOfAnySizePassesAndHoldsUpOnlyItsOwnKey(t *testing.T) {
 	w := New[string](floor, span)
-	huge := w.TryTake("heavy", 100*floor, 0)
+	huge := w.TryTake("heavy", Work{Bytes: 100 * floor})
 	require.NotNil(t, huge)
-	require.Nil(t, w.TryTake("heavy", 1, 0))
-	require.NotNil(t, w.TryTake("quiet", mib, 0))
-	require.Nil(t, w.TryTake("quiet", 1, mib), "past its own limit")
+	require.Nil(t, w.TryTake("heavy", Work{Bytes: 1}))
+	require.NotNil(t, w.TryTake("quiet", Work{Bytes: mib}))
+	require.Nil(t, w.TryTake("quiet", Work{Bytes: 1, Limit: mib}), "past its own limit")
 	huge.Leave()
 	huge.Leave()
 	require.Equal(t, mib, w.State().Held)
@@ -98,7 +101,7 @@ func TestWhatHasStalledExpiresAndEnlargesNothing(t *testing.T) {
 		}
 		require.True(t, w.State().Full)
 		began := time.Now()
-		_, err := w.Take(t.Context(), -1, 1, 0)
+		_, err := w.Take(t.Context(), -1, Work{Bytes: 1})
 		require.NoError(t, err)
 		require.Equal(t, time.Second, time.Since(began))
 		require.Equal(t, floor, w.Size())
@@ -111,11 +114,34 @@ func TestOneWhoGivesUpLetsTheNextIn(t *testing.T) {
 		w.Force(0, mib)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		go func() { _, _ = w.Take(ctx, 0, 1, mib) }()
+		go func() { _, _ = w.Take(ctx, 0, Work{Bytes: 1, Limit: mib}) }()
 		synctest.Wait()
-		_, err := w.Take(t.Context(), 0, 1, 0)
+		_, err := w.Take(t.Context(), 0, Work{Bytes: 1})
 		require.NoError(t, err)
 		require.Error(t, ctx.Err(), "a key's work goes in order")
 		require.Zero(t, w.State().Waiting)
+	})
+}
+
+func TestPromisedWorkGoesFirstAndThenTheLightestKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := New[string](floor, 0)
+		w.TryTake("busy", Work{Bytes: floor}).Leave()
+		for _, key := range []string{"a", "b", "c"} {
+			w.Force(key, floor)
+		}
+		last := w.Force("d", floor)
+		var order []string
+		for i, key := range []string{"busy", "quiet", "busy"} {
+			go func() {
+				place, _ := w.Take(t.Context(), key, Work{Bytes: floor, Promised: i == 2})
+				order = append(order, fmt.Sprint(key, i))
+				place.Leave()
+			}()
+			synctest.Wait()
+		}
+		last.Leave()
+		synctest.Wait()
+		require.Equal(t, []string{"busy2", "quiet1", "busy0"}, order)
 	})
 }
