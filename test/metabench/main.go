@@ -1,6 +1,7 @@
 // Command metabench measures the metadata servers alone, as real processes.
 //
 //	go run ./test/metabench cost --etcd PATH   CPU for each commit, against etcd
+//	go run ./test/metabench faults             latency beside a dead or slow server
 //	go run ./test/metabench data               behaviour as history grows
 //	go run ./test/metabench features           large folders and large fleets
 package main
@@ -18,7 +19,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "metabench", SilenceUsage: true}
 	root.PersistentFlags().String("dir", os.TempDir(), "where to keep data during the run")
-	root.AddCommand(costCommand(), dataCommand(), featuresCommand(), serveCommand())
+	root.AddCommand(costCommand(), faultsCommand(), dataCommand(), featuresCommand(), serveCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

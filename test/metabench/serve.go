@@ -40,9 +40,14 @@ func serveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		dialer := rpc.Dialer{Credentials: credentials}
+		if os.Getenv(cappable) == name {
+			link := newCappedLink(listener)
+			listener, dialer.Network = link, link.dial
+		}
 		server, err := meta.Open(meta.Config{
 			Name: name, Dir: filepath.Join(dir, name), Founding: founding, Authority: authority,
-			Dialer: rpc.Dialer{Credentials: credentials}, Clock: func() time.Time { return time.Now().Add(*ahead) },
+			Dialer: dialer, Clock: func() time.Time { return time.Now().Add(*ahead) },
 			Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 		})
 		if err != nil {

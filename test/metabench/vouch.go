@@ -132,16 +132,20 @@ func (c *cluster) close() {
 // restart kills every server, and returns once each shard has committed again.
 func (c *cluster) restart(ctx context.Context, ahead time.Duration) error {
 	c.kill()
-	program, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	for _, server := range c.founding.Servers {
-		if err := c.start(ctx, false, program, "serve", c.dir, server.Name, "--ahead", ahead.String()); err != nil {
+		if err := c.startServer(ctx, server.Name, ahead); err != nil {
 			return err
 		}
 	}
 	return c.eachShard(func(shard uint32) error { return c.admin.ForgetReleased(ctx, shard, 0) })
+}
+
+func (c *cluster) startServer(ctx context.Context, name string, ahead time.Duration) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return c.start(ctx, false, program, "serve", c.dir, name, "--ahead", ahead.String())
 }
 
 func (c *cluster) eachShard(do func(shard uint32) error) error {
