@@ -42,10 +42,9 @@ func (f *follower) appendWanted(wanted, commits []*wire.FolderCommit) []*wire.Fo
 }
 
 // push gives each follower the commits that it wants. With none it is a heartbeat. A follower
-// that cannot take its event is dropped, since events are never skipped. The caller holds the lock.
+// that cannot take its event is dropped, since events are never skipped. The caller holds the lock, and owes a flush.
 func (m *shardMachine) push(commits []*wire.FolderCommit) {
 	now, event := time.Now(), &wire.ShardEvent{Shard: m.id, Epoch: m.epoch}
-	linger, lone := m.server.rounds.linger(), len(commits) > 0 && rpc.Lone(len(m.followers))
 	for conn, f := range m.followers {
 		event.Commits = f.appendWanted(event.Commits[:0], commits)
 		// Others' commits also prove a quorum, so a busy shard whose heartbeats are late is not taken for a dead one.
@@ -54,10 +53,9 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 		}
 		f.told, event.SentNs = now, int64(clock.Steady())
 		frame, err := wire.MetaEvent.Encode(event)
-		if err == nil && lone && linger == 0 {
-			err = conn.SendPromptly(frame)
-		} else if err == nil {
-			err = conn.SendWithin(frame, linger)
+		if err == nil {
+			m.server.outgoing.Hold(conn)
+			err = conn.Send(frame)
 		}
 		if err != nil {
 			m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d dropped a follower: %v", m.id, err))
@@ -82,9 +80,12 @@ func (m *shardMachine) heartbeat(term context.Context) {
 		return
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	if term.Err() == nil {
 		m.push(nil)
+	}
+	m.mu.Unlock()
+	if !m.server.rounds.busy() { // Otherwise it shares the round's packets.
+		m.server.outgoing.Flush()
 	}
 }
 

@@ -35,6 +35,8 @@ type Server struct {
 	control controlGroup
 	rewinds rewinds
 	rounds  rounds
+	// outgoing holds the replies and events of a round, so that each gateway gets one packet.
+	outgoing rpc.Gatherer
 	// clockError is what to add to this server's clock, in nanoseconds.
 	clockError atomic.Int64
 
@@ -51,10 +53,12 @@ func Open(cfg Config) (*Server, error) {
 	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}}
 	s.keys = signing.Open(cfg.SettingsDir, cfg.Dialer.Credentials, cfg.Authority)
 	s.control.server, s.control.changed = s, make(chan struct{})
+	s.rounds.submit, s.rounds.overdue = s.submit, s.outgoing.Flush
 	var err error
 	s.host, err = replica.Open(replica.Config{
 		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Dialer: cfg.Dialer,
-		Format: folder.Format, ControlFormat: control.Format, OpenMachine: s.openMachine, Logger: cfg.Logger, Registerer: cfg.Registerer,
+		Format: folder.Format, ControlFormat: control.Format, OpenMachine: s.openMachine, Idle: s.outgoing.Flush,
+		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	if err != nil {
 		return nil, err

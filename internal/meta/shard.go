@@ -115,7 +115,7 @@ func (m *shardMachine) scout(commits []*wire.ShardCommit) *wire.Scouting {
 	m.mu.Lock()
 	applied := m.applied
 	m.mu.Unlock()
-	scouting, err := view(m.server, m.id, func(r kv.Reader) (*wire.Scouting, error) { return folder.Scout(r, applied, commits) })
+	scouting, err := view(m.server, m.id, func(r kv.Reader) (*wire.Scouting, error) { return m.runner.Scout(r, applied, commits) })
 	if err != nil || m.server.shard(m.id) != m { // A rebuilt store may be behind that position.
 		return nil
 	}

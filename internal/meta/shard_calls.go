@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"time"
 
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
@@ -11,7 +10,7 @@ import (
 )
 
 func (s *Server) registerShardCalls(mux *rpc.Mux) {
-	wire.MetaCommit.Handle(mux, s.commit)
+	wire.MetaCommit.HandleLater(mux, s.commit)
 	wire.MetaFollow.Handle(mux, s.follow)
 	wire.MetaSelect.Handle(mux, s.changeSelection)
 	wire.MetaHeads.Handle(mux, s.heads)
@@ -96,24 +95,6 @@ func folderRead[Request interface{ GetFolder() uint64 }, Reply any](s *Server, r
 	return func(ctx context.Context, _ *rpc.Conn, request Request) (Reply, error) {
 		return readShard(ctx, s, wire.ShardOf(request.GetFolder()), func(r kv.Reader) (Reply, error) { return read(r, request) })
 	}
-}
-
-func (s *Server) commit(ctx context.Context, _ *rpc.Conn, batch *wire.CommitBatch) (*wire.CommitBatchReply, error) {
-	if batch.Shard == wire.ControlGroup {
-		return nil, errNotAShard
-	}
-	for _, commit := range batch.Commits {
-		if err := checkOwner(batch.Shard, commit.Folder); err != nil {
-			return nil, err
-		}
-	}
-	start := time.Now()
-	replies, err := s.commitInRound(ctx, batch)
-	if err != nil {
-		return nil, redirect(err)
-	}
-	s.metrics.committed(replies, time.Since(start))
-	return &wire.CommitBatchReply{Replies: replies}, nil
 }
 
 func (s *Server) heads(ctx context.Context, _ *rpc.Conn, request *wire.HeadsRequest) (*wire.HeadsReply, error) {

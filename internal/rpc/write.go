@@ -23,19 +23,6 @@ func (c *Conn) Send(frame Frame) error { return c.send(frame, c.enqueuePacket) }
 // SendPromptly is Send at the caller's expense, which is sooner. It never waits for the peer.
 func (c *Conn) SendPromptly(frame Frame) error { return c.send(frame, c.sendPromptly) }
 
-// SendWithin is Send for a frame that may wait so long for others to share its packet.
-// Those that are sent meanwhile wait with it.
-func (c *Conn) SendWithin(frame Frame, wait time.Duration) error {
-	if wait <= 0 {
-		return c.Send(frame)
-	}
-	return c.send(frame, func(p packet) {
-		if mine, _ := c.out.add(p); mine {
-			time.AfterFunc(wait, c.writeBurst)
-		}
-	})
-}
-
 func (c *Conn) send(frame Frame, put func(packet)) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)

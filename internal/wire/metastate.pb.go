@@ -163,6 +163,7 @@ type Scouting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`  // The leader had applied at least this much of the log.
 	Absent        []byte                 `protobuf:"bytes,2,opt,name=absent,proto3" json:"absent,omitempty"` // One bit for each key that the commits are likely to ask about.
+	Found         []*Scouting_Found      `protobuf:"bytes,3,rep,name=found,proto3" json:"found,omitempty"`   // Other keys that they may ask about.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *Scouting) GetIndex() uint64 {
 func (x *Scouting) GetAbsent() []byte {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *Scouting) GetFound() []*Scouting_Found {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
@@ -894,6 +902,58 @@ func (x *ControlState) GetRestored() uint64 {
 	return 0
 }
 
+type Scouting_Found struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"` // Unset if the key was absent.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scouting_Found) Reset() {
+	*x = Scouting_Found{}
+	mi := &file_metastate_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scouting_Found) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scouting_Found) ProtoMessage() {}
+
+func (x *Scouting_Found) ProtoReflect() protoreflect.Message {
+	mi := &file_metastate_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scouting_Found.ProtoReflect.Descriptor instead.
+func (*Scouting_Found) Descriptor() ([]byte, []int) {
+	return file_metastate_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Scouting_Found) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Scouting_Found) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
@@ -914,10 +974,15 @@ const file_metastate_proto_rawDesc = "" +
 	"\bscouting\x18\t \x01(\v2\x0f.vouch.ScoutingR\bscouting\x12)\n" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
-	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\"8\n" +
+	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\"\xa5\x01\n" +
 	"\bScouting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06absent\x18\x02 \x01(\fR\x06absent\"\xf2\x01\n" +
+	"\x06absent\x18\x02 \x01(\fR\x06absent\x12+\n" +
+	"\x05found\x18\x03 \x03(\v2\x15.vouch.Scouting.FoundR\x05found\x1a>\n" +
+	"\x05Found\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x06_value\"\xf2\x01\n" +
 	"\n" +
 	"ShardState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -994,7 +1059,7 @@ func file_metastate_proto_rawDescGZIP() []byte {
 	return file_metastate_proto_rawDescData
 }
 
-var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_metastate_proto_goTypes = []any{
 	(*ShardCommand)(nil),       // 0: vouch.ShardCommand
 	(*Scouting)(nil),           // 1: vouch.Scouting
@@ -1005,55 +1070,57 @@ var file_metastate_proto_goTypes = []any{
 	(*Memo)(nil),               // 6: vouch.Memo
 	(*ControlCommand)(nil),     // 7: vouch.ControlCommand
 	(*ControlState)(nil),       // 8: vouch.ControlState
-	(*ShardCommit)(nil),        // 9: vouch.ShardCommit
-	(*UsageCommand)(nil),       // 10: vouch.UsageCommand
-	(*LockRequest)(nil),        // 11: vouch.LockRequest
-	(*BrakeRequest)(nil),       // 12: vouch.BrakeRequest
-	(*Cursor)(nil),             // 13: vouch.Cursor
-	(*Usage)(nil),              // 14: vouch.Usage
-	(*FolderLocks)(nil),        // 15: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 16: vouch.FolderBrakes
-	(*Revision)(nil),           // 17: vouch.Revision
-	(Outcome_Result)(0),        // 18: vouch.Outcome.Result
-	(*ClusterMap)(nil),         // 19: vouch.ClusterMap
-	(*Change)(nil),             // 20: vouch.Change
-	(*CertificateRequest)(nil), // 21: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 22: vouch.IncidentReport
-	(*AuditNote)(nil),          // 23: vouch.AuditNote
-	(*MassChanges)(nil),        // 24: vouch.MassChanges
-	(*Sightings)(nil),          // 25: vouch.Sightings
-	(*TrustChange)(nil),        // 26: vouch.TrustChange
-	(*Subject)(nil),            // 27: vouch.Subject
-	(*Totals)(nil),             // 28: vouch.Totals
+	(*Scouting_Found)(nil),     // 9: vouch.Scouting.Found
+	(*ShardCommit)(nil),        // 10: vouch.ShardCommit
+	(*UsageCommand)(nil),       // 11: vouch.UsageCommand
+	(*LockRequest)(nil),        // 12: vouch.LockRequest
+	(*BrakeRequest)(nil),       // 13: vouch.BrakeRequest
+	(*Cursor)(nil),             // 14: vouch.Cursor
+	(*Usage)(nil),              // 15: vouch.Usage
+	(*FolderLocks)(nil),        // 16: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 17: vouch.FolderBrakes
+	(*Revision)(nil),           // 18: vouch.Revision
+	(Outcome_Result)(0),        // 19: vouch.Outcome.Result
+	(*ClusterMap)(nil),         // 20: vouch.ClusterMap
+	(*Change)(nil),             // 21: vouch.Change
+	(*CertificateRequest)(nil), // 22: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 23: vouch.IncidentReport
+	(*AuditNote)(nil),          // 24: vouch.AuditNote
+	(*MassChanges)(nil),        // 25: vouch.MassChanges
+	(*Sightings)(nil),          // 26: vouch.Sightings
+	(*TrustChange)(nil),        // 27: vouch.TrustChange
+	(*Subject)(nil),            // 28: vouch.Subject
+	(*Totals)(nil),             // 29: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
-	9,  // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
+	10, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
 	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
-	10, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
-	11, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
-	12, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	13, // 5: vouch.FolderState.head:type_name -> vouch.Cursor
-	13, // 6: vouch.FolderState.expired:type_name -> vouch.Cursor
-	14, // 7: vouch.FolderState.usage:type_name -> vouch.Usage
-	15, // 8: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	16, // 9: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	17, // 10: vouch.LogEntry.revision:type_name -> vouch.Revision
-	18, // 11: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	19, // 12: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	20, // 13: vouch.ControlCommand.change:type_name -> vouch.Change
-	21, // 14: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	22, // 15: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	23, // 16: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	24, // 17: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	25, // 18: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	26, // 19: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	27, // 20: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	28, // 21: vouch.ControlState.totals:type_name -> vouch.Totals
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
+	12, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
+	13, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
+	9,  // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	14, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
+	14, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
+	15, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
+	16, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	17, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	18, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
+	19, // 12: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	20, // 13: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	21, // 14: vouch.ControlCommand.change:type_name -> vouch.Change
+	22, // 15: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	23, // 16: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	24, // 17: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	25, // 18: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	26, // 19: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	27, // 20: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	28, // 21: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	29, // 22: vouch.ControlState.totals:type_name -> vouch.Totals
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1068,13 +1135,14 @@ func file_metastate_proto_init() {
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
+	file_metastate_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metastate_proto_rawDesc), len(file_metastate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -501,6 +501,8 @@ type RaftBatch struct {
 	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`                                           // Sent once on each connection, and when it changes.
 	Format        uint32                 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`                                    // The newest format of commands that the sender can apply. Absent means 1.
 	ControlFormat uint32                 `protobuf:"varint,4,opt,name=control_format,json=controlFormat,proto3" json:"control_format,omitempty"` // The same for the control group, whose formats are its own.
+	// Whether the receiver keeps storing the sender's entries well after they are committed. Unset if it cannot tell.
+	Trails        *bool `protobuf:"varint,5,opt,name=trails,proto3,oneof" json:"trails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *RaftBatch) GetControlFormat() uint32 {
 		return x.ControlFormat
 	}
 	return 0
+}
+
+func (x *RaftBatch) GetTrails() bool {
+	if x != nil && x.Trails != nil {
+		return *x.Trails
+	}
+	return false
 }
 
 // RaftSnapshotChunk is the next part of a copy of a group's state.
@@ -847,12 +856,14 @@ const file_replica_proto_rawDesc = "" +
 	"replicated\x12\x10\n" +
 	"\x03fit\x18\f \x01(\bR\x03fit\x12\x18\n" +
 	"\ainquiry\x18\r \x01(\x04R\ainquiry\x12)\n" +
-	"\x06report\x18\x0e \x01(\v2\x11.vouch.RaftReportR\x06report\"\x9f\x01\n" +
+	"\x06report\x18\x0e \x01(\v2\x11.vouch.RaftReportR\x06report\"\xc7\x01\n" +
 	"\tRaftBatch\x12.\n" +
 	"\bmessages\x18\x01 \x03(\v2\x12.vouch.RaftMessageR\bmessages\x12#\n" +
 	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\rR\x06format\x12%\n" +
-	"\x0econtrol_format\x18\x04 \x01(\rR\rcontrolFormat\"S\n" +
+	"\x0econtrol_format\x18\x04 \x01(\rR\rcontrolFormat\x12\x1b\n" +
+	"\x06trails\x18\x05 \x01(\bH\x00R\x06trails\x88\x01\x01B\t\n" +
+	"\a_trails\"S\n" +
 	"\x11RaftSnapshotChunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
@@ -917,6 +928,7 @@ func file_replica_proto_init() {
 		return
 	}
 	file_control_proto_init()
+	file_replica_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

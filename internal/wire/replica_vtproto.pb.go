@@ -179,6 +179,10 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 		}
 		r.Messages = tmpContainer
 	}
+	if rhs := m.Trails; rhs != nil {
+		tmpVal := *rhs
+		r.Trails = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -546,6 +550,9 @@ func (this *RaftBatch) EqualVT(that *RaftBatch) bool {
 		return false
 	}
 	if this.ControlFormat != that.ControlFormat {
+		return false
+	}
+	if p, q := this.Trails, that.Trails; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1117,6 +1124,16 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trails != nil {
+		i--
+		if *m.Trails {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ControlFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlFormat))
 		i--
@@ -1567,6 +1584,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	}
 	if m.ControlFormat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlFormat))
+	}
+	if m.Trails != nil {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2874,6 +2894,27 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trails", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Trails = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4624,6 +4665,27 @@ func (m *RaftBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trails", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Trails = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,9 +82,9 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 		case op.Verb == wire.Op_CREATE && after.Look.Kind() == brake.Format:
 			formatted[string(w.nameKey(op.Place))] = true
 		case op.Verb == wire.Op_CREATE && after.Look.Kind() == brake.Noise:
-			if e.Noise = true; bytes.LastIndexByte(op.Place.Name, '.') > 0 {
-				stem := op.Place.Name[:bytes.LastIndexByte(op.Place.Name, '.')]
-				e.File = w.occupant(&wire.Place{Directory: op.Place.Directory, Name: stem})
+			e.Noise = true
+			if stem := stemOf(op.Place); stem != nil {
+				e.File = w.occupant(stem)
 				e.Harm = w.harm(op, brake.Accompany, e.File, after)
 			}
 		}
@@ -94,6 +94,14 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 		}
 	}
 	return events
+}
+
+// stemOf returns a place without its name's last extension, or nil if it has none.
+func stemOf(p *wire.Place) *wire.Place {
+	if dot := bytes.LastIndexByte(p.Name, '.'); dot > 0 {
+		return &wire.Place{Directory: p.Directory, Name: p.Name[:dot]}
+	}
+	return nil
 }
 
 func (w *writer) harm(op *wire.Op, verb brake.Verb, file uint64, after brake.Content) brake.Harm {

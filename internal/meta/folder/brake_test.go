@@ -179,7 +179,7 @@ func editor(t testing.TB, look uint64, uncounted bool) (edit func(i int), tx *co
 	apply := func(command *wire.ShardCommand) *Result {
 		index++
 		command.Format, command.TimeNs = Format, w.now.UnixNano()
-		command.Scouting, _ = Scout(tx.Tx, index-1, command.Commits)
+		command.Scouting, _ = NewRunner().Scout(tx.Tx, index-1, command.Commits)
 		result, _ := runner.Apply(tx, index, command)
 		return result
 	}

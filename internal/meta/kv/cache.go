@@ -6,88 +6,106 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"sync"
 )
 
-// slot holds one key and its value. With no pointers in it, the garbage
-// collector never looks inside the cache.
-type slot struct {
-	keyLength, length uint8
-	data              [254]byte
+// Finding is what a key held at some moment. A nil value means that it was absent.
+type Finding struct {
+	Key   Key
+	Value []byte
 }
 
-func (s *slot) holds(key []byte) bool { return bytes.Equal(s.data[:s.keyLength], key) }
-
-// writeSlots keeps chance collisions rare even within the largest commit.
-const writeSlots = 1 << 16
-
-// Cache answers Gets from memory when it can. It remembers small values of
-// some tables, each key in one slot, and can be told of keys that are absent.
+// Cache answers Gets from memory when it can. It remembers the recent small values
+// of some tables, and can be told what others have looked up.
 // It is right only while every write goes through it, and every Tx that it
-// wraps is committed.
+// wraps is committed. Only Peek may be called concurrently with the rest.
 type Cache struct {
 	Tx
 	tables string
 	seed   maphash.Seed
-	slots  []slot
 
-	index, first uint64             // Positions in the log: being applied, and the first seen.
-	written      [writeSlots]uint64 // When a key with this hash was last written.
-	absent       []Key              // In order.
-	absentAt     uint64
+	index, first uint64    // Positions in the log: being applied, and the first seen.
+	findings     []Finding // In order.
+	foundAt      uint64
+
+	mu    sync.Mutex
+	slots []slot
+	ring  ring
 }
 
-// NewCache returns a cache for the tables whose tags are listed.
-func NewCache(slots int, tables string) *Cache {
-	return &Cache{tables: tables, seed: maphash.MakeSeed(), slots: make([]slot, slots)}
+// slot serves every key with one hash.
+type slot struct {
+	written uint64 // The position in the log at which any of them was last written.
+	record  uint64 // Where one of them is in the ring.
+}
+
+// bytesPerSlot keeps chance collisions rare even within the largest commit.
+const bytesPerSlot = 128
+
+// NewCache returns a cache of about that size, for the tables whose tags are listed.
+func NewCache(size int, tables string) *Cache {
+	return &Cache{tables: tables, seed: maphash.MakeSeed(), slots: make([]slot, size/bytesPerSlot), ring: newRing(size)}
 }
 
 // Begin puts the cache in front of tx, for applying the log's entry at index.
 func (c *Cache) Begin(tx Tx, index uint64) {
 	c.Tx, c.index, c.first = tx, index, cmp.Or(c.first, index)
-	c.absent = nil
+	c.findings = nil
 }
 
-// Absent says, for this entry alone, that keys were absent at some moment
-// after an earlier entry was applied. Any written since are looked up anyway.
-// It keeps keys.
-func (c *Cache) Absent(keys []Key, after uint64) {
+// Learn takes findings from some moment after an earlier entry was applied.
+// Any key written since is looked up anyway. It keeps findings until the next Begin.
+func (c *Cache) Learn(findings []Finding, after uint64) {
 	if after+1 < c.first {
 		return // The cache has not seen every write since.
 	}
-	slices.SortFunc(keys, compareKeys)
-	c.absent, c.absentAt = keys, after
+	slices.SortFunc(findings, func(a, b Finding) int { return bytes.Compare(a.Key, b.Key) })
+	c.findings, c.foundAt = findings, after
 }
 
-func compareKeys(a, b Key) int { return bytes.Compare(a, b) }
+func (c *Cache) slot(key []byte) *slot {
+	return &c.slots[maphash.Bytes(c.seed, key)%uint64(len(c.slots))]
+}
 
-// find returns a key's slot, if its table has them, and when it was last written.
-func (c *Cache) find(key []byte) (s *slot, written *uint64) {
-	hash := maphash.Bytes(c.seed, key)
-	if strings.IndexByte(c.tables, key[0]) >= 0 {
-		s = &c.slots[hash%uint64(len(c.slots))]
+func (c *Cache) remembers(key []byte) bool { return strings.IndexByte(c.tables, key[0]) >= 0 }
+
+// Peek returns a copy of what is remembered of a key, which may not be committed yet.
+func (c *Cache) Peek(key []byte) (value []byte, known bool) { return c.recall(c.slot(key), key) }
+
+func (c *Cache) recall(s *slot, key []byte) (value []byte, known bool) {
+	if !c.remembers(key) {
+		return nil, false
 	}
-	return s, &c.written[hash%writeSlots]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	value, known = c.ring.read(s.record, key)
+	if value = bytes.Clone(value); known && c.ring.aging(s.record) {
+		s.record = c.ring.add(key, value)
+	}
+	return value, known
 }
 
 // Get implements Reader.
-func (c *Cache) Get(key []byte) ([]byte, error) {
-	s, written := c.find(key)
-	if s != nil && s.holds(key) {
-		return bytes.Clone(s.data[s.keyLength:s.length]), nil
+func (c *Cache) Get(key []byte) (value []byte, err error) {
+	s := c.slot(key)
+	if value, known := c.recall(s, key); known {
+		return value, nil
 	}
-	if _, absent := slices.BinarySearchFunc(c.absent, Key(key), compareKeys); absent && *written <= c.absentAt {
-		return nil, nil
+	at, found := slices.BinarySearchFunc(c.findings, key, func(f Finding, key []byte) int { return bytes.Compare(f.Key, key) })
+	if found && s.written <= c.foundAt {
+		value = bytes.Clone(c.findings[at].Value)
+	} else if value, err = c.Tx.Get(key); err != nil {
+		return nil, err
 	}
-	value, err := c.Tx.Get(key)
-	if err == nil {
-		s.keep(key, value)
-	}
-	return value, err
+	c.keep(s, key, value)
+	return value, nil
 }
 
 // Set implements Tx.
 func (c *Cache) Set(key, value []byte) {
-	c.Tx.Set(key, value)
+	if c.Tx.Set(key, value); value == nil {
+		value = []byte{}
+	}
 	c.wrote(key, value)
 }
 
@@ -98,18 +116,19 @@ func (c *Cache) Delete(key []byte) {
 }
 
 func (c *Cache) wrote(key, value []byte) {
-	s, written := c.find(key)
-	s.keep(key, value)
-	*written = c.index
+	s := c.slot(key)
+	s.written = c.index
+	c.keep(s, key, value)
 }
 
-func (s *slot) keep(key, value []byte) {
-	switch {
-	case s == nil:
-	case value != nil && len(key)+len(value) <= len(s.data):
-		s.keyLength = uint8(copy(s.data[:], key))
-		s.length = s.keyLength + uint8(copy(s.data[s.keyLength:], value))
-	case s.holds(key):
-		s.keyLength = 0
+func (c *Cache) keep(s *slot, key, value []byte) {
+	if c.remembers(key) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if old, known := c.ring.read(s.record, key); known && len(value) > 0 && len(value) == len(old) {
+			copy(old, value)
+		} else {
+			s.record = c.ring.add(key, value)
+		}
 	}
 }

@@ -38,8 +38,10 @@ type Config struct {
 	// its state is replaced by a snapshot or after damage. The state is valid
 	// only during the call, and is empty in a new group.
 	OpenMachine func(group uint32, state kv.Reader) (Machine, error)
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// Idle, if set, is called after each spell of applying, so that machines can send what they have gathered.
+	Idle       func()
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Machine is one group's deterministic logic. Its methods are called one at a

@@ -2,44 +2,71 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
+	"vouch/internal/stack"
 )
 
-// applier holds a group's Machine. The group's own goroutine uses it, except
-// that the log writer replaces it when the replica has nothing to apply.
+// Applying jobs in turn wakes no other thread, and their results share packets. That
+// suits small ones, and only for so long.
+const (
+	smallJobBytes = 64 << 10
+	longestTurn   = 2 * time.Millisecond
+)
+
+// applier holds a group's Machine. One job at a time uses it, except that the
+// log writer replaces it when the replica has nothing to apply.
 type applier struct {
-	work    chan applyJob
 	machine Machine
 	leading bool
 }
 
 type applyJob struct {
+	group    *group
 	applies  []*consensus.Apply
 	requests []*request // In log order.
 }
 
-func (g *group) applyLoop() {
-	for {
-		select {
-		case job := <-g.work:
-			if err := g.runJob(job); err != nil {
-				g.run.stop(fmt.Errorf("group %d: %w", g.id, err))
-				return
-			}
-			g.run.post(func() { g.finishApplying(job) })
-		case <-g.run.stopped:
-			return
-		}
+func (job *applyJob) fail(err error) {
+	for _, q := range job.requests {
+		q.finish(err)
 	}
 }
 
+// applyInTurn runs different groups' jobs.
+func (r *run) applyInTurn(jobs []applyJob) {
+	stack.Reserve()
+	began := time.Now()
+	for i := range jobs {
+		if i > 0 && time.Since(began) > longestTurn {
+			for _, job := range jobs[i:] {
+				r.tasks.Go(func() { r.applyInTurn([]applyJob{job}) })
+			}
+			jobs = jobs[:i]
+			break
+		}
+		g := jobs[i].group
+		if err := g.runJob(&jobs[i]); err != nil {
+			r.stop(fmt.Errorf("group %d: %w", g.id, err))
+			jobs[i].fail(r.unavailable(g.id, "", closing))
+		}
+	}
+	r.cfg.Idle()
+	r.act(func() {
+		for _, job := range jobs {
+			job.group.finishApplying(job)
+		}
+	})
+}
+
 // runJob applies entries in as few batches as changes of leadership allow.
-func (g *group) runJob(job applyJob) error {
+// It leaves in the job the requests that it has not finished.
+func (g *group) runJob(job *applyJob) error {
 	var entries []*pb.Entry
 	caughtUp := false
 	for i, a := range job.applies {
@@ -51,17 +78,18 @@ func (g *group) runJob(job applyJob) error {
 			g.setLeading(false)
 		}
 		var ended []*request
+		later := job.requests
 		if len(entries) > 0 {
-			ended = takeUpTo(&job.requests, entries[len(entries)-1].GetIndex())
+			ended = takeUpTo(&later, entries[len(entries)-1].GetIndex())
 			if err := g.applyEntries(entries, ended, caughtUp); err != nil {
 				return err
 			}
 		}
 		g.setLeading(a.Leading)
 		for _, q := range ended {
-			close(q.done)
+			q.done(q.result, q.err)
 		}
-		entries = nil
+		entries, job.requests = nil, later
 	}
 	return nil
 }

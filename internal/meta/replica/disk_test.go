@@ -3,9 +3,11 @@ package replica_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -192,4 +194,33 @@ func TestRefusesAnEmptyOrOversizedCommand(t *testing.T) {
 		_, err := c.host(0).Propose(ctx, 0, make([]byte, size))
 		require.ErrorContains(t, err, "empty or over the limit")
 	}
+}
+
+func TestAServerThatTrailsLeadsNothingUntilItKeepsUp(t *testing.T) {
+	c, hook := faulty(t)
+	leads := func(want bool) {
+		c.eventually(func() error {
+			if slices.ContainsFunc(c.host(0).Status(), func(s replica.GroupStatus) bool { return s.Leader == "m0" }) != want {
+				return fmt.Errorf("m0 leading is not yet %v", want)
+			}
+			return nil
+		})
+	}
+	// Far from a hung disk, which stands aside by itself.
+	hook.Store(new(func(errorfs.Op) error { time.Sleep(30 * time.Millisecond); return nil }))
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	for range 32 { // Enough that some are not waiting for the slow server.
+		writers.Go(func() {
+			for c.commit(ctx, 64) == nil && ctx.Err() == nil {
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	leads(false)
+	hook.Store(nil)
+	stop()
+	writers.Wait()
+	leads(true)
+	c.verify(0, 1, 2)
 }

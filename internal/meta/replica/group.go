@@ -35,7 +35,7 @@ type group struct {
 	replacing sync.RWMutex
 	readable  atomic.Bool
 
-	// The loop's own.
+	// Under the run's lock.
 	replica  *consensus.Replica
 	touched  bool
 	queued   []*request // Commands not yet proposed.
@@ -45,26 +45,23 @@ type group struct {
 	applying bool
 	applyDue bool                         // Without waiting for more.
 	held     struct{ entries, bytes int } // What applies comes to.
+	mark     mark
 	offered  *store.Import
 	ticks    uint32
 	excused  int // Ticks left in which having no leader is an ordinary election.
 }
 
-// request is a command, or without one a barrier.
+// request is a command, or without one a barrier. It is finished exactly once.
 type request struct {
 	ctx     context.Context
-	group   *group
 	command []byte
 	at      consensus.Position
 	result  any
 	err     error
-	done    chan struct{}
+	done    func(result any, err error)
 }
 
-func (q *request) finish(err error) {
-	q.err = err
-	close(q.done)
-}
+func (q *request) finish(err error) { q.done(nil, err) }
 
 // barriers move from one list to the next, many sharing a round of messages.
 type barriers struct {
@@ -90,12 +87,10 @@ func (r *run) addGroup(id uint32, stored consensus.Stored) (g *group, err error)
 	groups := slices.Clone(*r.groups.Load())
 	at, _ := slices.BinarySearchFunc(groups, id, compareID)
 	r.groups.Store(new(slices.Insert(groups, at, g)))
-	g.work = make(chan applyJob, 1)
-	r.tasks.Go(g.applyLoop)
 	return g, nil
 }
 
-// touch has the loop flush the group.
+// touch has the run flush the group.
 func (g *group) touch() {
 	if !g.touched {
 		g.touched = true
@@ -103,25 +98,23 @@ func (g *group) touch() {
 	}
 }
 
-func enqueue(requests []*request) {
-	for _, q := range requests {
-		if g := q.group; q.command == nil {
-			g.barriers.queued = append(g.barriers.queued, q)
-		} else {
-			g.queued = append(g.queued, q)
-		}
-		q.group.touch()
+func (g *group) enqueue(q *request) {
+	if q.command == nil {
+		g.barriers.queued = append(g.barriers.queued, q)
+	} else {
+		g.queued = append(g.queued, q)
 	}
+	g.touch()
 }
 
-func (g *group) tick(placement consensus.Placement, slowDisk bool) {
+func (g *group) tick(placement consensus.Placement, aside bool) {
 	// Requests outlast the moment between two terms, which is all that a
 	// peer's restart costs, but not a second tick without leadership.
 	deposed := !g.replica.Leads() && g.status.Load().Leader != g.run.cfg.Name
 	g.excused = max(0, g.excused-1)
 	g.ticks++ // Groups take turns, or a burst of applying would hold up the commits that this server leads.
 	g.applyDue = g.applyDue || (g.ticks+g.id)%followerTicks == 0 || g.id == wire.ControlGroup || g.replica.Problem() != ""
-	g.replica.Tick(placement, slowDisk)
+	g.replica.Tick(placement, aside)
 	g.replica.Flush()
 	if g.publish(); deposed {
 		g.refuse(&g.proposed)
@@ -136,6 +129,7 @@ func (g *group) flush() {
 	if status.Leader != g.status.Load().Leader {
 		g.publish()
 	}
+	g.samplePace(status.Commit)
 	b := &g.barriers
 	if b.asking != nil && (b.term != status.Term || !g.replica.Leads()) {
 		b.queued, b.asking = append(b.queued, b.asking...), nil
@@ -157,7 +151,13 @@ func (g *group) flush() {
 }
 
 func (g *group) propose() {
-	queued := slices.DeleteFunc(g.queued, func(q *request) bool { return q.ctx.Err() != nil })
+	queued := slices.DeleteFunc(g.queued, func(q *request) bool {
+		err := q.ctx.Err()
+		if err != nil {
+			q.finish(err)
+		}
+		return err != nil
+	})
 	if g.queued = nil; len(queued) == 0 {
 		return
 	}
@@ -187,6 +187,14 @@ func (g *group) refuse(requests *[]*request) {
 		q.finish(g.unavailable())
 	}
 	*requests = nil
+}
+
+// abandon fails every request, once the run is over.
+func (g *group) abandon() {
+	b := &g.barriers
+	for _, q := range slices.Concat(g.queued, g.proposed, b.queued, b.asking, b.confirmed) {
+		q.finish(g.run.unavailable(g.id, "", closing))
+	}
 }
 
 func (g *group) unavailable() error {
@@ -254,18 +262,22 @@ func (g *group) Confirmed(round, index uint64) {
 	}
 }
 
-// startApplying hands the applier its next job, with the requests that it ends.
+// startApplying starts the group's next job, with the requests that it ends.
 func (g *group) startApplying(applied uint64) {
 	if !g.applying && g.applies != nil && (g.applyDue || g.replica.Leads() || len(g.proposed) > 0) {
-		job := applyJob{applies: g.applies}
+		job := applyJob{group: g, applies: g.applies}
 		for _, a := range job.applies {
 			if len(a.Entries) > 0 {
 				job.requests = append(job.requests, takeUpTo(&g.proposed, a.Entries[len(a.Entries)-1].GetIndex())...)
 			}
 		}
 		g.applies, g.applying, g.applyDue = nil, true, false
+		if job.requests != nil && g.held.bytes < smallJobBytes {
+			g.run.due = append(g.run.due, job)
+		} else {
+			g.run.tasks.Go(func() { g.run.applyInTurn([]applyJob{job}) })
+		}
 		g.held.entries, g.held.bytes = 0, 0
-		g.work <- job
 	}
 	for _, q := range takeUpTo(&g.barriers.confirmed, applied) {
 		q.finish(nil)

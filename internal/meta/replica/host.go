@@ -47,6 +47,9 @@ func Open(cfg Config) (*Host, error) {
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, defaultLogBytes)
+	if cfg.Idle == nil {
+		cfg.Idle = func() {}
+	}
 	disk, err := store.Lock(cfg.FS, cfg.Dir)
 	if err != nil {
 		return nil, err
@@ -67,7 +70,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 		}
 		h.SetMap(batch.Map)
 		if r := h.run.Load(); r != nil {
-			r.post(func() { r.receive(conn, batch.Messages) })
+			r.act(func() { r.receive(conn, batch) })
 		}
 	})
 	wire.OfferRaftSnapshot.Handle(mux, func(ctx context.Context, conn *rpc.Conn, header *wire.RaftSnapshotHeader) (*wire.Empty, error) {
@@ -245,7 +248,7 @@ func (h *Host) Ready() error {
 // the others held are lost.
 func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
 	r := h.run.Load()
-	if r == nil || !r.call(func() {
+	if r == nil || !r.act(func() {
 		for _, g := range *r.groups.Load() {
 			if g.replica.Override(remaining) {
 				groups = append(groups, g.id)

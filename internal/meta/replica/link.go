@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -23,11 +24,13 @@ type link struct {
 	conn    atomic.Pointer[rpc.Conn]
 	dialing atomic.Bool
 
-	// The loop's own.
+	// Under the run's lock.
 	batch    wire.RaftBatch
 	bytes    int
 	toldConn *rpc.Conn
 	toldMap  *wire.ClusterMap
+	pace     consensus.Pace // The peer's.
+	verdict  verdict        // The peer's, on this server's pace.
 }
 
 func (r *run) linkTo(name string) *link {
@@ -58,6 +61,7 @@ func (l *link) flush() {
 		if conn != l.toldConn || current != l.toldMap {
 			l.batch.Map = current
 		}
+		l.run.outgoing.Hold(conn) // Until the lock is released.
 		if wire.RaftMessages.Send(conn, &l.batch) == nil {
 			l.toldConn, l.toldMap = conn, current
 		}
@@ -83,7 +87,7 @@ func (l *link) connect() {
 	defer l.conn.Store(nil)
 	select {
 	case <-conn.Context().Done():
-		r.post(func() {
+		r.act(func() {
 			for _, g := range *r.groups.Load() {
 				g.replica.Unreachable(l.name)
 				g.touch()

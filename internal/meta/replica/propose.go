@@ -13,74 +13,77 @@ const MaxCommand = 16 << 20
 // fails with an *UnavailableError unless this server leads the group, or with
 // the context's error. The caller must not modify the command afterwards.
 func (h *Host) Propose(ctx context.Context, group uint32, command []byte) (any, error) {
-	p, err := h.Prepare(ctx, group)
-	if err != nil {
+	if err := checkCommand(command); err != nil {
 		return nil, err
 	}
-	p.Command = command
-	Submit(ctx, p)
-	return p.Wait(ctx)
-}
-
-// Proposal is Propose in steps, for a command that many callers wait for.
-type Proposal struct {
-	Command []byte
-	request
-}
-
-// Prepare starts a proposal, which is dropped if ctx ends before it is in the log.
-func (h *Host) Prepare(ctx context.Context, group uint32) (*Proposal, error) {
-	g, err := h.group(group)
-	if err != nil {
-		return nil, err
-	}
-	return &Proposal{request: request{ctx: ctx, group: g, done: make(chan struct{})}}, nil
-}
-
-// Submit proposes one host's commands together, so that they share their
-// messages and their fsync.
-func Submit(ctx context.Context, proposals ...*Proposal) {
-	// The store may have been reopened between one Prepare and the next.
-	byRun := map[*run][]*request{}
-	for _, p := range proposals {
-		if p.command = p.Command; len(p.command) == 0 || len(p.command) > MaxCommand {
-			p.finish(rpc.Errorf(rpc.Invalid, "a command of %d bytes is empty or over the limit of %d", len(p.command), MaxCommand))
-		} else {
-			byRun[p.group.run] = append(byRun[p.group.run], &p.request)
-		}
-	}
-	for r, requests := range byRun {
-		select {
-		case r.commands <- requests:
-		case <-r.stopped:
-		case <-ctx.Done():
-			for _, q := range requests {
-				q.finish(ctx.Err())
-			}
-		}
-	}
-}
-
-// Wait returns as Propose does. It may be called before Submit.
-func (q *request) Wait(ctx context.Context) (any, error) {
-	select {
-	case <-q.done:
-		return q.result, q.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-q.group.run.stopped:
-		return nil, q.group.run.unavailable(q.group.id, "", "the metadata store is closing")
-	}
+	return h.await(ctx, group, command)
 }
 
 // Barrier returns once a quorum has confirmed that this server leads the group
 // and everything committed before the call is applied here, which makes a
 // following View linearizable. Concurrent calls share one round of messages.
 func (h *Host) Barrier(ctx context.Context, group uint32) error {
-	p, err := h.Prepare(ctx, group)
-	if err == nil {
-		p.group.run.post(func() { enqueue([]*request{&p.request}) })
-		_, err = p.Wait(ctx)
-	}
+	_, err := h.await(ctx, group, nil)
 	return err
+}
+
+// await makes one request, which is dropped if ctx ends before it is in the log.
+func (h *Host) await(ctx context.Context, group uint32, command []byte) (any, error) {
+	g, err := h.group(group)
+	if err != nil {
+		return nil, err
+	}
+	type outcome struct {
+		result any
+		err    error
+	}
+	done := make(chan outcome, 1)
+	q := &request{ctx: ctx, command: command, done: func(result any, err error) { done <- outcome{result, err} }}
+	if !g.run.act(func() { g.enqueue(q) }) {
+		return nil, h.unavailable(group, "", closing)
+	}
+	select {
+	case o := <-done:
+		return o.result, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Proposal is a command that nobody waits for.
+type Proposal struct {
+	Group   uint32
+	Command []byte
+	// Done is called once, with what Propose would return. It must not block or call the Host.
+	// Config.Idle follows a success.
+	Done func(result any, err error)
+}
+
+// Submit proposes commands together, so that they share their messages and their fsync.
+func (h *Host) Submit(proposals []Proposal) {
+	taken := 0
+	if r := h.run.Load(); r != nil {
+		r.act(func() {
+			for _, p := range proposals {
+				if err := checkCommand(p.Command); err != nil {
+					p.Done(nil, err)
+				} else if g := r.lookUp(p.Group); g == nil {
+					p.Done(nil, h.unavailable(p.Group, "", notHosted))
+				} else {
+					g.enqueue(&request{ctx: context.Background(), command: p.Command, done: p.Done})
+				}
+				taken++
+			}
+		})
+	}
+	for _, p := range proposals[taken:] {
+		p.Done(nil, h.unavailable(p.Group, "", *h.outage.Load()))
+	}
+}
+
+func checkCommand(command []byte) error {
+	if len(command) == 0 || len(command) > MaxCommand {
+		return rpc.Errorf(rpc.Invalid, "a command of %d bytes is empty or over the limit of %d", len(command), MaxCommand)
+	}
+	return nil
 }

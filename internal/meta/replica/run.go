@@ -16,43 +16,44 @@ import (
 )
 
 const (
-	// A write that takes slowTicks makes the server shed leadership for shunTicks.
-	slowTicks, shunTicks = 5, 50
-	// One that takes stuckTicks also makes it unready.
+	// A write that takes stuckTicks makes the server unready.
 	stuckTicks     = 30
 	scrubPause     = time.Hour
 	complaintTicks = 50
+
+	closing = "the metadata store is closing"
 )
 
 // run is the host between one opening of its store and the next failure. To its
 // peers, each run is a restart.
 //
-// One goroutine, the loop, owns every consensus.Replica. One more writes logs
-// for all groups, and one for each group applies.
+// One lock guards every consensus.Replica, and its holder never waits for the disk or
+// the network. Whoever has news takes it and acts, since handing over would wake a
+// thread. One goroutine writes logs for all groups, and others apply.
 type run struct {
 	*Host
-	store    *store.Store
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	stopped  <-chan struct{}
-	events   chan func()
-	commands chan []*request // Left there during a write, so that they wake nobody.
-	batches  chan []groupWrite
-	sending  chan struct{} // Limits the snapshots being sent.
+	store   *store.Store
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	stopped <-chan struct{}
+	batches chan []groupWrite
+	sending chan struct{} // Limits the snapshots being sent.
 
 	groups   atomic.Pointer[[]*group] // By id.
 	placedBy atomic.Pointer[layout]
 	stuck    atomic.Bool
 
-	tasksMu sync.Mutex
-	tasks   sync.WaitGroup
+	tasks    sync.WaitGroup
+	outgoing rpc.Gatherer
 
-	// The loop's own.
+	mu         sync.Mutex
 	touched    []*group
 	writes     []groupWrite
+	due        []applyJob // Small ones that somebody waits for.
 	writing    bool
 	writeTicks int
-	shunned    int
+	standing   consensus.Standing
+	aside      bool
 	unready    int // Ticks in a row.
 	links      map[string]*link
 	inbound    map[string]*rpc.Conn
@@ -66,8 +67,7 @@ type groupWrite struct {
 
 func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 	r := &run{
-		Host: h, store: st, events: make(chan func(), 4096), commands: make(chan []*request, 4096),
-		batches: make(chan []groupWrite, 1),
+		Host: h, store: st, batches: make(chan []groupWrite, 1),
 		sending: make(chan struct{}, 3), links: map[string]*link{}, inbound: map[string]*rpc.Conn{},
 	}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
@@ -79,8 +79,8 @@ func newRun(ctx context.Context, h *Host, st *store.Store) *run {
 // join counts the caller as using the store, unless the run is over. The caller
 // then owes a call of tasks.Done.
 func (r *run) join() bool {
-	r.tasksMu.Lock()
-	defer r.tasksMu.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.ctx.Err() == nil {
 		r.tasks.Add(1)
 		return true
@@ -88,29 +88,26 @@ func (r *run) join() bool {
 	return false
 }
 
-// post has the loop call do, unless the run ends first.
-func (r *run) post(do func()) {
-	select {
-	case r.events <- do:
-		return
-	default:
-	}
-	select {
-	case r.events <- do:
-	case <-r.stopped:
-	}
-}
-
-// call is post that waits, and reports whether do was called.
-func (r *run) call(do func()) bool {
-	done := make(chan struct{})
-	r.post(func() { do(); close(done) })
-	select {
-	case <-done:
-		return true
-	case <-r.stopped:
+// act calls do under the lock, and carries out what that caused. It reports false if the run is over.
+func (r *run) act(do func()) bool {
+	defer r.outgoing.Flush()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
 		return false
 	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			failure, ok := cause.(consensus.ReadError)
+			if !ok {
+				panic(cause)
+			}
+			r.stop(failure)
+		}
+	}()
+	do()
+	r.flush()
+	return true
 }
 
 func (r *run) lookUp(id uint32) *group {
@@ -123,72 +120,49 @@ func (r *run) lookUp(id uint32) *group {
 
 func compareID(g *group, id uint32) int { return cmp.Compare(g.id, id) }
 
-// serve is the loop.
-func (r *run) serve(stored map[uint32]consensus.Stored) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			failure, ok := cause.(consensus.ReadError)
-			if err = failure; !ok {
-				panic(cause)
+// serve starts the groups, and ticks them until the run ends.
+func (r *run) serve(stored map[uint32]consensus.Stored) error {
+	started := r.act(func() {
+		for id, s := range stored {
+			if _, err := r.addGroup(id, s); err != nil {
+				r.stop(fmt.Errorf("group %d: %w", id, err))
+				return
 			}
 		}
-	}()
-	for id, s := range stored {
-		if _, err := r.addGroup(id, s); err != nil {
-			return fmt.Errorf("group %d: %w", id, err)
-		}
+		r.tick()
+	})
+	if !started || r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
 	}
 	r.tasks.Go(r.writeLogs)
 	r.tasks.Go(r.watchStore)
 	r.tasks.Go(r.scrub)
+	r.run.Store(r)
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
-	r.tick()
-	r.run.Store(r)
 	for {
-		r.flush()
-		// Commands wait while the disk is busy, as they would have to anyway, and
-		// so share their messages as well as their fsync. But a hung disk must
-		// not keep them from being sent to another leader.
-		commands := r.commands
-		if r.writing && r.writeTicks == 0 {
-			commands = nil
-		}
 		select {
-		case first := <-commands:
-			enqueue(first)
-			r.takeCommands()
-		case do := <-r.events:
-			do()
-			for range len(r.events) {
-				(<-r.events)()
-			}
-			if !r.writing { // They can share the write that the events have caused.
-				r.takeCommands()
-			}
 		case <-ticker.C:
-			r.tick()
+			r.act(r.tick)
 		case <-r.stopped:
 			return context.Cause(r.ctx)
 		}
 	}
 }
 
-func (r *run) takeCommands() {
-	for range len(r.commands) {
-		enqueue(<-r.commands)
-	}
-}
-
 func (r *run) close() {
-	r.outage.Store(new("the metadata store is closing"))
+	r.outage.Store(new(closing))
 	r.run.Store(nil)
-	r.tasksMu.Lock()
+	r.mu.Lock()
 	r.stop(nil)
-	r.tasksMu.Unlock()
+	r.mu.Unlock()
 	r.tasks.Wait()
 	for _, g := range *r.groups.Load() {
 		g.withdraw()
+		g.abandon()
+	}
+	for _, job := range r.due {
+		job.fail(r.unavailable(job.group.id, "", closing))
 	}
 	r.metrics.leading.Set(0)
 }
@@ -206,11 +180,10 @@ func (r *run) need(id uint32) *group {
 }
 
 func (r *run) tick() {
-	if r.shunned--; r.writing {
-		if r.writeTicks++; r.writeTicks >= slowTicks {
-			r.shunned = shunTicks
-		}
+	if r.writing {
+		r.writeTicks++
 	}
+	r.judgePace()
 	r.stuck.Store(r.writing && r.writeTicks >= stuckTicks)
 	layout := r.layout.Load()
 	for id, placement := range layout.placements {
@@ -220,7 +193,7 @@ func (r *run) tick() {
 	}
 	leading := 0
 	for _, g := range *r.groups.Load() {
-		g.tick(layout.placements[g.id], r.shunned > 0)
+		g.tick(layout.placements[g.id], r.aside)
 		if g.replica.Leads() {
 			leading++
 		}
@@ -247,7 +220,7 @@ func (r *run) noteReadiness() {
 	}
 }
 
-func (r *run) receive(conn *rpc.Conn, messages []*wire.RaftMessage) {
+func (r *run) receive(conn *rpc.Conn, batch *wire.RaftBatch) {
 	from := conn.Peer().Name
 	if current := r.inbound[from]; conn != current {
 		// The gate needs a peer's earlier run to fall silent once a later one speaks.
@@ -258,7 +231,8 @@ func (r *run) receive(conn *rpc.Conn, messages []*wire.RaftMessage) {
 		}
 		r.inbound[from] = conn
 	}
-	for _, m := range messages {
+	r.linkTo(from).verdict = verdict{batch.Trails, verdictTicks}
+	for _, m := range batch.Messages {
 		g := r.need(m.Group)
 		g.replica.Receive(from, m)
 		g.touch()
@@ -272,6 +246,10 @@ func (r *run) flush() {
 		g.flush()
 	}
 	r.touched = r.touched[:0]
+	if jobs := r.due; jobs != nil {
+		r.due = nil
+		r.tasks.Go(func() { r.applyInTurn(jobs) })
+	}
 	for _, link := range r.links {
 		link.flush()
 	}
@@ -289,7 +267,7 @@ func (r *run) writeLogs() {
 				r.stop(err)
 				return
 			}
-			r.post(func() {
+			r.act(func() {
 				r.writing = false
 				for _, w := range batch {
 					w.group.replica.Written(w.Write)
@@ -331,6 +309,7 @@ func (r *run) watchStore() {
 		select {
 		case <-time.After(time.Second):
 			r.store.CheckPresent()
+			r.store.FitCache()
 		case <-r.store.Failed():
 			r.stop(r.store.Err())
 			return

@@ -20,7 +20,7 @@ func (g *group) SendSnapshot(to string, leaderTerm uint64) {
 		if err != nil && r.ctx.Err() == nil {
 			r.cfg.Logger.Info("cannot send a snapshot", "group", g.id, "to", to, "error", err)
 		}
-		r.post(func() {
+		r.act(func() {
 			if g.replica.Status().Term == leaderTerm {
 				g.replica.SnapshotSent(to, err == nil)
 				g.touch()
@@ -82,7 +82,7 @@ func (g *group) receiveSnapshot(ctx context.Context, conn *rpc.Conn, header *wir
 	}
 	taken := false
 	for decided := false; !decided && err == nil; {
-		if !r.call(func() {
+		if !r.act(func() {
 			g.offered = snapshot
 			decided = g.replica.ReceiveSnapshot(conn.Peer().Name, header)
 			taken, g.offered = g.offered == nil, nil

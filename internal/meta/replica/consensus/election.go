@@ -17,7 +17,7 @@ const (
 	// leaseTicks of silence make a follower forget its leader, and a leader
 	// doubt its quorum.
 	leaseTicks = 8
-	// jitterTicks spreads campaigns out.
+	// jitterTicks spreads out the campaigns of those that the map does not name.
 	jitterTicks = 3
 )
 
@@ -39,13 +39,16 @@ func (r *Replica) forgetLeader() {
 	r.campaignSoon()
 }
 
+// campaignSoon has replicas take turns, since a split vote costs a whole lease.
 func (r *Replica) campaignSoon() {
-	r.countdown = 2 + r.Rand.IntN(jitterTicks)
+	r.countdown = 3 + r.Rand.IntN(jitterTicks)
 	switch {
-	case r.slowDisk:
+	case r.aside:
 		r.countdown += leaseTicks
 	case r.placement.Leader == r.Self:
 		r.countdown = 1
+	case r.placement.Deputy == r.Self:
+		r.countdown = 2 // By then the other follower has forgotten the leader too.
 	}
 }
 

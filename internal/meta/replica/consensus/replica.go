@@ -54,7 +54,7 @@ type Replica struct {
 	placement  Placement
 	ticks      uint64
 	countdown  int // Ticks until the election timer fires.
-	slowDisk   bool
+	aside      bool
 	replicated uint64 // Every member has the log up to here.
 
 	write         Write // Being put together.
@@ -122,12 +122,12 @@ func (r *Replica) learnNames(members *wire.RaftMembers) {
 	}
 }
 
-// Tick advances time by TickInterval. A slow disk gives up leadership.
-func (r *Replica) Tick(placement Placement, slowDisk bool) {
+// Tick advances time by TickInterval. A server that stands aside gives up leadership.
+func (r *Replica) Tick(placement Placement, aside bool) {
 	r.Flush()
 	r.sendDeferred()
 	r.ticks++
-	r.placement, r.slowDisk = placement, slowDisk
+	r.placement, r.aside = placement, aside
 	switch {
 	case r.state == raft.StateLeader:
 		r.steer()

@@ -27,7 +27,7 @@ func newWorld(seed uint64) *world {
 		history: map[uint64]fact{}, leaders: map[uint64]string{}, seen: map[string]int{},
 	}
 	founders := []string{"a", "b", "c"}
-	w.placement = consensus.Placement{MapVersion: 1, Servers: founders, Leader: "a"}
+	w.placement = consensus.Placement{MapVersion: 1, Servers: founders, Leader: "a", Deputy: "b"}
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:3+2*(seed%2)] {
 		n := &node{world: w, name: name, images: []image{{}}}
 		if slices.Contains(founders, name) {
@@ -142,7 +142,7 @@ func (w *world) injectFault(n *node) {
 		for _, i := range w.rand.Perm(len(w.nodes))[:3] {
 			servers = append(servers, w.nodes[i].name)
 		}
-		w.placement = consensus.Placement{MapVersion: w.placement.MapVersion + 1, Servers: servers, Leader: servers[0]}
+		w.placement = consensus.Placement{MapVersion: w.placement.MapVersion + 1, Servers: servers, Leader: servers[0], Deputy: servers[len(servers)-1]}
 		w.trace("the map wants %v", servers)
 	}
 }

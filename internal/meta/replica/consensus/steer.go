@@ -15,10 +15,11 @@ type Placement struct {
 	MapVersion uint64
 	Servers    []string
 	Leader     string
+	Deputy     string // Leads when Leader cannot.
 }
 
 // Place reads a cluster map. Each group's leader is whichever of its active
-// servers leads the fewest groups so far.
+// servers leads the fewest groups so far. One leader's groups have its peers as deputies in turn.
 func Place(m *wire.ClusterMap) map[uint32]Placement {
 	led := map[string]int{}
 	for _, server := range m.GetServers() {
@@ -28,16 +29,16 @@ func Place(m *wire.ClusterMap) map[uint32]Placement {
 	}
 	placements := map[uint32]Placement{}
 	for _, group := range m.GetGroups() {
-		leader := ""
-		for _, name := range group.Servers {
-			if count, active := led[name]; active && (leader == "" || count < led[leader]) {
-				leader = name
+		placement := Placement{MapVersion: m.Version, Servers: group.Servers}
+		active := slices.DeleteFunc(slices.Clone(group.Servers), func(name string) bool { _, is := led[name]; return !is })
+		if len(active) > 0 {
+			placement.Leader = slices.MinFunc(active, func(a, b string) int { return led[a] - led[b] })
+			if peers := slices.DeleteFunc(active, func(name string) bool { return name == placement.Leader }); len(peers) > 0 {
+				placement.Deputy = peers[led[placement.Leader]%len(peers)]
 			}
+			led[placement.Leader]++
 		}
-		if leader != "" {
-			led[leader]++
-		}
-		placements[group.Id] = Placement{m.Version, group.Servers, leader}
+		placements[group.Id] = placement
 	}
 	return placements
 }
@@ -75,7 +76,7 @@ func nextMove(leader string, members *wire.RaftMembers, want Placement, healthOf
 		return !slices.ContainsFunc(names, func(name string) bool { return name != except && healthOf[name] != fit })
 	}
 	heir := ""
-	for _, name := range slices.Concat([]string{want.Leader}, want.Servers, members.Voters) {
+	for _, name := range slices.Concat([]string{want.Leader, want.Deputy}, want.Servers, members.Voters) {
 		if healthOf[name] == fit && slices.Contains(members.Voters, name) {
 			heir = name
 			break
@@ -143,7 +144,7 @@ func (r *Replica) noteHeartbeatReply(from uint64, isFit bool) {
 }
 
 func (r *Replica) fit() bool {
-	return r.caughtUp() && !r.slowDisk && r.record.Commit <= r.log.applied.Index+fitLag
+	return r.caughtUp() && !r.aside && r.record.Commit <= r.log.applied.Index+fitLag
 }
 
 // steer runs on each of a leader's ticks.
@@ -157,7 +158,7 @@ func (r *Replica) steer() {
 			c = &contact{heardAt: r.since}
 		}
 		switch name := r.names[id]; {
-		case id == r.id && !r.slowDisk:
+		case id == r.id && !r.aside:
 			healthOf[name] = fit
 		case id != r.id && r.ticks > c.heardAt+deadTicks:
 			healthOf[name] = dead

@@ -19,6 +19,18 @@ func TestLeadersAreSharedAmongActiveServers(t *testing.T) {
 	}
 }
 
+func TestALostServersGroupsAreSharedByItsPeers(t *testing.T) {
+	m := &wire.ClusterMap{Servers: []*wire.Server{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	for id := range uint32(12) {
+		m.Groups = append(m.Groups, &wire.Group{Id: id, Servers: []string{"a", "b", "c"}})
+	}
+	pairs := map[string]int{}
+	for _, placement := range Place(m) {
+		pairs[placement.Leader+placement.Deputy]++
+	}
+	require.Equal(t, map[string]int{"ab": 2, "ac": 2, "ba": 2, "bc": 2, "ca": 2, "cb": 2}, pairs)
+}
+
 // Server a leads. Each letter is a server, and the first one wanted should lead.
 func TestNextMove(t *testing.T) {
 	for name, c := range map[string]struct {

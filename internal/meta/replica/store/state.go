@@ -42,7 +42,7 @@ func (s *State) Has(keys []kv.Key) ([]bool, error) {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
-	iter, err := s.from.NewIter(nil)
+	iter, err := s.from.NewIter(&pebble.IterOptions{UseL6Filters: s.store.cache.holdsFilters.Load()})
 	if err != nil {
 		return nil, s.store.check(err)
 	}

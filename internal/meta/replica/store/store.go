@@ -25,12 +25,7 @@ import (
 const (
 	formatVersion = "1"
 	memTableBytes = 32 << 20
-	cacheBytes    = 256 << 20 // The memtables count against it.
 	openTables    = 8000
-	// A table's filter is read whole, which pays only while it stays cached. So the
-	// last two levels, with 99% of the data, have none, and their indexes come in
-	// small blocks. A lookup then reads the same few pages whatever the size.
-	firstUnfiltered = 5
 	// minimumFree keeps a nearly full disk from joining only to fail again.
 	minimumFree = 8 << 20
 )
@@ -51,6 +46,7 @@ type Store struct {
 	fail    context.CancelCauseFunc
 	writes  uint64
 	spools  atomic.Uint64
+	cache   *blockCache
 }
 
 // Open opens the database, or makes an empty one.
@@ -61,7 +57,7 @@ func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
 	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil && usage.AvailBytes < minimumFree {
 		return nil, fmt.Errorf("%s has only %d bytes free: %w", d.dir, usage.AvailBytes, syscall.ENOSPC)
 	}
-	s = &Store{disk: d}
+	s = &Store{disk: d, cache: newBlockCache()}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.configure(logger)
 	if err := s.open(); err != nil {
@@ -80,7 +76,7 @@ func (s *Store) configure(logger *slog.Logger) {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Merger:                      chainMerger,
 		Logger:                      pebbleLogger{logger},
-		CacheSize:                   cacheBytes,
+		Cache:                       s.cache.Cache,
 		MaxOpenFiles:                openTables,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
@@ -99,7 +95,9 @@ func (s *Store) configure(logger *slog.Logger) {
 	s.options.Experimental.CompactionDebtConcurrency = 256 << 20
 	s.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	s.options.Levels[0].IndexBlockSize = 256 << 10 // One level of index, so one cache lookup fewer.
-	s.options.Levels[firstUnfiltered] = pebble.LevelOptions{FilterPolicy: pebble.NoFilterPolicy, IndexBlockSize: 4 << 10}
+	// The last two levels hold 99% of the data. Their indexes come in small blocks, so a lookup reads little whatever the size.
+	s.options.Levels[5].IndexBlockSize = 4 << 10
+	s.options.Levels[6].FilterPolicy = bloom.FilterPolicy(lastFilterBits)
 	s.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	s.options.EnsureDefaults()
 }
@@ -113,6 +111,7 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.disk.path("raft"), s.options); err != nil {
 		return err
 	}
+	s.FitCache()
 	version, err := get(s.db, formatKey)
 	if err != nil {
 		return err
@@ -155,6 +154,7 @@ func (s *Store) Close() {
 	if s.db != nil {
 		_ = s.db.Close() // Whatever was acknowledged is already durable.
 	}
+	s.cache.Unref()
 }
 
 // Fresh reports whether nothing was ever written.
