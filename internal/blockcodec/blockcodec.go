@@ -138,5 +138,10 @@ func expand(block *wire.Block) ([]byte, error) {
 	if !block.Compressed {
 		return block.Data, nil
 	}
-	return decoder().DecodeAll(block.Data, nil)
+	return Decompress(block.Data, nil)
+}
+
+// Decompress returns a compressed block's bytes unchecked, in buffer if that is big enough.
+func Decompress(compressed, buffer []byte) ([]byte, error) {
+	return decoder().DecodeAll(compressed, buffer[:0])
 }

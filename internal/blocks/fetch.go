@@ -63,13 +63,15 @@ func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Bloc
 }
 
 // pullOne fails only for want of a source. The answer to the fetch shows the rest.
-func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Block) (err error) {
+func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Block) error {
 	if found, _ := store.Look(block.Key); found.State == wire.CopyState_GOOD {
 		return nil
 	}
-	if block.Data, err = s.peers.Get(ctx, block.Key.Folder, block.Key.Hash); err != nil {
+	found, err := s.peers.GetBlock(ctx, block.Key.Folder, block.Key.Hash)
+	if err != nil {
 		return err
 	}
+	block.Data, block.Compressed = found.Smallest()
 	if _, err := store.Put([]pack.Block{block}); err != nil {
 		s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
 	}

@@ -85,12 +85,17 @@ func (s *Server) read(_ context.Context, current *session, request *wire.ReadBlo
 			return &wire.ReadBlockReply{Large: true}, err
 		}
 	}
-	data, err := current.store.Read(keys[0])
+	var block pack.Block
+	if request.TakesCompressed {
+		block, err = current.store.ReadStored(keys[0])
+	} else {
+		block.Data, err = current.store.Read(keys[0])
+	}
 	if err == nil {
 		s.metrics.reads.Inc()
-		s.metrics.readBytes.Add(float64(len(data)))
+		s.metrics.readBytes.Add(float64(len(block.Data)))
 	}
-	return &wire.ReadBlockReply{Data: data}, err
+	return &wire.ReadBlockReply{Data: block.Data, Compressed: block.Compressed}, err
 }
 
 func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeRequest) (*wire.ProbeReply, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -78,6 +79,31 @@ func TestBlocksAreStoredConfirmedAndRead(t *testing.T) {
 
 	_, err = c.client.Get(ctx, testFolder+1, c.blocks[0].Hash)
 	require.ErrorIs(t, err, blockclient.ErrNotFound, "a hash means nothing in another folder")
+}
+
+func TestACompressedBlockIsStoredRepairedAndReadAsItCame(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, nil), t.Context()
+	c.save(1, 10) // Each server says that it takes them.
+	c.eventually("three copies", c.settled)
+	data := bytes.Repeat([]byte("text "), 20_000)
+	block := blockclient.Block{Hash: wire.Sum(data), Data: data, Compressed: blockcodec.Encode(wire.Sum(data), data).Data}
+	c.blocks = append(c.blocks, c.put([]blockclient.Block{block})...)
+	c.eventually("three copies", c.settled)
+	c.nodes[0].stop()
+	c.nodes[0].wipe()
+	c.start(c.nodes[0])
+	c.eventually("refilled", c.settled)
+	require.Less(t, c.storedBytes(), uint64(len(data)))
+	found, err := c.client.GetBlock(ctx, testFolder, block.Hash)
+	require.NoError(t, err)
+	require.Equal(t, block, found)
+
+	older := c.trust.Dialer(identity.Gateway, "older").Client(c.nodes[0].Address, identity.Block, nil)
+	defer older.Close()
+	reply, err := wire.ReadBlock.Do(ctx, older, &wire.ReadBlockRequest{Key: keyOf(block).Append(nil)})
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, reply.Data), "a reader that does not ask for it gets plain bytes")
 }
 
 func TestBadInputChangesNothing(t *testing.T) {

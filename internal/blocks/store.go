@@ -41,7 +41,7 @@ func (s *Server) store(conn *rpc.Conn, request *wire.StoreBlocksRequest, reply f
 			s.metrics.storeSeconds.Observe(time.Since(start).Seconds())
 			s.metrics.storedBytes.Add(float64(bytes))
 		}
-		reply(&wire.ProbeReply{States: states}, s.classify(err))
+		reply(&wire.ProbeReply{States: states, TakesCompressed: true}, s.classify(err))
 	}
 	switch {
 	case backlog.Add(bytes) > limit:
@@ -60,7 +60,7 @@ func parseBlocks(request *wire.StoreBlocksRequest) (blocks []pack.Block, bytes i
 		if err != nil {
 			return nil, 0, err
 		}
-		blocks[i] = pack.Block{Key: keys[0], Stamp: block.Stamp, Data: block.Data}
+		blocks[i] = pack.Block{Key: keys[0], Stamp: block.Stamp, Data: block.Data, Compressed: block.Compressed}
 		bytes += int64(len(block.Data))
 	}
 	return blocks, bytes, nil

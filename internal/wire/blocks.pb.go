@@ -175,6 +175,7 @@ type StampedBlock struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Stamp         uint64                 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Compressed    bool                   `protobuf:"varint,4,opt,name=compressed,proto3" json:"compressed,omitempty"` // data is zstd. Only to a server that has said takes_compressed on this connection.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,12 +231,20 @@ func (x *StampedBlock) GetData() []byte {
 	return nil
 }
 
+func (x *StampedBlock) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
 type ReadBlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	SmallOnly     bool                   `protobuf:"varint,2,opt,name=small_only,json=smallOnly,proto3" json:"small_only,omitempty"` // A large reply would delay others on this connection.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	SmallOnly       bool                   `protobuf:"varint,2,opt,name=small_only,json=smallOnly,proto3" json:"small_only,omitempty"` // A large reply would delay others on this connection.
+	TakesCompressed bool                   `protobuf:"varint,3,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBlockRequest) Reset() {
@@ -282,10 +291,18 @@ func (x *ReadBlockRequest) GetSmallOnly() bool {
 	return false
 }
 
+func (x *ReadBlockRequest) GetTakesCompressed() bool {
+	if x != nil {
+		return x.TakesCompressed
+	}
+	return false
+}
+
 type ReadBlockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Large         bool                   `protobuf:"varint,2,opt,name=large,proto3" json:"large,omitempty"` // No data: ask again without small_only.
+	Compressed    bool                   `protobuf:"varint,3,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +347,13 @@ func (x *ReadBlockReply) GetData() []byte {
 func (x *ReadBlockReply) GetLarge() bool {
 	if x != nil {
 		return x.Large
+	}
+	return false
+}
+
+func (x *ReadBlockReply) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
 	}
 	return false
 }
@@ -396,12 +420,13 @@ func (x *ProbeRequest) GetDepth() ProbeRequest_Depth {
 }
 
 type ProbeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        []CopyState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=vouch.CopyState" json:"states,omitempty"`
-	Mark          *StoreMark             `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`                                // Covers every copy reported.
-	MapVersion    uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // The server will drop no copy under an older map.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	States          []CopyState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=vouch.CopyState" json:"states,omitempty"`
+	Mark            *StoreMark             `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`                                               // Covers every copy reported.
+	MapVersion      uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                // The server will drop no copy under an older map.
+	TakesCompressed bool                   `protobuf:"varint,4,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // In the answer to a store.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -453,6 +478,13 @@ func (x *ProbeReply) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *ProbeReply) GetTakesCompressed() bool {
+	if x != nil {
+		return x.TakesCompressed
+	}
+	return false
 }
 
 // StoreMark is a point in one server's life. A disk that no longer reaches it
@@ -1144,18 +1176,25 @@ const file_blocks_proto_rawDesc = "" +
 	"\n" +
 	"\fblocks.proto\x12\x05vouch\"A\n" +
 	"\x12StoreBlocksRequest\x12+\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x13.vouch.StampedBlockR\x06blocks\"J\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x13.vouch.StampedBlockR\x06blocks\"j\n" +
 	"\fStampedBlock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"C\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x04 \x01(\bR\n" +
+	"compressed\"n\n" +
 	"\x10ReadBlockRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"small_only\x18\x02 \x01(\bR\tsmallOnly\":\n" +
+	"small_only\x18\x02 \x01(\bR\tsmallOnly\x12)\n" +
+	"\x10takes_compressed\x18\x03 \x01(\bR\x0ftakesCompressed\"Z\n" +
 	"\x0eReadBlockReply\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
-	"\x05large\x18\x02 \x01(\bR\x05large\"\x97\x01\n" +
+	"\x05large\x18\x02 \x01(\bR\x05large\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x03 \x01(\bR\n" +
+	"compressed\"\x97\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +
@@ -1165,13 +1204,14 @@ const file_blocks_proto_rawDesc = "" +
 	"\n" +
 	"\x06REREAD\x10\x01\x12\n" +
 	"\n" +
-	"\x06MEDIUM\x10\x02\"}\n" +
+	"\x06MEDIUM\x10\x02\"\xa8\x01\n" +
 	"\n" +
 	"ProbeReply\x12(\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x10.vouch.CopyStateR\x06states\x12$\n" +
 	"\x04mark\x18\x02 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"K\n" +
+	"mapVersion\x12)\n" +
+	"\x10takes_compressed\x18\x04 \x01(\bR\x0ftakesCompressed\"K\n" +
 	"\tStoreMark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05small\x18\x02 \x01(\x04R\x05small\x12\x14\n" +

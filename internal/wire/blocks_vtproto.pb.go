@@ -50,6 +50,7 @@ func (m *StampedBlock) CloneVT() *StampedBlock {
 	}
 	r := new(StampedBlock)
 	r.Stamp = m.Stamp
+	r.Compressed = m.Compressed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -77,6 +78,7 @@ func (m *ReadBlockRequest) CloneVT() *ReadBlockRequest {
 	}
 	r := new(ReadBlockRequest)
 	r.SmallOnly = m.SmallOnly
+	r.TakesCompressed = m.TakesCompressed
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -99,6 +101,7 @@ func (m *ReadBlockReply) CloneVT() *ReadBlockReply {
 	}
 	r := new(ReadBlockReply)
 	r.Large = m.Large
+	r.Compressed = m.Compressed
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -149,6 +152,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r := new(ProbeReply)
 	r.Mark = m.Mark.CloneVT()
 	r.MapVersion = m.MapVersion
+	r.TakesCompressed = m.TakesCompressed
 	if rhs := m.States; rhs != nil {
 		tmpContainer := make([]CopyState, len(rhs))
 		copy(tmpContainer, rhs)
@@ -454,6 +458,9 @@ func (this *StampedBlock) EqualVT(that *StampedBlock) bool {
 	if string(this.Data) != string(that.Data) {
 		return false
 	}
+	if this.Compressed != that.Compressed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -476,6 +483,9 @@ func (this *ReadBlockRequest) EqualVT(that *ReadBlockRequest) bool {
 	if this.SmallOnly != that.SmallOnly {
 		return false
 	}
+	if this.TakesCompressed != that.TakesCompressed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -496,6 +506,9 @@ func (this *ReadBlockReply) EqualVT(that *ReadBlockReply) bool {
 		return false
 	}
 	if this.Large != that.Large {
+		return false
+	}
+	if this.Compressed != that.Compressed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -558,6 +571,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.TakesCompressed != that.TakesCompressed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -946,6 +962,16 @@ func (m *StampedBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compressed {
+		i--
+		if m.Compressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
 		copy(dAtA[i:], m.Data)
@@ -998,6 +1024,16 @@ func (m *ReadBlockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakesCompressed {
+		i--
+		if m.TakesCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SmallOnly {
 		i--
 		if m.SmallOnly {
@@ -1047,6 +1083,16 @@ func (m *ReadBlockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Compressed {
+		i--
+		if m.Compressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Large {
 		i--
@@ -1162,6 +1208,16 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakesCompressed {
+		i--
+		if m.TakesCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1856,6 +1912,9 @@ func (m *StampedBlock) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Compressed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1873,6 +1932,9 @@ func (m *ReadBlockRequest) SizeVT() (n int) {
 	if m.SmallOnly {
 		n += 2
 	}
+	if m.TakesCompressed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1888,6 +1950,9 @@ func (m *ReadBlockReply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Large {
+		n += 2
+	}
+	if m.Compressed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1937,6 +2002,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.TakesCompressed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2375,6 +2443,26 @@ func (m *StampedBlock) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2480,6 +2568,26 @@ func (m *ReadBlockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SmallOnly = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2585,6 +2693,26 @@ func (m *ReadBlockReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Large = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2940,6 +3068,26 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4595,6 +4743,26 @@ func (m *StampedBlock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Data = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4697,6 +4865,26 @@ func (m *ReadBlockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SmallOnly = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4799,6 +4987,26 @@ func (m *ReadBlockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Large = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5151,6 +5359,26 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
 	"vouch/internal/cluster"
 	"vouch/internal/demo"
@@ -34,7 +35,11 @@ func peakBlocks() (blocks []blockclient.Block) {
 	for size, count := range map[int64]int{2 << 10: 1000, 8 << 10: 1600, 32 << 10: 800, 128 << 10: 400, 512 << 10: 120, 1 << 20: 40, 4 << 20: 4} {
 		for i := range count {
 			data := workload.Content{Size: size, Seed: rand.Uint64(), Text: i%10 < 3}.Block(0)
-			blocks = append(blocks, blockclient.Block{Hash: wire.Sum(data), Data: data})
+			block := blockclient.Block{Hash: wire.Sum(data), Data: data}
+			if sent := blockcodec.Encode(block.Hash, data); sent.Compressed {
+				block.Compressed = sent.Data
+			}
+			blocks = append(blocks, block)
 		}
 	}
 	rand.Shuffle(len(blocks), func(i, j int) { blocks[i], blocks[j] = blocks[j], blocks[i] })

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/placement"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -193,6 +194,15 @@ func TestSmallBlocksPassLargeOnes(t *testing.T) {
 		close(s.release)
 	}
 	puts.Wait()
+}
+
+func TestAServerThatHasNotAskedGetsPlainBytes(t *testing.T) {
+	client, _ := startStubs(t, 2)
+	for n := range 3 {
+		block := numbered(n, 10_000)
+		block.Compressed = blockcodec.Encode(block.Hash, block.Data).Data
+		require.NoError(t, client.Put(t.Context(), 1, 1, block))
+	}
 }
 
 func TestGetPassesOverHungAndLyingServers(t *testing.T) {

@@ -114,9 +114,9 @@ func (c *Client) spread(ctx context.Context, folder, epoch uint64, hashes []wire
 	spreads.SetLimit(spreadsAtOnce)
 	for i, hash := range hashes {
 		spreads.Go(func() error {
-			data, err := c.Get(ctx, folder, hash)
+			block, err := c.GetBlock(ctx, folder, hash)
 			if err == nil {
-				return c.Put(ctx, folder, epoch, Block{Hash: hash, Data: data})
+				return c.Put(ctx, folder, epoch, block)
 			}
 			if gone[i] = errors.Is(err, ErrNotFound); gone[i] {
 				return nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/placement"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -22,13 +23,19 @@ const (
 
 // Get returns a block's bytes, checked against its hash. If no server has them
 // it returns ErrNotFound, and if some did not answer, ErrUnavailable.
+func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
+	block, err := c.GetBlock(ctx, folder, hash)
+	return block.Data, err
+}
+
+// GetBlock is Get that also returns the compressed form, if the block is stored so.
 //
 // It asks a second server only if the first sends nothing in all the time that the second takes to
 // answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
-func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte, error) {
+func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
 	peers := c.sources(hash)
 	if len(peers) == 0 {
-		return nil, ErrUnavailable
+		return Block{}, ErrUnavailable
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -51,7 +58,7 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 		select {
 		case r := <-results:
 			if r.err == nil {
-				return r.data, nil
+				return r.block, nil
 			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
 			}
@@ -71,10 +78,10 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 				askNext()
 			}
 		case <-ctx.Done():
-			return nil, unavailable(ctx.Err())
+			return Block{}, unavailable(ctx.Err())
 		}
 	}
-	return nil, fmt.Errorf("block %s: %w", hash, verdict)
+	return Block{}, fmt.Errorf("block %s: %w", hash, verdict)
 }
 
 // sources lists the servers to read from: first the homes, by how far behind they are.
@@ -130,10 +137,10 @@ func (w *watch) suspects(p progress, now time.Time) bool {
 
 // read is one request for a block to one server.
 type read struct {
-	from *peer
-	link atomic.Pointer[link]
-	data []byte
-	err  error
+	from  *peer
+	link  atomic.Pointer[link]
+	block Block
+	err   error
 }
 
 func (r *read) progress() progress {
@@ -142,6 +149,16 @@ func (r *read) progress() progress {
 		p.bytes = conn.Received()
 	}
 	return p
+}
+
+func checked(reply *wire.ReadBlockReply, hash wire.Hash) (Block, error) {
+	data, err := blockcodec.Decode(&wire.Block{Hash: hash[:], Data: reply.Data, Compressed: reply.Compressed}, nil)
+	if err != nil {
+		return Block{}, rpc.Errorf(rpc.Corrupt, "block %s changed on its way", hash)
+	} else if reply.Compressed {
+		return Block{Hash: hash, Data: data, Compressed: reply.Data}, nil
+	}
+	return Block{Hash: hash, Data: data}, nil
 }
 
 func hasNoGoodCopy(err error) bool {
@@ -160,7 +177,7 @@ func (c *Client) startRead(wanted context.Context, p *peer, key wire.BlockKey, r
 		over.calls.Add(1)
 		r.link.Store(over)
 		p.reads.add(over.Client, &answered)
-		return wire.ReadBlock.Do(c.life, over, &wire.ReadBlockRequest{Key: key.Append(nil), SmallOnly: smallOnly})
+		return wire.ReadBlock.Do(c.life, over, &wire.ReadBlockRequest{Key: key.Append(nil), SmallOnly: smallOnly, TakesCompressed: true})
 	}
 	go func() {
 		reply, err := request(p.reading, true)
@@ -170,14 +187,14 @@ func (c *Client) startRead(wanted context.Context, p *peer, key wire.BlockKey, r
 			}
 			reply, err = request(p.largeLink(), false)
 		}
-		if err == nil && wire.Sum(reply.Data) != key.Hash {
-			err = rpc.Errorf(rpc.Corrupt, "block %s changed on its way", key.Hash)
+		if err == nil {
+			r.block, err = checked(reply, key.Hash)
 		}
 		if err != nil && !hasNoGoodCopy(err) {
 			p.fail()
 			c.doubt(p)
 		}
-		r.data, r.err = reply.GetData(), err
+		r.err = err
 		results <- r
 	}()
 	return r

@@ -37,7 +37,8 @@ type peer struct {
 // link is a connection that is made when first used.
 type link struct {
 	*rpc.Client
-	calls atomic.Int32 // In flight.
+	calls           atomic.Int32             // In flight.
+	takesCompressed atomic.Pointer[rpc.Conn] // The connection on which the server said so.
 }
 
 func newPeer(life context.Context, dialer rpc.Dialer, address string) *peer {

@@ -12,13 +12,22 @@ import (
 type Block struct {
 	Hash wire.Hash
 	Data []byte
+	// Compressed, if set, is Data in zstd. It is sent and stored instead, if it is smaller.
+	Compressed []byte
+}
+
+// Smallest returns the form to send.
+func (b Block) Smallest() (data []byte, compressed bool) {
+	if b.Compressed != nil && len(b.Compressed) < len(b.Data) { // Quotas count plain bytes.
+		return b.Compressed, true
+	}
+	return b.Data, false
 }
 
 // Put returns nil once each block is fsynced on two servers, stamped with at
-// least epoch. The third copy may still be in flight, so Data must never change.
+// least epoch. The third copy may still be in flight, so the bytes must never change.
 func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block) error {
 	layout := c.Layout()
-	stamped := make([]*wire.StampedBlock, len(blocks))
 	p := &poll{ballots: make([]ballot, len(blocks)), spares: (*peer).lagging}
 	var large []wire.BlockKey
 	for i, block := range blocks {
@@ -26,7 +35,6 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 			return rpc.Errorf(rpc.Invalid, "a block of %d bytes is over the limit of %d", len(block.Data), wire.BlockSize)
 		}
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
-		stamped[i] = &wire.StampedBlock{Key: key.Append(nil), Stamp: epoch, Data: block.Data}
 		servers := layout.Writable(placement.PartitionOf(block.Hash))
 		p.ballots[i] = ballot{unasked: c.rank(servers), weight: weight(block.Data)}
 		if isLarge(block.Data) {
@@ -39,11 +47,11 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	defer c.flights.begin(large)()
 	p.hopeless = func(b *ballot) bool { return b.bad >= placement.Quorum }
 	ask := func(q *question) (*link, sender) {
-		request, over := &wire.StoreBlocksRequest{Blocks: pick(stamped, q.ballots)}, q.to.small
-		if isLarge(request.Blocks[0].Data) {
+		batch, over := pick(blocks, q.ballots), q.to.small
+		if isLarge(batch[0].Data) {
 			over = q.to.largeLink()
 		}
-		return over, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { wire.StoreBlocks.Start(conn, request, done) }
+		return over, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { over.store(conn, folder, epoch, batch, done) }
 	}
 	if err := c.run(ctx, p, ask); err != nil {
 		return err
@@ -58,6 +66,24 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		}
 	}
 	return nil
+}
+
+// store sends plain bytes until the server has said on this connection that it takes compressed ones.
+func (l *link) store(conn *rpc.Conn, folder, epoch uint64, blocks []Block, done func(*wire.ProbeReply, error)) {
+	request, takesCompressed := &wire.StoreBlocksRequest{}, l.takesCompressed.Load() == conn
+	for _, block := range blocks {
+		stamped := &wire.StampedBlock{Key: wire.BlockKey{Folder: folder, Hash: block.Hash}.Append(nil), Stamp: epoch, Data: block.Data}
+		if takesCompressed {
+			stamped.Data, stamped.Compressed = block.Smallest()
+		}
+		request.Blocks = append(request.Blocks, stamped)
+	}
+	wire.StoreBlocks.Start(conn, request, func(reply *wire.ProbeReply, err error) {
+		if reply.GetTakesCompressed() {
+			l.takesCompressed.Store(conn)
+		}
+		done(reply, err)
+	})
 }
 
 func isLarge(data []byte) bool { return len(data) > wire.MaxSmallBytes }

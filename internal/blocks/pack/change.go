@@ -20,12 +20,12 @@ type packInfo struct {
 func (p *packInfo) dead() int64 { return p.size - p.live }
 
 func (p *packInfo) encode() []byte {
-	return appendNumbers(nil, uint64(p.id.lane), p.id.boot, uint64(p.size), uint64(p.live), uint64(p.copies))
+	return appendNumbers(nil, uint64(p.id.lane), p.id.boot, uint64(p.size), uint64(p.live), uint64(p.copies), uint64(p.id.version))
 }
 
 func parsePackInfo(key, value []byte) *packInfo {
-	n := numbers(value, 5)
-	id := packID{number: uint32(binary.BigEndian.Uint64(key)), lane: int(n[0]), boot: n[1]}
+	n := numbers(value, 6)
+	id := packID{number: uint32(binary.BigEndian.Uint64(key)), lane: int(n[0]), boot: n[1], version: max(1, int(n[5]))}
 	return &packInfo{id: id, size: int64(n[2]), live: int64(n[3]), copies: int64(n[4])}
 }
 

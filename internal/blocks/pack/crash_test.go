@@ -37,6 +37,9 @@ func (r *rig) act(p promises, epoch uint64) {
 	switch n := r.random.IntN(20); {
 	case n < 9 || known.Data == nil:
 		blocks := []Block{r.block(1+r.random.IntN(6000), epoch), r.block(20, epoch)}
+		if n == 1 {
+			blocks[1] = r.text(5000, epoch)
+		}
 		if n == 0 && r.random.IntN(4) == 0 {
 			blocks[0] = r.block(wire.MaxSmallBytes+1, epoch)
 		}

@@ -13,10 +13,17 @@ type entry struct {
 	stampPack            uint32 // A pack with a record of this stamp.
 	stamp                uint64
 	touched              uint32 // When it was last stored or stamped, in Unix seconds.
-	rotten               bool   // The data failed its last check.
+	compressed           bool
+	rotten               bool // The data failed its last check.
 }
 
 const entrySize = 29
+
+// The bits of an entry's last byte.
+const (
+	rottenBit = 1 << iota
+	compressedBit
+)
 
 func (e entry) exists() bool { return e.stampPack != 0 }
 
@@ -35,17 +42,21 @@ func (e entry) append(to []byte) []byte {
 		to = binary.BigEndian.AppendUint32(to, field)
 	}
 	to = binary.BigEndian.AppendUint64(to, e.stamp)
+	var bits byte
 	if e.rotten {
-		return append(to, 1)
+		bits |= rottenBit
 	}
-	return append(to, 0)
+	if e.compressed {
+		bits |= compressedBit
+	}
+	return append(to, bits)
 }
 
 func parseEntry(raw []byte) entry {
 	field := func(n int) uint32 { return binary.BigEndian.Uint32(raw[4*n:]) }
 	return entry{
 		pack: field(0), offset: field(1), length: field(2), stampPack: field(3), touched: field(4),
-		stamp: binary.BigEndian.Uint64(raw[20:]), rotten: raw[28] != 0,
+		stamp: binary.BigEndian.Uint64(raw[20:]), rotten: raw[28]&rottenBit != 0, compressed: raw[28]&compressedBit != 0,
 	}
 }
 
@@ -67,8 +78,8 @@ func (e entry) after(r *record, pack uint32, now time.Time) entry {
 	switch {
 	case !e.exists() && !r.replayed && (r.moved != 0 || r.kind == kindStamp):
 		return e // It was deleted while the record was being written.
-	case r.kind == kindData && (r.moved == 0 || r.moved == e.pack):
-		e.pack, e.offset, e.length, e.rotten = pack, r.offset, r.length, false
+	case r.kind.holdsBlock() && (r.moved == 0 || r.moved == e.pack):
+		e.pack, e.offset, e.length, e.compressed, e.rotten = pack, r.offset, r.length, r.kind == kindCompressed, false
 	case r.moved != 0 && r.moved == e.pack && e.rotten:
 		e.pack, e.offset, e.length = 0, 0, 0 // Only the stamp was worth moving.
 	}

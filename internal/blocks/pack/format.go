@@ -7,17 +7,20 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
-// A pack is named NUMBER-LANE-BOOT.v1, and holds records, then perhaps zeros (disk.Padding):
+// A pack is named NUMBER-LANE-BOOT.v2, and holds records, then perhaps zeros (disk.Padding):
 //
 //	0      3      4        8        12      20    60         64
 //	| VBK  | kind | length | synced | stamp | key | checksum | length bytes of data |
 //
-// Numbers are big-endian. kind is D for a block, S for a stamp alone, or F for zeros that fill a page. The
+// Numbers are big-endian. kind is D for a block, Z for one compressed with zstd, S for a stamp
+// alone, or F for zeros that fill a page. Version 1 had only D and S. The
 // block's hash, which is part of the key, guards the data. The checksum is a
 // CRC-32C of the boot, the record's offset and the header, so a record that
 // was misplaced, or that sits inside a user's file, is not mistaken for one.
@@ -27,7 +30,7 @@ import (
 // tells a torn tail from rot: damage below the highest synced was once on the
 // disk intact, and damage above it may be a write that never finished.
 const (
-	formatVersion = 1
+	formatVersion = 2
 	packDir       = "packs"
 	headerSize    = 64
 	magic         = "VBK"
@@ -36,31 +39,34 @@ const (
 type kind byte
 
 const (
-	kindData   kind = 'D'
-	kindStamp  kind = 'S'
-	kindFiller kind = 'F'
+	kindData       kind = 'D'
+	kindCompressed kind = 'Z'
+	kindStamp      kind = 'S'
+	kindFiller     kind = 'F'
 )
+
+func (k kind) holdsBlock() bool { return k == kindData || k == kindCompressed }
 
 // packID is what a pack's name says. Number zero means no pack.
 type packID struct {
-	number uint32
-	lane   int
-	boot   uint64
+	number  uint32
+	lane    int
+	boot    uint64
+	version int
 }
 
 const nameFormat = "%08x-%d-%016x.v%d"
 
 func (id packID) path() string {
-	return packDir + "/" + fmt.Sprintf(nameFormat, id.number, id.lane, id.boot, formatVersion)
+	return packDir + "/" + fmt.Sprintf(nameFormat, id.number, id.lane, id.boot, id.version)
 }
 
 // parseName returns the zero id for a file that is no pack.
 func parseName(name string) (id packID, err error) {
-	var version int
-	n, _ := fmt.Sscanf(name, nameFormat, &id.number, &id.lane, &id.boot, &version)
+	n, _ := fmt.Sscanf(name, nameFormat, &id.number, &id.lane, &id.boot, &id.version)
 	switch {
-	case n == 4 && version != formatVersion:
-		return packID{}, fmt.Errorf("pack %s has format %d, and this program reads only %d", name, version, formatVersion)
+	case n == 4 && (id.version < 1 || id.version > formatVersion):
+		return packID{}, fmt.Errorf("pack %s has format %d, and this program reads only up to %d", name, id.version, formatVersion)
 	case id.lane < 0 || id.lane >= lanes || id.path() != packDir+"/"+name:
 		return packID{}, nil
 	}
@@ -109,7 +115,7 @@ func parseHeader(raw []byte, boot uint64, offset uint32) (header, bool) {
 		key:    wire.ReadKey(raw[20:]),
 		offset: offset,
 	}
-	return h, h.synced <= offset && (h.kind == kindData && h.length <= wire.BlockSize || h.kind == kindStamp && h.length == 0 ||
+	return h, h.synced <= offset && (h.kind.holdsBlock() && h.length <= wire.BlockSize || h.kind == kindStamp && h.length == 0 ||
 		h.kind == kindFiller && h.length < disk.PageSize)
 }
 
@@ -172,16 +178,31 @@ func nextHeader(file io.ReaderAt, boot uint64, at, size int64) (int64, error) {
 
 var errMismatch = errors.New("the bytes do not match their hash")
 
-// readData returns a record's data, in buffer if that is big enough, once it matches its hash.
-func readData(file io.ReaderAt, key wire.BlockKey, offset, length uint32, buffer []byte) ([]byte, error) {
-	if cap(buffer) < int(length) {
-		buffer = make([]byte, length)
+var blockBuffers = sync.Pool{New: func() any { return new([wire.BlockSize]byte) }}
+
+// matches reports whether a block, as it is stored, has this hash.
+func matches(stored []byte, compressed bool, hash wire.Hash) bool {
+	if len(stored) > wire.BlockSize {
+		return false
+	} else if !compressed {
+		return wire.Sum(stored) == hash
 	}
-	data := buffer[:length]
-	if n, err := file.ReadAt(data, int64(offset)+headerSize); n < len(data) {
+	buffer := blockBuffers.Get().(*[wire.BlockSize]byte)
+	defer blockBuffers.Put(buffer)
+	plain, err := blockcodec.Decompress(stored, buffer[:])
+	return err == nil && wire.Sum(plain) == hash
+}
+
+// readData returns a record's data as it is stored, in buffer if that is big enough, once it matches its hash.
+func readData(file io.ReaderAt, key wire.BlockKey, e entry, buffer []byte) ([]byte, error) {
+	if cap(buffer) < int(e.length) {
+		buffer = make([]byte, e.length)
+	}
+	data := buffer[:e.length]
+	if n, err := file.ReadAt(data, int64(e.offset)+headerSize); n < len(data) {
 		return nil, err
 	}
-	if wire.Sum(data) != key.Hash {
+	if !matches(data, e.compressed, key.Hash) {
 		return nil, errMismatch
 	}
 	return data, nil

@@ -162,7 +162,7 @@ func (s *Store) loadIndex(files map[uint32]packFile) error {
 	version, err := s.number(versionNote)
 	if err != nil {
 		return err
-	} else if version != 0 && version != formatVersion {
+	} else if version > formatVersion {
 		return fmt.Errorf("the index has format %d", version)
 	}
 	s.packs = map[uint32]*packInfo{}
@@ -218,8 +218,9 @@ func (s *Store) replay(pack packFile, extend bool) (whole bool, err error) {
 				return false, err
 			}
 			// Data is read only where it may be torn, or would displace another copy.
-			if h.kind == kindData && (h.end() > found.synced || e.pack != 0) {
-				if _, err := readData(file, h.key, h.offset, h.length, buffer[:]); isDamage(err) {
+			if h.kind.holdsBlock() && (h.end() > found.synced || e.pack != 0) {
+				where := entry{offset: h.offset, length: h.length, compressed: h.kind == kindCompressed}
+				if _, err := readData(file, h.key, where, buffer[:]); isDamage(err) {
 					found.firstGap, h.kind = min(found.firstGap, int64(h.offset)), kindStamp
 				} else if err != nil {
 					return false, err

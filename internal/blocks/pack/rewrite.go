@@ -134,7 +134,7 @@ func (s *Store) move(ctx context.Context, number uint32, keys []wire.BlockKey) e
 		case err != nil:
 			return err
 		case e.pack == number && !e.rotten:
-			r = dataRecord(key, e.stamp, data)
+			r = dataRecord(Block{Key: key, Stamp: e.stamp, Data: data, Compressed: e.compressed})
 		case e.pack != number && e.stampPack != number:
 			continue
 		}

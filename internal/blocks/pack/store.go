@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/clock"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
@@ -62,11 +63,13 @@ type Store struct {
 	rotFound uint64
 }
 
-// Block is a block to store.
+// Block is a block as it is stored.
 type Block struct {
 	Key   wire.BlockKey
 	Stamp uint64
 	Data  []byte
+	// Compressed says that Data is zstd. The hash is still that of the plain bytes.
+	Compressed bool
 }
 
 // Put returns once the blocks and their stamps are durable. The state of each
@@ -96,7 +99,7 @@ func (s *Store) StartPut(blocks []Block, done func([]wire.CopyState, error)) {
 func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record, err error) {
 	states = make([]wire.CopyState, len(blocks))
 	for i, block := range blocks {
-		if len(block.Data) > wire.BlockSize || wire.Sum(block.Data) != block.Key.Hash {
+		if !matches(block.Data, block.Compressed, block.Key.Hash) {
 			states[i] = wire.CopyState_BAD
 			continue
 		}
@@ -109,7 +112,7 @@ func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record
 		// A higher stamp is written with the data: a stamp alone could lose a
 		// race with a delete, and Put must not fail for that.
 		if e.state() != wire.CopyState_GOOD || e.stamp < block.Stamp {
-			r := dataRecord(block.Key, block.Stamp, block.Data)
+			r := dataRecord(block)
 			r.isNew, r.changes = !e.exists(), changes
 			records = append(records, r)
 		}
@@ -121,8 +124,12 @@ func (s *Store) changesTo(key wire.BlockKey) *atomic.Uint64 {
 	return &s.changes[int(binary.BigEndian.Uint16(key.Hash[2:]))%len(s.changes)]
 }
 
-func dataRecord(key wire.BlockKey, stamp uint64, data []byte) record {
-	return record{header: header{kind: kindData, key: key, stamp: stamp, length: uint32(len(data))}, data: data}
+func dataRecord(b Block) record {
+	r := record{header: header{kind: kindData, key: b.Key, stamp: b.Stamp, length: uint32(len(b.Data))}, data: b.Data}
+	if b.Compressed {
+		r.kind = kindCompressed
+	}
+	return r
 }
 
 func stampRecord(key wire.BlockKey, stamp uint64) record {
@@ -173,7 +180,7 @@ func (s *Store) Probe(keys []wire.BlockKey, stamps []uint64, depth wire.ProbeReq
 type Copy struct {
 	State  wire.CopyState
 	Stamp  uint64
-	Length int
+	Length int // As stored.
 }
 
 // Look consults only the index.
@@ -184,19 +191,26 @@ func (s *Store) Look(key wire.BlockKey) (Copy, error) {
 
 // Read returns a block's bytes once they match its hash.
 func (s *Store) Read(key wire.BlockKey) ([]byte, error) {
+	block, err := s.ReadStored(key)
+	if block.Compressed {
+		return blockcodec.Decompress(block.Data, nil)
+	}
+	return block.Data, err
+}
+
+// ReadStored is Read without decompressing the result.
+func (s *Store) ReadStored(key wire.BlockKey) (Block, error) {
 	data, e, err := s.read(key, nil)
 	switch {
 	case err != nil:
-		return nil, err
+		return Block{}, err
 	case e.state() == wire.CopyState_ABSENT:
-		return nil, ErrNotFound
+		return Block{}, ErrNotFound
 	case e.state() == wire.CopyState_BAD:
-		return nil, ErrCorrupt
+		return Block{}, ErrCorrupt
 	}
-	return data, nil
+	return Block{Key: key, Stamp: e.stamp, Data: data, Compressed: e.compressed}, nil
 }
-
-var blockBuffers = sync.Pool{New: func() any { return new([wire.BlockSize]byte) }}
 
 // verify returns a block's entry, having just checked its data.
 func (s *Store) verify(key wire.BlockKey) (entry, error) {
@@ -244,7 +258,7 @@ func (s *Store) readAt(key wire.BlockKey, e entry, buffer []byte) ([]byte, error
 		return nil, err
 	}
 	defer file.Close()
-	return readData(file, key, e.offset, e.length, buffer)
+	return readData(file, key, e, buffer)
 }
 
 func (s *Store) open(number uint32) (disk.File, packID, error) {

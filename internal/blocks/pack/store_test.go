@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blockcodec"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
@@ -79,6 +80,15 @@ func (r *rig) block(size int, stamp uint64) Block {
 	return blockOf(data, stamp)
 }
 
+// text returns a compressed block.
+func (r *rig) text(size int, stamp uint64) Block {
+	block := blockOf(bytes.Repeat(r.block(16, 0).Data, size/16), stamp)
+	sent := blockcodec.Encode(block.Key.Hash, block.Data)
+	require.True(r.t, sent.Compressed)
+	block.Data, block.Compressed = sent.Data, true
+	return block
+}
+
 func blockOf(data []byte, stamp uint64) Block {
 	return Block{Key: wire.BlockKey{Folder: 7, Hash: wire.Sum(data)}, Stamp: stamp, Data: data}
 }
@@ -133,7 +143,8 @@ func (r *rig) requireHeld(blocks ...Block) {
 	for _, block := range blocks {
 		data, err := r.Read(block.Key)
 		require.NoError(r.t, err)
-		require.True(r.t, bytes.Equal(block.Data, data))
+		require.Equal(r.t, block.Key.Hash, wire.Sum(data))
+		require.True(r.t, block.Compressed || bytes.Equal(block.Data, data))
 		require.GreaterOrEqual(r.t, r.look(block).Stamp, block.Stamp)
 	}
 }
@@ -187,6 +198,29 @@ func TestPutChecksTheHash(t *testing.T) {
 	before := r.Usage()
 	r.put(honest)
 	require.Equal(t, before.StoredBytes, r.Usage().StoredBytes, "a block is stored once")
+}
+
+func TestCompressedBlocksAreCheckedAndStaySmall(t *testing.T) {
+	r := newRig(t, 1)
+	honest, whole, forged, cut, huge := r.text(50_000, 1), r.text(wire.BlockSize, 1), r.text(2000, 1), r.text(2000, 1), r.text(wire.BlockSize+16, 1)
+	forged.Data, cut.Data = honest.Data, cut.Data[:len(cut.Data)-1]
+	mislabelled := r.block(100, 1)
+	mislabelled.Compressed = true
+	states, err := r.Put([]Block{honest, whole, forged, cut, huge, mislabelled})
+	require.NoError(t, err)
+	require.Equal(t, []wire.CopyState{good, good, bad, bad, bad, bad}, states)
+	r.reclaim()
+	r.rebuild()
+	r.requireHeld(honest, whole)
+	require.EqualValues(t, 2*headerSize+len(honest.Data)+len(whole.Data), r.Usage().StoredBytes)
+
+	r.damage(honest, headerSize+20, false)
+	_, err = r.Read(honest.Key)
+	require.ErrorIs(t, err, ErrCorrupt)
+	plain := r.put(blockOf(bytes.Repeat([]byte{1}, 2000), 1))[0]
+	again := Block{Key: plain.Key, Stamp: 2, Data: blockcodec.Encode(plain.Key.Hash, plain.Data).Data, Compressed: true}
+	r.requireHeld(r.put(again)...)
+	r.requireBooksBalance()
 }
 
 func TestDeleteObeysStampAndGrace(t *testing.T) {
@@ -276,7 +310,7 @@ func TestTornTailIsToldFromRot(t *testing.T) {
 func TestRecordsInsideABlockAreNotBelieved(t *testing.T) {
 	r := newRig(t, 1)
 	inner := r.block(50, 1)
-	forged := dataRecord(inner.Key, 1, inner.Data)
+	forged := dataRecord(inner)
 	outer := r.put(blockOf(append(forged.append(nil, r.boot), inner.Data...), 1))[0]
 	r.damage(outer, 10, false)
 	r.rebuild()
@@ -329,12 +363,12 @@ func TestLaterFormatIsRefused(t *testing.T) {
 	r := newRig(t, 1)
 	files := faultdisk.Memory()
 	require.NoError(t, files.Mkdir(packDir, 0o700))
-	_, err := files.OpenFile(packDir+"/00000001-0-0000000000000001.v2", os.O_CREATE|os.O_RDWR, 0o600)
+	_, err := files.OpenFile(packDir+"/00000001-0-0000000000000001.v3", os.O_CREATE|os.O_RDWR, 0o600)
 	require.NoError(t, err)
 	cfg := r.config(files)
 	cfg.IndexFS = vfs.NewMem()
 	_, err = Open(t.Context(), cfg)
-	require.ErrorContains(t, err, "has format 2")
+	require.ErrorContains(t, err, "has format 3")
 }
 
 func TestConcurrentPutsShareFsyncs(t *testing.T) {

@@ -23,7 +23,7 @@ type writer struct {
 func (s *Store) create(lane int) (*writer, error) {
 	s.mu.Lock()
 	s.lastPack++
-	id := packID{number: s.lastPack, lane: lane, boot: s.boot}
+	id := packID{number: s.lastPack, lane: lane, boot: s.boot, version: formatVersion}
 	s.mu.Unlock()
 	file, err := s.fs.OpenFile(id.path(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, os.ErrNotExist) {
