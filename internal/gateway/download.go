@@ -129,12 +129,12 @@ func (s *Server) readWhole(ctx context.Context, key blockKey, size int) (*wire.B
 		return nil, err
 	}
 	defer place.Leave()
-	data, err := s.blocks.Get(ctx, key.folder, key.hash)
+	stored, err := s.blocks.GetBlock(ctx, key.folder, key.hash)
 	if err != nil {
 		return nil, err
 	}
 	s.metrics.blockReads.Inc()
-	block := blockcodec.Encode(key.hash, data)
+	block := stored.Encode()
 	s.cache.add(key, block, s.countMembers(key.folder))
 	return block, nil
 }

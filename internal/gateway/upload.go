@@ -160,7 +160,7 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		}
 		key := blockKey{folder: job.folder, hash: wire.Hash(block.Hash)}
 		s.cache.looks.note(key.hash, data)
-		plain, bytes = append(plain, blockclient.Block{Hash: key.hash, Data: data}), bytes+len(data)
+		plain, bytes = append(plain, blockclient.Decoded(block, data)), bytes+len(data)
 		if len(block.Data) <= wire.MaxInlineBlockBytes {
 			s.cache.addInline(job.folder, block.CloneVT()) // Or the cache would keep the whole request alive.
 		} else if block.Patch == nil {

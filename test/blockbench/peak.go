@@ -35,11 +35,7 @@ func peakBlocks() (blocks []blockclient.Block) {
 	for size, count := range map[int64]int{2 << 10: 1000, 8 << 10: 1600, 32 << 10: 800, 128 << 10: 400, 512 << 10: 120, 1 << 20: 40, 4 << 20: 4} {
 		for i := range count {
 			data := workload.Content{Size: size, Seed: rand.Uint64(), Text: i%10 < 3}.Block(0)
-			block := blockclient.Block{Hash: wire.Sum(data), Data: data}
-			if sent := blockcodec.Encode(block.Hash, data); sent.Compressed {
-				block.Compressed = sent.Data
-			}
-			blocks = append(blocks, block)
+			blocks = append(blocks, blockclient.Decoded(blockcodec.Encode(wire.Sum(data), data), data))
 		}
 	}
 	rand.Shuffle(len(blocks), func(i, j int) { blocks[i], blocks[j] = blocks[j], blocks[i] })

@@ -152,13 +152,12 @@ func (r *read) progress() progress {
 }
 
 func checked(reply *wire.ReadBlockReply, hash wire.Hash) (Block, error) {
-	data, err := blockcodec.Decode(&wire.Block{Hash: hash[:], Data: reply.Data, Compressed: reply.Compressed}, nil)
+	arrived := &wire.Block{Hash: hash[:], Data: reply.Data, Compressed: reply.Compressed}
+	data, err := blockcodec.Decode(arrived, nil)
 	if err != nil {
 		return Block{}, rpc.Errorf(rpc.Corrupt, "block %s changed on its way", hash)
-	} else if reply.Compressed {
-		return Block{Hash: hash, Data: data, Compressed: reply.Data}, nil
 	}
-	return Block{Hash: hash, Data: data}, nil
+	return Decoded(arrived, data), nil
 }
 
 func hasNoGoodCopy(err error) bool {

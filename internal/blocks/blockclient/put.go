@@ -8,22 +8,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// Block is a block's plain bytes and their hash.
-type Block struct {
-	Hash wire.Hash
-	Data []byte
-	// Compressed, if set, is Data in zstd. It is sent and stored instead, if it is smaller.
-	Compressed []byte
-}
-
-// Smallest returns the form to send.
-func (b Block) Smallest() (data []byte, compressed bool) {
-	if b.Compressed != nil && len(b.Compressed) < len(b.Data) { // Quotas count plain bytes.
-		return b.Compressed, true
-	}
-	return b.Data, false
-}
-
 // Put returns nil once each block is fsynced on two servers, stamped with at
 // least epoch. The third copy may still be in flight, so the bytes must never change.
 func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block) error {
