@@ -24,6 +24,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
+	"vouch/internal/warmup"
 	"vouch/internal/wire"
 )
 
@@ -62,6 +63,7 @@ type Server struct {
 	neighbours neighbours
 	stopwatch  stopwatch
 	sightings  sightings
+	warmups    warmup.Queue
 	renewing   *semaphore.Weighted
 	rooms      sync.Map // A *room for each folder that has stored blocks here.
 

@@ -113,6 +113,7 @@ func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest
 	if c.hello.Swap(&wire.HelloRequest{Build: build, Narrow: request.Narrow}) == nil {
 		s.load.devices.Add(1)
 		s.metrics.greetings.Inc()
+		s.warmups.Add(c.conn)
 		s.sight(c)
 		context.AfterFunc(c.conn.Context(), func() {
 			s.load.devices.Add(-1)

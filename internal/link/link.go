@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
+	"vouch/internal/warmup"
 	"vouch/internal/wire"
 )
 
@@ -139,6 +140,7 @@ func newMux() *rpc.Mux {
 	wire.DeviceAwait.Handle(m, await)
 	wire.DeviceEcho.Handle(m, echo)
 	wire.DeviceLag.Handle(m, lag)
+	warmup.Answer(m)
 	return m
 }
 

@@ -10,6 +10,7 @@ import (
 // outbox queues a connection's frames. Whoever makes it busy sees that it is written.
 type outbox struct {
 	bytes atomic.Int64 // Queued or being written. It changes only under mu.
+	sent  atomic.Int64
 
 	mu      sync.Mutex
 	packets []packet
@@ -80,6 +81,7 @@ func (o *outbox) copyTo(w *bufio.Writer, bytes int) {
 func (o *outbox) wrote(bytes int) (busy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.sent.Add(int64(bytes))
 	if o.busy = o.bytes.Add(-int64(bytes)) > 0; !o.busy {
 		o.written, o.taken, o.first = sinceStart(), nil, [2]packet{}
 	}

@@ -7,6 +7,10 @@ type Path struct {
 	Queue time.Duration // How far the round trip is above its best.
 	Alive time.Time     // When the peer's kernel last seemed to be, however busy the peer is.
 	Empty bool          // All that was sent has reached the peer's kernel.
+
+	RoundTrip   time.Duration // At its best.
+	PacketBytes int
+	Window      int // The bytes that congestion control lets be in flight.
 }
 
 // Path asks the kernel.
@@ -15,3 +19,6 @@ func (c *Conn) Path() Path {
 	path.Empty = path.Empty && c.Backlog() == 0
 	return path
 }
+
+// KeepWindow asks for congestion control that keeps its window while the connection is idle, and reports whether it has that.
+func (c *Conn) KeepWindow() bool { return keepWindow(c.socket.Conn) }

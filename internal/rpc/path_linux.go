@@ -8,27 +8,46 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pathOf returns zeros if the connection is closed, or is not the kernel's.
+// onSocket does nothing if the connection is closed, or is not the kernel's.
+func onSocket(conn net.Conn, do func(fd int)) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { do(int(fd)) })
+		}
+	}
+}
+
 func pathOf(conn net.Conn) (p Path) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return p
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // It fails once the connection is closed.
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				p.Queue = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
-				const kernelTick = 10 * time.Millisecond
-				silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-				if info.Unacked == 0 { // Whatever is waiting has not left this machine, so the peer owes no answer.
-					silence = 0
-				}
-				p.Alive = time.Now().Add(kernelTick - silence)
-				p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
-			}
-		})
-	}
+	onSocket(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		best := min(info.Min_rtt, info.Rtt)
+		p.RoundTrip, p.Queue = time.Duration(best)*time.Microsecond, time.Duration(info.Rtt-best)*time.Microsecond
+		p.PacketBytes, p.Window = int(info.Snd_mss), int(info.Snd_mss)*int(info.Snd_cwnd)
+		const kernelTick = 10 * time.Millisecond
+		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+		if info.Unacked == 0 { // Whatever is waiting has not left this machine, so the peer owes no answer.
+			silence = 0
+		}
+		p.Alive = time.Now().Add(kernelTick - silence)
+		p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
+	})
 	return p
+}
+
+// keepWindow replaces only the kernel's usual choices, which return to ten packets after a moment's quiet.
+func keepWindow(conn net.Conn) (kept bool) {
+	onSocket(conn, func(fd int) {
+		switch name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name {
+		case "bbr":
+			kept = true
+		case "cubic", "reno":
+			kept = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") == nil
+		}
+	})
+	return kept
 }
 
 // widen gives a socket that is not yet connected room to receive a whole small save at once.

@@ -11,3 +11,5 @@ import (
 func pathOf(net.Conn) Path { return Path{} }
 
 func widen(syscall.RawConn) error { return nil }
+
+func keepWindow(net.Conn) bool { return false }

@@ -58,6 +58,9 @@ func (c *Conn) sendMessage(ctx context.Context, h header, m message) error {
 // Backlog returns how many bytes are not yet handed to the kernel.
 func (c *Conn) Backlog() int { return int(c.out.bytes.Load()) }
 
+// Sent returns how many bytes of frames have been handed to the kernel.
+func (c *Conn) Sent() int64 { return c.out.sent.Load() }
+
 // WaitForBacklog returns once Backlog is at most limit.
 func (c *Conn) WaitForBacklog(ctx context.Context, limit int) error {
 	for {

@@ -41,6 +41,9 @@ var (
 	DeviceEcho = rpc.NewCall[Empty, Empty](136, "echo", identity.Gateway)
 	// DeviceLag is DeviceEcho that also says what the device still lacks.
 	DeviceLag = rpc.NewCall[Empty, Lag](137, "lag", identity.Gateway)
+	// DeviceTakePadding and DeviceGivePadding open TCP's window, each in one direction.
+	DeviceTakePadding = rpc.NewCall[Block, Empty](148, "take padding", identity.Gateway).Borrowed()
+	DeviceGivePadding = rpc.NewCall[Range, Block](149, "give padding", identity.Gateway).Bulk()
 )
 
 // What gateways say to each other, to block servers and to the console.

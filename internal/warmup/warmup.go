@@ -1,0 +1,165 @@
+// Package warmup opens TCP's window on a device's connection before a save needs it.
+//
+// A new connection may have ten packets in flight, and doubles that each round trip. A save of 512 KiB
+// would wait five round trips on its way to the gateway, and five more on its way to each member.
+// Padding takes the connection through the first of those doublings, once, under TCP's own control.
+// journal/slow-start.md has the figures.
+package warmup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const (
+	// openWindow is wide enough, and the most padding in one message.
+	openWindow = 256 << 10
+	// nearRoundTrip is so short that a few more go unnoticed.
+	nearRoundTrip = 5 * time.Millisecond
+	firstPackets  = 10
+
+	// spacing holds a gateway's padding to 22 MB/s each way, however many devices arrive at once.
+	spacing = 16 * time.Millisecond
+	// lateSpacing is added for each connection whose padding was late, since its network may be full.
+	lateSpacing = 100 * time.Millisecond
+	tries       = 3
+)
+
+// round is padding that goes both ways at once. The next follows only if this one was not late,
+// so a slow or busy link gets little more than the first.
+type round struct {
+	bytes      int
+	roundTrips float64 // What it takes on an empty path.
+}
+
+var rounds = []round{{16 << 10, 1.2}, {64 << 10, 2.7}, {openWindow, 3.3}}
+
+func (r round) limit(path rpc.Path) time.Duration {
+	const slack = 10 * time.Millisecond
+	return time.Duration((r.roundTrips+0.5)*float64(path.RoundTrip)) + slack
+}
+
+// needed is false too where the path is not known.
+func needed(path rpc.Path) bool {
+	return path.RoundTrip >= nearRoundTrip && firstPackets*path.PacketBytes < openWindow
+}
+
+var errLate = errors.New("the padding was late")
+
+var zeros [openWindow]byte
+
+// padding is empty if this end's window is open already, or would close again when idle.
+func padding(conn *rpc.Conn, bytes int) *wire.Block {
+	if !conn.KeepWindow() || conn.Path().Window >= openWindow {
+		return &wire.Block{}
+	}
+	return &wire.Block{Data: zeros[:min(bytes, len(zeros))]}
+}
+
+// Answer adds a device's half to mux.
+func Answer(mux *rpc.Mux) {
+	wire.DeviceTakePadding.HandleLater(mux, func(_ *rpc.Conn, _ *wire.Block, reply func(*wire.Empty, error)) { reply(nil, nil) })
+	wire.DeviceGivePadding.Handle(mux, func(_ context.Context, conn *rpc.Conn, wanted *wire.Range) (*wire.Block, error) {
+		return padding(conn, int(wanted.Length)), nil
+	})
+}
+
+// Queue is a gateway's connections that are still to be warmed. The zero value is ready.
+type Queue struct {
+	mu      sync.Mutex
+	waiting []candidate
+	late    int // Since the last start.
+	running bool
+}
+
+type candidate struct {
+	conn  *rpc.Conn
+	tried int
+}
+
+// Add never blocks.
+func (q *Queue) Add(conn *rpc.Conn) {
+	if needed(conn.Path()) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.add(candidate{conn: conn})
+	}
+}
+
+// add needs q.mu.
+func (q *Queue) add(c candidate) {
+	if q.waiting = append(q.waiting, c); !q.running {
+		q.running = true
+		go func() {
+			for pause := q.startNext(); pause > 0; pause = q.startNext() {
+				time.Sleep(pause)
+			}
+		}()
+	}
+}
+
+// startNext returns the pause before the one after, or zero if none is waiting.
+func (q *Queue) startNext() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if late := q.late; late > 0 {
+		q.late = 0
+		return time.Duration(late) * lateSpacing
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(c candidate) bool { return c.conn.Context().Err() != nil })
+	if q.running = len(q.waiting) > 0; !q.running {
+		return 0
+	}
+	// The busiest connection is the likeliest to carry the next save.
+	next := slices.MinFunc(q.waiting, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.tried, b.tried), cmp.Compare(b.conn.Sent(), a.conn.Sent()))
+	})
+	q.waiting = slices.DeleteFunc(q.waiting, func(c candidate) bool { return c == next })
+	go func() {
+		if errors.Is(warm(next.conn), errLate) {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			if q.late, next.tried = q.late+1, next.tried+1; next.tried < tries {
+				q.add(next)
+			}
+		}
+	}()
+	return spacing
+}
+
+// warm stops at the first round that is late, or that the device is too old to know.
+func warm(conn *rpc.Conn) error {
+	path := conn.Path()
+	for _, r := range rounds {
+		if err := exchange(conn, r.bytes, r.limit(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func exchange(conn *rpc.Conn, bytes int, limit time.Duration) error {
+	answers := make(chan error, 2)
+	// The question goes first, or it would wait behind the padding.
+	wire.DeviceGivePadding.Start(conn, &wire.Range{Length: uint32(bytes)}, func(_ *wire.Block, err error) { answers <- err })
+	wire.DeviceTakePadding.Start(conn, padding(conn, bytes), func(_ *wire.Empty, err error) { answers <- err })
+	late := time.After(limit)
+	for range cap(answers) {
+		select {
+		case err := <-answers:
+			if err != nil {
+				return err
+			}
+		case <-late:
+			return errLate
+		}
+	}
+	return nil
+}
