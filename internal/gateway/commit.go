@@ -56,6 +56,11 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 	if err != nil {
 		return err
 	}
+	leave, err := s.enterCommit(folder)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	lengths := blockLengths(request.Ops)
 	carried, err := turn.AwaitBlocks(ctx, needs(request, lengths))
 	if err != nil {

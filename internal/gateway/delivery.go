@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"vouch/internal/gateway/window"
 	"vouch/internal/wire"
@@ -13,8 +12,6 @@ const (
 	revisionBytes = 256
 	// A folder's commits wait while its members have more on the way than one device is ever sent, plus memberBytes each.
 	memberBytes = 1 << 20
-	// heavyWait in line marks a folder as one of those that a gateway has too much of.
-	heavyWait, longestRest = 500 * time.Millisecond, 5 * time.Second
 )
 
 // deliveryBytes returns what each member will take in for a commit, large blocks apart.
@@ -39,28 +36,11 @@ func (s *Server) demand(folder uint64, bytesEach int) window.Work {
 // reserveDelivery waits until the members here could be sent a commit promptly. Nothing is promised of
 // it yet, so it may wait where updates may not. Leave the place once the commit is answered: its update then counts instead.
 func (s *Server) reserveDelivery(ctx context.Context, folder uint64, bytesEach int) (*window.Place[stream], error) {
-	if err := s.checkCrowding(folder); err != nil {
-		return nil, err
-	}
 	place, err := awaitTurn(ctx, s, "delivery_line", s.load.deliveries, stream{folder: folder}, s.demand(folder, bytesEach))
 	if err != nil {
 		return nil, err
 	}
 	return place.Expire(echoPatience), nil
-}
-
-// checkCrowding has heavy folders' commits wait on their devices, before they fill the gateway's limits for all.
-func (s *Server) checkCrowding(folder uint64) error {
-	limits := s.cfg.Limits
-	if s.load.commits.Load() < int64(limits.Commits/2) && s.load.bytes.Load() < int64(limits.Bytes/4) {
-		return nil
-	}
-	waited := max(s.load.deliveries.Waited(stream{folder: folder}), s.load.stores.Waited(folder), s.relay.waited(folder))
-	if waited < heavyWait {
-		return nil
-	}
-	s.metrics.refused("folder")
-	return overloaded(min(waited, longestRest), "the folder has more commits waiting than the gateway has room for")
 }
 
 func (s *Server) countMembers(folder uint64) int {

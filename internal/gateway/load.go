@@ -41,6 +41,7 @@ type load struct {
 
 	deliveries, large *window.Window[stream] // To devices.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.
+	pending           pending
 	returns           appointments
 	background        *semaphore.Weighted
 	logs              *semaphore.Weighted // Apart from background, so that news waits behind no content.
@@ -55,6 +56,7 @@ type stream struct {
 
 func newLoad() *load {
 	return &load{
+		pending:    pending{arrived: map[uint64][]time.Time{}},
 		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, deliverySpan),
 		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0),
 		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots),

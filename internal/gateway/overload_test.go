@@ -142,3 +142,22 @@ func TestAnUpdateCarriesItsSmallestBlocksAndNoneThatItReplaces(t *testing.T) {
 		require.Equal(t, 200+1<<20, wire.DataBytes(reader.inline...))
 	})
 }
+
+func TestAHeavyFolderLeavesRoomForOthersCommits(t *testing.T) {
+	const commits = 40
+	c := startCluster(t, gateway.Limits{Commits: commits})
+	d, other, g := c.join("writer", wire.Permission_WRITE, 0), c.beside("quiet").join("other", wire.Permission_WRITE, 0), c.gateways[0]
+	g.upstream.stall(func(address string) bool {
+		return slices.ContainsFunc(c.servers, func(s *wire.Server) bool { return s.Role == "block" && s.Address == address })
+	})
+	first := saveMany(1, 10, slices.Repeat([]*device{d}, commits/2)...)
+	c.eventually(func() bool { return g.count("commits_in_flight") == commits/2 })
+	time.Sleep(time.Second)
+	rest := saveMany(1, 10, slices.Repeat([]*device{d}, commits)...)
+	c.eventually(func() bool { return g.count("refusals_total") >= commits })
+	other.save(nil)
+	g.upstream.stalled.Store(nil)
+	require.NoError(t, first.Wait())
+	require.NoError(t, rest.Wait())
+	d.hears(commits + commits/2)
+}

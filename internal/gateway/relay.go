@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"vouch/internal/blockcodec"
 	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
@@ -26,14 +24,13 @@ type reach struct {
 	conn    *rpc.Conn
 	sending *window.Window[uint64] // By folder.
 
-	mu      sync.Mutex
-	heard   context.Context // Ends when the gateway falls silent.
-	giveUp  context.CancelFunc
-	waiters map[uint64][]time.Time // When each commit began to wait for room there, by folder.
+	mu     sync.Mutex
+	heard  context.Context // Ends when the gateway falls silent.
+	giveUp context.CancelFunc
 }
 
 func newReach(conn *rpc.Conn) *reach {
-	r := &reach{conn: conn, sending: window.New[uint64](relayWindow, 0), waiters: map[uint64][]time.Time{}}
+	r := &reach{conn: conn, sending: window.New[uint64](relayWindow, 0)}
 	r.heard, r.giveUp = context.WithCancel(conn.Context())
 	conn.Session.Store(r)
 	return r
@@ -60,18 +57,6 @@ func (r *relay) listening(folder uint64) (reaches []*reach) {
 	return reaches
 }
 
-// waited returns for how long a folder's oldest commit has been waiting for another gateway.
-func (r *relay) waited(folder uint64) (longest time.Duration) {
-	for _, to := range r.listening(folder) {
-		to.mu.Lock()
-		if since := to.waiters[folder]; len(since) > 0 {
-			longest = max(longest, time.Since(since[0]))
-		}
-		to.mu.Unlock()
-	}
-	return longest
-}
-
 // relayAhead returns once every gateway with subscribers holds these checked blocks, and has room to send each
 // member so many bytes. Content then never comes after its update, so it crosses each link once.
 // A gateway that fails is passed over: its devices fetch from the block servers.
@@ -92,11 +77,12 @@ func (s *Server) relayAhead(ctx context.Context, folder uint64, blocks []*wire.B
 	if len(request.Blocks) == 0 && bytesEach == 0 {
 		return nil
 	}
-	var others errgroup.Group
+	var others sync.WaitGroup
 	for _, to := range reaches[1:] {
-		others.Go(func() error { return to.carry(patience, request) })
+		others.Go(func() { to.carry(patience, request) })
 	}
-	_, _ = reaches[0].carry(patience, request), others.Wait()
+	reaches[0].carry(patience, request)
+	others.Wait()
 	s.metrics.waited("relay", time.Since(began))
 	if patience.Err() != nil && ctx.Err() == nil {
 		return s.refuse("line", "another gateway has had no room for the folder's commits for %v", longestWait)
@@ -104,36 +90,20 @@ func (s *Server) relayAhead(ctx context.Context, folder uint64, blocks []*wire.B
 	return ctx.Err()
 }
 
-func (r *reach) carry(ctx context.Context, request *wire.Carry) error {
+func (r *reach) carry(ctx context.Context, request *wire.Carry) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer r.await(request.Folder, cancel)()
+	r.mu.Lock()
+	defer context.AfterFunc(r.heard, cancel)()
+	r.mu.Unlock()
 	place, err := r.sending.Take(ctx, request.Folder, window.Work{Bytes: wire.DataBytes(request.Blocks...)})
 	if err != nil {
-		return err
+		return
 	}
-	reply, err := wire.GatewayCarry.Do(ctx, r.conn, request)
+	reply, _ := wire.GatewayCarry.Do(ctx, r.conn, request)
 	place.Leave()
 	if reply.GetFull() {
-		_, err = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Wait: true})
-	}
-	return err
-}
-
-// await notes a commit that waits for the gateway, and cancels it if that falls silent.
-func (r *reach) await(folder uint64, cancel context.CancelFunc) (done func()) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	since, stop := time.Now(), context.AfterFunc(r.heard, cancel)
-	r.waiters[folder] = append(r.waiters[folder], since)
-	return func() {
-		stop()
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		i := slices.Index(r.waiters[folder], since)
-		if r.waiters[folder] = slices.Delete(r.waiters[folder], i, i+1); len(r.waiters[folder]) == 0 {
-			delete(r.waiters, folder)
-		}
+		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Wait: true})
 	}
 }
 

@@ -112,16 +112,6 @@ func (w *Window[K]) Force(key K, bytes int) *Place[K] {
 	return w.place(w.share(key), bytes)
 }
 
-// Waited returns for how long the key's next work has been waiting.
-func (w *Window[K]) Waited(key K) time.Duration {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if s := w.shares[key]; s != nil && len(s.waiters) > 0 {
-		return time.Since(s.waiters[0].since)
-	}
-	return 0
-}
-
 // State is a window at one moment.
 type State struct {
 	Size, Held int
