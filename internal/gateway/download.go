@@ -53,8 +53,10 @@ func (s *Server) find(ctx context.Context, c *session, request *wire.GetBlockReq
 		return nil, errHashSize
 	}
 	key := blockKey{folder: request.Folder, hash: wire.Hash(request.Hash)}
-	copy(key.base[:], request.Base)
-	block := s.cache.get(key)
+	block := s.cache.owed.get(key) // Its author had no patch to send, so none is looked for.
+	if copy(key.base[:], request.Base); block == nil {
+		block = s.cache.get(key)
+	}
 	if block != nil {
 		s.metrics.served(block, "cache")
 		return block, nil
