@@ -114,7 +114,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			s.cache.spendReceipts(folder, d, e.receipted)
 			s.load.returns.took.Store(int64(time.Since(began)))
 			s.metrics.committed(len(request.Ops), time.Since(began))
-			reply.Outcomes = answer.Outcomes
+			reply.Outcomes, reply.Unlimited = answer.Outcomes, answer.Unlimited
 			return nil
 		}
 		s.metrics.reconfirmations.Inc()

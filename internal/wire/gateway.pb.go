@@ -501,10 +501,11 @@ func (x *CommitRequest) GetNumber() uint32 {
 
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // One for each op. If there are none, the commit is to be sent again.
-	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`   // Put these hashes first.
-	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`    // The inline blocks that are not missing need not come again.
-	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`  // This gateway keeps a series in order.
+	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`    // One for each op. If there are none, the commit is to be sent again.
+	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`      // Put these hashes first.
+	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`       // The inline blocks that are not missing need not come again.
+	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`     // This gateway keeps a series in order.
+	Unlimited     bool                   `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota, so no upload can take the room that an earlier one needs.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *CommitReply) GetStored() bool {
 func (x *CommitReply) GetOrdered() bool {
 	if x != nil {
 		return x.Ordered
+	}
+	return false
+}
+
+func (x *CommitReply) GetUnlimited() bool {
+	if x != nil {
+		return x.Unlimited
 	}
 	return false
 }
@@ -1828,12 +1836,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
 	"\x06number\x18\a \x01(\rR\x06numberB\v\n" +
-	"\t_restored\"\x85\x01\n" +
+	"\t_restored\"\xa3\x01\n" +
 	"\vCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\fR\amissing\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
-	"\aordered\x18\x04 \x01(\bR\aordered\"Z\n" +
+	"\aordered\x18\x04 \x01(\bR\aordered\x12\x1c\n" +
+	"\tunlimited\x18\x05 \x01(\bR\tunlimited\"Z\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +

@@ -218,6 +218,7 @@ func (m *CommitReply) CloneVT() *CommitReply {
 	r := new(CommitReply)
 	r.Stored = m.Stored
 	r.Ordered = m.Ordered
+	r.Unlimited = m.Unlimited
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
 		for k, v := range rhs {
@@ -1026,6 +1027,9 @@ func (this *CommitReply) EqualVT(that *CommitReply) bool {
 		return false
 	}
 	if this.Ordered != that.Ordered {
+		return false
+	}
+	if this.Unlimited != that.Unlimited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2178,6 +2182,16 @@ func (m *CommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unlimited {
+		i--
+		if m.Unlimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Ordered {
 		i--
@@ -3587,6 +3601,9 @@ func (m *CommitReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Ordered {
+		n += 2
+	}
+	if m.Unlimited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5275,6 +5292,26 @@ func (m *CommitReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ordered = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9422,6 +9459,26 @@ func (m *CommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ordered = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -131,8 +131,9 @@ type ShardCommitReply struct {
 	// is no longer retained. Stamp every block with `epoch` and try again.
 	Reconfirm     bool      `protobuf:"varint,2,opt,name=reconfirm,proto3" json:"reconfirm,omitempty"`
 	Epoch         uint64    `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Deferral      *Deferral `protobuf:"bytes,4,opt,name=deferral,proto3" json:"deferral,omitempty"` // Nothing was committed or remembered.
-	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`      // Set if the commit counted against the device.
+	Deferral      *Deferral `protobuf:"bytes,4,opt,name=deferral,proto3" json:"deferral,omitempty"`    // Nothing was committed or remembered.
+	Unlimited     bool      `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota.
+	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`         // Set if the commit counted against the device.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *ShardCommitReply) GetDeferral() *Deferral {
 		return x.Deferral
 	}
 	return nil
+}
+
+func (x *ShardCommitReply) GetUnlimited() bool {
+	if x != nil {
+		return x.Unlimited
+	}
+	return false
 }
 
 func (x *ShardCommitReply) GetBrake() *Brake {
@@ -1240,12 +1248,13 @@ const file_shard_proto_rawDesc = "" +
 	"\asent_ns\x18\x06 \x01(\x10R\x06sentNs\x12\x14\n" +
 	"\x05looks\x18\x0e \x03(\x06R\x05looks\x12\x1d\n" +
 	"\n" +
-	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\"\xc3\x01\n" +
+	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\"\xe1\x01\n" +
 	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
-	"\bdeferral\x18\x04 \x01(\v2\x0f.vouch.DeferralR\bdeferral\x12\"\n" +
+	"\bdeferral\x18\x04 \x01(\v2\x0f.vouch.DeferralR\bdeferral\x12\x1c\n" +
+	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\"\n" +
 	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +

@@ -67,6 +67,7 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 	r.Reconfirm = m.Reconfirm
 	r.Epoch = m.Epoch
 	r.Deferral = m.Deferral.CloneVT()
+	r.Unlimited = m.Unlimited
 	r.Brake = m.Brake.CloneVT()
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
@@ -562,6 +563,9 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if !this.Deferral.EqualVT(that.Deferral) {
+		return false
+	}
+	if this.Unlimited != that.Unlimited {
 		return false
 	}
 	if !this.Brake.EqualVT(that.Brake) {
@@ -1241,6 +1245,16 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.Unlimited {
+		i--
+		if m.Unlimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Deferral != nil {
 		size, err := m.Deferral.MarshalToSizedBufferVT(dAtA[:i])
@@ -2276,6 +2290,9 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 		l = m.Deferral.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unlimited {
+		n += 2
+	}
 	if m.Brake != nil {
 		l = m.Brake.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3046,6 +3063,26 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlimited = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brake", wireType)
@@ -5693,6 +5730,26 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unlimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unlimited = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Brake", wireType)

@@ -142,6 +142,9 @@ func (v *Version) edited() *wire.Content {
 	return manifestOf(v.state.Base).Content
 }
 
+// IsEdit reports whether Patch may return anything.
+func (v *Version) IsEdit() bool { return v.state.GetOverlay() }
+
 // Patch returns a block as a patch to the same block of the version that was
 // edited, or nil if the whole block is as cheap. It reads only the edited pages.
 func (v *Version) Patch(ctx context.Context, block int) (*wire.Block, error) {

@@ -94,6 +94,7 @@ func (c *Core) admit(o *op) {
 		c.awaitHashes(t)
 		return
 	}
+	c.describeBlocks(o)
 	c.outbox.Offer(o)
 }
 

@@ -299,7 +299,11 @@ func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*w
 	return &wire.MissingReply{Hashes: wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Hashes), stored))}, nil
 }
 
-func (g *gateway) Put(_ context.Context, request *wire.PutBlockRequest) error {
+func (g *gateway) Put(ctx context.Context, request *wire.PutBlockRequest) error {
+	if g.holdUploads {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	g.servers.mu.Lock()
 	defer g.servers.mu.Unlock()
 	for _, block := range request.Blocks {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/patient"
 	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 // maxReadFailures is how often a save's own disk may fail it before it counts as lost.
@@ -114,6 +116,19 @@ func (c *Core) takeUpload() *outbox.Upload {
 	return next
 }
 
+// describeBlocks runs as a save is queued, before its own entry claims its blocks.
+func (c *Core) describeBlocks(o *op) {
+	if o.saved.IsZero() || o.tracked == nil || o.Op.Content.GetSize() <= wire.MaxInlineBlockBytes {
+		return
+	}
+	o.Whole = !o.tracked.version.IsEdit()
+	o.Unique = len(o.Blocks) <= outbox.UnaskedBlocks &&
+		!slices.ContainsFunc(o.Blocks, func(index uint32) bool { return c.hasBlock(o.folder, o.Op.Content.BlockHash(int(index))) })
+}
+
+// hasBlock reports whether some file here probably has a block.
+func (c *Core) hasBlock(f *folder, hash wire.Hash) bool { return c.index.Get(blockKey(f, hash)) != nil }
+
 // passTurn runs as an op leaves its file's queue.
 func (c *Core) passTurn(gone, next *op) {
 	if gone.Outcome != nil {
@@ -138,7 +153,10 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
 					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
 				}
-				return &outbox.Upload{Folder: n.folder.Id, ID: n.work.Id, Blocks: []outbox.Block{hashed.Block}, Read: read, Recycle: content.Recycle}
+				return &outbox.Upload{
+					Folder: n.folder.Id, ID: n.work.Id, Blocks: []outbox.Block{hashed.Block}, Read: read, Recycle: content.Recycle,
+					Unasked: n.folder.queue.HasRoom() && hashed.Index < outbox.UnaskedBlocks && !c.hasBlock(n.folder, hashed.Hash),
+				}
 			}
 		}
 	}

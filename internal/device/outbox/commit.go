@@ -27,6 +27,7 @@ type Commit[O Op] struct {
 
 	request  *wire.CommitRequest
 	reply    *wire.CommitReply
+	bytesOut int // In its series, when it left.
 	finished bool
 }
 
@@ -100,7 +101,9 @@ func (c *Commit[O]) ReadInline(ctx context.Context) {
 // to need an upload first, or an earlier one is to be sent again, it returns nil, and the commit is to be picked again.
 func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 	for _, o := range c.tooLarge {
-		b.NeedUpload(o)
+		if o.pending().State == Ready {
+			b.NeedUpload(o)
+		}
 	}
 	q := c.Queue
 	q.reading = false
@@ -123,7 +126,7 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 	if q.series.add(request); request.Number > 0 {
 		b.followers++
 	}
-	c.request, q.out, b.sent[request] = request, append(q.out, c), c
+	c.request, c.bytesOut, q.out, b.sent[request] = request, q.series.bytesOut, append(q.out, c), c
 	return request
 }
 
@@ -155,11 +158,13 @@ func (b *Outbox[O]) Finish(request *wire.CommitRequest, reply *wire.CommitReply)
 // settle has a commit's ops answered, or else offered again: at once, or after an upload if blocks of theirs are missing.
 func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 	q, reply := c.Queue, c.reply
-	if len(reply.GetOutcomes()) > 0 || len(reply.GetMissing()) > 0 {
-		q.series.ordered = reply.Ordered
-	}
+	q.series.hear(reply, c.bytesOut)
 	if q.series.failed = q.series.failed || len(reply.GetOutcomes()) != len(c.Ops); !q.series.failed {
 		q.Deferral.Accepted()
+		q.unlimited = reply.Unlimited
+		if len(q.large) > 0 {
+			b.Uploadable.Raise()
+		}
 		for i, o := range c.Ops {
 			p := o.pending()
 			p.State, p.Outcome = Answered, reply.Outcomes[i]

@@ -31,6 +31,13 @@ func (p *Pending) inlineBytes() int {
 	}
 }
 
+func (p *Pending) newBytes() (bytes int) {
+	for _, index := range p.Blocks {
+		bytes += p.Op.Content.BlockLength(int(index))
+	}
+	return bytes
+}
+
 // InlineBlocks reads what goes with an op that has content, or reports that it needs an upload.
 // It leaves out a block that it cannot read: the servers then say whether they need it,
 // and the upload repairs it or gives the save up.

@@ -36,6 +36,10 @@ type Pending struct {
 	Position uint64 // Orders its folder's queue.
 	State    State
 	Outcome  *wire.Outcome
+	// The core sets these before Offer, if it knows.
+	Whole  bool // None of its new blocks can go as a patch.
+	Unique bool // No other file here has them, so the servers probably lack them.
+
 	uploaded bool
 	taken    bool // Some commit has had it.
 	from     *origin
@@ -64,19 +68,22 @@ func (p *Pending) IsInLog() bool {
 // Queue is one folder's ops, oldest first.
 type Queue[O Op] struct {
 	origin
-	Ops []O
-	out []*Commit[O] // Oldest first.
+	Ops   []O
+	out   []*Commit[O] // Oldest first.
+	large []O          // Those that are sure to need an upload, oldest first.
 	// Waiting is the changes that are yet to be ops. No later op leaves before them.
 	Waiting order.Waiting
 }
 
 type origin struct {
-	Held     bool // The servers may have lost what its ops follow.
-	Deferral deferral.State
-	folder   *entry.Folder
-	series   series
-	reading  bool   // A commit is between Take and Send.
-	barrier  uint64 // The position or turn of the last change that does more than set attributes.
+	Held      bool // The servers may have lost what its ops follow.
+	Deferral  deferral.State
+	folder    *entry.Folder
+	series    series
+	unlimited bool // Its last commit met no quota.
+	uploading int
+	reading   bool   // A commit is between Take and Send.
+	barrier   uint64 // The position or turn of the last change that does more than set attributes.
 }
 
 // MaySend reports whether the servers are thought to take the folder's changes.
@@ -157,7 +164,14 @@ func (b *Outbox[O]) Offer(o O) {
 	p := o.pending()
 	if p.State = Ready; len(p.Blocks) > maxInlineBlocks {
 		b.NeedUpload(o)
-	} else if p.from.mayTake() { // Waking a thread costs the writer more than queuing the op does.
+		return
+	}
+	if p.Whole && p.newBytes() > wire.MaxInlineBlockBytes {
+		q := b.queues[slices.IndexFunc(b.queues, func(q *Queue[O]) bool { return &q.origin == p.from })]
+		q.large = append(q.large, o)
+		b.Uploadable.Raise()
+	}
+	if p.from.mayTake() { // Waking a thread costs the writer more than queuing the op does.
 		b.Sendable.Raise()
 	}
 }

@@ -14,6 +14,10 @@ func (q *Queue[O]) WaitsItsTurn(o O) bool {
 // MayUploadEarly reports whether blocks may go up before their save is queued.
 func (o *origin) MayUploadEarly() bool { return o.MaySend() && !o.Deferral.UploadsInTurn() }
 
+// HasRoom reports whether blocks may go up unasked and out of turn. Under a quota they could take
+// the room that an earlier save needs, or a part of what their own does.
+func (o *origin) HasRoom() bool { return o.unlimited && o.MayUploadEarly() }
+
 // passTurn follows an upload that succeeded.
 func (b *Outbox[O]) passTurn(from *origin) {
 	if !from.Deferral.UploadsInTurn() {

@@ -9,8 +9,8 @@ import (
 const (
 	// shortCommitBytes keeps a commit on the main connection, and its update inline.
 	shortCommitBytes = 256 << 10
-	// A series may have one full commit's bytes out at first, and as many more as have been answered, up to this.
-	// So a slow link gets no longer a queue than one commit would give it.
+	// A folder may have out one full commit's bytes more than have been promptly answered together, up to this.
+	// So a slow link gets little more of a queue than one commit would give it.
 	maxBytesOut = 8 << 20
 	// maxFollowers is for all folders together, and is well within a gateway's limit for one device.
 	maxFollowers = 2 * wire.MaxCommitsOut
@@ -18,33 +18,43 @@ const (
 
 // series is what a folder has out. It begins with a commit that follows none, and ends when all are answered.
 type series struct {
-	ordered bool // The gateway keeps commits in order, as far as its last answer tells.
+	ordered bool // The last answer was prompt, and from a gateway that keeps commits in order.
+	carried int  // The most bytes that were out when a commit left that was then answered so.
 
-	id                      uint64
-	sent, commitsOut        int
-	opsOut                  int
-	bytesOut, bytesAnswered int
-	broken                  bool // Some commit is to be sent again, so no more leave.
-	failed                  bool // All before that one are settled.
+	id               uint64
+	sent, commitsOut int
+	opsOut           int
+	bytesOut         int
+	broken           bool // Some commit is to be sent again, so no more leave.
+	failed           bool // All before that one are settled.
 }
 
 // hasRoom reports whether another commit may leave.
 func (s *series) hasRoom() bool {
 	return s.commitsOut == 0 ||
-		s.ordered && !s.broken && s.commitsOut < wire.MaxCommitsOut && s.bytesOut < min(maxCommitBytes+s.bytesAnswered, maxBytesOut)
+		s.ordered && !s.broken && s.commitsOut < wire.MaxCommitsOut && s.bytesOut < min(maxCommitBytes+s.carried, maxBytesOut)
 }
 
 func (s *series) add(request *wire.CommitRequest) {
 	if s.commitsOut == 0 {
-		*s = series{ordered: s.ordered, id: rand.Uint64() | 1}
+		*s = series{ordered: s.ordered, carried: s.carried, id: rand.Uint64() | 1}
 	}
 	request.Series, request.Number = s.id, uint32(s.sent)
 	s.sent, s.commitsOut, s.opsOut, s.bytesOut = s.sent+1, s.commitsOut+1, s.opsOut+len(request.Ops), s.bytesOut+wire.DataBytes(request.Blocks...)
 }
 
 func (s *series) remove(request *wire.CommitRequest) {
-	bytes := wire.DataBytes(request.Blocks...)
-	s.commitsOut, s.opsOut, s.bytesOut, s.bytesAnswered = s.commitsOut-1, s.opsOut-len(request.Ops), s.bytesOut-bytes, s.bytesAnswered+bytes
+	s.commitsOut, s.opsOut, s.bytesOut = s.commitsOut-1, s.opsOut-len(request.Ops), s.bytesOut-wire.DataBytes(request.Blocks...)
+}
+
+// hear takes the reply to a commit that left with so many bytes out, its own included.
+func (s *series) hear(reply *wire.CommitReply, bytesOut int) {
+	if len(reply.GetOutcomes()) == 0 && len(reply.GetMissing()) == 0 {
+		return
+	}
+	if s.ordered, s.carried = reply.Ordered, max(s.carried, bytesOut); !s.ordered {
+		s.carried = 0
+	}
 }
 
 // mayTake leaves a folder that has been refused with one commit, since each is sent again with its content.

@@ -17,7 +17,7 @@ func taken(request *wire.CommitRequest) *wire.CommitReply {
 // orderedFolder has heard from a gateway that keeps order.
 func (r *rig) orderedFolder(id uint64) *outbox.Queue[*save] {
 	q := r.folder(id)
-	r.add(q, 1, 0)
+	r.add(q, 0)
 	request := r.next()
 	r.Finish(request, taken(request))
 	return q
@@ -115,7 +115,7 @@ func TestWhatIsOutIsBounded(t *testing.T) {
 		r.add(q, 128<<10, 0)
 	}
 	out := r.allNext()
-	for _, mib := range []int{2, 4, 8, 8} {
+	for _, mib := range []int{2, 4, 6, 8, 8} {
 		require.Len(t, out, 4*mib)
 		for range len(out) {
 			require.Len(t, out[0].Ops, 2)

@@ -87,6 +87,7 @@ func (s *Sender) uploadBatch(ctx context.Context, box *outbox.Outbox[*outbox.Pen
 		upload.ID, upload.Read = p.Entry, func(ctx context.Context, block outbox.Block) ([]byte, error) {
 			return batchContent{p.Op.Content, batch.Read}.Block(ctx, block.Index)
 		}
+		upload.Finish = func(error) {}
 		uploads.Go(func() error { return s.upload(ctx, upload) })
 		box.FinishUpload(p, nil) // A failure ends the whole batch.
 	}

@@ -32,12 +32,12 @@ func (s *Sender) sendUploads(run *session, source Source) {
 					}
 					return nil // The core knows, and reports it if it matters.
 				}
-				if upload.Finish == nil && wire.DeferralIn(err).LacksRoom() {
+				if upload.IsEarly() && wire.DeferralIn(err).LacksRoom() {
 					return nil // No save needs these blocks yet, and those that are queued may fit.
 				}
 				return unlessDeferred(source, upload.Folder, err)
 			})
-			if upload.Finish != nil {
+			if !upload.IsEarly() {
 				upload.Finish(err)
 			}
 		})
@@ -46,7 +46,7 @@ func (s *Sender) sendUploads(run *session, source Source) {
 
 // upload returns once the servers have every block. On a slow link most of a
 // sealed file is still queued from when it was being written, so a block that
-// another upload is sending is waited for, and then asked about again.
+// another upload is sending is waited for.
 func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
 	var done atomic.Int64
 	defer func() { s.uploaded.Add(-done.Load()) }()
@@ -54,18 +54,22 @@ func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
 		done.Add(int64(block.Size))
 		s.uploaded.Add(int64(block.Size))
 	}
+	ask := !upload.Unasked
 	for pending := upload.Blocks; len(pending) > 0; count = func(outbox.Block) {} {
 		var mine, theirs []outbox.Block
 		var busy []<-chan struct{}
 		for _, block := range distinct(pending, count) {
-			if released := s.sending.try(blockKey{upload.Folder, block.Hash}); released == nil {
+			switch released, stored := s.sending.try(blockKey{upload.Folder, block.Hash}, !upload.IsEarly()); {
+			case stored:
+				count(block)
+			case released == nil:
 				mine = append(mine, block)
-			} else {
+			default:
 				theirs, busy = append(theirs, block), append(busy, released)
 			}
 		}
 		var round errgroup.Group
-		round.Go(func() error { return s.putMissing(ctx, upload, mine, count) })
+		round.Go(func() error { return s.putMissing(ctx, upload, mine, ask, count) })
 		for i, released := range busy {
 			<-released
 			count(theirs[i])
@@ -73,7 +77,7 @@ func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
 		if err := round.Wait(); err != nil {
 			return err
 		}
-		pending = theirs
+		pending, ask = theirs, true
 	}
 	return nil
 }
@@ -92,38 +96,39 @@ func distinct(blocks []outbox.Block, repeated func(outbox.Block)) (first []outbo
 }
 
 // putMissing sends those of its claimed blocks that the servers lack, and releases them all.
-func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks []outbox.Block, count func(outbox.Block)) error {
-	finish := func(block outbox.Block) {
+func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks []outbox.Block, ask bool, count func(outbox.Block)) (err error) {
+	finish := func(block outbox.Block, stored bool) {
 		count(block)
-		s.sending.release(blockKey{upload.Folder, block.Hash})
+		s.sending.release(blockKey{upload.Folder, block.Hash}, stored && upload.IsEarly())
 	}
-	missing, err := s.missing(ctx, upload.Folder, blocks)
+	var missing map[wire.Hash]bool
+	if ask && len(blocks) > 0 {
+		missing, err = s.missing(ctx, upload.Folder, blocks)
+	}
 	puts, putCtx := errgroup.WithContext(ctx)
 	for _, block := range blocks {
-		if !missing[block.Hash] || putCtx.Err() != nil {
-			finish(block)
+		if needless := ask && !missing[block.Hash]; needless || putCtx.Err() != nil {
+			finish(block, needless && err == nil)
 			continue
 		}
 		giveBack := s.slots.take(upload.ID)
 		puts.Go(func() error {
 			defer giveBack()
-			defer finish(block)
-			return s.put(putCtx, upload, block)
+			err := s.put(putCtx, upload, block)
+			finish(block, err == nil)
+			return err
 		})
 	}
 	return cmp.Or(puts.Wait(), err, ctx.Err())
 }
 
 func (s *Sender) missing(ctx context.Context, folder uint64, blocks []outbox.Block) (map[wire.Hash]bool, error) {
-	missing := map[wire.Hash]bool{}
-	if len(blocks) == 0 {
-		return missing, nil
-	}
 	request := &wire.MissingRequest{Folder: folder}
 	for _, block := range blocks {
 		request.Hashes, request.Lengths = append(request.Hashes, block.Hash[:]...), append(request.Lengths, uint32(block.Size))
 	}
 	reply, err := s.gateway.Missing(ctx, request)
+	missing := map[wire.Hash]bool{}
 	for _, hash := range wire.SplitHashes(reply.GetHashes()) {
 		missing[hash] = true
 	}

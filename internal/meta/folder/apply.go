@@ -76,6 +76,7 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		return reply
 	}
 	w := &writer{view: v, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, timeNs: timeNs, sentNs: commit.SentNs}
+	reply.Unlimited = w.folder.Usage.GetQuota() == 0
 	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
 		return reply
 	}

@@ -52,7 +52,7 @@ func (g *Gateway) Commit(ctx context.Context, request *wire.CommitRequest, apply
 	} else if lost() {
 		return nil, errNotTaken
 	}
-	reply.Ordered, reply.Stored = true, len(reply.Missing) > 0
+	reply.Ordered, reply.Unlimited, reply.Stored = true, true, len(reply.Missing) > 0
 	return reply, nil
 }
 

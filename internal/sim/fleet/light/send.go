@@ -48,6 +48,9 @@ func (d *Device) enqueue(m *membership, o *op) {
 			d.locked(func() { d.endSettling(m, func(other *op) bool { return other == o }) })
 		})
 	}
+	if o.bytes != nil {
+		o.Whole, o.Unique = len(o.bytes.edits) == 0, len(o.bytes.fresh) > 0
+	}
 	d.outbox.Offer(o)
 }
 
