@@ -17,6 +17,10 @@ const (
 	// Whole is a threshold, in the units of Brake.Used.
 	Whole = 1_000_000_000
 
+	// TurnOps is how many ops that may do harm have a commit wait for the device's others, and TurnPatience how long.
+	TurnOps      = 4
+	TurnPatience = time.Second
+
 	drainTime = 24 * time.Hour
 	// runPause ends a run of harm, which is what undoing goes back over.
 	runPause = 15 * time.Minute

@@ -57,6 +57,7 @@ type access struct {
 	refusal error
 	frozen  bool
 	grants  []*wire.Grant // In order of folder id.
+	counts  []*wire.MemberCount
 }
 
 func (r *roster) checkLease() error {
@@ -140,6 +141,7 @@ func judge(peer identity.Peer, reply *wire.AccessReply, changes uint64) *access 
 	case !bytes.Equal(device.GetPublicKey(), peer.Key):
 		a.refusal = rpc.Errorf(rpc.Denied, "no device %s is enrolled with this key", peer.Name)
 	default:
+		a.counts = reply.MemberCounts
 		a.grants = slices.SortedFunc(slices.Values(reply.Grants), func(x, y *wire.Grant) int { return cmp.Compare(x.Folder.Id, y.Folder.Id) })
 	}
 	return a
@@ -248,7 +250,7 @@ func (r *roster) sessionsOf(d *device) []*session {
 	return slices.Clone(d.sessions)
 }
 
-// sessions lists the main connections.
+// sessions lists the main and extra connections.
 func (r *roster) sessions() []*session {
 	return slices.DeleteFunc(r.connections(), func(c *session) bool { return c.hello.Load() == nil })
 }

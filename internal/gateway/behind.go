@@ -82,7 +82,7 @@ func (c *session) condition(catchingUp time.Duration) condition {
 	return condition{behind, p.lag.GetFiles(), !p.unable}
 }
 
-// conditions covers every main connection.
+// conditions covers every main and extra connection.
 func (s *Server) conditions() map[*session]condition {
 	catchingUp := map[*session]time.Duration{}
 	for _, sh := range s.allShards() {

@@ -14,12 +14,7 @@ import (
 	"vouch/internal/wire"
 )
 
-const (
-	keptLooks = 1 << 16
-	// turnOps is how many ops that may do harm have a commit wait for the device's others, and turnPatience how long.
-	turnOps      = 4
-	turnPatience = time.Second
-)
+const keptLooks = 1 << 16
 
 // looks remembers what the blocks that this gateway stored look like, until their commits come.
 // Full blocks have their own list, since a large file's commit comes long after its first block.
@@ -74,18 +69,19 @@ func (b *brakes) takeTurn(commit *wire.ShardCommit) (done func()) {
 			doubtful++
 		}
 	}
-	if doubtful >= turnOps {
+	if doubtful >= brake.TurnOps {
 		b.once.Do(func() { b.turn = make(chan struct{}, 1) })
 		select {
 		case b.turn <- struct{}{}:
 			return func() { <-b.turn }
-		case <-time.After(turnPatience):
+		case <-time.After(brake.TurnPatience):
 		}
 	}
 	return func() {}
 }
 
-func (b *brakes) elsewhere(folder, changes uint64, nowNs int64) (used int64) {
+// elsewhere also takes the device's word for folders that other gateways serve.
+func (b *brakes) elsewhere(folder, changes uint64, nowNs int64, told map[uint64]int64) (used int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.changes != changes {
@@ -93,7 +89,12 @@ func (b *brakes) elsewhere(folder, changes uint64, nowNs int64) (used int64) {
 	}
 	for id, other := range b.used {
 		if id != folder {
-			used += brake.Used(other, nowNs)
+			used += max(brake.Used(other, nowNs), min(told[id], brake.Whole))
+		}
+	}
+	for id, other := range told {
+		if id != folder && b.used[id] == nil {
+			used += min(max(other, 0), brake.Whole)
 		}
 	}
 	return used
@@ -109,11 +110,11 @@ func (b *brakes) note(folder uint64, used, nowNs int64) {
 }
 
 // propose adds to a commit what the brake needs, and gives it to the shard.
-func (s *Server) propose(ctx context.Context, d *device, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
+func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 	commit.Looks = s.cache.looks.of(commit.Ops)
 	defer d.brakes.takeTurn(commit)()
 	now := s.cfg.Clock().UnixNano()
-	commit.BrakeUsed = d.brakes.elsewhere(commit.Folder, d.changes.Load(), now)
+	commit.BrakeUsed = d.brakes.elsewhere(commit.Folder, d.changes.Load(), now, used)
 	reply, err := s.meta.Commit(ctx, commit)
 	if counted := reply.GetBrake(); brake.Stopped(counted) {
 		d.brakes.note(commit.Folder, brake.Whole, now)

@@ -62,7 +62,9 @@ type server interface {
 // clusters bounds how many run at once. Each is eight servers, and other packages' tests share the machine.
 var clusters = make(chan struct{}, min(3, 1+runtime.GOMAXPROCS(0)/4))
 
-func startCluster(t *testing.T, limits gateway.Limits) *cluster {
+func startCluster(t *testing.T, limits gateway.Limits) *cluster { return startGateways(t, 2, limits) }
+
+func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
 	t.Parallel()
 	clusters <- struct{}{}
 	t.Cleanup(func() { <-clusters })
@@ -71,7 +73,7 @@ func startCluster(t *testing.T, limits gateway.Limits) *cluster {
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx}
 	var listeners []net.Listener
 	var seeds []string
-	for i, role := range strings.Fields("meta meta meta block block block gateway gateway") {
+	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", gateways)) {
 		listeners = append(listeners, rpctest.Listen(t))
 		c.servers = append(c.servers, &wire.Server{Name: fmt.Sprint(role, i), Role: role, Address: listeners[i].Addr().String(), Zone: fmt.Sprint(i)})
 		if role == "meta" {

@@ -96,7 +96,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 				if err := s.permits(d, folder, wire.Permission_WRITE); err != nil {
 					return nil, err
 				}
-				return s.propose(ctx, d, commit)
+				return s.propose(ctx, d, request.BrakeUsed, commit)
 			})
 		}
 		if !answer.GetReconfirm() {
@@ -114,7 +114,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			s.cache.spendReceipts(folder, d, e.receipted)
 			s.load.returns.took.Store(int64(time.Since(began)))
 			s.metrics.committed(len(request.Ops), time.Since(began))
-			reply.Outcomes, reply.Unlimited = answer.Outcomes, answer.Unlimited
+			reply.Outcomes, reply.Unlimited, reply.BrakeUsed = answer.Outcomes, answer.Unlimited, answer.GetBrake().GetUsed()
 			return nil
 		}
 		s.metrics.reconfirmations.Inc()

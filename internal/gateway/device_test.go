@@ -31,6 +31,7 @@ type device struct {
 	mu       sync.Mutex
 	blocks   map[wire.Hash][]byte
 	log      []*wire.Revision
+	heard    map[uint64][]uint64 // Positions, by folder.
 	inline   []*wire.Block
 	incoming []*wire.Incoming
 	grants   []*wire.Grant
@@ -58,7 +59,7 @@ func (c *cluster) enrol(name string, permission wire.Permission) rpc.Dialer {
 
 // join starts a device that follows the folder, and can reach only one gateway until it roams.
 func (c *cluster) join(name string, permission wire.Permission, gateway int) *device {
-	d := &device{cluster: c, dialer: c.enrol(name, permission), cable: &cable{}, blocks: map[wire.Hash][]byte{}}
+	d := &device{cluster: c, dialer: c.enrol(name, permission), cable: &cable{}, blocks: map[wire.Hash][]byte{}, heard: map[uint64][]uint64{}}
 	d.cable.only.Store(&c.gateways[gateway].address)
 	d.dialer.Network = d.cable.dial
 	d.Client = link.New(link.Config{
@@ -94,6 +95,9 @@ func (d *device) apply(update *wire.Update) {
 	defer d.gate.Unlock()
 	d.locked(func() {
 		d.log, d.inline = append(d.log, update.Revisions...), append(d.inline, update.Blocks...)
+		for _, revision := range update.Revisions {
+			d.heard[update.Folder] = append(d.heard[update.Folder], revision.Seq)
+		}
 		if update.NeedsSnapshot {
 			d.refused++
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"vouch/internal/gateway/homes"
 	"vouch/internal/wire"
 )
 
@@ -25,6 +26,7 @@ type feed struct {
 	recent      []published // Ends at head, with no gaps.
 	recentBytes int
 	subscribers []*subscription
+	cost        int               // Of what was published since the last report to the planner.
 	locks       *wire.LockSummary // Nil if the folder never had one. Each news replaces it.
 }
 
@@ -60,6 +62,7 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	s := f.shard.server
 	update := &wire.Update{Folder: f.folder, After: f.head, Revisions: revisions}
 	f.head = cursorOf(revisions)
+	f.cost += homes.Cost(revisions)
 	f.recent = append(f.recent, published{update.After, revisions, update.SizeVT(), time.Now()})
 	f.recentBytes += f.recent[len(f.recent)-1].bytes
 	f.forgetOld()

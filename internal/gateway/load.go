@@ -33,11 +33,11 @@ const (
 type load struct {
 	connections atomic.Int64
 	devices     atomic.Int64 // Main connections.
+	extras      atomic.Int64
 	commits     atomic.Int64
 	bytes       atomic.Int64
 
-	lag      atomic.Int64 // Nanoseconds that work has waited for a full window, as told to the other gateways.
-	strained instant      // When it last sent devices away for lagging.
+	lag atomic.Int64 // Nanoseconds that work has waited for a full window, as told to the other gateways.
 
 	deliveries, large *window.Window[stream] // To devices.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.

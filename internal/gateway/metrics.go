@@ -44,6 +44,7 @@ func newMetrics(s *Server) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(read()) })
 	}
 	gauge("devices", "Connected devices.", func() int { return int(s.load.devices.Load()) })
+	gauge("extra_connections", "Connections from devices whose main one is elsewhere.", func() int { return int(s.load.extras.Load()) })
 	gauge("devices_behind", "Connected devices that have lacked a revision for over 10 s.", s.countBehind)
 	gauge("commits_in_flight", "Commits not yet answered.", func() int { return int(s.load.commits.Load()) })
 	gauge("commits_in_line", "Commits and fetches waiting for a turn.", func() int { return s.load.deliveries.State().Waiting + s.load.stores.State().Waiting })
@@ -56,7 +57,7 @@ func newMetrics(s *Server) *metrics {
 		fallbacks:       counter("fallbacks_total", "Times that a subscriber was sent back to its cursor."),
 		reconfirmations: counter("reconfirmations_total", "Commits whose blocks a shard wanted confirmed again."),
 		storedBytes:     counter("stored_bytes_total", "Bytes of blocks passed to the block servers, before copies."),
-		greetings:       counter("greetings_total", "Main connections accepted from devices."),
+		greetings:       counter("greetings_total", "Main and extra connections accepted from devices."),
 		blockReads:      counter("block_reads_total", "Blocks read from the block servers for devices."),
 		supplied:        counter("supplied_blocks_total", "Lost blocks that a member supplied."),
 		servedBytes:     counters("served_bytes_total", "Bytes of blocks that devices fetched.", "source"),
@@ -137,7 +138,11 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 				Device: c.device.peer.Name, Build: c.hello.Load().GetBuild(), BehindMs: is.behind.Milliseconds(), LackingFiles: is.lacking,
 			}
 		}
-		if stats.ConnectedDevices++; is.known {
+		if c.hello.Load().Extra {
+			if is.behind == 0 { // Its main gateway speaks for the device.
+				continue
+			}
+		} else if stats.ConnectedDevices++; is.known {
 			stats.LagKnownDevices++
 		}
 		if is.behind > 0 {

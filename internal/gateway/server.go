@@ -61,6 +61,7 @@ type Server struct {
 	roster     roster
 	relay      relay
 	neighbours neighbours
+	planning   planning
 	stopwatch  stopwatch
 	sightings  sightings
 	warmups    warmup.Queue
@@ -73,6 +74,7 @@ type Server struct {
 
 	mu       sync.RWMutex
 	shards   map[uint32]*shard
+	address  string           // This gateway's, unless the map lacks it.
 	gateways []string         // The addresses that devices are told of.
 	listed   *wire.ClusterMap // Whom devices may take for a gateway.
 	draining atomic.Bool
@@ -133,6 +135,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayInterest.Handle(mux, s.relay.noteInterest)
 	wire.GatewayCarry.Handle(mux, s.carry)
 	wire.GatewayStanding.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.Standing, error) { return s.standing(), nil })
+	wire.GatewayHomes.Handle(mux, s.planning.hear)
 	wire.GatewaySupply.Handle(mux, s.supplyPeer)
 	wire.GatewayWant.Handle(mux, s.restore)
 	wire.GatewayObserve.Handle(mux, s.stats)
@@ -142,7 +145,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 func (s *Server) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	s.workers.Go(s.watchFreshness)
-	s.workers.Go(s.balance)
+	s.workers.Go(s.followHomes)
 	s.workers.Go(s.measure)
 	s.workers.Go(s.askLags)
 	s.workers.Go(s.reportSightings)
@@ -193,7 +196,7 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 		changed = true
 		go s.dismissUnmoved()
 	}
-	s.gateways, s.listed = addresses, listed
+	s.address, s.gateways, s.listed = m.Server(s.cfg.Name).GetAddress(), addresses, listed
 	s.draining.Store(draining && len(addresses) > 0)
 	return changed
 }

@@ -31,6 +31,8 @@ type session struct {
 
 	mu            sync.Mutex
 	subscriptions map[uint64]*subscription
+	advice        advice
+	uncount       func()
 }
 
 // accept gives a session to the connection of a device, or of one that is enrolling.
@@ -102,30 +104,49 @@ func serveFolder[Request, Reply any, P interface {
 }
 
 func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
-	arriving := c.hello.Load() == nil
-	if most := int64(s.cfg.Limits.Connections - s.cfg.Limits.Connections/4); arriving && s.load.devices.Load() >= most {
+	if most := s.cfg.Limits.greeted(request.Extra); c.hello.Load() == nil && s.load.devices.Load()+s.load.extras.Load() >= most {
 		return nil, s.refuse("connections", "the gateway is at its limit of %d devices", most)
 	}
-	if arriving && s.load.strained.age() < 2*balanceInterval {
-		return nil, s.refuse("lag", "the gateway is sending devices to others")
-	}
 	build := strings.ToValidUTF8(strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)]), "")
-	if c.hello.Swap(&wire.HelloRequest{Build: build, Narrow: request.Narrow}) == nil {
-		s.load.devices.Add(1)
+	before := c.hello.Swap(&wire.HelloRequest{Build: build, Narrow: request.Narrow, Homes: request.Homes, Extra: request.Extra})
+	if before == nil {
 		s.metrics.greetings.Inc()
 		s.warmups.Add(c.conn)
-		s.sight(c)
-		context.AfterFunc(c.conn.Context(), func() {
-			s.load.devices.Add(-1)
-			s.sight(c)
-		})
 		c.conn.Beat(wire.DeviceBeat)
+	}
+	if before == nil || before.Extra != request.Extra {
+		c.count(request.Extra)
 	}
 	c.welcome()
 	if s.failsDevice(c.device.current()) {
 		c.adviseMove("")
 	}
 	return &wire.Empty{}, nil
+}
+
+// count has the connection counted as a main or an extra one, until it ends or is counted again.
+func (c *session) count(extra bool) {
+	s, counter := c.server, &c.server.load.devices
+	if extra {
+		counter = &s.load.extras
+	}
+	change := func(by int64) {
+		if counter.Add(by); !extra {
+			s.sight(c)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.uncount != nil {
+		c.uncount()
+	}
+	change(1)
+	stop := context.AfterFunc(c.conn.Context(), func() { change(-1) })
+	c.uncount = func() {
+		if stop() {
+			change(-1)
+		}
+	}
 }
 
 // welcome tells the device how things stand, which makes it subscribe afresh.
@@ -144,6 +165,8 @@ func (c *session) welcome() {
 	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: c.server.cfg.Clock().UnixNano()}) != nil {
 		c.conn.Close()
 	}
+	c.advice.table = nil // The folders may have changed.
+	c.tellHomes(s.planning.table.Load(), nil)
 }
 
 // adviseMove needs no retry: it is repeated for as long as there is cause.

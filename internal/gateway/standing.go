@@ -73,20 +73,28 @@ func (all *neighbours) clients() map[string]*rpc.Client {
 	return clients
 }
 
-// roomy returns the devices on each gateway that could take more, and a
-// moment at or after which one of them was hearing from every metadata group.
-func (all *neighbours) roomy() (devices map[string]int, inTouch time.Time) {
+// inTouch returns a moment at or after which one of them was hearing from every metadata group.
+func (all *neighbours) inTouch() (latest time.Time) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	devices = map[string]int{}
-	for address, n := range all.known {
-		if time.Since(n.heard) < standingTime && n.standing.Welcoming && time.Duration(n.standing.LagNs) < roomyLag {
-			if devices[address] = int(n.standing.Devices); n.asked.After(inTouch) {
-				inTouch = n.asked
-			}
+	for _, n := range all.known {
+		if n.standing.GetWelcoming() && n.asked.After(latest) {
+			latest = n.asked
 		}
 	}
-	return devices, inTouch
+	return latest
+}
+
+// plannerBefore returns the first gateway that answers and would plan homes, if it comes before an address.
+func (all *neighbours) plannerBefore(first string) (planner *rpc.Client) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for address, n := range all.known {
+		if address < first && time.Since(n.heard) < standingTime && n.standing.PlansHomes {
+			first, planner = address, n.client
+		}
+	}
+	return planner
 }
 
 // standings returns what each has said lately, by address.
@@ -107,7 +115,6 @@ func (s *Server) standing() *wire.Standing {
 	doubted, _ := s.blocks.Unreached()
 	return &wire.Standing{
 		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()), LagNs: s.load.lag.Load(),
-		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load() &&
-			s.load.strained.age() > strainMemory,
+		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load(), PlansHomes: true,
 	}
 }

@@ -93,16 +93,25 @@ func (f Facts) Lagging() (behind []*wire.ConnectedDevice) {
 		behind = append(behind, a.Gateway.GetBehind()...)
 	}
 	slices.SortStableFunc(behind, func(a, b *wire.ConnectedDevice) int { return cmp.Compare(b.BehindMs, a.BehindMs) })
-	return behind
+	listed := map[string]bool{} // Each of a device's homes may speak of it.
+	return slices.DeleteFunc(behind, func(d *wire.ConnectedDevice) bool {
+		again := listed[d.Device]
+		listed[d.Device] = true
+		return again
+	})
 }
 
 func (r *Report) judgeLag(f Facts) {
 	r.Devices.Connected = sum(f, "gateway", func(a Answer) Figure { return Figure{uint64(a.Gateway.GetConnectedDevices()), a.Gateway != nil} })
 	var mute uint32
+	var listed int
 	for _, a := range f.Answers {
+		listed += len(a.Gateway.GetBehind())
 		mute += a.Gateway.GetConnectedDevices() - min(a.Gateway.GetLagKnownDevices(), a.Gateway.GetConnectedDevices())
 	}
-	addDevices(r, Behind, sum(f, "gateway", Answer.behind), f.Lagging(), func(d *wire.ConnectedDevice) string { return "is " + describeLag(d) }, "are behind")
+	count, lagging := sum(f, "gateway", Answer.behind), f.Lagging()
+	count.N -= min(count.N, uint64(listed-len(lagging)))
+	addDevices(r, Behind, count, lagging, func(d *wire.ConnectedDevice) string { return "is " + describeLag(d) }, "are behind")
 	if mute > 0 {
 		r.Doubts = append(r.Doubts, fmt.Sprintf("devices that may be behind unnoticed, until they and their gateways are upgraded: %d", mute))
 	}

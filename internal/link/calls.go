@@ -15,12 +15,12 @@ const enrolTimeout = 5 * time.Second
 
 // Missing asks which blocks have to be sent.
 func (c *Client) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
-	return call(ctx, c, wire.GatewayMissing, request)
+	return callHome(ctx, c, wire.GatewayMissing, request)
 }
 
 // Put stores blocks ahead of their commit.
 func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
-	_, err := retry(ctx, c, func(n *connection) (*wire.Empty, error) {
+	_, err := retry(ctx, c, request.Folder, func(n *connection) (*wire.Empty, error) {
 		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayPut, request)
 	})
 	return err
@@ -28,7 +28,7 @@ func (c *Client) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 
 // Get fetches a block of about size bytes, unchecked: blockcodec.Decode reads it.
 func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {
-	return retry(ctx, c, func(n *connection) (*wire.Block, error) {
+	return retry(ctx, c, request.Folder, func(n *connection) (*wire.Block, error) {
 		return n.get(ctx, request, size)
 	})
 }

@@ -20,7 +20,7 @@ func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*
 		ctx, leave = r.follow(ctx, request.Number)
 		defer leave()
 	}
-	reply, err := retry(ctx, c, func(n *connection) (*wire.CommitReply, error) {
+	reply, err := retry(ctx, c, request.Folder, func(n *connection) (*wire.CommitReply, error) {
 		if !r.takes(n, request.Number) {
 			return new(wire.CommitReply), nil
 		}
@@ -28,7 +28,7 @@ func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*
 		if c.cfg.Clock != nil {
 			request.SentNs = c.cfg.Clock().UnixNano()
 		}
-		reply, err := transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayCommit, request)
+		reply, err := c.harm.commit(ctx, n, request)
 		if r.note(n, request.Number, reply); err != nil && request.Number > 0 {
 			return new(wire.CommitReply), nil
 		}

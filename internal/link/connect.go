@@ -24,19 +24,27 @@ const (
 	deniedPause  = 5 * time.Second
 )
 
-// connection is the main connection to one gateway, with its bulk ones.
+// connection is the main connection or an extra one, with its bulk ones.
 type connection struct {
 	*rpc.Conn
-	client   *Client
-	address  string
-	doubted  chan reason
-	pacing   atomic.Bool
-	probing  atomic.Bool
-	narrow   atomic.Bool  // Content travels apart, and the gateway has been told.
-	sending  atomic.Int64 // Bytes of content in unanswered requests.
-	bulk     bulkPool
-	rotating sync.Mutex
-	welcome  *wire.Welcome // Guarded by client.mu.
+	client      *Client
+	address     string
+	extra       atomic.Bool
+	doubted     chan reason
+	replaceable chan struct{} // Holds a token if it may be the main one, and no folder's home.
+	calls       atomic.Int32
+	retired     atomic.Bool
+	pacing      atomic.Bool
+	probing     atomic.Bool
+	narrow      atomic.Bool  // Content travels apart, and the gateway has been told.
+	sending     atomic.Int64 // Bytes of content in unanswered requests.
+	bulk        bulkPool
+	rotating    sync.Mutex
+
+	// Guarded by client.mu.
+	welcome *wire.Welcome // Until it is applied.
+	terms   terms
+	advice  map[uint64]string // Each folder's home.
 }
 
 // Run keeps the client connected until ctx ends. It may then be called again,
@@ -44,10 +52,14 @@ type connection struct {
 func (c *Client) Run(ctx context.Context) {
 	var pause backoff
 	last := ""
+	c.mu.Lock()
+	c.life = ctx
+	c.mu.Unlock()
 	for ctx.Err() == nil {
 		n, err := c.connect(ctx, append(c.gatewaysExcept(last), nonEmpty(last)...))
 		if err == nil {
 			since := time.Now()
+			c.adopt(n, last)
 			n = c.stay(ctx, n)
 			last, err = n.address, context.Cause(n.Context())
 			if time.Since(since) > firstSettle {
@@ -66,10 +78,18 @@ func (c *Client) Run(ctx context.Context) {
 	c.disconnected(nil)
 }
 
-func (c *Client) adopt(n *connection) {
-	c.cfg.Logger.Debug("connected", "gateway", n.address)
+func (c *Client) adopt(n *connection, left string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.replaceMain(n, left)
+}
+
+// replaceMain does not go straight back to the gateway that was left, though it may be a home. The caller holds c.mu.
+func (c *Client) replaceMain(n *connection, left string) {
+	c.cfg.Logger.Debug("connected", "gateway", n.address)
+	if left != "" && left != n.address {
+		c.avoid(c.home(left))
+	}
 	c.current, c.problem = n, nil
 	if c.connected != nil {
 		close(c.connected)
@@ -77,6 +97,7 @@ func (c *Client) adopt(n *connection) {
 	}
 	c.postStatus()
 	c.applyWelcome()
+	c.arrange()
 }
 
 func (c *Client) disconnected(why error) {
@@ -87,6 +108,12 @@ func (c *Client) disconnected(why error) {
 	}
 	c.current, c.problem = nil, why
 	c.postStatus()
+	for _, h := range c.homes {
+		if h.extra != nil {
+			h.extra.Close()
+		}
+	}
+	c.arrange()
 }
 
 // gatewaysExcept lists known gateways in random order, which spreads the fleet.
@@ -168,40 +195,47 @@ type failure struct {
 }
 
 func (c *Client) greetFor(ctx context.Context, address string, greeted chan<- *connection, failed chan<- failure) {
-	fail := func(err error) {
+	began := time.Now()
+	n, err := c.open(ctx, address, false)
+	if err != nil {
 		select {
 		case failed <- failure{address, err}:
 		case <-ctx.Done():
 		}
-	}
-	began := time.Now()
-	conn, err := c.cfg.Dialer.Dial(ctx, address, identity.Gateway, mux)
-	if err != nil {
-		fail(err)
-		return
-	}
-	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1)}
-	n.narrow.Store(c.narrowness.on.Load())
-	conn.Session.Store(n)
-	if err := n.greet(ctx); err != nil {
-		conn.Close()
-		fail(err)
 		return
 	}
 	c.timeGreeting(time.Since(began), true)
 	select {
 	case greeted <- n:
 	case <-ctx.Done():
-		conn.Close()
+		n.Close()
 	}
 }
 
-// await returns the current connection, once there is one.
-func (c *Client) await(ctx context.Context) (*connection, error) {
+// open dials a gateway and greets it.
+func (c *Client) open(ctx context.Context, address string, extra bool) (*connection, error) {
+	conn, err := c.cfg.Dialer.Dial(ctx, address, identity.Gateway, mux)
+	if err != nil {
+		return nil, err
+	}
+	n := &connection{Conn: conn, client: c, address: address, doubted: make(chan reason, 1), replaceable: make(chan struct{}, 1)}
+	n.extra.Store(extra)
+	n.narrow.Store(c.narrowness.on.Load())
+	conn.Session.Store(n)
+	if err := n.greet(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// await begins a call on a folder's connection, once there is one. endCall must follow.
+func (c *Client) await(ctx context.Context, folder uint64) (*connection, error) {
 	for {
 		c.mu.Lock()
-		n, problem := c.current, c.problem
+		n, problem := c.route(folder), c.problem
 		if n != nil && n.Context().Err() == nil {
+			n.calls.Add(1)
 			c.mu.Unlock()
 			return n, nil
 		}
@@ -223,12 +257,12 @@ func (c *Client) await(ctx context.Context) (*connection, error) {
 
 // retry runs try until it succeeds or fails for good. A gateway that keeps
 // failing may be cut off from the servers, so another is sought meanwhile.
-func retry[Reply any](ctx context.Context, c *Client, try func(*connection) (*Reply, error)) (*Reply, error) {
+func retry[Reply any](ctx context.Context, c *Client, folder uint64, try func(*connection) (*Reply, error)) (*Reply, error) {
 	var pause backoff
 	var failing *connection
 	var since time.Time
 	for {
-		n, err := c.await(ctx)
+		n, err := c.await(ctx, folder)
 		if err != nil {
 			return nil, err
 		}
@@ -236,6 +270,7 @@ func retry[Reply any](ctx context.Context, c *Client, try func(*connection) (*Re
 			failing, since = n, time.Now()
 		}
 		reply, err := try(n)
+		n.endCall()
 		if !rpc.Retryable(err) {
 			return reply, err
 		}
@@ -254,7 +289,15 @@ func retry[Reply any](ctx context.Context, c *Client, try func(*connection) (*Re
 
 // call makes a small call on the main connection.
 func call[Request, Reply any](ctx context.Context, c *Client, method rpc.Call[Request, Reply], request *Request) (*Reply, error) {
-	return retry(ctx, c, func(n *connection) (*Reply, error) { return method.Do(ctx, n.Conn, request) })
+	return retry(ctx, c, anyFolder, func(n *connection) (*Reply, error) { return method.Do(ctx, n.Conn, request) })
+}
+
+// callHome makes a small call at its folder's home, which remembers what the device has sent.
+func callHome[Request, Reply any, P interface {
+	*Request
+	GetFolder() uint64
+}](ctx context.Context, c *Client, method rpc.Call[Request, Reply], request P) (*Reply, error) {
+	return retry(ctx, c, request.GetFolder(), func(n *connection) (*Reply, error) { return method.Do(ctx, n.Conn, request) })
 }
 
 // backoff doubles its pauses, and spreads them so that a crowd does not return as one.

@@ -1,5 +1,6 @@
-// Package link is a device's end of the gateway protocol. It keeps one
-// connection to some gateway, and hides which.
+// Package link is a device's end of the gateway protocol. It keeps a main
+// connection to some gateway, and an extra one to each other home of the
+// device's folders, and hides which.
 //
 // Every call waits for a connection, and retries outages and refusals until
 // its context ends. Any other error is permanent.
@@ -60,8 +61,11 @@ type Client struct {
 	cfg Config
 
 	mu            sync.Mutex
-	current       *connection   // Nil while disconnected.
-	connected     chan struct{} // Closed when current is set; nil if nobody waits.
+	life          context.Context  // Of Run.
+	current       *connection      // The main one. Nil while disconnected.
+	homes         map[string]*home // By address. Empty while disconnected.
+	restored      uint64           // As in the last welcome that was applied.
+	connected     chan struct{}    // Closed when current is set; nil if nobody waits.
 	problem       error
 	gateways      []string
 	subscriptions map[uint64]*subscription
@@ -71,6 +75,7 @@ type Client struct {
 	fetches    fetchWindow
 	narrowness narrowness
 	commits    commitRoutes
+	harm       harm
 }
 
 // Status is how the link stands.
@@ -126,30 +131,41 @@ func IsNotFound(err error) bool { return rpc.CodeOf(err) == rpc.NotFound }
 var errNoGateway = errors.New("no gateway to try")
 
 // mux is shared by all clients, since a simulator runs tens of thousands.
-var mux = newMux()
+var mux = new(rpc.Mux)
 
-func newMux() *rpc.Mux {
-	m := &rpc.Mux{}
-	wire.DeviceWelcome.Handle(m, routed((*connection).welcomed))
-	wire.DeviceUpdate.Handle(m, routed((*connection).updated))
-	wire.DeviceIncoming.Handle(m, routed((*connection).announced))
-	wire.DeviceMove.Handle(m, routed(func(n *connection, advice *wire.MoveAdvice) {
+func init() {
+	wire.DeviceWelcome.Handle(mux, routed((*connection).welcomed))
+	wire.DeviceUpdate.Handle(mux, routed((*connection).updated))
+	wire.DeviceHomes.Handle(mux, routed((*connection).toldHomes))
+	wire.DeviceIncoming.Handle(mux, routed((*connection).announced))
+	wire.DeviceMove.Handle(mux, routed(func(n *connection, advice *wire.MoveAdvice) {
 		n.consider(reason{address: advice.Address, failing: advice.Address == ""})
 	}))
-	wire.DeviceSupply.Handle(m, supply)
-	wire.DeviceAwait.Handle(m, await)
-	wire.DeviceEcho.Handle(m, echo)
-	wire.DeviceLag.Handle(m, lag)
-	warmup.Answer(m)
-	return m
+	wire.DeviceSupply.Handle(mux, supply)
+	wire.DeviceAwait.Handle(mux, await)
+	wire.DeviceEcho.Handle(mux, echo)
+	wire.DeviceLag.Handle(mux, lag)
+	warmup.Answer(mux)
 }
 
+// lag is told only on the main connection, so that the device is counted once.
 func lag(ctx context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Lag, error) {
 	_, err := echo(ctx, conn, nil)
-	if n, ok := conn.Session.Load().(*connection); ok && err == nil && n.client.cfg.Lag != nil {
-		return n.client.cfg.Lag(), nil
+	n, ok := conn.Session.Load().(*connection)
+	if !ok || err != nil || n.client.cfg.Lag == nil {
+		return &wire.Lag{}, err
 	}
-	return &wire.Lag{}, err
+	c := n.client
+	lacking := c.cfg.Lag()
+	if !n.extra.Load() {
+		return lacking, nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if lacking.GetFiles() > 0 {
+		c.current.subscribe(&wire.SubscribeRequest{}) // Which makes that gateway ask.
+	}
+	return &wire.Lag{}, nil
 }
 
 func await(ctx context.Context, conn *rpc.Conn, request *wire.AwaitRequest) (*wire.AwaitReply, error) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/rpc"
 )
 
 const (
@@ -19,7 +18,6 @@ const (
 	silenceStrikes = 3
 
 	slowCommit   = 500 * time.Millisecond
-	slowMargin   = 100 * time.Millisecond
 	paceInterval = 5 * time.Second
 )
 
@@ -77,15 +75,18 @@ func (c *Client) timeGreeting(took time.Duration, accepted bool) {
 
 // reason is why a device thinks of leaving its gateway.
 type reason struct {
-	address string        // A gateway that may do better, or "" for any.
-	failing bool          // This one says that it cannot serve the device.
-	clogged bool          // Only a new connection will do, to this gateway if to no other.
-	lag     time.Duration // If set, this one works but is so slow, and another has to be quicker.
+	address string // A gateway that may do better, or "" for any.
+	failing bool   // This one says that it cannot serve the device.
+	clogged bool   // Only a new connection will do, to this gateway if to no other.
 }
 
 func (n *connection) doubt() { n.consider(reason{}) }
 
 func (n *connection) consider(why reason) {
+	if n.extra.Load() {
+		go n.client.doubtExtra(n, why)
+		return
+	}
 	select {
 	case n.doubted <- why:
 	default:
@@ -94,22 +95,37 @@ func (n *connection) consider(why reason) {
 
 // stay uses n, or a better connection if it is doubted, until that one ends.
 func (c *Client) stay(ctx context.Context, n *connection) *connection {
-	c.adopt(n)
 	var settled <-chan time.Time
 	for {
+		replaceable := n.replaceable
+		if settled != nil { // Or two gateways that disagree on a home would pass the device to and fro.
+			replaceable = nil
+		}
 		select {
 		case <-ctx.Done():
 			n.Close()
 			return n
 		case <-n.Context().Done():
-			return n
+			if IsDenied(context.Cause(n.Context())) {
+				return n
+			}
+			spare := c.promote(true)
+			if spare == nil {
+				return n
+			}
+			n = spare
+		case <-replaceable:
+			if spare := c.promote(false); spare != nil {
+				n, settled = spare, time.After(firstSettle)
+			}
 		case <-settled:
 			if settled = nil; n.Silent() {
 				n.doubt()
 			}
 		case why := <-n.doubted:
-			// Any other cause that still holds will be heard of again.
-			if settled == nil || c.currentPace().urges(why, n.Silent()) {
+			if spare := c.promote(!why.clogged); spare != nil {
+				n = spare
+			} else if settled == nil || c.currentPace().urges(why, n.Silent()) { // Any other cause that still holds will be heard of again.
 				n = c.move(ctx, n, why)
 				settled = time.After(c.currentPace().settle())
 			}
@@ -129,8 +145,6 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 	}
 	if silent || why.failing || why.clogged || why.address != "" { // A handshake that is given up has cost as much.
 		patience = greetTimeout
-	} else if why.lag > 0 {
-		patience = c.currentPace().quickest + why.lag
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -151,23 +165,18 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 		better.Close()
 		return n
 	}
-	c.adopt(better)
+	c.adopt(better, n.address)
 	n.Close()
 	return better
 }
 
-// checkPace runs when a commit is late. That is usually the servers behind the
-// gateway, and then moving would only add to the load. It may be the gateway
-// if an empty request takes longer than a whole greeting once did. An overloaded
-// gateway refuses that request, since its neighbours will be no better off.
+// checkPace runs when a commit is late, which its own upload may explain.
 func (n *connection) checkPace() {
-	if n.narrow.Load() || !n.pacing.CompareAndSwap(false, true) {
+	if n.narrow.Load() || n.sending.Load() <= clogBytes || !n.pacing.CompareAndSwap(false, true) {
 		return
 	}
 	defer time.AfterFunc(paceInterval, func() { n.pacing.Store(false) })
-	if lag, stuck, err := n.probe(); stuck && n.sending.Load() > clogBytes {
+	if _, stuck, _ := n.probe(); stuck && n.sending.Load() > clogBytes {
 		n.clogged()
-	} else if rpc.CodeOf(err) != rpc.Overloaded && lag > n.client.currentPace().quickest+slowMargin {
-		n.consider(reason{lag: lag})
 	}
 }

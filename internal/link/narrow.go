@@ -83,6 +83,6 @@ func transferApart[Request, Reply any](ctx context.Context, n *connection, load 
 }
 
 func (n *connection) hello(ctx context.Context) error {
-	_, err := wire.GatewayHello.Do(ctx, n.Conn, &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load()})
+	_, err := wire.GatewayHello.Do(ctx, n.Conn, &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load(), Homes: true, Extra: n.extra.Load()})
 	return err
 }

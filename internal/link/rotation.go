@@ -34,6 +34,12 @@ func (n *connection) greet(ctx context.Context) error {
 	return n.hello(ctx)
 }
 
+func (n *connection) noteRotation(welcome *wire.Welcome) {
+	if welcome.Listed != nil && (welcome.Listed.ServerList().Overlap || n.client.cfg.Dialer.Credentials.Outdated()) {
+		go n.followRotation()
+	}
+}
+
 // followRotation moves a connected device to the newest authority, and tells its gateway.
 func (n *connection) followRotation() {
 	n.rotating.Lock()

@@ -22,6 +22,7 @@ const inboxBytes = 8 << 20
 type subscription struct {
 	folder uint64
 	cursor *wire.Cursor // The last revision put in the inbox.
+	on     *connection  // Where it was last asked for. Updates from any other are ignored.
 	asked  bool         // A restart from the cursor is coming, so gaps are expected.
 	queued bool         // That restart is still in the inbox.
 }
@@ -44,33 +45,62 @@ func (c *Client) Subscribe(folder uint64, after *wire.Cursor) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &subscription{folder: folder, cursor: after.CloneVT()}
+	if old := c.subscriptions[folder]; old != nil {
+		s.on = old.on
+	}
 	c.subscriptions[folder] = s
 	c.ask(s)
+	if c.current != nil && c.current.advice[folder] != "" {
+		c.arrange()
+	}
 }
 
 // Unsubscribe stops a folder's updates, but not a callback that has begun.
 func (c *Client) Unsubscribe(folder uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.subscriptions, folder)
-	c.sendSubscribe(&wire.SubscribeRequest{Drop: []uint64{folder}})
+	if s := c.subscriptions[folder]; s != nil {
+		delete(c.subscriptions, folder)
+		s.on.subscribe(&wire.SubscribeRequest{Drop: []uint64{folder}})
+	}
 }
 
+// ask restarts subscriptions from their cursors, each on its folder's connection and on no other.
 func (c *Client) ask(subscriptions ...*subscription) {
-	request := &wire.SubscribeRequest{}
-	for _, s := range subscriptions {
-		s.asked, s.queued = true, false
-		request.Subscriptions = append(request.Subscriptions, &wire.Subscription{Folder: s.folder, After: s.cursor})
+	requests := map[*connection]*wire.SubscribeRequest{}
+	to := func(n *connection) *wire.SubscribeRequest {
+		if requests[n] == nil {
+			requests[n] = &wire.SubscribeRequest{}
+		}
+		return requests[n]
 	}
-	if len(subscriptions) > 0 {
-		c.sendSubscribe(request)
+	for _, s := range subscriptions {
+		n := c.route(s.folder)
+		if s.on != n {
+			to(s.on).Drop = append(to(s.on).Drop, s.folder)
+		}
+		s.on, s.asked, s.queued = n, true, false
+		to(n).Subscriptions = append(to(n).Subscriptions, &wire.Subscription{Folder: s.folder, After: s.cursor})
+	}
+	for n, request := range requests {
+		n.subscribe(request)
 	}
 }
 
-// sendSubscribe needs no retry: a new connection asks for everything again.
-func (c *Client) sendSubscribe(request *wire.SubscribeRequest) {
-	if c.current != nil && wire.GatewaySubscribe.Send(c.current.Conn, request) != nil {
-		c.current.Close()
+func (c *Client) askWhere(needed func(*subscription) bool) {
+	var subscriptions []*subscription
+	for _, s := range c.subscriptions {
+		if needed(s) {
+			subscriptions = append(subscriptions, s)
+		}
+	}
+	c.ask(subscriptions...)
+}
+
+// subscribe does nothing on a nil connection, and needs no retry: whatever replaces one that ends is asked again.
+func (n *connection) subscribe(request *wire.SubscribeRequest) {
+	if n != nil && wire.GatewaySubscribe.Send(n.Conn, request) != nil {
+		n.Close()
 	}
 }
 
@@ -84,13 +114,21 @@ func (n *connection) welcomed(welcome *wire.Welcome) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n.welcome = welcome; n == c.current {
+	n.terms = termsOf(welcome)
+	if n.extra.Load() {
+		n.noteRotation(welcome)
+		c.renew(n)
+	} else if n.welcome = welcome; n == c.current {
 		c.applyWelcome()
 	}
+	c.arrange()
 }
 
-// applyWelcome also renews every subscription, since the gateway is new or
-// may have ended some when a permission changed.
+// renew follows a welcome, since the gateway is new or may have ended subscriptions when a permission changed.
+func (c *Client) renew(n *connection) {
+	c.askWhere(func(s *subscription) bool { return c.route(s.folder) == n && n.terms.grants(s.folder) })
+}
+
 func (c *Client) applyWelcome() {
 	welcome := c.current.welcome
 	if welcome == nil {
@@ -102,17 +140,11 @@ func (c *Client) applyWelcome() {
 		list := welcome.Listed.ServerList()
 		list.Only = identity.Gateway
 		c.cfg.Dialer.Credentials.ConfirmServers(list, welcome.Gateways)
-		if list.Overlap || c.cfg.Dialer.Credentials.Outdated() {
-			go c.current.followRotation()
-		}
 	}
-	var renewed []*subscription
-	for _, grant := range welcome.Grants {
-		if s := c.subscriptions[grant.Folder.Id]; s != nil {
-			renewed = append(renewed, s)
-		}
-	}
-	c.ask(renewed...)
+	c.current.noteRotation(welcome)
+	c.restored = c.current.terms.restored
+	c.harm.forget()
+	c.renew(c.current)
 	if c.cfg.OnWelcome != nil {
 		c.post(0, func() { c.cfg.OnWelcome(welcome) })
 	}
@@ -142,7 +174,7 @@ func (n *connection) updated(update *wire.Update) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.subscriptions[update.Folder]
-	if s == nil || n != c.current {
+	if s == nil || n != s.on {
 		return
 	}
 	if update.Locks != nil {

@@ -23,12 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// HelloRequest opens a device's main connection. Bulk connections send none.
+// HelloRequest opens a device's main connection, or an extra one. Bulk connections send none.
 // It is sent again if it changes.
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	Narrow        bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"` // The device's link is slow, so updates should carry little content.
+	Homes         bool                   `protobuf:"varint,40,opt,name=homes,proto3" json:"homes,omitempty"`  // It follows each folder at its home.
+	Extra         bool                   `protobuf:"varint,41,opt,name=extra,proto3" json:"extra,omitempty"`  // This connection is to such a home, and the main one is elsewhere.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,20 @@ func (x *HelloRequest) GetBuild() string {
 func (x *HelloRequest) GetNarrow() bool {
 	if x != nil {
 		return x.Narrow
+	}
+	return false
+}
+
+func (x *HelloRequest) GetHomes() bool {
+	if x != nil {
+		return x.Homes
+	}
+	return false
+}
+
+func (x *HelloRequest) GetExtra() bool {
+	if x != nil {
+		return x.Extra
 	}
 	return false
 }
@@ -407,8 +423,9 @@ type CommitRequest struct {
 	Restored  *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
 	// Commits that are out together share a random series, and are numbered from zero. Each is applied only after
 	// all before it. One with a number above zero goes only where the first went, to a gateway that has said `ordered`.
-	Series        uint64 `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
-	Number        uint32 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	Series        uint64           `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
+	Number        uint32           `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	BrakeUsed     map[uint64]int64 `protobuf:"bytes,40,rep,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // What replies said of other folders, which other gateways may serve, less what has drained since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,13 +516,21 @@ func (x *CommitRequest) GetNumber() uint32 {
 	return 0
 }
 
+func (x *CommitRequest) GetBrakeUsed() map[uint64]int64 {
+	if x != nil {
+		return x.BrakeUsed
+	}
+	return nil
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`    // One for each op. If there are none, the commit is to be sent again.
-	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`      // Put these hashes first.
-	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`       // The inline blocks that are not missing need not come again.
-	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`     // This gateway keeps a series in order.
-	Unlimited     bool                   `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota, so no upload can take the room that an earlier one needs.
+	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                      // One for each op. If there are none, the commit is to be sent again.
+	Missing       []byte                 `protobuf:"bytes,2,opt,name=missing,proto3" json:"missing,omitempty"`                        // Put these hashes first.
+	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`                         // The inline blocks that are not missing need not come again.
+	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`                       // This gateway keeps a series in order.
+	Unlimited     bool                   `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"`                   // The folder has no quota, so no upload can take the room that an earlier one needs.
+	BrakeUsed     int64                  `protobuf:"varint,40,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // How much of its threshold the device has used in this folder, if the commit counted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +598,13 @@ func (x *CommitReply) GetUnlimited() bool {
 		return x.Unlimited
 	}
 	return false
+}
+
+func (x *CommitReply) GetBrakeUsed() int64 {
+	if x != nil {
+		return x.BrakeUsed
+	}
+	return 0
 }
 
 // MissingRequest asks which of these hashes have to be sent.
@@ -1198,6 +1230,7 @@ type Standing struct {
 	FreshGroups         []uint32               `protobuf:"varint,1,rep,packed,name=fresh_groups,json=freshGroups,proto3" json:"fresh_groups,omitempty"` // The metadata groups that it is hearing from.
 	Devices             uint32                 `protobuf:"varint,2,opt,name=devices,proto3" json:"devices,omitempty"`
 	Welcoming           bool                   `protobuf:"varint,3,opt,name=welcoming,proto3" json:"welcoming,omitempty"`                                                 // Fit to take more.
+	PlansHomes          bool                   `protobuf:"varint,40,opt,name=plans_homes,json=plansHomes,proto3" json:"plans_homes,omitempty"`                            // It would, if it came first by address.
 	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
 	LagNs               int64                  `protobuf:"varint,5,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`                                            // How late its updates reach most devices.
 	unknownFields       protoimpl.UnknownFields
@@ -1251,6 +1284,13 @@ func (x *Standing) GetDevices() uint32 {
 func (x *Standing) GetWelcoming() bool {
 	if x != nil {
 		return x.Welcoming
+	}
+	return false
+}
+
+func (x *Standing) GetPlansHomes() bool {
+	if x != nil {
+		return x.PlansHomes
 	}
 	return false
 }
@@ -1800,10 +1840,12 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"<\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"h\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
-	"\x06narrow\x18\x02 \x01(\bR\x06narrow\"\x8f\x01\n" +
+	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
+	"\x05homes\x18( \x01(\bR\x05homes\x12\x14\n" +
+	"\x05extra\x18) \x01(\bR\x05extra\"\x8f\x01\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x17\n" +
@@ -1826,7 +1868,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
-	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xff\x01\n" +
+	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\x81\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
@@ -1835,14 +1877,21 @@ const file_gateway_proto_rawDesc = "" +
 	"\asent_ns\x18\x05 \x01(\x10R\x06sentNs\x12\x1f\n" +
 	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
-	"\x06number\x18\a \x01(\rR\x06numberB\v\n" +
-	"\t_restored\"\xa3\x01\n" +
+	"\x06number\x18\a \x01(\rR\x06number\x12B\n" +
+	"\n" +
+	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x1a<\n" +
+	"\x0eBrakeUsedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\v\n" +
+	"\t_restored\"\xc2\x01\n" +
 	"\vCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\fR\amissing\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
 	"\aordered\x18\x04 \x01(\bR\aordered\x12\x1c\n" +
-	"\tunlimited\x18\x05 \x01(\bR\tunlimited\"Z\n" +
+	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\x1d\n" +
+	"\n" +
+	"brake_used\x18( \x01(\x03R\tbrakeUsed\"Z\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +
@@ -1887,11 +1936,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\" \n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
-	"\x04full\x18\x01 \x01(\bR\x04full\"\xb0\x01\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\"\xd1\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
-	"\twelcoming\x18\x03 \x01(\bR\twelcoming\x122\n" +
+	"\twelcoming\x18\x03 \x01(\bR\twelcoming\x12\x1f\n" +
+	"\vplans_homes\x18( \x01(\bR\n" +
+	"plansHomes\x122\n" +
 	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\x12\x15\n" +
 	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
@@ -1951,7 +2002,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -1980,40 +2031,42 @@ var file_gateway_proto_goTypes = []any{
 	(*ConnectedDevice)(nil),     // 24: vouch.ConnectedDevice
 	(*Lag)(nil),                 // 25: vouch.Lag
 	(*Histogram)(nil),           // 26: vouch.Histogram
-	(*Grant)(nil),               // 27: vouch.Grant
-	(*ClusterMap)(nil),          // 28: vouch.ClusterMap
-	(*Cursor)(nil),              // 29: vouch.Cursor
-	(*Revision)(nil),            // 30: vouch.Revision
-	(*Block)(nil),               // 31: vouch.Block
-	(*LockNews)(nil),            // 32: vouch.LockNews
-	(*Op)(nil),                  // 33: vouch.Op
-	(*Outcome)(nil),             // 34: vouch.Outcome
+	nil,                         // 27: vouch.CommitRequest.BrakeUsedEntry
+	(*Grant)(nil),               // 28: vouch.Grant
+	(*ClusterMap)(nil),          // 29: vouch.ClusterMap
+	(*Cursor)(nil),              // 30: vouch.Cursor
+	(*Revision)(nil),            // 31: vouch.Revision
+	(*Block)(nil),               // 32: vouch.Block
+	(*LockNews)(nil),            // 33: vouch.LockNews
+	(*Op)(nil),                  // 34: vouch.Op
+	(*Outcome)(nil),             // 35: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	27, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	28, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
+	28, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	29, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
 	4,  // 2: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	29, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
-	30, // 4: vouch.Update.revisions:type_name -> vouch.Revision
-	31, // 5: vouch.Update.blocks:type_name -> vouch.Block
-	29, // 6: vouch.Update.after:type_name -> vouch.Cursor
-	32, // 7: vouch.Update.locks:type_name -> vouch.LockNews
-	33, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
-	31, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	34, // 10: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	31, // 11: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	31, // 12: vouch.Relay.blocks:type_name -> vouch.Block
-	11, // 13: vouch.Relay.incoming:type_name -> vouch.Incoming
-	31, // 14: vouch.Carry.blocks:type_name -> vouch.Block
-	24, // 15: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	24, // 16: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	26, // 17: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	21, // 18: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
+	31, // 4: vouch.Update.revisions:type_name -> vouch.Revision
+	32, // 5: vouch.Update.blocks:type_name -> vouch.Block
+	30, // 6: vouch.Update.after:type_name -> vouch.Cursor
+	33, // 7: vouch.Update.locks:type_name -> vouch.LockNews
+	34, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
+	32, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	27, // 10: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	35, // 11: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	32, // 12: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	32, // 13: vouch.Relay.blocks:type_name -> vouch.Block
+	11, // 14: vouch.Relay.incoming:type_name -> vouch.Incoming
+	32, // 15: vouch.Carry.blocks:type_name -> vouch.Block
+	24, // 16: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	24, // 17: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	26, // 18: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	21, // 19: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -2031,7 +2084,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,7 +48,9 @@ func (r *DeviceReader) Judge(ctx context.Context, list *wire.DeviceList) []healt
 	for i, reply := range replies {
 		r.silent[i], allAsked = reply == nil, allAsked && reply != nil
 		for _, device := range reply.GetAsked() {
-			connected[device.Device] = device
+			if device.BehindMs >= connected[device.Device].GetBehindMs() { // Each of its homes may speak of it.
+				connected[device.Device] = device
+			}
 		}
 	}
 	judged := make([]health.Device, len(list.Devices))

@@ -70,6 +70,9 @@ func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err 
 			return true
 		})
 	}
+	for _, grant := range reply.Grants[:min(len(reply.Grants), countedFolders)] {
+		reply.MemberCounts = append(reply.MemberCounts, countMembers(r, grant.Folder.Id, request.Device))
+	}
 	return reply, nil
 }
 

@@ -1,0 +1,233 @@
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+const (
+	// anyFolder routes a call to the main connection.
+	anyFolder = 0
+	// mostFailures is when a home that cannot be had is tried only every one to two minutes.
+	mostFailures = 5
+	// steadyTime is how long a home has to serve for its failures to be forgotten.
+	steadyTime = 30 * time.Second
+)
+
+// home is a gateway where the device should follow some folder. Until it is
+// connected, that folder uses the main connection, so no home is ever waited for.
+type home struct {
+	extra    *connection // Nil unless it is connected, and is not the main gateway.
+	reached  time.Time
+	waiting  bool // For a dial, or for the pause after a failure.
+	failures int
+}
+
+// terms is what a connection's last welcome said of the device's folders.
+type terms struct {
+	folders  []uint64
+	restored uint64
+}
+
+func termsOf(welcome *wire.Welcome) (t terms) {
+	for _, grant := range welcome.Grants {
+		t.folders, t.restored = append(t.folders, grant.Folder.Id), grant.Restored
+	}
+	slices.Sort(t.folders)
+	return t
+}
+
+func (t terms) grants(folder uint64) bool {
+	_, granted := slices.BinarySearch(t.folders, folder)
+	return granted
+}
+
+// usable keeps out a gateway that knows of another restore than the callbacks do. The caller holds c.mu.
+func (c *Client) usable(h *home) bool {
+	return h != nil && h.extra != nil && h.extra.Context().Err() == nil && len(h.extra.terms.folders) > 0 && h.extra.terms.restored == c.restored
+}
+
+// route returns the connection for a folder, or nil while disconnected. The caller holds c.mu.
+func (c *Client) route(folder uint64) *connection {
+	if c.current == nil {
+		return nil
+	}
+	if h := c.homes[c.current.advice[folder]]; c.usable(h) && h.extra.terms.grants(folder) {
+		return h.extra
+	}
+	return c.current
+}
+
+func (n *connection) toldHomes(homes *wire.Homes) {
+	c := n.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n.advice = homes.Addresses
+	c.arrange()
+}
+
+// wantedHomes lists the homes of the folders that are followed. On a narrow link, connections would only compete.
+func (c *Client) wantedHomes() (addresses []string) {
+	if c.current == nil || c.narrowness.on.Load() {
+		return nil
+	}
+	for folder, address := range c.current.advice {
+		if c.subscriptions[folder] != nil && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// arrange brings the connections and the subscriptions into line with the homes.
+// It runs after any change to one of the three. The caller holds c.mu.
+func (c *Client) arrange() {
+	wanted := c.wantedHomes()
+	var unwanted []*connection
+	for address, h := range c.homes {
+		if h.extra != nil && (!slices.Contains(wanted, address) || address == c.current.address) {
+			unwanted, h.extra = append(unwanted, h.extra), nil
+		}
+		if !slices.Contains(wanted, address) {
+			delete(c.homes, address)
+		}
+	}
+	for _, address := range wanted {
+		if h := c.home(address); h.extra == nil && !h.waiting && address != c.current.address {
+			h.waiting = true
+			go c.dialHome(c.life, address, h)
+		}
+	}
+	c.askWhere(func(s *subscription) bool { return s.on != c.route(s.folder) })
+	for _, n := range unwanted {
+		n.retire()
+	}
+	if c.mainIsNoHome() {
+		select {
+		case c.current.replaceable <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Client) home(address string) *home {
+	if c.homes[address] == nil {
+		if c.homes == nil {
+			c.homes = map[string]*home{}
+		}
+		c.homes[address] = &home{}
+	}
+	return c.homes[address]
+}
+
+func (c *Client) dialHome(ctx context.Context, address string, h *home) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	n, err := c.open(ctx, address, true)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		c.avoid(h)
+		return
+	} else if c.homes[address] != h {
+		n.Close()
+		return
+	}
+	h.extra, h.reached, h.waiting = n, time.Now(), false
+	context.AfterFunc(n.Context(), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if h.extra == n {
+			h.extra = nil
+			c.avoid(h)
+			c.arrange()
+		}
+	})
+	c.arrange()
+}
+
+// avoid leaves a home alone for a while, and longer after each failure. The caller holds c.mu.
+func (c *Client) avoid(h *home) {
+	if !h.reached.IsZero() && time.Since(h.reached) > steadyTime {
+		h.failures = 0
+	}
+	pause := firstSettle << max(h.failures, c.pace.strikes)
+	h.reached, h.waiting, h.failures = time.Time{}, true, min(h.failures+1, mostFailures)
+	time.AfterFunc(pause+rand.N(pause), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		h.waiting = false
+		c.arrange()
+	})
+}
+
+// doubtExtra gives up an extra connection, unless the main one is no better.
+func (c *Client) doubtExtra(n *connection, why reason) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !n.extra.Load() {
+		n.consider(why)
+	} else if why.failing || why.clogged || c.current == nil || !c.current.Silent() {
+		n.Close()
+	}
+}
+
+// mainIsNoHome reports whether an extra connection could take over, and leave one fewer. The caller holds c.mu.
+func (c *Client) mainIsNoHome() bool {
+	return c.spare() != nil && !c.narrowness.on.Load() && !slices.Contains(c.wantedHomes(), c.current.address)
+}
+
+// spare returns an extra connection that could become the main one, if any. The caller holds c.mu.
+func (c *Client) spare() *connection {
+	for _, h := range c.homes {
+		if c.usable(h) && !h.extra.Silent() {
+			return h.extra
+		}
+	}
+	return nil
+}
+
+// promote makes an extra connection the main one, which takes no round trip.
+// It returns nil if none is fit, or if the old one has not failed and is still a home.
+func (c *Client) promote(failed bool) *connection {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old, n := c.current, c.spare()
+	if n == nil || !failed && !c.mainIsNoHome() {
+		return nil
+	}
+	n.extra.Store(false)
+	n.advice, c.homes[n.address].extra = old.advice, nil
+	if c.replaceMain(n, old.address); failed {
+		old.Close()
+	} else {
+		old.retire()
+	}
+	go n.helloUntilHeard()
+	return n
+}
+
+// helloUntilHeard tells a gateway that it has the main connection, which brings a welcome.
+func (n *connection) helloUntilHeard() {
+	var pause backoff
+	for err := n.hello(n.Context()); err != nil && n.Context().Err() == nil; err = n.hello(n.Context()) {
+		pause.wait(n.Context(), err)
+	}
+}
+
+// retire closes a connection once the calls on it have ended. The caller holds c.mu.
+func (n *connection) retire() {
+	if n.retired.Store(true); n.calls.Load() == 0 {
+		n.Close()
+	}
+}
+
+func (n *connection) endCall() {
+	if n.calls.Add(-1) == 0 && n.retired.Load() {
+		n.Close()
+	}
+}
