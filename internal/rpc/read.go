@@ -137,7 +137,7 @@ func (c *Conn) readInto(buffer []byte, length int) error {
 	lastPong := time.Now()
 	for read := 0; read < length; {
 		at := read % len(buffer)
-		c.socket.readAhead = length-read > recordBytes
+		c.socket.in.readAhead = length-read > recordBytes
 		n, err := c.tls.Read(buffer[at:min(len(buffer), at+length-read)])
 		if read += n; err != nil && read < length {
 			return err

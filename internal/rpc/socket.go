@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bufio"
 	"errors"
 	"net"
 	"sync"
@@ -13,9 +12,6 @@ const (
 	burstBytes  = 256 << 10
 )
 
-// Buffers are borrowed for one burst, so that an idle connection holds none.
-var burstReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, burstBytes) }}
-
 // hastyWriter writes what it can without waiting. The next Write reports any failure.
 type hastyWriter interface{ WriteAtOnce(b []byte) int }
 
@@ -23,9 +19,8 @@ type hastyWriter interface{ WriteAtOnce(b []byte) int }
 type socket struct {
 	net.Conn
 
-	readAhead bool // Much more is known to be coming. Only the reading goroutine uses these two.
-	in        *bufio.Reader
-	midFrame  atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
+	in       inbox       // Only the reading goroutine uses it.
+	midFrame atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
 
 	gathering bool       // Set once the handshake is over. Write then only adds to records.
 	mu        sync.Mutex // TLS may write while it reads. That leaves with the next frame.
@@ -34,20 +29,7 @@ type socket struct {
 
 func (s *socket) Read(b []byte) (int, error) {
 	defer s.midFrame.Store(true)
-	if s.in == nil {
-		if !s.readAhead {
-			return s.Conn.Read(b)
-		}
-		s.in = burstReaders.Get().(*bufio.Reader)
-		s.in.Reset(s.Conn)
-	}
-	n, err := s.in.Read(b)
-	if s.in.Buffered() == 0 {
-		s.in.Reset(nil)
-		burstReaders.Put(s.in)
-		s.in = nil
-	}
-	return n, err
+	return s.in.read(s.Conn, b)
 }
 
 func (s *socket) Write(b []byte) (int, error) {
