@@ -89,6 +89,10 @@ func (v view) state() *wire.FolderState {
 	if state := kv.Load[wire.FolderState](v, v.table(folderTag)); state != nil {
 		return state
 	}
+	return newFolderState()
+}
+
+func newFolderState() *wire.FolderState {
 	return &wire.FolderState{Head: &wire.Cursor{}, Expired: &wire.Cursor{}}
 }
 

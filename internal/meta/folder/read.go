@@ -31,10 +31,18 @@ func (p *page) full() bool { return len(p.revisions) >= pageRevisions || p.bytes
 func Heads(r kv.Reader, request *wire.HeadsRequest) (_ *wire.HeadsReply, err error) {
 	defer kv.Catch(&err)
 	reply := &wire.HeadsReply{}
-	for _, folder := range request.Folders {
-		state := view{r, folder}.state()
+	// Every gateway asks for all its folders when a leader changes, and their news waits for the answer.
+	keys := make([]kv.Key, len(request.Folders))
+	for i, folder := range request.Folders {
+		keys[i] = view{id: folder}.table(folderTag)
+	}
+	for i, value := range kv.GetAll(r, keys) {
+		state := newFolderState()
+		if value != nil {
+			state = kv.Decode[wire.FolderState](keys[i], value)
+		}
 		reply.Heads = append(reply.Heads, state.Head)
-		reply.NoteLocks(folder, state.Locks.GetSummary())
+		reply.NoteLocks(request.Folders[i], state.Locks.GetSummary())
 	}
 	return reply, nil
 }

@@ -26,18 +26,13 @@ func (r *Runner) Scout(state kv.Reader, index uint64, commits []*wire.ShardCommi
 		s.commit(commit)
 	}
 	keys := likelyAbsent(commits)
-	exists, err := state.Has(append(keys, s.names...))
-	if err != nil {
-		return nil, err
-	}
-	s.Absent = make([]byte, (len(keys)+7)/8)
-	for i, exists := range exists {
-		switch {
-		case exists:
-		case i < len(keys):
+	bits := len(keys)
+	keys, s.Absent = append(keys, s.names...), make([]byte, (bits+7)/8)
+	for i, value := range kv.GetAll(state, keys) {
+		if i < bits && value == nil {
 			s.Absent[i/8] |= 1 << (i % 8)
-		default:
-			s.Found = append(s.Found, &wire.Scouting_Found{Key: s.names[i-len(keys)]})
+		} else {
+			s.report(keys[i], value)
 		}
 	}
 	return s.Scouting, nil
@@ -111,9 +106,9 @@ func (s *scout) commit(commit *wire.ShardCommit) {
 			directory = s.node(v, directory).Directory
 		}
 		if stem := stemOf(op.Place); op.Verb == wire.Op_MOVE {
-			s.name(v.nameKey(op.Place))
+			s.names = append(s.names, v.nameKey(op.Place))
 		} else if noise && stem != nil {
-			s.name(v.nameKey(stem))
+			s.names = append(s.names, v.nameKey(stem))
 		}
 	}
 	if harmful {
@@ -127,8 +122,6 @@ func (s *scout) first(v view, file uint64) bool {
 	return !seen
 }
 
-func (s *scout) name(key kv.Key) { s.names, s.bytes = append(s.names, key), s.bytes+len(key) }
-
 // node is empty if there is none.
 func (s *scout) node(v view, file uint64) *wire.TreeNode {
 	key := v.nodeKey(file)
@@ -138,11 +131,15 @@ func (s *scout) node(v view, file uint64) *wire.TreeNode {
 // get leaves out what the leader's cache holds, since the other replicas' are much the same.
 func (s *scout) get(key kv.Key) []byte {
 	value, cached := s.cache.Peek(key)
-	if cached || s.bytes > foundBytes {
-		return value
-	}
-	if value = kv.Get(s.state, key); len(value) <= foundValueBytes {
-		s.Found, s.bytes = append(s.Found, &wire.Scouting_Found{Key: key, Value: value}), s.bytes+len(key)+len(value)
+	if !cached {
+		value = kv.Get(s.state, key)
+		s.report(key, value)
 	}
 	return value
+}
+
+func (s *scout) report(key kv.Key, value []byte) {
+	if len(value) <= foundValueBytes && s.bytes <= foundBytes {
+		s.Found, s.bytes = append(s.Found, &wire.Scouting_Found{Key: key, Value: value}), s.bytes+len(key)+len(value)
+	}
 }

@@ -14,8 +14,8 @@ import (
 type Reader interface {
 	// Get returns a copy of the key's value, or nil if the key is absent.
 	Get(key []byte) ([]byte, error)
-	// Has reports which of the keys exist. It costs less than a Get for each.
-	Has(keys []Key) ([]bool, error)
+	// GetAll is Get for each key. It costs less if they are absent, or near each other.
+	GetAll(keys []Key) ([][]byte, error)
 	// Scan visits keys in [lower, upper), ascending, until visit returns false.
 	// The slices are valid only during the visit.
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
@@ -87,6 +87,13 @@ func Get(r Reader, key Key) []byte {
 	value, err := r.Get(key)
 	check(err, key)
 	return value
+}
+
+// GetAll is Reader.GetAll.
+func GetAll(r Reader, keys []Key) [][]byte {
+	values, err := r.GetAll(keys)
+	check(err, nil)
+	return values
 }
 
 // Scan is Reader.Scan.

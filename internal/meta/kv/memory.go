@@ -26,13 +26,13 @@ func (m *Memory) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
-// Has implements Reader.
-func (m *Memory) Has(keys []Key) ([]bool, error) {
-	found := make([]bool, len(keys))
+// GetAll implements Reader.
+func (m *Memory) GetAll(keys []Key) ([][]byte, error) {
+	values := make([][]byte, len(keys))
 	for i, key := range keys {
-		found[i] = m.tree.Has(key)
+		values[i], _ = m.Get(key) // Cannot fail.
 	}
-	return found, nil
+	return values, nil
 }
 
 // Scan implements Reader.

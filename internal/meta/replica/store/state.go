@@ -34,10 +34,10 @@ func (s *State) Get(key []byte) ([]byte, error) {
 	return value, s.store.check(err)
 }
 
-// Has reports which of the keys exist. Taking them in order, with one iterator,
+// GetAll is Get for each key. Taking them in order, with one iterator,
 // opens each table once.
-func (s *State) Has(keys []kv.Key) ([]bool, error) {
-	order, found := make([]int, len(keys)), make([]bool, len(keys))
+func (s *State) GetAll(keys []kv.Key) ([][]byte, error) {
+	order, values := make([]int, len(keys)), make([][]byte, len(keys))
 	for i := range order {
 		order[i] = i
 	}
@@ -49,11 +49,15 @@ func (s *State) Has(keys []kv.Key) ([]bool, error) {
 	sought := append(make([]byte, 0, 64), s.prefix...)
 	for _, i := range order {
 		sought = append(sought[:userKeyOffset], keys[i]...)
-		if found[i] = iter.SeekPrefixGE(sought); iter.Error() != nil {
+		if iter.SeekPrefixGE(sought) {
+			value, _ := iter.ValueAndErr() // The iterator keeps the error.
+			values[i] = append([]byte{}, value...)
+		}
+		if iter.Error() != nil {
 			break
 		}
 	}
-	return found, s.store.check(iter.Close())
+	return values, s.store.check(iter.Close())
 }
 
 // Scan visits keys in [lower, upper), ascending.

@@ -166,8 +166,8 @@ func TestAChangeAlwaysAgreesWithAPlainKeySpace(t *testing.T) {
 					require.Equal(t, keys(t, plain.Scan, key()[:1], k), keys(t, tx.Scan, key()[:1], k))
 				case 1:
 					asked := []kv.Key{k, key(), key(), k}
-					want, _ := plain.Has(asked)
-					got, err := tx.Has(asked)
+					want, _ := plain.GetAll(asked)
+					got, err := tx.GetAll(asked)
 					require.NoError(t, err)
 					require.Equal(t, want, got)
 				case 2, 3, 4:

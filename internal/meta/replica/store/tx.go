@@ -98,8 +98,8 @@ func (t *Tx) Get(key []byte) ([]byte, error) {
 	return t.state.Get(key)
 }
 
-// Has is State.Has.
-func (t *Tx) Has(keys []kv.Key) ([]bool, error) { return t.merged().Has(keys) }
+// GetAll is State.GetAll.
+func (t *Tx) GetAll(keys []kv.Key) ([][]byte, error) { return t.merged().GetAll(keys) }
 
 // Scan is State.Scan.
 func (t *Tx) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
