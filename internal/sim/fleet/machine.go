@@ -217,7 +217,7 @@ func (m *machine) countWork(ctx context.Context) {
 	odometer := readOdometer()
 	before := m.scrape(ctx)
 	m.sleepUntil(ctx, m.Plan.Duration.Duration)
-	busy := odometer.advance().Busy
+	work := odometer.advance()
 	counters := map[string]float64{}
 	for key, value := range m.scrape(ctx) {
 		if value >= before[key] { // Otherwise the server restarted, and counts from zero.
@@ -240,7 +240,8 @@ func (m *machine) countWork(ctx context.Context) {
 	}
 	m.note(func(r *report.Record) {
 		r.Counters = counters
-		r.Machine = &report.Machine{Host: m.nameOf(m.host), Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: busy}
+		r.Machine = &report.Machine{Host: m.nameOf(m.host), Roles: strings.Join(slices.Compact(roles), "+"), Cores: runtime.NumCPU(), Busy: work.Busy}
+		r.Machine.Bytes, r.Machine.Packets = work.BytesIn+work.BytesOut, work.Packets
 		if m.OnBed && m.Leads(m.host) {
 			r.Machine.Roles = "the whole bed"
 		} else if m.OnBed {

@@ -53,7 +53,7 @@ func (b *bulletin) hear(news []byte) {
 // odometer is what a machine has done since it started. Zeros read as "unknown".
 type odometer struct {
 	busy, stolen, total float64 // Seconds, over all cores.
-	in, out             uint64  // Bytes through the busiest network card, since a tunnel's pass through two.
+	in, out, packets    uint64  // Through the busiest network card, since a tunnel's bytes pass through two.
 }
 
 func readOdometer() (o odometer) {
@@ -69,6 +69,7 @@ func readOdometer() (o odometer) {
 	delete(cards, "lo")
 	for _, card := range cards {
 		o.in, o.out = max(o.in, card.RxBytes), max(o.out, card.TxBytes)
+		o.packets = max(o.packets, card.RxPackets+card.TxPackets)
 	}
 	return o
 }
@@ -78,5 +79,8 @@ func (o *odometer) advance() report.Pulse {
 	before := *o
 	*o = readOdometer()
 	seconds := max(o.total-before.total, 1e-9)
-	return report.Pulse{Busy: (o.busy - before.busy) / seconds, Stolen: (o.stolen - before.stolen) / seconds, BytesIn: o.in - before.in, BytesOut: o.out - before.out}
+	return report.Pulse{
+		Busy: (o.busy - before.busy) / seconds, Stolen: (o.stolen - before.stolen) / seconds,
+		BytesIn: o.in - before.in, BytesOut: o.out - before.out, Packets: o.packets - before.packets,
+	}
 }

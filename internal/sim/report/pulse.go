@@ -20,6 +20,7 @@ type Pulse struct {
 	Stolen   float64 `json:"stolen,omitzero"`
 	BytesIn  uint64  `json:"bytes_in,omitzero"`
 	BytesOut uint64  `json:"bytes_out,omitzero"`
+	Packets  uint64  `json:"packets,omitzero"` // Both ways.
 
 	// Of light devices: the age of small files on arrival, and how many had to be asked for.
 	Arrivals Latency `json:"arrivals_ms,omitzero"`

@@ -55,6 +55,8 @@ type Machine struct {
 	Host, Roles string
 	Cores       int // Zero for a host of a bed, whose real machine the lead reports.
 	Busy        float64
+	// Bytes and Packets went through its network card, both ways.
+	Bytes, Packets uint64
 }
 
 // Write stores a record for ReadRecords.

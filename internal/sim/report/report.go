@@ -121,6 +121,9 @@ type Machines struct {
 	Cores   int     `json:"cores"`
 	Busy    float64 `json:"busy"`
 	Busiest float64 `json:"busiest"`
+	// These are for all the machines together, both ways.
+	BytesPerS   float64 `json:"bytes_per_s"`
+	PacketsPerS float64 `json:"packets_per_s"`
 }
 
 // Moment is the saves that were due in one second, and how many were committed in it.
@@ -333,6 +336,7 @@ func (r *Report) addUsage(records []*Record) {
 			machines[m.Roles] = Machines{
 				Roles: m.Roles, Count: kind.Count + 1, Cores: kind.Cores + m.Cores,
 				Busy: (kind.Busy*float64(kind.Count) + m.Busy) / float64(kind.Count+1), Busiest: max(kind.Busiest, m.Busy),
+				BytesPerS: kind.BytesPerS + float64(m.Bytes)/r.Seconds, PacketsPerS: kind.PacketsPerS + float64(m.Packets)/r.Seconds,
 			}
 		}
 	}

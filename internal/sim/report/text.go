@@ -83,9 +83,10 @@ func (r *Report) WriteText(out io.Writer) error {
 	if share := overdueShare(r.Hosts); share > mostOverdue {
 		line("The bed passed %.0f%% of packets on late. It was short of processor time, so these figures are partly its own.", 100*share)
 	}
-	line("\nMachines\tcount\tcores\tbusy\tbusiest")
+	line("\nMachines\tcount\tcores\tbusy\tbusiest\tMB/s each\tpackets/s each")
 	for _, m := range r.Machines {
-		line("%s\t%d\t%d\t%.0f%%\t%.0f%%", m.Roles, m.Count, m.Cores, 100*m.Busy, 100*m.Busiest)
+		count := float64(m.Count)
+		line("%s\t%d\t%d\t%.0f%%\t%.0f%%\t%.0f\t%.0f", m.Roles, m.Count, m.Cores, 100*m.Busy, 100*m.Busiest, m.BytesPerS/1e6/count, m.PacketsPerS/count)
 	}
 
 	line("\nThe brake counted every commit. Its threshold was raised in the busiest %d of %d folders", r.RaisedThresholds, r.Folders)
