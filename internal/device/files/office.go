@@ -4,16 +4,15 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"vouch/internal/device/seen"
+	"vouch/internal/device/settle"
 )
 
 // An office program keeps its document open, and opens the name again in the course of each save.
 
-const (
-	// finishTime is how long a save keeps the name before a revision that it lost to comes in.
-	finishTime = 2 * time.Second
-	// officeSaveTime is how long a save's opens do not count as reading.
-	officeSaveTime = 10 * time.Second
-)
+// officeSaveTime is how long a save's opens do not count as reading.
+const officeSaveTime = 10 * time.Second
 
 type office struct {
 	finishing map[key]int // Saves whose programs may still be at work on the name.
@@ -27,12 +26,20 @@ type officeSave struct {
 
 func newOffice() office { return office{map[key]int{}, map[officeSave]time.Time{}} }
 
-// letSaveFinish keeps a name as it is for a moment. An office program opens what it
-// has just saved again, and cannot save any more if it finds another document there.
-func (c *Core) letSaveFinish(k key) {
+// letSaveFinish keeps a name as it is while the program of a save that may lose a race could still be at work on it. An office
+// program opens what it has just saved again, and cannot save any more if it finds another document there.
+func (c *Core) letSaveFinish(e *file, program *seen.Program) {
+	if e.Unsent == nil || e.Place == nil || e.Unsent.Parent == nil && !c.openInOffice(e) {
+		return
+	}
+	k, lineage := e.key, program.Lineage()
 	c.finishing[k]++
 	c.spawn(func() {
-		c.pause(finishTime)
+		var waited time.Duration
+		for left := settle.Short; left > 0 && c.pause(left); {
+			waited += left
+			left = settle.NameKept(seen.NewJobs(c.cfg.Processes.Describe).Of(lineage), waited)
+		}
 		c.locked(func() {
 			if c.finishing[k]--; c.finishing[k] == 0 {
 				delete(c.finishing, k)

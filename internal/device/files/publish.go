@@ -150,9 +150,6 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		if verb == wire.Op_WRITE && e.Intended != nil {
 			request.Place = e.Intended // If the file that it lost to has been deleted since, it comes back there.
 		}
-		if e.Unsent.Parent != nil || c.openInOffice(e) {
-			c.letSaveFinish(e.key)
-		}
 		if e.Kind == wire.Kind_FILE {
 			queued.Blocks = e.Unsent.Blocks
 			queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}

@@ -93,6 +93,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 	}
 	c.noteSave(e, saved, op, staleParent, known)
 	program.Save(replaced, c.targetOf(e))
+	c.letSaveFinish(e, program)
 }
 
 // guardDeletion runs before a program takes a file away. It reports whether the file will come back.
@@ -183,6 +184,7 @@ func (c *Core) placeSave(e *file, judged placing) {
 		e.Unsent.Parent = judged.staleParent
 	}
 	judged.program.Save(c.rivalOf(e, e.Place), c.targetOf(e))
+	c.letSaveFinish(e, judged.program)
 }
 
 // followsRemote reports whether the newest revision that is known of an entry is among those that its last save goes on from.

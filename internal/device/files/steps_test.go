@@ -55,3 +55,25 @@ func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {
 		})
 	}
 }
+
+func TestAStaleSaveKeepsItsNameOnlyWhileItsProgramRuns(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write("doc", "one")
+			editor := a.as(newEditor())
+			editor.read("doc")
+			settle(a, b)
+			b.write("doc", "theirs")
+			settle(a, b)
+			editor.write("doc", "mine")
+			if ends {
+				ended.Store(editor.process, true)
+			}
+			time.Sleep(2 * steps.Short)
+			require.Equal(t, map[bool]string{false: "mine", true: "theirs"}[ends], a.read("doc"))
+			time.Sleep(steps.Finish)
+			require.Equal(t, "theirs", a.read("doc"))
+		})
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// Short covers a program that is handed its next step by another, and sleeps until then.
 	Short = 20 * time.Millisecond
 
+	// Finish is the longest that a save which has lost a race keeps its name.
+	Finish = 2 * time.Second
+
 	grain = 5 * time.Millisecond
 )
 
@@ -65,6 +68,14 @@ func (e Evidence) Left(waited time.Duration) time.Duration {
 		return 0
 	}
 	return min(max(waited, Short), Long-waited)
+}
+
+// NameKept is Left for a save that has lost a race. Its program may open the name again, and must find its own work there.
+func NameKept(job Job, waited time.Duration) time.Duration {
+	if job == Over {
+		return 0
+	}
+	return min(waited, Finish-waited)
 }
 
 // Deadline rounds the end of a wait up, so that the changes of a burst share their wake-ups and keep their order.
