@@ -6,6 +6,8 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,14 +17,25 @@ import (
 // boot is one program's view of a Disk.
 type boot struct {
 	*Disk
-	open map[*file]struct{}
+	openMu sync.Mutex
+	open   map[*file]struct{}
 }
 
-// do runs one call, unless the program is dead or the call is to fail.
+// mayCreate marks an open whose file could go before its turn comes.
+const mayCreate = Lookups << 1
+
+// do runs one call on names, unless the program is dead or the call is to fail.
 func (b *boot) do(call Call, name string, act func() error) error {
 	return b.doOrFail(call, name, func() error {
 		if err := b.takeDescriptors(name, 0); err != nil {
 			return err
+		}
+		if call&(Changes|mayCreate) == 0 {
+			b.namesMu.RLock()
+			defer b.namesMu.RUnlock()
+		} else {
+			b.namesMu.Lock()
+			defer b.namesMu.Unlock()
 		}
 		return act()
 	}, func() error { return nil })
@@ -45,6 +58,14 @@ func (b *boot) doOrFail(call Call, name string, act, failed func() error) error 
 	if call == Syncs && b.SyncDelay > 0 {
 		time.Sleep(b.SyncDelay)
 	}
+	if b.mu.RLock(); b.current == b && !b.isArmed() {
+		defer b.mu.RUnlock()
+		if call&Changes != 0 {
+			b.ops.Add(1)
+		}
+		return act()
+	}
+	b.mu.RUnlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.current != b {
@@ -57,9 +78,9 @@ func (b *boot) doOrFail(call Call, name string, act, failed func() error) error 
 		err = act()
 	}
 	if call&Changes != 0 {
-		if b.ops++; b.ops == b.cutAt {
+		if ops := int(b.ops.Add(1)); ops == b.cutAt {
 			b.cutPower()
-		} else if b.ops == b.killAt {
+		} else if ops == b.killAt {
 			b.kill()
 		}
 		if b.current != b {
@@ -86,6 +107,8 @@ func (b *boot) OpenFile(name string, flag int, perm fs.FileMode) (disk.File, err
 	}
 	if flag&os.O_CREATE != 0 && !exists(b.base, name) {
 		call = Creates
+	} else if flag&os.O_CREATE != 0 {
+		call |= mayCreate
 	}
 	return ask(b, call, name, func() (disk.File, error) {
 		if err := b.takeDescriptors(name, 1); err != nil {
@@ -101,7 +124,7 @@ func (b *boot) OpenFile(name string, flag int, perm fs.FileMode) (disk.File, err
 		if err != nil {
 			return nil, err
 		}
-		if created || flag&os.O_TRUNC != 0 {
+		if b.bad[h.inode] != nil && (created || flag&os.O_TRUNC != 0) {
 			delete(b.bad, h.inode)
 		}
 		if created {
@@ -114,6 +137,8 @@ func (b *boot) OpenFile(name string, flag int, perm fs.FileMode) (disk.File, err
 			return nil, err
 		}
 		f := &file{boot: b, name: name, handle: h}
+		b.openMu.Lock()
+		defer b.openMu.Unlock()
 		b.open[f] = struct{}{}
 		return f, nil
 	})
@@ -217,6 +242,16 @@ type file struct {
 	boot   *boot
 	name   string
 	handle *handle
+	closed atomic.Bool
+}
+
+func (f *file) release() {
+	if !f.closed.Swap(true) {
+		f.boot.openMu.Lock()
+		delete(f.boot.open, f)
+		f.boot.openMu.Unlock()
+		f.handle.release()
+	}
 }
 
 func (f *file) do(call Call, act func() error) error {
@@ -226,7 +261,7 @@ func (f *file) do(call Call, act func() error) error {
 func (f *file) doOrFail(call Call, act, failed func() error) error {
 	whileOpen := func(step func() error) func() error {
 		return func() error {
-			if _, open := f.boot.open[f]; !open {
+			if f.closed.Load() {
 				return pathError(f.name, syscall.EBADF)
 			}
 			return step()
@@ -267,11 +302,8 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) PunchHole(offset, length int64) error {
 	return f.do(Writes, func() error {
-		if err := f.boot.cache.remember(f.handle, offset, offset+length, keepSize); err != nil {
-			return err
-		}
 		f.boot.bad.replace(f.handle.inode, offset, offset+length)
-		return f.handle.PunchHole(offset, length)
+		return f.boot.cache.punchHole(f.handle, offset, length)
 	})
 }
 
@@ -292,6 +324,8 @@ func (f *file) DropCache() error {
 
 func (f *file) Stat() (info fs.FileInfo, err error) {
 	err = f.do(0, func() (err error) {
+		f.boot.namesMu.RLock()
+		defer f.boot.namesMu.RUnlock()
 		info, err = f.boot.names.visible(f.handle.Stat())
 		return err
 	})
@@ -308,8 +342,7 @@ func (f *file) SetModTime(t time.Time) error {
 
 func (f *file) Close() error {
 	return f.do(0, func() error {
-		delete(f.boot.open, f)
-		f.handle.release()
+		f.release()
 		return nil
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,7 +28,7 @@ type handle struct {
 	disk.File
 	inode    uint64
 	writable bool
-	users    int
+	users    atomic.Int32
 }
 
 func openHandle(fsys disk.FS, name string, flag int, perm fs.FileMode) (*handle, error) {
@@ -38,7 +40,9 @@ func openHandle(fsys disk.FS, name string, flag int, perm fs.FileMode) (*handle,
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &handle{File: f, inode: inodeOf(info), writable: flag&syscall.O_RDWR != 0, users: 1}, nil
+	h := &handle{File: f, inode: inodeOf(info), writable: flag&syscall.O_RDWR != 0}
+	h.users.Store(1)
+	return h, nil
 }
 
 func inodeOf(info fs.FileInfo) uint64 {
@@ -47,13 +51,16 @@ func inodeOf(info fs.FileInfo) uint64 {
 }
 
 func (h *handle) release() {
-	if h.users--; h.users == 0 {
+	if h.users.Add(-1) == 0 {
 		_ = h.Close() // Nothing is buffered.
 	}
 }
 
 // cache knows how each file on the medium may differ from what reads return.
 type cache struct {
+	changing [64]sync.Mutex // By inode. A file's changes take turns, so that each remembers what the last one left.
+
+	mu    sync.Mutex // Guards the rest. It is taken after changing, and never held across a write's I/O.
 	files map[uint64]*dirtyFile
 	clock int
 }
@@ -83,10 +90,10 @@ func (c *cache) track(h *handle, info fs.FileInfo) *dirtyFile {
 	}
 	if len(c.files) >= maxDirtyFiles {
 		for _, old := range c.oldestFirst()[:maxDirtyFiles/2] {
-			c.sync(old.handle.inode)
+			c.makeDurable(old.handle.inode)
 		}
 	}
-	h.users++
+	h.users.Add(1)
 	c.clock++
 	f := &dirtyFile{handle: h, since: c.clock, modTime: info.ModTime(), pages: map[int64]dirtyPage{}}
 	c.files[h.inode] = f
@@ -111,13 +118,12 @@ func (c *cache) remember(h *handle, start, end int64, how sizing) error {
 	if err != nil {
 		return err
 	}
-	f, size := c.track(h, info), info.Size()
-	if how == cutAtStart || how == growToEnd && end > size {
-		f.sizes = append(f.sizes, size)
-	}
+	size := info.Size()
+	resizes := how == cutAtStart || how == growToEnd && end > size
 	if how == cutAtStart || how == keepSize && end > size {
 		end = size
 	}
+	var pages [][]byte
 	for index := start / PageSize; start < end && index*PageSize < end; index++ {
 		var old []byte
 		if index*PageSize < size {
@@ -125,6 +131,16 @@ func (c *cache) remember(h *handle, start, end int64, how sizing) error {
 				return err
 			}
 		}
+		pages = append(pages, old)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.track(h, info)
+	if resizes {
+		f.sizes = append(f.sizes, size)
+	}
+	for i, old := range pages {
+		index := start/PageSize + int64(i)
 		versions := f.pages[index].versions
 		if len(versions) == maxVersions {
 			versions = slices.Delete(versions, 1, 2)
@@ -132,6 +148,13 @@ func (c *cache) remember(h *handle, start, end int64, how sizing) error {
 		f.pages[index] = dirtyPage{versions: append(versions, old)}
 	}
 	return nil
+}
+
+// change keeps a file from other changes and syncs until done is called.
+func (c *cache) change(inode uint64) (done func()) {
+	lock := &c.changing[inode%uint64(len(c.changing))]
+	lock.Lock()
+	return lock.Unlock
 }
 
 func readPage(f io.ReaderAt, index int64) ([]byte, error) {
@@ -146,6 +169,7 @@ func (c *cache) write(h *handle, p []byte, offset int64) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
+	defer c.change(h.inode)()
 	if err := c.remember(h, offset, offset+int64(len(p)), growToEnd); err != nil {
 		return 0, err
 	}
@@ -153,13 +177,29 @@ func (c *cache) write(h *handle, p []byte, offset int64) (int, error) {
 }
 
 func (c *cache) truncate(h *handle, size int64) error {
+	defer c.change(h.inode)()
 	if err := c.remember(h, size, size, cutAtStart); err != nil {
 		return err
 	}
 	return h.Truncate(size)
 }
 
+func (c *cache) punchHole(h *handle, offset, length int64) error {
+	defer c.change(h.inode)()
+	if err := c.remember(h, offset, offset+length, keepSize); err != nil {
+		return err
+	}
+	return h.PunchHole(offset, length)
+}
+
 func (c *cache) sync(inode uint64) {
+	defer c.change(inode)()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.makeDurable(inode)
+}
+
+func (c *cache) makeDurable(inode uint64) {
 	f := c.files[inode]
 	if f == nil {
 		return
@@ -173,7 +213,10 @@ func (c *cache) sync(inode uint64) {
 }
 
 func (c *cache) syncAll() {
-	for inode := range c.files {
+	c.mu.Lock()
+	inodes := slices.Collect(maps.Keys(c.files))
+	c.mu.Unlock()
+	for _, inode := range inodes {
 		c.sync(inode)
 	}
 }
@@ -196,6 +239,9 @@ func (c *cache) strandAll() {
 
 // drop forgets a file's clean pages, so that stranded ones show the medium.
 func (c *cache) drop(inode uint64) error {
+	defer c.change(inode)()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	f := c.files[inode]
 	if f == nil {
 		return nil

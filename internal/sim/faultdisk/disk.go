@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,9 +42,11 @@ type Disk struct {
 	// SyncDelay is how long each sync takes; none reaches the wrapped FS. Set it before Boot.
 	SyncDelay time.Duration
 
-	mu       sync.Mutex
+	// Calls share mu while no fault is armed, so that they overlap as on a real disk. All else has it alone.
+	mu       sync.RWMutex
 	base     disk.FS
 	rand     *rand.Rand
+	namesMu  sync.RWMutex
 	names    *names
 	cache    *cache
 	current  *boot
@@ -51,7 +54,7 @@ type Disk struct {
 	limit    int // Of descriptors, if positive.
 	bad      badSectors
 	loss     Loss
-	ops      int
+	ops      atomic.Int64
 	cutAt    int
 	killAt   int
 	shm      []byte
@@ -95,9 +98,9 @@ func (d *Disk) kill() {
 		return
 	}
 	for f := range d.current.open {
-		f.handle.release()
+		f.release()
 	}
-	if clear(d.current.open); d.runtime != nil {
+	if d.runtime != nil {
 		d.runtime.Kill()
 	}
 	d.current, d.shm = nil, copyPages(d.shm) // Its goroutines go on with the original.
@@ -133,7 +136,7 @@ func (d *Disk) CutPowerAfter(n int) {
 	defer d.mu.Unlock()
 	d.cutAt = 0
 	if n > 0 {
-		d.cutAt = d.ops + n
+		d.cutAt = d.Ops() + n
 	}
 }
 
@@ -143,7 +146,7 @@ func (d *Disk) KillAfter(n int) {
 	defer d.mu.Unlock()
 	d.killAt = 0
 	if n > 0 {
-		d.killAt = d.ops + n
+		d.killAt = d.Ops() + n
 	}
 }
 
@@ -162,11 +165,7 @@ func (d *Disk) Running() bool {
 }
 
 // Ops counts the calls so far that changed or synced something.
-func (d *Disk) Ops() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.ops
-}
+func (d *Disk) Ops() int { return int(d.ops.Load()) }
 
 // Injected counts the faults so far: cuts, failed calls and acts of damage.
 func (d *Disk) Injected() int {
@@ -184,6 +183,8 @@ func (d *Disk) Settle() error {
 
 func (d *Disk) settle() error {
 	d.cache.syncAll()
+	d.namesMu.Lock()
+	defer d.namesMu.Unlock()
 	return d.names.syncAll()
 }
 
@@ -244,6 +245,11 @@ func (d *Disk) Heal() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.failures, d.limit = nil, 0
+}
+
+// isArmed reports whether a call could meet a fault.
+func (d *Disk) isArmed() bool {
+	return len(d.failures) > 0 || len(d.bad) > 0 || d.limit > 0 || max(d.cutAt, d.killAt) > d.Ops()
 }
 
 // failure returns the error that a call must fail with, if any.
