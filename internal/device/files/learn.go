@@ -29,8 +29,9 @@ func (c *Core) Learn(update *wire.Update) error {
 			return
 		}
 		c.historyConfirmed(f)
-		// Downloads that this update can finish by itself are left for it.
-		c.learning = &arrived
+		if len(update.Blocks) > 0 { // Downloads that this update may finish by itself are left for it.
+			c.learning = &arrived
+		}
 		for _, revision := range update.Revisions {
 			if revision.Seq <= f.Cursor.Seq {
 				continue
