@@ -20,7 +20,7 @@ func (c *Core) cachedOf(update *wire.Update) (cached []Cached) {
 	}
 	for _, revision := range update.Revisions {
 		k := key{f, revision.File}
-		if len(c.queued[k]) > 0 {
+		if len(c.queued[k]) > 0 && revision.Device == c.cfg.Device {
 			continue // It shows this device's own change for now.
 		}
 		add(k.id, nil, false)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
@@ -51,10 +52,12 @@ func (c *Core) takeSteps(e *file) {
 
 func (c *Core) nextStep(e *file) plan.Step {
 	queued := len(c.queued[e.key]) > 0
+	moved := queued && e.Kind == wire.Kind_FILE && e.Alive() && e.Place != nil && !e.Remote.Place.EqualVT(e.Place)
+	onlyEdits := moved && order.OnlyEdit(c.queued[e.key], (*op).request)
 	succeeds := e.Place == nil && c.handed[spotOf(e.folder, e.Remote.GetPlace())] != nil // It takes the name even offline.
 	return plan.Incoming(e.Entry, plan.Facts{
-		Queued: queued, Offline: c.isOffline(e.folder) && !succeeds,
-		InUse: e.Kind == wire.Kind_FILE && e.Agreed != nil && !queued && !e.ShowsRemote() && c.inUse(e),
+		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds,
+		InUse: e.Kind == wire.Kind_FILE && e.Agreed != nil && (!queued || onlyEdits) && !e.ShowsRemote() && c.inUse(e),
 	})
 }
 

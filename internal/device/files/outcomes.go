@@ -6,7 +6,9 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/plan"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -39,6 +41,9 @@ func (c *Core) finishAnswered(f *folder) {
 			}
 		}
 		c.drop(o)
+		if e != nil && o.Outcome.File != e.id {
+			c.continueInCopy(e, o)
+		}
 		// A directory cannot wait for its queue: the survivor's children need its place.
 		if e != nil && e.isDir() && e.Landed != 0 && e.Place != nil {
 			c.merge(e)
@@ -46,6 +51,49 @@ func (c *Core) finishAnswered(f *folder) {
 	}
 	f.queue.Compact(len(f.queue.Front()))
 	c.hashIfNext(f)
+}
+
+func (o *op) request() *wire.Op { return o.Op }
+
+// continueInCopy shows the saves that follow a lost one in its conflict copy, so that their file can show the winner.
+// Otherwise each next save would build on them, and a file that is saved more often than the queue drains would never catch up.
+func (c *Core) continueInCopy(e *file, lost *op) {
+	ops, copied := c.queued[e.key], c.get(key{e.folder, lost.Outcome.File})
+	if copied == nil || !copied.Alive() || copied.Agreed != nil || copied.Place != nil || len(c.queued[copied.key]) > 0 ||
+		!order.Continue(lost.Op, ops, (*op).request) || !c.couldShowWinner(e) || !c.isFree(e.folder, copied.Remote.Place) {
+		return
+	}
+	kept := e.CloneVT()
+	copied.Place, copied.Inode, copied.Saved, copied.Earlier = copied.Remote.Place, c.newID(), kept.Saved, kept.Earlier
+	copied.Agreed = &entry.Agreed{Parent: kept.Agreed.Parent, Place: copied.Place}
+	c.stampArrival(copied.Saved)
+	c.stamp(copied)
+	c.invalidate(copied, copied.Place)
+	c.noteSynced(e.folder, copied.Place)
+	c.reassign(ops, copied.key)
+	c.save(e)
+	c.save(copied)
+}
+
+// couldShowWinner reports whether only its queued ops keep a file from other content. Two names may not stand for one file.
+func (c *Core) couldShowWinner(e *file) bool {
+	return e.Kind == wire.Kind_FILE && !c.isOffline(e.folder) && !e.folder.Rebuilding && e.Link == 0 && c.finishing[e.key] == 0 &&
+		e.Saved != nil && !e.Saved.Partial && e.exists() && e.Remote.GetPlace().EqualVT(e.Place) &&
+		plan.Incoming(e.Entry, plan.Facts{InUse: c.inUse(e)}) == plan.Replace
+}
+
+func (c *Core) isFree(f *folder, place *wire.Place) bool {
+	return c.get(key{f, place.Directory}).exists() && c.at(f, place) == nil && c.leaver(f, place) == nil
+}
+
+// reassign gives all of an entry's queued ops to another that has none.
+func (c *Core) reassign(ops []*op, to key) {
+	delete(c.queued, ops[0].key())
+	c.queued[to] = ops
+	for _, o := range ops {
+		o.Entry = to.id
+		c.saveOp(o)
+	}
 }
 
 func (c *Core) refused(o *op, e *file) {

@@ -47,13 +47,7 @@ func (c *Core) releaseOvertaken(f *folder) {
 		if e == nil || len(ops) == 0 || ops[0] != o || !c.isOvertaken(e, ops) {
 			return
 		}
-		delete(c.queued, e.key)
-		nobody := key{f, c.newID()}
-		c.queued[nobody] = ops
-		for _, o := range ops {
-			o.Entry = nobody.id
-			c.saveOp(o)
-		}
+		c.reassign(ops, key{f, c.newID()})
 		c.save(e)
 	})
 }

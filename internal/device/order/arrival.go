@@ -1,6 +1,12 @@
 package order
 
-import "vouch/internal/device/entry"
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/wire"
+)
 
 // MayGoBack reports whether a device that is offline gives up a revision whose bytes are still coming, for the
 // file's last whole one, or for no file if it is new. Not once a program has opened a newer one: it may
@@ -31,4 +37,21 @@ func Review(e *entry.Entry) {
 	case e.Unsent != nil || e.Link != 0:
 		NoteOpened(e, e.Saved)
 	}
+}
+
+// OnlyEdit reports whether a file's queued ops leave its name alone, so that a colleague's move need not wait for them.
+func OnlyEdit[Op any](queue []Op, op func(Op) *wire.Op) bool {
+	return !slices.ContainsFunc(queue, func(o Op) bool { return op(o).Verb != wire.Op_WRITE && op(o).Verb != wire.Op_SET_ATTRIBUTES })
+}
+
+// Continue reports whether a file's queued ops are edits, each of the one before, back to an op that has been answered.
+// If that went to a conflict copy, they will too. They are then the copy's, and the winner need not wait for them.
+func Continue[Op any](answered *wire.Op, queue []Op, op func(Op) *wire.Op) bool {
+	for _, o := range queue {
+		if !bytes.Equal(op(o).Parent, answered.Id) {
+			return false
+		}
+		answered = op(o)
+	}
+	return len(queue) > 0 && OnlyEdit(queue, op)
 }

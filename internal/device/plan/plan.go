@@ -46,6 +46,8 @@ const (
 // Facts is what an entry does not say about itself.
 type Facts struct {
 	Queued bool // It has ops whose effects have not come back yet.
+	// OnlyEdits says that none of those changes its name.
+	OnlyEdits bool
 	// InUse is a database that its programs have open, or that has a hot journal. It
 	// would notice a change of name or inode, so neither may happen.
 	InUse bool
@@ -59,6 +61,8 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 	switch {
 	case facts.Offline && order.MayGoBack(e):
 		return GoBack
+	case facts.Queued && facts.OnlyEdits && !facts.InUse && isMoved(e):
+		return Move
 	case facts.Queued:
 		return AwaitServers
 	case e.Agreed == nil && (e.Place != nil || !e.Alive()):
@@ -73,7 +77,7 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 		return AwaitServers
 	case facts.InUse:
 		return AwaitWriter
-	case e.Alive() && !e.Remote.Place.EqualVT(e.Place) && e.Landed == 0:
+	case isMoved(e):
 		if e.Draft == nil && e.Unsent == nil && !e.AttributesUnsent && lacksContent(e) && !staysWhole {
 			return Replace // The move then follows at once. Its new name may never have had the old bytes.
 		}
@@ -94,6 +98,11 @@ func Incoming(e *entry.Entry, facts Facts) Step {
 		return Replace // Its hard links keep the attributes that they had, so it needs an inode of its own.
 	}
 	return Agree
+}
+
+// isMoved reports a file that the servers have moved, and this device has not.
+func isMoved(e *entry.Entry) bool {
+	return e.Alive() && e.Agreed != nil && !e.Vacated() && !e.Remote.Place.EqualVT(e.Place) && e.Landed == 0
 }
 
 func lacksContent(e *entry.Entry) bool {
