@@ -59,7 +59,7 @@ func (o *op) request() *wire.Op { return o.Op }
 // Otherwise each next save would build on them, and a file that is saved more often than the queue drains would never catch up.
 func (c *Core) continueInCopy(e *file, lost *op) {
 	ops, copied := c.queued[e.key], c.get(key{e.folder, lost.Outcome.File})
-	if copied == nil || !copied.Alive() || copied.Agreed != nil || copied.Place != nil || len(c.queued[copied.key]) > 0 ||
+	if copied == nil || !copied.Alive() || copied.Remote.Device != c.cfg.Device || copied.Agreed != nil || copied.Place != nil || len(c.queued[copied.key]) > 0 ||
 		!order.Continue(lost.Op, ops, (*op).request) || !c.couldShowWinner(e) || !c.isFree(e.folder, copied.Remote.Place) {
 		return
 	}
@@ -71,6 +71,7 @@ func (c *Core) continueInCopy(e *file, lost *op) {
 	c.invalidate(copied, copied.Place)
 	c.noteSynced(e.folder, copied.Place)
 	c.reassign(ops, copied.key)
+	c.caughtUp(copied)
 	c.save(e)
 	c.save(copied)
 }

@@ -50,7 +50,7 @@ func (d *Device) download(l *local, inline fetch.Inline) {
 			d.complain("fetch", err)
 			time.AfterFunc(fetch.RetryPause, func() { d.locked(func() { d.fetchLater([]*local{l}) }) })
 			return
-		case l.saves == 0 && l.shown == have:
+		case len(l.ops) == 0 && l.shown == have:
 			d.install(l, want, r, inline == nil)
 		}
 		l.wanted = false

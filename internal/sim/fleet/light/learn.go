@@ -62,25 +62,10 @@ func (d *Device) Learn(update *wire.Update) error {
 // fallBehind notes a revision before the cursor passes it.
 func (d *Device) fallBehind(m *membership, r *wire.Revision) *local {
 	l := m.local(r.File)
-	if l.latest = r; l.since == 0 && (r.Device != d.name || l.saves == 0) {
+	if l.latest = r; l.since == 0 && (r.Device != d.name || len(l.ops) == 0) {
 		l.since = r.Seq
 	}
 	return l
-}
-
-// follow brings a file up to the cursor, or adds it to wanted if that takes a download.
-func (d *Device) follow(l *local, wanted []*local) []*local {
-	m := l.member
-	if l.saves > 0 || l.wanted {
-		return wanted
-	}
-	if head := m.at(l.id, m.cursor()); head != nil && (l.shown == nil || !entry.SameContent(l.shown.content, head.content)) {
-		l.wanted = true
-		return append(wanted, l)
-	}
-	d.recordShown(m, l.latest)
-	l.forget()
-	return wanted
 }
 
 // LearnSnapshot implements syncer.Sink. A process's devices share their first.

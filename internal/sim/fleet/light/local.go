@@ -16,6 +16,7 @@ type membership struct {
 	lastPosition uint64
 	locals       map[uint64]*local
 	names        map[string]*local // By the name that each shows.
+	nameless     []*local          // Each waits for a name that a file with ops still has here.
 	// unrecorded was learned just now. If it is shown at once, one sighting serves for both.
 	unrecorded *wire.Revision
 }
@@ -40,7 +41,7 @@ type local struct {
 	member *membership
 	id     uint64
 	shown  *file          // Nil if applications do not see it.
-	saves  int            // Those that the log does not hold yet. As on a real device, they keep arrivals waiting.
+	ops    []*op          // Its saves that the log does not hold yet. As on a real device, they keep arrivals waiting.
 	latest *wire.Revision // The newest that was learned and not shown.
 	since  uint64         // The oldest such that it did not make itself, or zero.
 	wanted bool           // A download is queued or under way.
@@ -89,7 +90,7 @@ func (m *membership) lookup(name string) *file {
 // coming returns the file whose newest revision has a name and is being downloaded, or nil.
 func (m *membership) coming(name string) *local {
 	if f := m.named(name, m.cursor()); f != nil {
-		if l := m.locals[f.id]; l != nil && l.wanted && l.saves == 0 {
+		if l := m.locals[f.id]; l != nil && l.wanted && len(l.ops) == 0 {
 			return l
 		}
 	}

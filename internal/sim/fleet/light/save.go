@@ -62,13 +62,17 @@ func (d *Device) run(m *membership, key appKey, a *app) {
 		w.Save = w.Adapt(func(name string) bool { return name == w.Name && w.old != nil || m.lookup(name) != nil })
 		o := w.op()
 		o.local = m.local(o.Entry)
-		o.local.saves++
+		o.local.ops = append(o.local.ops, o)
 		if w.Kind.Writes() {
 			d.mu.Unlock()
 			o.write(w, d.write(m.Folder, w))
 			d.mu.Lock()
 		}
-		o.local.show(w.result(o.Op))
+		result := w.result(o.Op)
+		if shown := o.local.shown; o.Op.Verb == wire.Op_WRITE && shown != nil {
+			result.name = shown.name // A colleague may have moved it meanwhile.
+		}
+		o.local.show(result)
 		o.Op.Sum, w.record.Finished = o.Op.Checksum(), d.Recorder.Now()
 		d.enqueue(m, o)
 	}

@@ -98,12 +98,11 @@ func (d *Device) finishAnswered(m *membership, wanted []*local) []*local {
 		}
 		if o.IsInLog() {
 			o.State = outbox.Gone
-			o.local.saves--
-			wanted = d.follow(o.local, wanted)
+			wanted = d.retire(o, wanted)
 		}
 	}
 	m.queue.Compact(len(front))
-	return wanted
+	return d.followNameless(m, wanted)
 }
 
 func answered(save check.Save, outcome *wire.Outcome, at check.Time) check.Save {

@@ -1,0 +1,87 @@
+package light
+
+import (
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
+	"vouch/internal/wire"
+)
+
+// An arrival waits for this device's own ops as it does on a real device. Package order has the rules.
+
+func (o *op) request() *wire.Op { return o.Op }
+
+// follow brings a file up to the cursor, or adds it to wanted if that takes a download.
+func (d *Device) follow(l *local, wanted []*local) []*local {
+	m := l.member
+	if l.wanted && len(l.ops) == 0 {
+		return wanted
+	}
+	head := m.at(l.id, m.cursor())
+	if len(l.ops) > 0 {
+		if head != nil && l.shown != nil && head.name != l.shown.name && order.OnlyEdit(l.ops, (*op).request) && l.mayTake(head.name) {
+			l.show(&file{l.id, head.name, l.shown.parent, l.shown.content})
+		}
+		return wanted
+	}
+	if head != nil && !l.mayTake(head.name) {
+		return wanted
+	}
+	if head != nil && (l.shown == nil || !entry.SameContent(l.shown.content, head.content)) {
+		l.wanted = true
+		return append(wanted, l)
+	}
+	d.recordShown(m, l.latest)
+	l.forget()
+	return wanted
+}
+
+// mayTake reports whether a name is free, or its file could leave it at once. If not, followNameless tries again.
+func (l *local) mayTake(name string) bool {
+	m := l.member
+	other := m.names[name]
+	if other == nil || other == l || len(other.ops) == 0 && len(l.ops) == 0 {
+		return true
+	}
+	if !slices.Contains(m.nameless, l) {
+		m.nameless = append(m.nameless, l)
+	}
+	return false
+}
+
+func (d *Device) followNameless(m *membership, wanted []*local) []*local {
+	waiting := m.nameless
+	m.nameless = nil
+	for _, l := range waiting {
+		if m.locals[l.id] == l {
+			wanted = d.follow(l, wanted)
+		}
+	}
+	return wanted
+}
+
+// retire forgets an op that the log holds. If it lost, the saves that follow it show in its conflict copy from now on.
+func (d *Device) retire(o *op, wanted []*local) []*local {
+	l, m := o.local, o.local.member
+	l.ops = slices.DeleteFunc(l.ops, func(other *op) bool { return other == o })
+	if o.Outcome.File != l.id && order.Continue(o.Op, l.ops, (*op).request) && l.ops[len(l.ops)-1].Position != 0 {
+		winner, copied := m.at(l.id, m.cursor()), m.at(o.Outcome.File, m.cursor())
+		if winner != nil && copied != nil && winner.name == l.shown.name && len(m.local(copied.id).ops) == 0 {
+			d.continueIn(m.local(copied.id), copied.name, l)
+		}
+	}
+	return d.follow(l, wanted)
+}
+
+func (d *Device) continueIn(copied *local, name string, original *local) {
+	copied.ops, original.ops = original.ops, nil
+	for _, o := range copied.ops {
+		o.local = copied
+	}
+	copied.show(&file{copied.id, name, original.shown.parent, original.shown.content})
+	if copied.latest.GetDevice() == d.name {
+		d.recordShown(copied.member, copied.latest)
+		copied.latest, copied.since = nil, 0
+	}
+}
