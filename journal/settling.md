@@ -56,3 +56,36 @@ The reference fleet reported that a backlogged full device had committed a delet
 traces. This deletion had followed a lost save into its copy, so its name did not match, and the last resort was *any* deletion by that device, latest first. That picked one which had lost a race
 half a minute later and had no revision; 5,400 saves is that device's backlog. That run's history was not kept, but `busy-device.toml` at 20 ms gave the same report, and a test shows the mismatch.
 A deletion must now match by the stem of its name, which is stricter.
+
+## What each change gained
+
+`busy-device.toml` with three full devices, one run each, at a load of 70 to 125. Only the large differences mean anything.
+
+| Round trip | Change | p50, ms | p99 | Mean committing | Mean fetching | The same in the slowest 1% |
+|---|---|---|---|---|---|---|
+| 20 ms | Before | 592 | 2,093 | 472 | 111 | 1,799 |
+| | The wait follows the job | 145 | 2,069 | 105 | 85 | 2,096 |
+| | And so does the name of a stale save | 147 | 930 | 113 | 36 | 479 |
+| 200 ms | With several commits out | 321 | 2,031 | 366 | 126 | 1,960 |
+| | Followers go to the copy, and moves pass edits | 394 | 1,967 | 383 | 125 | 1,419 |
+
+## A stale save's two seconds
+
+They let a program open its save again without finding a colleague's document there, which it would then count as having read. A job that is over opens nothing,
+so the same look ends this wait. Keeping the name "only in that program's view" would need the kernel to cache neither answer, and was not built: an editor that stays open still holds the name for 2 s.
+
+## An arrival behind this device's own queue
+
+| Option | Verdict |
+|---|---|
+| Let the ops go on without an entry, as after a stale index | The person's save is nowhere to be seen until it is committed, and stays so offline. Not built |
+| Foresee the loss, and show the copy at once | It has no name or id yet. The servers compare bytes, so the guess can be wrong, and two names then stand for one file, which has lost content before. It suits a core that replays its ops on the remote tree. Not built |
+| **Once an op has been answered with a conflict copy, give its followers to that copy** | Chosen. It acts only on what is certain |
+
+A move now waits only for ops that change names, which also frees the name of a new file that lost. So an arrival waits for the queue once, where it could wait for ever.
+
+**It is still a miss in an overload.** Of the samples of waiting arrivals at 200 ms, 56% awaited bytes, 23% an op that was older than the arrival, 14% a name, and 5% a later op, which is the kind that
+this change is for. One pass of the queue is enough to break promise 4 for a contested file if commits wait over 10 s.
+
+Light devices now call the same two functions, and wait for a name that a file with ops still has. That raised their mean fetching at 200 ms from 64 to 91 ms, beside a full device's 125.
+They still do not keep a conflict copy back behind an unsent deletion of its original.
