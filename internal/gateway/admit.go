@@ -89,7 +89,7 @@ func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), er
 	switch {
 	case !c.device.requests.Allow():
 		err = s.refuse("device_rate", "the device is over its limit of %d requests a second", limits.DeviceRate)
-	case method.ID == wire.GatewaySubscribe.ID: // It is over at once, and refusing it would end the connection.
+	case method.ID == wire.GatewaySubscribe.ID, method.ID == wire.GatewayOthers.ID: // It is over at once, and refusing it would end the connection.
 		return done, nil
 	case held > int64(limits.DeviceBytes) && held > weight:
 		err = s.refuse("device_bytes", "the device is over its limit of %d bytes in flight", limits.DeviceBytes)

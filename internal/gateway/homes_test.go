@@ -246,3 +246,20 @@ func TestADeviceWithoutExtraConnectionsIsSentToAHome(t *testing.T) {
 	m.eventually(func() bool { return len(advice) > 0 })
 	require.Equal(t, m.gateways[1].address, <-advice)
 }
+
+func TestAGatewayTellsOfAnotherThatFallsSilent(t *testing.T) {
+	c := startGateways(t, 3, gateway.Limits{})
+	var mux rpc.Mux
+	silent := make(chan []string, 100)
+	wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
+	wire.DeviceSilent.Handle(&mux, func(_ *rpc.Conn, gateways *wire.Gateways) { silent <- gateways.CloneVT().Addresses })
+	conn, err := c.enrol("d", wire.Permission_READ).Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, wire.GatewayOthers.Send(conn, &wire.Gateways{Addresses: []string{c.gateways[2].address}}))
+	require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+	c.gateways[1].stop()
+	c.gateways[2].stop()
+	c.eventually(func() bool { return len(silent) > 0 })
+	require.Equal(t, []string{c.gateways[2].address}, <-silent)
+}

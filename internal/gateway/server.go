@@ -115,6 +115,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	mux.Accept, mux.Admit = s.accept, s.admit
 	wire.GatewayHello.Handle(mux, serve(s, s.hello))
 	wire.GatewaySubscribe.Handle(mux, s.subscribe)
+	wire.GatewayOthers.Handle(mux, noteOthers)
 	wire.GatewayCommit.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.commit))
 	wire.GatewayMissing.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.missing))
 	wire.GatewayPut.Handle(mux, serveFolder(s, wire.Permission_WRITE, s.put))

@@ -32,6 +32,7 @@ type session struct {
 	mu            sync.Mutex
 	subscriptions map[uint64]*subscription
 	advice        advice
+	others        []string // The gateways that the device is also connected to.
 	uncount       func()
 }
 

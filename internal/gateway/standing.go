@@ -46,16 +46,20 @@ func (s *Server) setNeighbours(addresses []string) {
 			ctx, stop := context.WithCancel(s.life)
 			n := &neighbour{stop: stop, client: s.cfg.Dialer.Client(address, identity.Gateway, nil)}
 			all.known[address] = n
-			s.workers.Go(func() { all.poll(ctx, n) })
+			s.workers.Go(func() { all.poll(ctx, n, func() { s.tellSilence(address) }) })
 		}
 	}
 }
 
-func (all *neighbours) poll(ctx context.Context, n *neighbour) {
+// poll calls onSilence when a neighbour that was answering stops.
+func (all *neighbours) poll(ctx context.Context, n *neighbour, onSilence func()) {
 	defer n.client.Close()
+	silence := time.AfterFunc(standingInterval+silentAfter, onSilence)
+	defer silence.Stop()
 	for ok := true; ok; ok = clock.Sleep(ctx, standingInterval) {
 		asked := time.Now()
 		if standing, err := wire.GatewayStanding.Do(ctx, n.client, &wire.Empty{}); err == nil {
+			silence.Reset(standingInterval + silentAfter)
 			all.mu.Lock()
 			n.standing, n.asked, n.heard = standing, asked, time.Now()
 			all.mu.Unlock()

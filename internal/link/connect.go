@@ -44,6 +44,7 @@ type connection struct {
 	// Guarded by client.mu.
 	welcome *wire.Welcome // Until it is applied.
 	terms   terms
+	others  []string          // The device's other gateways, as this one was last told.
 	advice  map[uint64]string // Each folder's home.
 }
 
@@ -106,13 +107,11 @@ func (c *Client) disconnected(why error) {
 	if why != nil && c.problem == nil {
 		c.cfg.Logger.Info("not connected", "error", why)
 	}
+	for _, n := range c.connections() {
+		n.Close()
+	}
 	c.current, c.problem = nil, why
 	c.postStatus()
-	for _, h := range c.homes {
-		if h.extra != nil {
-			h.extra.Close()
-		}
-	}
 	c.arrange()
 }
 

@@ -103,6 +103,7 @@ func (c *Client) arrange() {
 		}
 	}
 	c.askWhere(func(s *subscription) bool { return s.on != c.route(s.folder) })
+	c.nameWitnesses()
 	for _, n := range unwanted {
 		n.retire()
 	}
@@ -163,17 +164,6 @@ func (c *Client) avoid(h *home) {
 		h.waiting = false
 		c.arrange()
 	})
-}
-
-// doubtExtra gives up an extra connection, unless the main one is no better.
-func (c *Client) doubtExtra(n *connection, why reason) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !n.extra.Load() {
-		n.consider(why)
-	} else if why.failing || why.clogged || c.current == nil || !c.current.Silent() {
-		n.Close()
-	}
 }
 
 // mainIsNoHome reports whether an extra connection could take over, and leave one fewer. The caller holds c.mu.

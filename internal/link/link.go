@@ -137,6 +137,7 @@ func init() {
 	wire.DeviceWelcome.Handle(mux, routed((*connection).welcomed))
 	wire.DeviceUpdate.Handle(mux, routed((*connection).updated))
 	wire.DeviceHomes.Handle(mux, routed((*connection).toldHomes))
+	wire.DeviceSilent.Handle(mux, routed((*connection).toldSilent))
 	wire.DeviceIncoming.Handle(mux, routed((*connection).announced))
 	wire.DeviceMove.Handle(mux, routed(func(n *connection, advice *wire.MoveAdvice) {
 		n.consider(reason{address: advice.Address, failing: advice.Address == ""})

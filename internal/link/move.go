@@ -84,7 +84,7 @@ func (n *connection) doubt() { n.consider(reason{}) }
 
 func (n *connection) consider(why reason) {
 	if n.extra.Load() {
-		go n.client.doubtExtra(n, why)
+		go n.Close() // Its folders fall back on the main one.
 		return
 	}
 	select {

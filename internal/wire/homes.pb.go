@@ -69,6 +69,50 @@ func (x *Homes) GetAddresses() map[uint64]string {
 	return nil
 }
 
+type Gateways struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gateways) Reset() {
+	*x = Gateways{}
+	mi := &file_homes_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gateways) ProtoMessage() {}
+
+func (x *Gateways) ProtoReflect() protoreflect.Message {
+	mi := &file_homes_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gateways.ProtoReflect.Descriptor instead.
+func (*Gateways) Descriptor() ([]byte, []int) {
+	return file_homes_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gateways) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // HomeTable is all that it takes to compute any folder's homes.
 type HomeTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -81,7 +125,7 @@ type HomeTable struct {
 
 func (x *HomeTable) Reset() {
 	*x = HomeTable{}
-	mi := &file_homes_proto_msgTypes[1]
+	mi := &file_homes_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +137,7 @@ func (x *HomeTable) String() string {
 func (*HomeTable) ProtoMessage() {}
 
 func (x *HomeTable) ProtoReflect() protoreflect.Message {
-	mi := &file_homes_proto_msgTypes[1]
+	mi := &file_homes_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +150,7 @@ func (x *HomeTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeTable.ProtoReflect.Descriptor instead.
 func (*HomeTable) Descriptor() ([]byte, []int) {
-	return file_homes_proto_rawDescGZIP(), []int{1}
+	return file_homes_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HomeTable) GetId() uint64 {
@@ -139,7 +183,7 @@ type Placed struct {
 
 func (x *Placed) Reset() {
 	*x = Placed{}
-	mi := &file_homes_proto_msgTypes[2]
+	mi := &file_homes_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +195,7 @@ func (x *Placed) String() string {
 func (*Placed) ProtoMessage() {}
 
 func (x *Placed) ProtoReflect() protoreflect.Message {
-	mi := &file_homes_proto_msgTypes[2]
+	mi := &file_homes_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +208,7 @@ func (x *Placed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placed.ProtoReflect.Descriptor instead.
 func (*Placed) Descriptor() ([]byte, []int) {
-	return file_homes_proto_rawDescGZIP(), []int{2}
+	return file_homes_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placed) GetHomes() []string {
@@ -189,7 +233,7 @@ type HomeReport struct {
 
 func (x *HomeReport) Reset() {
 	*x = HomeReport{}
-	mi := &file_homes_proto_msgTypes[3]
+	mi := &file_homes_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +245,7 @@ func (x *HomeReport) String() string {
 func (*HomeReport) ProtoMessage() {}
 
 func (x *HomeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_homes_proto_msgTypes[3]
+	mi := &file_homes_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +258,7 @@ func (x *HomeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeReport.ProtoReflect.Descriptor instead.
 func (*HomeReport) Descriptor() ([]byte, []int) {
-	return file_homes_proto_rawDescGZIP(), []int{3}
+	return file_homes_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HomeReport) GetAddress() string {
@@ -270,7 +314,7 @@ type FolderWork struct {
 
 func (x *FolderWork) Reset() {
 	*x = FolderWork{}
-	mi := &file_homes_proto_msgTypes[4]
+	mi := &file_homes_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +326,7 @@ func (x *FolderWork) String() string {
 func (*FolderWork) ProtoMessage() {}
 
 func (x *FolderWork) ProtoReflect() protoreflect.Message {
-	mi := &file_homes_proto_msgTypes[4]
+	mi := &file_homes_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +339,7 @@ func (x *FolderWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderWork.ProtoReflect.Descriptor instead.
 func (*FolderWork) Descriptor() ([]byte, []int) {
-	return file_homes_proto_rawDescGZIP(), []int{4}
+	return file_homes_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FolderWork) GetFolder() uint64 {
@@ -328,7 +372,9 @@ const file_homes_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\v2\x1b.vouch.Homes.AddressesEntryR\taddresses\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"(\n" +
+	"\bGateways\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb7\x01\n" +
 	"\tHomeTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x124\n" +
@@ -364,21 +410,22 @@ func file_homes_proto_rawDescGZIP() []byte {
 	return file_homes_proto_rawDescData
 }
 
-var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_homes_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_homes_proto_goTypes = []any{
 	(*Homes)(nil),      // 0: vouch.Homes
-	(*HomeTable)(nil),  // 1: vouch.HomeTable
-	(*Placed)(nil),     // 2: vouch.Placed
-	(*HomeReport)(nil), // 3: vouch.HomeReport
-	(*FolderWork)(nil), // 4: vouch.FolderWork
-	nil,                // 5: vouch.Homes.AddressesEntry
-	nil,                // 6: vouch.HomeTable.PlacedEntry
+	(*Gateways)(nil),   // 1: vouch.Gateways
+	(*HomeTable)(nil),  // 2: vouch.HomeTable
+	(*Placed)(nil),     // 3: vouch.Placed
+	(*HomeReport)(nil), // 4: vouch.HomeReport
+	(*FolderWork)(nil), // 5: vouch.FolderWork
+	nil,                // 6: vouch.Homes.AddressesEntry
+	nil,                // 7: vouch.HomeTable.PlacedEntry
 }
 var file_homes_proto_depIdxs = []int32{
-	5, // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
-	6, // 1: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
-	4, // 2: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
-	2, // 3: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
+	6, // 0: vouch.Homes.addresses:type_name -> vouch.Homes.AddressesEntry
+	7, // 1: vouch.HomeTable.placed:type_name -> vouch.HomeTable.PlacedEntry
+	5, // 2: vouch.HomeReport.busiest:type_name -> vouch.FolderWork
+	3, // 3: vouch.HomeTable.PlacedEntry.value:type_name -> vouch.Placed
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -397,7 +444,7 @@ func file_homes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homes_proto_rawDesc), len(file_homes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,104 @@
+package link_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/identity"
+	"vouch/internal/link"
+	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
+)
+
+func welcome(restored uint64, folders ...uint64) *wire.Welcome {
+	w := &wire.Welcome{}
+	for _, id := range folders {
+		w.Grants = append(w.Grants, &wire.Grant{Folder: &wire.Folder{Id: id, Name: "f"}, Restored: restored})
+	}
+	return w
+}
+
+// startAtHome has a device follow the folder on an extra connection, and another on its main one.
+func startAtHome(t *testing.T) (s *script, main *rpc.Conn, home asking) {
+	const other = folder + 1
+	s = &script{asked: make(chan asking, 100), updates: make(chan *wire.Update, 100)}
+	trust, listeners := rpctest.NewTrust(t), []net.Listener{rpctest.Listen(t), rpctest.Listen(t)}
+	homes := &wire.Homes{Addresses: map[uint64]string{other: listeners[0].Addr().String(), folder: listeners[1].Addr().String()}}
+	var mux rpc.Mux
+	mains := make(chan *rpc.Conn, 100)
+	wire.GatewayHello.Handle(&mux, func(_ context.Context, conn *rpc.Conn, hello *wire.HelloRequest) (*wire.Empty, error) {
+		if !hello.Extra {
+			mains <- conn
+			_ = wire.DeviceHomes.Send(conn, homes)
+		}
+		return nil, wire.DeviceWelcome.Send(conn, welcome(0, folder, other))
+	})
+	wire.GatewayOthers.Handle(&mux, func(*rpc.Conn, *wire.Gateways) {})
+	wire.GatewaySubscribe.Handle(&mux, func(conn *rpc.Conn, request *wire.SubscribeRequest) {
+		for _, wanted := range request.Subscriptions {
+			if wanted.Folder == folder {
+				s.asked <- asking{conn, wanted.After.GetSeq()}
+			}
+		}
+	})
+	for _, listener := range listeners {
+		rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+	}
+	s.client = link.New(link.Config{
+		Gateways: []string{homes.Addresses[other]}, Dialer: trust.Dialer(identity.Device, "d"),
+		Logger: slog.New(slog.DiscardHandler), OnUpdate: func(u *wire.Update) { s.updates <- u },
+	})
+	s.client.Subscribe(folder, nil)
+	s.client.Subscribe(other, nil)
+	var running sync.WaitGroup
+	running.Go(func() { s.client.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	for main, home = <-mains, <-s.asked; home.conn == main; {
+		home = <-s.asked
+	}
+	home.send(t, update(1, 2))
+	s.expect(t, 1, 2)
+	return s, main, home
+}
+
+// nextAskedOf skips what was asked before the first two revisions came.
+func (s *script) nextAskedOf(t *testing.T, conn *rpc.Conn) asking {
+	asked := <-s.asked
+	for asked.after == 0 {
+		asked = <-s.asked
+	}
+	require.Same(t, conn, asked.conn)
+	require.EqualValues(t, 2, asked.after)
+	return asked
+}
+
+func TestAFolderIsFollowedOnlyAtAHomeThatKnowsOfTheSameRestore(t *testing.T) {
+	s, main, home := startAtHome(t)
+	require.NoError(t, wire.DeviceWelcome.Send(home.conn, welcome(1, folder)))
+	home.send(t, update(3, 3))
+	s.nextAskedOf(t, main)
+	require.NoError(t, wire.DeviceWelcome.Send(main, welcome(1, folder)))
+	s.nextAskedOf(t, home.conn).send(t, update(3, 4))
+	s.expect(t, 3, 4)
+}
+
+func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
+	for name, fail := range map[string]func(*rpc.Conn){
+		"closed":        (*rpc.Conn).Close,
+		"failing":       func(conn *rpc.Conn) { _ = wire.DeviceMove.Send(conn, &wire.MoveAdvice{}) },
+		"without grant": func(conn *rpc.Conn) { _ = wire.DeviceWelcome.Send(conn, welcome(0, folder+1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, main, home := startAtHome(t)
+			fail(home.conn)
+			s.nextAskedOf(t, main).send(t, update(3, 3))
+			s.expect(t, 3)
+		})
+	}
+}
