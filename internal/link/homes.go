@@ -209,10 +209,13 @@ func (n *connection) helloUntilHeard() {
 	}
 }
 
-// retire closes a connection once the calls on it have ended. The caller holds c.mu.
+// retire closes a connection once the calls on it have ended. Late ones are better made again, since
+// the gateway may have lost its folders by being slow. The caller holds c.mu.
 func (n *connection) retire() {
 	if n.retired.Store(true); n.calls.Load() == 0 {
 		n.Close()
+	} else {
+		time.AfterFunc(slowCommit, n.Close)
 	}
 }
 
