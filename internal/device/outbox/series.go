@@ -50,6 +50,9 @@ func (s *series) remove(request *wire.CommitRequest) {
 // hear takes the reply to a commit that left with so many bytes out, its own included.
 func (s *series) hear(reply *wire.CommitReply, bytesOut int) {
 	if len(reply.GetOutcomes()) == 0 && len(reply.GetMissing()) == 0 {
+		if !reply.GetStored() { // Its bytes were wasted, perhaps on a gateway that is overloaded.
+			s.carried = 0
+		}
 		return
 	}
 	if s.ordered, s.carried = reply.Ordered, max(s.carried, bytesOut); !s.ordered {
