@@ -62,7 +62,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 	}
 	defer leave()
 	lengths := blockLengths(request.Ops)
-	carried, err := turn.AwaitBlocks(ctx, needs(request, lengths))
+	carried, err := turn.AwaitEarlier(ctx, needs(request, lengths))
 	if err != nil {
 		return err
 	}
@@ -73,6 +73,9 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		return err
 	}
 	defer place.Leave()
+	if err := turn.AwaitBlocks(ctx); err != nil {
+		return err
+	}
 	for {
 		epoch := sh.epoch.Load()
 		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
@@ -87,7 +90,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			return err
 		}
 		var answer *wire.ShardCommitReply
-		proposed := time.Now()
+		ready := time.Now()
 		if len(missing) == 0 {
 			answer, err = turn.Propose(ctx, &wire.ShardCommit{
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
@@ -96,6 +99,8 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 				if err := s.permits(d, folder, wire.Permission_WRITE); err != nil {
 					return nil, err
 				}
+				proposed := time.Now()
+				defer func() { s.metrics.waited("shard", time.Since(proposed)) }()
 				return s.propose(ctx, d, request.BrakeUsed, commit)
 			})
 		}
@@ -109,7 +114,9 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		} else if err != nil {
 			return err
 		}
-		s.metrics.waited("shard", time.Since(proposed))
+		if request.Number > 0 {
+			s.metrics.waited("behind_earlier", time.Since(ready))
+		}
 		if !answer.Reconfirm {
 			s.cache.spendReceipts(folder, d, e.receipted)
 			s.load.returns.took.Store(int64(time.Since(began)))

@@ -7,6 +7,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// sharedContentBytes bounds the inline content of commits that share a proposal, since they share an update too.
+const sharedContentBytes = 2 << 20
+
 // Proposer gives a commit to its shard, which takes all of it or none.
 type Proposer func(context.Context, *wire.ShardCommit) (*wire.ShardCommitReply, error)
 
@@ -51,12 +54,13 @@ func (m *Member) Propose(ctx context.Context, commit *wire.ShardCommit, propose 
 
 // ready returns the first commit, and those behind it that are stored and fit one proposal with it.
 func (s *series) ready() []*Member {
-	ops, bytes := 0, 0
+	ops, opBytes, content := 0, 0, 0
 	for i, m := range s.members {
 		if m == nil || m.commit == nil {
 			return slices.Clone(s.members[:i])
 		}
-		if ops, bytes = ops+len(m.commit.Ops), bytes+m.commit.SizeVT(); i > 0 && (ops > wire.MaxCommitOps || bytes > wire.MaxSmallBytes) {
+		ops, opBytes, content = ops+len(m.commit.Ops), opBytes+m.commit.SizeVT(), content+wire.DataBytes(m.carries...)
+		if i > 0 && (ops > wire.MaxCommitOps || opBytes > wire.MaxSmallBytes || content > sharedContentBytes) {
 			return slices.Clone(s.members[:i])
 		}
 	}

@@ -45,11 +45,12 @@ type Member struct {
 	carries []*wire.Block
 
 	// These are under series.mu.
-	stored, lacking, left bool
-	commit                *wire.ShardCommit      // Set once it may be proposed with an earlier one.
-	reply                 *wire.ShardCommitReply // Set once it is taken.
-	until                 func() bool            // What it is waiting for.
-	wake                  chan struct{}
+	carriers                       []*Member // Of the blocks that it needs.
+	hasRoom, stored, lacking, left bool
+	commit                         *wire.ShardCommit      // Set once it may be proposed with an earlier one.
+	reply                          *wire.ShardCommitReply // Set once it is taken.
+	until                          func() bool            // What it is waiting for.
+	wake                           chan struct{}
 }
 
 // Join places a commit, which must then Leave.

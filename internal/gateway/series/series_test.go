@@ -67,7 +67,10 @@ func (r *rig) commit(ctx context.Context, number uint32, stores time.Duration) e
 		return err
 	}
 	defer turn.Leave()
-	if _, err := turn.AwaitBlocks(ctx, nil); err != nil {
+	if _, err := turn.AwaitEarlier(ctx, nil); err != nil {
+		return err
+	}
+	if err := turn.AwaitBlocks(ctx); err != nil {
 		return err
 	}
 	for epoch := uint64(1); ; epoch++ {
@@ -167,14 +170,17 @@ func TestAPatchWaitsForItsBaseToBeStored(t *testing.T) {
 				second, _ := r.Join(&wire.CommitRequest{Series: 1, Number: 1})
 				third, _ := r.Join(&wire.CommitRequest{Series: 1, Number: 2})
 				began := time.Now()
-				time.AfterFunc(step, func() { first.Stored(lacking) })
-				carried, err := second.AwaitBlocks(t.Context(), func(hash wire.Hash) bool { return hash == base })
+				time.AfterFunc(step, func() { _ = first.AwaitBlocks(t.Context()) })
+				time.AfterFunc(2*step, func() { first.Stored(lacking) })
+				carried, err := second.AwaitEarlier(t.Context(), func(hash wire.Hash) bool { return hash == base })
 				require.NoError(t, err)
 				require.Equal(t, []wire.Hash{base}, carried)
-				require.Equal(t, step, time.Since(began))
+				require.Equal(t, step, time.Since(began), "it takes room only after the first")
+				require.NoError(t, second.AwaitBlocks(t.Context()))
+				require.Equal(t, 2*step, time.Since(began))
 
 				first.Leave()
-				_, err = third.AwaitBlocks(t.Context(), nil)
+				_, err = third.AwaitEarlier(t.Context(), nil)
 				require.Equal(t, lacking, err == nil)
 				_, err = second.Propose(t.Context(), &wire.ShardCommit{}, r.propose)
 				require.ErrorIs(t, err, series.ErrOutOfTurn)
