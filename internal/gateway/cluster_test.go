@@ -172,6 +172,7 @@ type cable struct {
 	stalled        atomic.Pointer[func(address string) bool]
 	only           atomic.Pointer[string]
 	speed          atomic.Pointer[rate.Limiter] // In bytes, for all its connections and both ways.
+	slowTo         atomic.Pointer[string]       // If set, the speed holds only on the way to this address.
 }
 
 func (c *cable) stall(which func(address string) bool) { c.stalled.Store(&which) }
@@ -199,23 +200,30 @@ func (c *cabled) wait() {
 
 const packetBytes = 4096
 
+func (c *cabled) speed() *rate.Limiter {
+	if to := c.cable.slowTo.Load(); to != nil && *to != c.address {
+		return nil
+	}
+	return c.cable.speed.Load()
+}
+
 // packet returns as much of b as may cross at once.
-func (c *cable) packet(b []byte) []byte {
-	if c.speed.Load() == nil {
+func (c *cabled) packet(b []byte) []byte {
+	if c.speed() == nil {
 		return b
 	}
 	return b[:min(len(b), packetBytes)]
 }
 
-func (c *cable) carry(bytes int) {
-	if speed := c.speed.Load(); speed != nil {
+func (c *cabled) carry(bytes int) {
+	if speed := c.speed(); speed != nil {
 		time.Sleep(speed.ReserveN(time.Now(), min(bytes, packetBytes)).Delay())
 	}
 }
 
 func (c *cabled) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(c.cable.packet(b))
-	c.cable.carry(n)
+	n, err := c.Conn.Read(c.packet(b))
+	c.carry(n)
 	c.wait()
 	c.cable.received.Add(int64(n))
 	return n, err
@@ -223,8 +231,8 @@ func (c *cabled) Read(b []byte) (int, error) {
 
 func (c *cabled) Write(b []byte) (written int, err error) {
 	for written < len(b) && err == nil {
-		packet := c.cable.packet(b[written:])
-		c.cable.carry(len(packet))
+		packet := c.packet(b[written:])
+		c.carry(len(packet))
 		c.wait()
 		c.cable.sent.Add(int64(len(packet)))
 		var n int

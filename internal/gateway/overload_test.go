@@ -101,7 +101,8 @@ func TestContentCrossesASlowLinkBetweenGatewaysOnce(t *testing.T) {
 	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
 	author.save(random(10))
 	reader.hears(1)
-	c.gateways[0].upstream.speed.Store(rate.NewLimiter(16<<20, packetBytes))
+	c.gateways[0].upstream.slowTo.Store(&c.gateways[1].address)
+	c.gateways[0].upstream.speed.Store(rate.NewLimiter(8<<20, packetBytes))
 	require.NoError(t, saveMany(saves, size, slices.Repeat([]*device{author}, writers)...).Wait())
 	for _, revision := range reader.hears(1 + writers*saves)[1:] {
 		reader.download(revision)
@@ -160,4 +161,30 @@ func TestAHeavyFolderLeavesRoomForOthersCommits(t *testing.T) {
 	require.NoError(t, first.Wait())
 	require.NoError(t, rest.Wait())
 	d.hears(commits + commits/2)
+}
+
+func TestACrowdFetchesALargeBlockAFewAtATime(t *testing.T) {
+	const members = 24
+	c := startCluster(t, gateway.Limits{})
+	hash := c.join("author", wire.Permission_WRITE, 0).save(random(wire.BlockSize)).Content.BlockHash(0)
+	crowd, full := c.crowd(members, 1), rate.NewLimiter(16<<20, packetBytes)
+	fetched := make(chan error, members)
+	for _, member := range crowd {
+		member.cable.speed.Store(full)
+		go func() {
+			_, err := member.Fetch(c.ctx, c.folder, hash, wire.BlockSize)
+			fetched <- err
+		}()
+	}
+	require.NoError(t, <-fetched)
+	var carried int64
+	for _, member := range crowd {
+		carried += member.cable.received.Load()
+	}
+	require.Less(t, carried, int64(members*wire.BlockSize/2), "they shared the link all at once")
+	full.SetLimit(rate.Inf)
+	for range members - 1 {
+		require.NoError(t, <-fetched)
+	}
+	require.Equal(t, 1, c.gateways[1].count("block_reads_total"))
 }
