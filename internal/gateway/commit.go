@@ -83,10 +83,12 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			return err
 		}
 		place.Expire(deliverySpan) // Or one gateway, or one shard's election, would hold up all folders.
-		if turn.Stored(len(missing) > 0); len(missing) > 0 {
-			bytesEach = 0
+		turn.Stored(len(missing) > 0)
+		ahead := &wire.Carry{Folder: folder, Blocks: small(e.inline, missing)}
+		if len(missing) == 0 {
+			ahead.Op, ahead.BytesEach = request.Ops[0].GetId(), uint32(bytesEach)
 		}
-		if err := s.relayAhead(ctx, folder, checked(e.inline, missing), bytesEach); err != nil {
+		if err := s.relayAhead(ctx, ahead); err != nil {
 			return err
 		}
 		var answer *wire.ShardCommitReply
@@ -235,14 +237,6 @@ func (s *Server) storeInTurn(ctx context.Context, job *storing, blocks []*wire.B
 	entered := time.Now()
 	defer func() { s.metrics.waited("store", time.Since(entered)) }()
 	return s.store(ctx, job, blocks)
-}
-
-// checked returns the blocks that have been stored, and so match their hashes.
-func checked(blocks []*wire.Block, missing []wire.Hash) []*wire.Block {
-	if len(missing) == 0 {
-		return blocks
-	}
-	return slices.DeleteFunc(slices.Clone(blocks), func(block *wire.Block) bool { return slices.Contains(missing, wire.Hash(block.Hash)) })
 }
 
 func hashesOf(blocks []*wire.Block) []wire.Hash {

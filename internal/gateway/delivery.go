@@ -7,12 +7,8 @@ import (
 	"vouch/internal/wire"
 )
 
-const (
-	// revisionBytes is about the size of a revision in an update.
-	revisionBytes = 256
-	// A folder's commits wait while its members have more on the way than one device is ever sent, plus memberBytes each.
-	memberBytes = 1 << 20
-)
+// revisionBytes is about the size of a revision in an update.
+const revisionBytes = 256
 
 // deliveryBytes returns what each member will take in for a commit, large blocks apart.
 func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
@@ -27,10 +23,8 @@ func deliveryBytes(ops int, e evidence, lengths map[wire.Hash]int) int {
 	return bytes
 }
 
-// demand returns a commit's place in the window of deliveries, and its folder's limit there.
 func (s *Server) demand(folder uint64, bytesEach int) window.Work {
-	members := s.countMembers(folder)
-	return window.Work{Bytes: members * bytesEach, Limit: mostAllowance + echoBytes + members*memberBytes}
+	return window.Work{Bytes: s.countMembers(folder) * bytesEach}
 }
 
 // reserveDelivery waits until the members here could be sent a commit promptly. Nothing is promised of

@@ -24,6 +24,8 @@ const (
 // trail is what lies between the gateway and one device's callbacks: our queue, both
 // kernels', the network and the device's own. An echo sent behind it shows when it is through.
 type trail struct {
+	receiver window.Receiver
+
 	mu      sync.Mutex
 	bytes   int // That may not be through.
 	unasked int // Those of them with no echo behind.
@@ -51,16 +53,14 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 	if ahead == 0 {
 		return
 	}
-	place, asked := w.Force(from, standsFor).Expire(echoPatience), time.Now()
+	answer, asked := w.Send(from, &c.trail.receiver, standsFor, echoPatience), time.Now()
 	// A connection that does not serve the call refuses it, which takes the same path.
 	wire.DeviceEcho.Start(c.conn, &wire.Empty{}, func(*wire.Empty, error) {
-		if c.conn.Context().Err() != nil {
-			place.Leave()
-			return
+		arrived := c.conn.Context().Err() == nil
+		if answer(arrived); arrived {
+			c.trail.answered(ahead)
+			c.server.metrics.echoed(standsFor, time.Since(asked))
 		}
-		place.Deliver(standsFor)
-		c.trail.answered(ahead)
-		c.server.metrics.echoed(standsFor, time.Since(asked))
 	})
 }
 

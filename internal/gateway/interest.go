@@ -22,8 +22,9 @@ const (
 
 // relay knows which gateways have subscribers for each folder.
 type relay struct {
-	server *Server
-	mux    rpc.Mux
+	server   *Server
+	mux      rpc.Mux
+	reserved sync.Map // A place in the window of deliveries for each commit on another gateway, by its first op.
 
 	mu        sync.RWMutex
 	peers     map[string]*peer    // By address.

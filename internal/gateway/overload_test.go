@@ -74,7 +74,7 @@ func TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot(t *testing.T) {
 }
 
 func TestFrozenMembersDoNotHoldAFolderForLong(t *testing.T) {
-	const saves = 2000
+	const saves = 300
 	c := startCluster(t, gateway.Limits{})
 	author := c.join("author", wire.Permission_WRITE, 0)
 	author.save(random(10))
@@ -82,16 +82,13 @@ func TestFrozenMembersDoNotHoldAFolderForLong(t *testing.T) {
 	for _, member := range crowd {
 		member.gate.Lock()
 	}
-	for range 8 {
-		author.save(random(1 << 20))
-	}
-	// If each waited for the members, these would take far longer than the test may.
 	for range saves {
-		author.save(nil)
+		author.save(random(64 << 10))
 	}
+	require.LessOrEqual(t, c.gateways[1].count("held_seconds_total"), 8, "they count for 4 s, once")
 	for _, member := range crowd {
 		member.gate.Unlock()
-		member.hears(1 + 8 + saves)
+		member.hears(1 + saves)
 	}
 }
 
@@ -156,7 +153,8 @@ func TestAHeavyFolderLeavesRoomForOthersCommits(t *testing.T) {
 	time.Sleep(time.Second)
 	rest := saveMany(1, 10, slices.Repeat([]*device{d}, commits)...)
 	c.eventually(func() bool { return g.count("refusals_total") >= commits })
-	other.save(nil)
+	once, err := wire.GatewayCommit.Do(c.ctx, c.raw(other.dialer), &wire.CommitRequest{Folder: other.cluster.folder, Ops: []*wire.Op{other.create(nil)}})
+	require.NoError(t, applied(once.GetOutcomes(), err))
 	g.upstream.stalled.Store(nil)
 	require.NoError(t, first.Wait())
 	require.NoError(t, rest.Wait())

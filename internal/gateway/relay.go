@@ -12,12 +12,8 @@ import (
 	"vouch/internal/wire"
 )
 
-const (
-	// relayWindow is small, since a quiet folder's content waits behind it on one connection.
-	relayWindow = 1 << 20
-	// proposalTime is about how long after its relay another gateway's commit is published here.
-	proposalTime = 100 * time.Millisecond
-)
+// relayWindow is small, since a quiet folder's content waits behind it on one connection.
+const relayWindow = 1 << 20
 
 // reach is a connection that carries content to another gateway, at that one's pace.
 type reach struct {
@@ -57,26 +53,17 @@ func (r *relay) listening(folder uint64) (reaches []*reach) {
 	return reaches
 }
 
-// relayAhead returns once every gateway with subscribers holds these checked blocks, and has room to send each
-// member so many bytes. Content then never comes after its update, so it crosses each link once.
+// relayAhead returns once every gateway with subscribers holds the request's blocks, which have been checked, and
+// has room for its commit. Content then never comes after its update, so it crosses each link once.
 // A gateway that fails is passed over: its devices fetch from the block servers.
-func (s *Server) relayAhead(ctx context.Context, folder uint64, blocks []*wire.Block, bytesEach int) error {
-	reaches := s.relay.listening(folder)
-	if len(reaches) == 0 {
+func (s *Server) relayAhead(ctx context.Context, request *wire.Carry) error {
+	reaches := s.relay.listening(request.Folder)
+	if len(reaches) == 0 || len(request.Blocks) == 0 && request.BytesEach == 0 {
 		return nil
 	}
 	began := time.Now()
 	patience, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
-	request := &wire.Carry{Folder: folder, BytesEach: uint32(bytesEach)}
-	for _, block := range blocks {
-		if len(block.Data) <= wire.MaxInlineBlockBytes {
-			request.Blocks = append(request.Blocks, block)
-		}
-	}
-	if len(request.Blocks) == 0 && bytesEach == 0 {
-		return nil
-	}
 	var others sync.WaitGroup
 	for _, to := range reaches[1:] {
 		others.Go(func() { to.carry(patience, request) })
@@ -103,7 +90,7 @@ func (r *reach) carry(ctx context.Context, request *wire.Carry) {
 	reply, _ := wire.GatewayCarry.Do(ctx, r.conn, request)
 	place.Leave()
 	if reply.GetFull() {
-		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Wait: true})
+		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Wait: true})
 	}
 }
 
@@ -124,8 +111,29 @@ func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*
 			return nil, err
 		}
 	}
-	place.Expire(proposalTime)
+	op := string(request.Op)
+	s.relay.reserved.Store(op, place)
+	time.AfterFunc(deliverySpan, func() { // The commit may have failed.
+		s.relay.reserved.CompareAndDelete(op, place)
+		place.Leave()
+	})
 	return &wire.CarryReply{}, nil
+}
+
+// published ends the reservations for other gateways' commits, whose updates now count instead.
+func (r *relay) published(revisions []*wire.Revision) {
+	for _, revision := range revisions {
+		if place, ok := r.reserved.LoadAndDelete(string(revision.Id)); ok {
+			place.(*window.Place[stream]).Leave()
+		}
+	}
+}
+
+// small returns the blocks that go inline, apart from those that could not be stored.
+func small(blocks []*wire.Block, missing []wire.Hash) []*wire.Block {
+	return slices.DeleteFunc(slices.Clone(blocks), func(block *wire.Block) bool {
+		return len(block.Data) > wire.MaxInlineBlockBytes || slices.Contains(missing, wire.Hash(block.Hash))
+	})
 }
 
 func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {

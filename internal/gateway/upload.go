@@ -55,7 +55,7 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if len(baseless) > 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "the base of the patch for block %s is gone: send it whole", baseless[0])
 	}
-	if err := s.relayAhead(ctx, folder, request.Blocks, 0); err != nil {
+	if err := s.relayAhead(ctx, &wire.Carry{Folder: folder, Blocks: small(request.Blocks, nil)}); err != nil {
 		return nil, err
 	}
 	hashes := hashesOf(request.Blocks)

@@ -35,6 +35,7 @@ type Window[K comparable] struct {
 	heavy     []*share     // Those that may hold more than they count for.
 	queued    []*share     // Those that wait.
 	waiting   int
+	median    time.Duration // Of the time that receivers take to answer.
 	swept     time.Time
 }
 
@@ -47,7 +48,6 @@ type share struct {
 // Work is what asks for a place.
 type Work struct {
 	Bytes int
-	Limit int // If not zero, it also waits until its key holds less than this.
 	// Promised work goes ahead of all that is not.
 	Promised bool
 }
@@ -105,8 +105,7 @@ func (w *Window[K]) admit(s *share, work Work, now time.Time) *Place[K] {
 	return w.place(s, work.Bytes)
 }
 
-// Force counts bytes that are on their way already, whether they fit or not.
-func (w *Window[K]) Force(key K, bytes int) *Place[K] {
+func (w *Window[K]) force(key K, bytes int) *Place[K] {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.place(w.share(key), bytes)
@@ -114,10 +113,10 @@ func (w *Window[K]) Force(key K, bytes int) *Place[K] {
 
 // State is a window at one moment.
 type State struct {
-	Size, Held int
-	Waiting    int
-	Waited     time.Duration // The longest, by any key's next work.
-	Full       bool          // Otherwise work waits only because its own key holds too much.
+	Held    int
+	Waiting int
+	Waited  time.Duration // The longest, by any key's next work.
+	Full    bool          // Otherwise work waits only because its own key holds too much.
 }
 
 // State costs a step for each key that waits.
@@ -125,8 +124,7 @@ func (w *Window[K]) State() State {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
-	state := State{Size: w.size(now), Held: w.held, Waiting: w.waiting}
-	state.Full = w.full(state.Size)
+	state := State{Held: w.held, Waiting: w.waiting, Full: w.full(w.size(now))}
 	for _, s := range w.queued {
 		state.Waited = max(state.Waited, now.Sub(s.waiters[0].since))
 	}
@@ -150,10 +148,6 @@ func (w *Window[K]) full(size int) bool {
 	return counted >= size
 }
 
-func (s *share) below(size, limit int) bool {
-	return s.held < size/mostHeld && (limit == 0 || s.held < limit)
-}
-
 // ahead counts the waiters that go before such work.
 func (s *share) ahead(work Work) int {
 	if !work.Promised {
@@ -165,7 +159,7 @@ func (s *share) ahead(work Work) int {
 // open overtakes nobody who could go: after letIn, all who wait are at their own limits, or the window is full.
 func (w *Window[K]) open(s *share, work Work, now time.Time) bool {
 	size := w.size(now)
-	return s.ahead(work) == 0 && s.below(size, work.Limit) && !w.full(size)
+	return s.ahead(work) == 0 && s.held < size/mostHeld && !w.full(size)
 }
 
 // letIn admits work for as long as there is room.
@@ -193,7 +187,7 @@ func next(queued []*share, size int, now time.Time) (best *share) {
 	var least int
 	for _, s := range queued {
 		first, taken := s.waiters[0], s.taken.Sum(now)
-		if !s.below(size, first.Limit) {
+		if s.held >= size/mostHeld {
 			continue
 		}
 		if best == nil || first.Promised && !best.waiters[0].Promised || first.Promised == best.waiters[0].Promised && taken < least {

@@ -3,6 +3,7 @@ package window
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -72,9 +73,9 @@ func TestAnyOverloadIsCarriedAtCapacityFairlyAndOnTime(t *testing.T) {
 				}
 				require.Less(t, l.slowest, 2*span+time.Duration(floor)*time.Second/time.Duration(rate))
 				require.Less(t, l.waited[quiet], 100*time.Millisecond)
-				require.Equal(t, State{Size: l.window.Size()}, l.window.State())
+				require.Equal(t, State{}, l.window.State())
 				time.Sleep(4 * memory)
-				l.window.Force(heavy, 1)
+				l.window.force(heavy, 1)
 				require.Len(t, l.window.shares, 1)
 			})
 		}
@@ -87,7 +88,6 @@ func TestWorkOfAnySizePassesAndHoldsUpOnlyItsOwnKey(t *testing.T) {
 	require.NotNil(t, huge)
 	require.Nil(t, w.TryTake("heavy", Work{Bytes: 1}))
 	require.NotNil(t, w.TryTake("quiet", Work{Bytes: mib}))
-	require.Nil(t, w.TryTake("quiet", Work{Bytes: 1, Limit: mib}), "past its own limit")
 	huge.Leave()
 	huge.Leave()
 	require.Equal(t, mib, w.State().Held)
@@ -97,7 +97,7 @@ func TestWhatHasStalledExpiresAndEnlargesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := New[int](floor, span)
 		for key := range mostCounted {
-			w.Force(key, floor).Expire(time.Second)
+			w.force(key, floor).Expire(time.Second)
 		}
 		require.True(t, w.State().Full)
 		began := time.Now()
@@ -108,19 +108,49 @@ func TestWhatHasStalledExpiresAndEnlargesNothing(t *testing.T) {
 	})
 }
 
-func TestOneWhoGivesUpLetsTheNextIn(t *testing.T) {
+func TestOneWhoGivesUpHoldsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := New[int](floor, 0)
-		w.Force(0, mib)
+		full := w.force(0, floor)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		go func() { _, _ = w.Take(ctx, 0, Work{Bytes: 1, Limit: mib}) }()
-		synctest.Wait()
-		_, err := w.Take(t.Context(), 0, Work{Bytes: 1})
-		require.NoError(t, err)
-		require.Error(t, ctx.Err(), "a key's work goes in order")
-		require.Zero(t, w.State().Waiting)
+		_, err := w.Take(ctx, 0, Work{Bytes: mib})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		full.Leave()
+		require.Zero(t, w.State())
 	})
+}
+
+// carried returns the bytes a second that one key gets through to receivers, each of which has a link of its own.
+func carried(t *testing.T, rates ...int) (rate int) {
+	const seconds, bytes = 20, 256 << 10
+	synctest.Test(t, func(t *testing.T) {
+		w, receivers, free := New[int](floor, span), make([]Receiver, len(rates)), make([]time.Time, len(rates))
+		for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			place, _ := w.Take(t.Context(), 0, Work{Bytes: len(rates) * bytes})
+			for i := range receivers {
+				if free[i].Before(time.Now()) {
+					free[i] = time.Now()
+				}
+				free[i] = free[i].Add(bytes * time.Second / time.Duration(rates[i]))
+				answer := w.Send(0, &receivers[i], bytes, 4*time.Second)
+				time.AfterFunc(time.Until(free[i])+20*time.Millisecond, func() { answer(true) })
+			}
+			place.Leave()
+			rate += bytes / seconds
+		}
+	})
+	return rate
+}
+
+func TestAKeyWaitsForMostOfItsReceiversAndNotForAFew(t *testing.T) {
+	const offered, fast, slow, silent = 25 * mib, 100 * mib, 2 * mib, 1
+	many := func(count, rate int) []int { return slices.Repeat([]int{rate}, count) }
+	require.InEpsilon(t, offered, carried(t, slow), 0.01)
+	require.InEpsilon(t, offered, carried(t, slow, slow), 0.01)
+	require.InEpsilon(t, offered, carried(t, append(many(8, slow), many(17, fast)...)...), 0.1)
+	require.InEpsilon(t, offered, carried(t, many(25, silent)...), 0.25)
+	require.InEpsilon(t, slow, carried(t, many(25, slow)...), 0.25)
 }
 
 func TestPromisedWorkGoesFirstAndThenTheLightestKey(t *testing.T) {
@@ -128,9 +158,9 @@ func TestPromisedWorkGoesFirstAndThenTheLightestKey(t *testing.T) {
 		w := New[string](floor, 0)
 		w.TryTake("busy", Work{Bytes: floor}).Leave()
 		for _, key := range []string{"a", "b", "c"} {
-			w.Force(key, floor)
+			w.force(key, floor)
 		}
-		last := w.Force("d", floor)
+		last := w.force("d", floor)
 		var order []string
 		for i, key := range []string{"busy", "quiet", "busy"} {
 			go func() {
