@@ -9,7 +9,7 @@ import (
 const mostOfOne = 5
 
 // Receiver keeps one receiver's own slowness from filling a window. It counts for only a fifth of it,
-// and for nothing while it is far slower than most are, or silent. The zero value is ready.
+// and for nothing while it is silent, or late when most are prompt. The zero value is ready.
 type Receiver struct {
 	mu      sync.Mutex
 	counted int
@@ -21,7 +21,7 @@ type Receiver struct {
 // Send counts bytes that are on their way already, whether they fit or not, for at most patience.
 // Call answer once, when they have arrived or never will.
 func (w *Window[K]) Send(key K, to *Receiver, bytes int, patience time.Duration) (answer func(arrived bool)) {
-	sent := time.Now()
+	sent, leadBefore := time.Now(), w.lead.Load()
 	bytes = to.owe(sent, bytes, w.Size()/mostOfOne, patience)
 	place := w.force(key, bytes).Expire(patience)
 	return func(arrived bool) {
@@ -31,7 +31,12 @@ func (w *Window[K]) Send(key K, to *Receiver, bytes int, patience time.Duration)
 		}
 		place.Deliver(bytes)
 		now := time.Now()
-		to.answer(now, bytes, w.outlier(now.Sub(sent)))
+		if now.Sub(sent) <= w.delivered.Span/mostHeld {
+			w.lead.Add(1)
+			to.answer(now, bytes, false)
+		} else {
+			to.answer(now, bytes, w.lead.Add(-1) > leadBefore)
+		}
 	}
 }
 
@@ -52,17 +57,4 @@ func (r *Receiver) answer(now time.Time, counted int, slow bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.owed, r.counted, r.heard, r.slow = r.owed-1, r.counted-counted, now, slow
-}
-
-// outlier moves the running median a step towards an answer's time, and reports whether that was far above it.
-func (w *Window[K]) outlier(took time.Duration) bool {
-	const step, far = 8, 4
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if took > w.median {
-		w.median = min(w.median+w.median/step+time.Millisecond, took)
-	} else {
-		w.median = max(w.median-w.median/step, took)
-	}
-	return took > max(far*w.median, w.delivered.Span/mostHeld)
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ const memory = 3 * time.Second
 // Window is safe for concurrent use. K tells apart those who share it.
 type Window[K comparable] struct {
 	floor int
+	lead  atomic.Int64 // Receivers' prompt answers, less their late ones.
 
 	mu        sync.Mutex
 	delivered Recent
@@ -35,7 +37,6 @@ type Window[K comparable] struct {
 	heavy     []*share     // Those that may hold more than they count for.
 	queued    []*share     // Those that wait.
 	waiting   int
-	median    time.Duration // Of the time that receivers take to answer.
 	swept     time.Time
 }
 
