@@ -14,7 +14,7 @@ const (
 	leastAllowance, mostAllowance = 2 << 20, 6 << 20
 	narrowAllowance               = 32 << 10
 
-	echoBytes = 256 << 10
+	echoBytes = 512 << 10
 	// echoPatience is how long a silent device's bytes count against the others'.
 	echoPatience = 4 * time.Second
 	// updateBytes stands for the work of sending an update, whatever its size.

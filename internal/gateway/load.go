@@ -16,14 +16,15 @@ const (
 	backgroundSlots = 32
 	logSlots        = 32
 
-	// What is let into a window reaches devices in about deliverySpan, however much is offered. A longer span
-	// or a higher floor fills a link with so many connections that those to the block servers starve (journal/delivery.md).
-	deliverySpan, deliveryFloor = 250 * time.Millisecond, 8 << 20
-	// Large blocks have a window apart, so that neither they nor small saves can starve the other.
-	largeFloor = 32 << 20
+	// What is let into a window reaches devices in about deliverySpan, however much is offered. A shorter span serves
+	// quiet folders better on a full link, but holds commits back when only devices or shards are slow (journal/delivery.md).
+	deliverySpan, deliveryFloor = time.Second, 16 << 20
+	// Large blocks have a window apart, which shrinks to its floor before small saves are held back.
+	largeSpan, largeFloor = 500 * time.Millisecond, 32 << 20
 
-	// Stores share one connection to each block server, where a quiet folder's wait behind all that is let in.
-	storeSpan, storeFloor, leastStore = 100 * time.Millisecond, 2 << 20, 64 << 10
+	// These are short, since a quiet folder's content waits on one connection behind all that is let in.
+	storeSpan, storeFloor, leastStore = 100 * time.Millisecond, 4 << 20, 64 << 10
+	relaySpan, relayFloor             = 250 * time.Millisecond, 2 << 20
 	readWindow, leastRead             = 64 << 20, 256 << 10
 
 	measureInterval = 250 * time.Millisecond
@@ -57,7 +58,7 @@ type stream struct {
 func newLoad() *load {
 	return &load{
 		pending:    pending{arrived: map[uint64][]time.Time{}},
-		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, deliverySpan),
+		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, largeSpan),
 		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0),
 		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots),
 	}

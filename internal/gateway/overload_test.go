@@ -64,7 +64,7 @@ func TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot(t *testing.T) {
 		for _, member := range crowd {
 			undelivered -= int(member.cable.received.Load())
 		}
-		require.Less(t, undelivered, 32<<20, "of 180 MiB")
+		require.Less(t, undelivered, 64<<20, "of 180 MiB")
 	}
 	require.NoError(t, saving.Wait())
 	for _, member := range crowd {

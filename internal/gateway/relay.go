@@ -12,9 +12,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// relayWindow is small, since a quiet folder's content waits behind it on one connection.
-const relayWindow = 1 << 20
-
 // reach is a connection that carries content to another gateway, at that one's pace.
 type reach struct {
 	conn    *rpc.Conn
@@ -26,7 +23,7 @@ type reach struct {
 }
 
 func newReach(conn *rpc.Conn) *reach {
-	r := &reach{conn: conn, sending: window.New[uint64](relayWindow, 0)}
+	r := &reach{conn: conn, sending: window.New[uint64](relayFloor, relaySpan)}
 	r.heard, r.giveUp = context.WithCancel(conn.Context())
 	conn.Session.Store(r)
 	return r
@@ -83,12 +80,13 @@ func (r *reach) carry(ctx context.Context, request *wire.Carry) {
 	r.mu.Lock()
 	defer context.AfterFunc(r.heard, cancel)()
 	r.mu.Unlock()
-	place, err := r.sending.Take(ctx, request.Folder, window.Work{Bytes: wire.DataBytes(request.Blocks...)})
+	bytes := wire.DataBytes(request.Blocks...)
+	place, err := r.sending.Take(ctx, request.Folder, window.Work{Bytes: bytes})
 	if err != nil {
 		return
 	}
 	reply, _ := wire.GatewayCarry.Do(ctx, r.conn, request)
-	place.Leave()
+	place.Deliver(bytes)
 	if reply.GetFull() {
 		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Wait: true})
 	}
