@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -39,8 +38,6 @@ const (
 
 	changeBatch   = 2000
 	readBackBytes = 64 << 20 // For each load process. fsck sees to the rest.
-	// Thousands of devices share one heap, and each collection scans all their stacks.
-	loadGCPercent = 200
 )
 
 // simulated is a light or a full device.
@@ -70,7 +67,7 @@ type load struct {
 
 // RunLoad is a load process. Its full devices live in dir.
 func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
-	debug.SetGCPercent(loadGCPercent)
+	debug.SetGCPercent(leastGCPercent)
 	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}}
 	l.meter.watch("light devices", loadParty(index), os.Getpid())
 	return l.takePart(ctx, loadParty(index), l.run)
@@ -150,7 +147,7 @@ func (l *load) setUp(run, fleetCtx context.Context) error {
 	if err := l.backUpIndexes(); err != nil {
 		return err
 	}
-	warmHeap()
+	warmHeap(l.spareMemory())
 	return l.awaitStart(run)
 }
 
@@ -164,16 +161,6 @@ func (l *load) holdPreload(f *light.Folder, _ context.Context) error {
 		}
 	}
 	return nil
-}
-
-// warmHeap uses the heap's room to grow before the clock starts. A virtual
-// machine's first touch of a page is slow enough to show in the figures.
-func warmHeap() {
-	runtime.GC()
-	var heap runtime.MemStats
-	runtime.ReadMemStats(&heap)
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, int(heap.NextGC-min(heap.HeapAlloc, heap.NextGC))))
-	runtime.GC()
 }
 
 func (l *load) fill(ctx context.Context, f *light.Folder) error {
