@@ -102,7 +102,7 @@ func (p Push[Message]) Send(conn *Conn, m *Message) error {
 	if err != nil {
 		return err
 	}
-	return conn.SendPromptly(frame)
+	return conn.send(frame, conn.sendPromptly)
 }
 
 // Handle receives the push on the connection's reading goroutine, so receive

@@ -20,9 +20,6 @@ var ErrBacklog = &Error{Code: Overloaded, Message: "the peer is not keeping up"}
 // Send queues a frame, or returns ErrBacklog. It costs the caller no system call, and so suits a fan-out under a lock.
 func (c *Conn) Send(frame Frame) error { return c.send(frame, c.enqueuePacket) }
 
-// SendPromptly is Send at the caller's expense, which is sooner. It never waits for the peer.
-func (c *Conn) SendPromptly(frame Frame) error { return c.send(frame, c.sendPromptly) }
-
 func (c *Conn) send(frame Frame, put func(packet)) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)

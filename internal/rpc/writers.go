@@ -3,8 +3,6 @@ package rpc
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"vouch/internal/stack"
 )
@@ -97,13 +95,4 @@ func (l *line[C]) next() (conn C, ok bool) {
 	}
 	l.work -= first.work
 	return first.conn, true
-}
-
-var lastNews atomic.Int64 // By sinceStart.
-
-// Lone counts news for so many peers, and reports whether to use SendPromptly: they are few, and the process has little else to tell.
-func Lone(peers int) bool {
-	const few, gap = 4, 5 * time.Millisecond
-	now := sinceStart()
-	return now-time.Duration(lastNews.Swap(int64(now))) > gap && peers <= few
 }
