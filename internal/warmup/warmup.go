@@ -12,6 +12,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/rpc"
@@ -30,6 +31,7 @@ const (
 	// lateSpacing is added for each connection whose padding was late, since its network may be full.
 	lateSpacing = 100 * time.Millisecond
 	tries       = 3
+	retryAfter  = 10 * time.Second
 )
 
 // round is padding that goes both ways at once. The next follows only if this one was not late,
@@ -73,9 +75,10 @@ func Answer(mux *rpc.Mux) {
 
 // Queue is a gateway's connections that are still to be warmed. The zero value is ready.
 type Queue struct {
+	late atomic.Int64 // Since the last start.
+
 	mu      sync.Mutex
 	waiting []candidate
-	late    int // Since the last start.
 	running bool
 }
 
@@ -87,14 +90,13 @@ type candidate struct {
 // Add never blocks.
 func (q *Queue) Add(conn *rpc.Conn) {
 	if needed(conn.Path()) {
-		q.mu.Lock()
-		defer q.mu.Unlock()
 		q.add(candidate{conn: conn})
 	}
 }
 
-// add needs q.mu.
 func (q *Queue) add(c candidate) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	if q.waiting = append(q.waiting, c); !q.running {
 		q.running = true
 		go func() {
@@ -107,12 +109,11 @@ func (q *Queue) add(c candidate) {
 
 // startNext returns the pause before the one after, or zero if none is waiting.
 func (q *Queue) startNext() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if late := q.late; late > 0 {
-		q.late = 0
+	if late := q.late.Swap(0); late > 0 {
 		return time.Duration(late) * lateSpacing
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.waiting = slices.DeleteFunc(q.waiting, func(c candidate) bool { return c.conn.Context().Err() != nil })
 	if q.running = len(q.waiting) > 0; !q.running {
 		return 0
@@ -122,16 +123,18 @@ func (q *Queue) startNext() time.Duration {
 		return cmp.Or(cmp.Compare(a.tried, b.tried), cmp.Compare(b.conn.Sent(), a.conn.Sent()))
 	})
 	q.waiting = slices.DeleteFunc(q.waiting, func(c candidate) bool { return c == next })
-	go func() {
-		if errors.Is(warm(next.conn), errLate) {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			if q.late, next.tried = q.late+1, next.tried+1; next.tried < tries {
-				q.add(next)
-			}
-		}
-	}()
+	go q.try(next)
 	return spacing
+}
+
+func (q *Queue) try(c candidate) {
+	if !errors.Is(warm(c.conn), errLate) {
+		return
+	}
+	q.late.Add(1)
+	if c.tried++; c.tried < tries {
+		time.AfterFunc(retryAfter, func() { q.add(c) })
+	}
 }
 
 // warm stops at the first round that is late, or that the device is too old to know.
