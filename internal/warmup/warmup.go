@@ -41,11 +41,11 @@ type round struct {
 	roundTrips float64 // What it takes on an empty path.
 }
 
-var rounds = []round{{16 << 10, 1.2}, {64 << 10, 2.7}, {openWindow, 3.3}}
+var rounds = []round{{16 << 10, 2}, {64 << 10, 3}, {openWindow, 3.5}}
 
 func (r round) limit(path rpc.Path) time.Duration {
 	const slack = 10 * time.Millisecond
-	return time.Duration((r.roundTrips+0.5)*float64(path.RoundTrip)) + slack
+	return time.Duration((r.roundTrips+1)*float64(path.RoundTrip)) + slack
 }
 
 // needed is false too where the path is not known.
@@ -150,9 +150,13 @@ func warm(conn *rpc.Conn) error {
 
 func exchange(conn *rpc.Conn, bytes int, limit time.Duration) error {
 	answers := make(chan error, 2)
-	// The question goes first, or it would wait behind the padding.
+	// The question goes first, or it would wait behind the padding. In a packet of its own, its
+	// acknowledgment would not count as a measure of the round trip, and BBR would slow down to take one.
+	var together rpc.Gatherer
+	together.Hold(conn)
 	wire.DeviceGivePadding.Start(conn, &wire.Range{Length: uint32(bytes)}, func(_ *wire.Block, err error) { answers <- err })
 	wire.DeviceTakePadding.Start(conn, padding(conn, bytes), func(_ *wire.Empty, err error) { answers <- err })
+	together.Flush()
 	late := time.After(limit)
 	for range cap(answers) {
 		select {
