@@ -56,6 +56,7 @@ func handshake(ctx context.Context, secured *tls.Conn, credentials *identity.Cre
 	began := time.Now()
 	peer, err := authenticate(ctx, secured, credentials)
 	if err != nil {
+		secured.NetConn().(*socket).endTurn()
 		secured.NetConn().Close()
 		return nil, err
 	}

@@ -7,6 +7,7 @@ type Path struct {
 	Queue time.Duration // How far the round trip is above its best.
 	Alive time.Time     // When the peer's kernel last seemed to be, however busy the peer is.
 	Empty bool          // All that was sent has reached the peer's kernel.
+	Ended bool          // The peer has closed its end.
 
 	RoundTrip   time.Duration // At its best.
 	PacketBytes int

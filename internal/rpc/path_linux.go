@@ -32,6 +32,7 @@ func pathOf(conn net.Conn) (p Path) {
 			silence = 0
 		}
 		p.Alive = time.Now().Add(kernelTick - silence)
+		p.Ended = info.State != unix.BPF_TCP_ESTABLISHED
 		p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
 	})
 	return p

@@ -23,7 +23,7 @@ const (
 // Serve answers connections until ctx ends, then closes the listener and all
 // of them. Handlers may still be returning when it does.
 func Serve(ctx context.Context, listener net.Listener, credentials *identity.Credentials, mux *Mux) error {
-	config := configure(credentials.ServerTLS())
+	config := takingTurns(configure(credentials.ServerTLS()))
 	if socket, ok := listener.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = widen(raw) // It fails only once the listener is closed, which Accept reports.

@@ -22,6 +22,8 @@ type socket struct {
 	in       inbox       // Only the reading goroutine uses it.
 	midFrame atomic.Bool // Bytes have come since the last frame ended, and since the watchdog's last tick.
 
+	turn <-chan struct{} // Set while the handshake holds one.
+
 	gathering bool       // Set once the handshake is over. Write then only adds to records.
 	mu        sync.Mutex // TLS may write while it reads. That leaves with the next frame.
 	records   *[]byte    // Borrowed, or nil.
@@ -34,6 +36,7 @@ func (s *socket) Read(b []byte) (int, error) {
 
 func (s *socket) Write(b []byte) (int, error) {
 	if !s.gathering {
+		s.endTurn()
 		return s.Conn.Write(b)
 	}
 	s.mu.Lock()
