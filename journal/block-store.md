@@ -27,8 +27,7 @@ how far it had read each pack. The format is drawn in `internal/blocks/pack/form
   still report the next fsync as good. Replay drops the cache before it reads, for the same reason.
 - **Stamps** are 64-byte records. An entry names the pack that holds its stamp, so rewriting carries stamps
   along and a pack's live bytes are exact. A pack is removed only when they reach zero.
-- **Blocks are stored uncompressed,** so that a server can check one with a hash alone. Compressible content
-  therefore takes more disk than it might.
+- **Blocks were stored uncompressed,** so that a server could check one with a hash alone. [That has changed](block-server-cost.md#compressed-blocks).
 
 ## A block with one copy in reach
 

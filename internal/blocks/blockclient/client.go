@@ -39,12 +39,13 @@ type Client struct {
 	// Layout returns the placement under the newest known map.
 	Layout func() *placement.Layout
 
-	dialer    rpc.Dialer
-	life      context.Context
-	close     context.CancelFunc
-	flights   flights
-	hedges    prometheus.Counter
-	abandoned prometheus.Counter
+	dialer     rpc.Dialer
+	life       context.Context
+	close      context.CancelFunc
+	flights    flights
+	hedges     prometheus.Counter
+	abandoned  prometheus.Counter
+	putSeconds prometheus.Histogram
 
 	mu    sync.Mutex
 	peers map[string]*peer // By address.
@@ -61,6 +62,10 @@ func New(cfg Config) *Client {
 		hedges:    counter("hedges_total", "Times that a slow answer made the client ask one more server."),
 		abandoned: counter("abandoned_total", "Requests to a lagging server that were left for repair to finish."),
 		peers:     map[string]*peer{},
+		putSeconds: promauto.With(cfg.Registerer).NewHistogram(prometheus.HistogramOpts{
+			Name: "vouch_blockclient_put_seconds", Help: "Time until two servers have made a batch durable.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	return c

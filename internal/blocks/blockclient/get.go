@@ -44,7 +44,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 	defer check.Stop()
 	var newest *read
 	var watch watch
-	var witness chan error // Set while the next server is being asked an empty question.
+	var witness chan struct{} // Set while the next server is being asked an empty question.
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
@@ -100,13 +100,13 @@ func (c *Client) sources(hash wire.Hash) []*peer {
 func (p *peer) is(server *wire.Server) bool { return server.Address == p.address }
 
 // witness reports when a server has answered an empty question, or failed to in ample time.
-func (c *Client) witness(ctx context.Context, p *peer) chan error {
-	answered := make(chan error, 1)
+func (c *Client) witness(ctx context.Context, p *peer) chan struct{} {
+	answered := make(chan struct{}, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, longestWait)
 		defer cancel()
-		_, err := wire.ProbeBlocks.Do(ctx, p.small, &wire.ProbeRequest{})
-		answered <- err
+		_, _ = wire.ProbeBlocks.Do(ctx, p.small, &wire.ProbeRequest{}) // Either way, the wait is over.
+		answered <- struct{}{}
 	}()
 	return answered
 }

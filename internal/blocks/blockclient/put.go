@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"time"
 
 	"vouch/internal/blocks/placement"
 	"vouch/internal/rpc"
@@ -37,9 +38,11 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		}
 		return over, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { over.store(conn, folder, epoch, batch, done) }
 	}
+	began := time.Now()
 	if err := c.run(ctx, p, ask); err != nil {
 		return err
 	}
+	c.putSeconds.Observe(time.Since(began).Seconds())
 	for i := range p.ballots {
 		if b := &p.ballots[i]; p.hopeless(b) {
 			return rpc.Errorf(rpc.Corrupt, "block %s does not match its hash", blocks[i].Hash)

@@ -18,8 +18,9 @@ const (
 
 const (
 	// A group that has this much is worth an fsync at once.
-	enoughBytes = 2 << 20
-	groupBytes  = 16 << 20
+	enoughRequests = 32
+	enoughBytes    = 2 << 20
+	groupBytes     = 16 << 20
 )
 
 // lane appends to one pack at a time. All that arrives during one group's write
@@ -109,7 +110,7 @@ func (s *Store) drain(number int) {
 		for _, r := range group {
 			r.done(err)
 		}
-		if busy = shares && len(group) > 1; busy && l.waiting() < enoughBytes {
+		if busy = shares && len(group) > 1; busy && len(group) < enoughRequests && l.waiting() < enoughBytes {
 			time.Sleep(s.gather - time.Since(began))
 		}
 	}
