@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -85,6 +86,9 @@ func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 				break
 			}
 			sick, err := r.check(ctx, shard, keys, repair)
+			if err == nil && len(sick) > 0 {
+				sick, err = r.stillRetained(ctx, shard, after, sick)
+			}
 			if err != nil {
 				return health, err
 			}
@@ -98,7 +102,7 @@ func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 	return health, ctx.Err()
 }
 
-// check returns the blocks among keys that are still retained, and not healthy.
+// check returns the blocks among keys that are not healthy.
 func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
 	sick := make([]*finding, len(keys))
 	for i, key := range keys {
@@ -122,7 +126,7 @@ func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, r
 	r.ask(ctx, sick, r.Blocks.Probe, 0, func(f *finding, server string) bool {
 		return f.copies[server] == wire.CopyState_ABSENT || repair && f.copies[server] == wire.CopyState_BAD
 	})
-	return r.stillRetained(ctx, shard, slices.DeleteFunc(sick, (*finding).healthy))
+	return slices.DeleteFunc(sick, (*finding).healthy), nil
 }
 
 // heal has each bad copy replaced, and then works down each block's servers until three have it.
@@ -137,18 +141,23 @@ func (r *round) heal(ctx context.Context, sick []*finding, epoch uint64) {
 	}
 }
 
-func (r *round) stillRetained(ctx context.Context, shard uint32, sick []*finding) ([]*finding, error) {
-	expired := map[wire.BlockKey]bool{}
-	for some := range slices.Chunk(sick, wire.MaxBlockBatch) {
-		keys, err := r.Meta.Unreferenced(ctx, shard, keysOf(some))
+// stillRetained drops the findings, which are in order, whose blocks have expired meanwhile. It lists
+// them again: if it asked what collection asks, one wrong answer would both lose a block and hide that.
+func (r *round) stillRetained(ctx context.Context, shard uint32, after wire.BlockKey, sick []*finding) ([]*finding, error) {
+	retained, last := map[wire.BlockKey]bool{}, sick[len(sick)-1].key.Append(nil)
+	for bytes.Compare(after.Append(nil), last) < 0 {
+		keys, more, err := r.Meta.Retained(ctx, shard, after)
 		if err != nil {
 			return nil, err
 		}
 		for _, key := range keys {
-			expired[key] = true
+			retained[key], after = true, key
+		}
+		if !more || len(keys) == 0 {
+			break
 		}
 	}
-	return slices.DeleteFunc(sick, func(f *finding) bool { return expired[f.key] }), nil
+	return slices.DeleteFunc(sick, func(f *finding) bool { return !retained[f.key] }), nil
 }
 
 func keysOf(findings []*finding) []wire.BlockKey {
