@@ -48,7 +48,7 @@ The size hardly matters. **The number of groups does**, and then going direct.
 | Blocks stay compressed (other runs) | 306 to 341, 280 to 316 | A loss here and a gain elsewhere; see below |
 | All of it, against `aaee897` (another run) | 473 to 339 | |
 
-FLEET
+On the fleet one server's profile went from 1.15 cores to 0.67, in a run that was already collapsing for other reasons. That is about 8 cores for the twelve: **the aim of 5 is missed.**
 
 The 4 ms apply only once callers overlap, and not to groups of 32, so a lone save waits for nothing. At peak they add about 2 ms to a store.
 A group's last page is completed by a filler record, so a direct write never touches a page that holds acknowledged bytes. That wastes 0.6% at
@@ -95,7 +95,7 @@ Now it keeps only the calls that each server has yet to answer.
 - Batching small blocks into one call was deleted. At the fleet's density it never happened, and the connection's writer joins frames anyway.
 
 On a bed with one of six servers capped at about half of what it needs, the old and new clients had the same p99 within the noise (446 and 435 ms),
-and nothing piled up. The machine's load was about 100, so this shows little. CAPPED
+and nothing piled up. The machine's load was about 100, so this shows little.
 
 **Known fault, older than this work.** Repair has one loop, and waits for each server that it asks to fetch. A server that stays too slow for its share therefore holds up
 every other's repair: in that run they got through 17,000 probes of 41,000. New blocks have their three copies meanwhile, on stand-ins. The cure is to let the feed only list what
