@@ -89,3 +89,9 @@ this change is for. One pass of the queue is enough to break promise 4 for a con
 
 Light devices now call the same two functions, and wait for a name that a file with ops still has. That raised their mean fetching at 200 ms from 64 to 91 ms, beside a full device's 125.
 They still do not keep a conflict copy back behind an unsent deletion of its original.
+
+## A silent overwrite that the busy folder found
+
+Three runs in about fifteen broke promise 2 in the same way, the first of them before arrivals could pass edits. A program read a new file of this device's. That lost its name to a colleague's *move* of
+another file, whose content this device had itself written. Own content never made a program stale, so the save replaced it unread. Content that a colleague moves now counts as the colleague's.
+The price is a conflict copy where one program here saves over another's unread save, with such a move in between. Counting the move to a conflict name too began a needless second copy for an open editor.

@@ -1,6 +1,8 @@
 package files_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +68,26 @@ func TestANameDoesNotWaitForEditsOfTheFileThatLostIt(t *testing.T) {
 		settle(a, b)
 		require.Len(t, requireSame(a, b), 2)
 		require.True(t, b.read(copied) == large)
+	})
+}
+
+func TestWhatAColleagueMovesToANameIsNotOverwrittenUnread(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "written here")
+		settle(a, b)
+		a.disconnect()
+		a.write("new", "draft")
+		editor := a.as(newEditor())
+		editor.read("new")
+		b.rename("doc", "new")
+		b.wait()
+		a.connect()
+		settle(a, b)
+		editor.replace("new", "edited draft")
+		time.Sleep(3 * time.Second)
+		settle(a, b)
+		require.Equal(t, "written here", b.read("new"))
+		require.Contains(t, slices.Collect(maps.Values(brief(requireSame(a, b)))), "edited draft")
 	})
 }

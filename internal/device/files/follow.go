@@ -102,6 +102,9 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.clearWay(e, e.Remote.Place)
 		c.handOver(e)
 		c.leaveCompanions(e)
+		if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.ConflictOf == 0 {
+			e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content)) // Whoever wrote it, a colleague has put it there.
+		}
 		c.relocate(e, e.Remote.Place)
 	case plan.Replace:
 		return c.replace(e)
