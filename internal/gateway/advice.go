@@ -11,7 +11,7 @@ import (
 
 const (
 	// mostArrivals is how many devices all gateways together send to any one in a round, since each is a handshake.
-	mostArrivals = 1200
+	mostArrivals = 600
 	// leastStay is for a device without extra connections, which takes advice that comes with a greeting for a sign of failure.
 	leastStay = 5 * time.Second
 )

@@ -59,6 +59,7 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 		arrived := c.conn.Context().Err() == nil
 		if answer(arrived); arrived {
 			c.trail.answered(ahead)
+			c.server.load.delays.note(c, time.Since(asked))
 			c.server.metrics.echoed(standsFor, time.Since(asked))
 		}
 	})

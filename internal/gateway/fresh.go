@@ -26,6 +26,10 @@ const (
 	uselessChecks = 8
 	peerPatience  = 250 * time.Millisecond
 
+	// sharedChecks is how long a gateway waits if more than one in mostAlone had its trouble too, since the cause is
+	// then seldom in them. So only a few gateways at once can send their devices away in haste.
+	sharedChecks, mostAlone = 25, 8
+
 	// Devices are sent away in waves, so that a brief silence costs few of them.
 	firstWave    = 200
 	waveInterval = 100 * time.Millisecond
@@ -80,6 +84,7 @@ func (s *Server) failsDevice(a *access) bool {
 func (s *Server) watchFreshness() {
 	var before []uint32
 	var wasBlockless bool
+	var spell trouble
 	var useless int // Checks in a row at which it could have saved nothing.
 	var shed time.Time
 	for slept := time.Now(); clock.Sleep(s.life, freshnessCheck); slept = time.Now() {
@@ -96,9 +101,16 @@ func (s *Server) watchFreshness() {
 		}
 		var now []uint32
 		var blockless bool
-		if (len(stale) > 0 || len(lost) >= placement.Quorum) && len(s.neighbours.clients()) > 0 {
+		if others := len(s.neighbours.clients()); (len(stale) > 0 || len(lost) >= placement.Quorum) && others > 0 {
 			peers := s.askPeers()
+			sharing := others - countSpared(stale, lost, peers)
 			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, servers, peers)
+			spell = spell.after(len(now) > 0 || blockless, sharing, others)
+		} else {
+			spell = trouble{}
+		}
+		if spell.mayPass() {
+			now, blockless = nil, false
 		}
 		// Twice in a row, because a peer may hear of a new leader a moment sooner.
 		failed := func(group uint32) bool { return slices.Contains(now, group) && slices.Contains(before, group) }
@@ -112,10 +124,37 @@ func (s *Server) watchFreshness() {
 			mustShed = mustShed || sh.failed.Load()
 		}
 		if before = now; mustShed && time.Since(shed) > shedInterval {
-			s.shed(now)
+			s.shed(now, spell.shared)
 			shed = time.Now()
 		}
 	}
+}
+
+// trouble is one spell in which a gateway has lost touch with some server.
+type trouble struct {
+	shared bool // At some time in it, many gateways had.
+	own    int  // Checks in a row at which another gateway would have done better.
+}
+
+func (t trouble) after(ownFault bool, sharing, others int) trouble {
+	if t.own++; !ownFault {
+		t.own = 0
+	}
+	t.shared = t.shared || (sharing-1)*mostAlone >= others
+	return t
+}
+
+func (t trouble) mayPass() bool { return t.shared && t.own < sharedChecks }
+
+// countSpared counts the gateways that have none of this one's trouble.
+func countSpared(stale []uint32, lost []string, peers map[string]*wire.Standing) (spared int) {
+	for _, peer := range peers {
+		silent := slices.ContainsFunc(stale, func(group uint32) bool { return !slices.Contains(peer.FreshGroups, group) })
+		if !silent && min(len(lost), len(peer.DoubtedBlockServers)) < placement.Quorum {
+			spared++
+		}
+	}
+	return spared
 }
 
 // ownFault returns the stale groups that another gateway hears from. If none
@@ -147,8 +186,8 @@ func cutOffFromBlocks(lost []string, servers int, peers map[string]*wire.Standin
 	return len(peers) == 0 && len(lost) > 0 && servers-len(lost) < placement.Quorum
 }
 
-// shed sends larger waves the longer the trouble lasts, and none once it is over.
-func (s *Server) shed(stale []uint32) {
+// shed sends larger waves the longer the trouble lasts, unless it is shared, and none once it is over.
+func (s *Server) shed(stale []uint32, shared bool) {
 	told, wave := 0, firstWave
 	for _, c := range s.roster.sessions() {
 		if !s.failsDevice(c.device.current()) {
@@ -156,7 +195,9 @@ func (s *Server) shed(stale []uint32) {
 		}
 		c.adviseMove("")
 		if told++; told == wave {
-			wave += wave/4 + firstWave
+			if wave += firstWave; !shared {
+				wave += told / 4
+			}
 			clock.Sleep(s.life, waveInterval)
 		}
 	}

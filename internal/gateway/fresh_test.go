@@ -17,3 +17,19 @@ func TestOnlyAGatewayThatIsCutOffBlamesItself(t *testing.T) {
 	require.Equal(t, []uint32{2}, ownFault([]uint32{0, 1}, []uint32{2}, peer(0, 1, 2)), "cut off from one leader")
 	require.Equal(t, []uint32{1, 2}, ownFault([]uint32{0}, []uint32{1, 2}, nil), "cut off from everything")
 }
+
+func TestAGatewayIsSlowToBlameItselfForWhatManyShare(t *testing.T) {
+	require.False(t, trouble{}.after(true, 3, 23).mayPass(), "a few")
+	require.False(t, trouble{}.after(true, 1, 1).mayPass(), "its only neighbour does not answer")
+	require.True(t, trouble{}.after(true, 23, 23).mayPass(), "none answers, so it may be starved")
+	spell := trouble{}.after(false, 23, 23)
+	for range sharedChecks - 1 {
+		spell = spell.after(true, 0, 23)
+		require.True(t, spell.mayPass(), "it is the last to hear of a new leader")
+	}
+	require.False(t, spell.after(true, 0, 23).mayPass())
+
+	peers := map[string]*wire.Standing{"a": {FreshGroups: []uint32{0, 1}}, "b": {FreshGroups: []uint32{1}}, "c": {FreshGroups: []uint32{0}, DoubtedBlockServers: []string{"x", "y"}}}
+	require.Equal(t, 2, countSpared([]uint32{0}, nil, peers))
+	require.Equal(t, 2, countSpared(nil, []string{"x", "y"}, peers))
+}

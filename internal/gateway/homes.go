@@ -30,10 +30,17 @@ func (s *Server) followHomes() {
 		if planner := s.neighbours.plannerBefore(report.Address); planner != nil || report.Address == "" {
 			s.planning.report(s.life, planner, report)
 		} else {
-			s.planning.plan(report)
+			before := s.planning.table.Load().GetGateways()
+			if after := s.planning.plan(report).GetGateways(); !slices.Equal(before, after) {
+				s.log.Info("the gateways that are homes have changed", "joined", missingFrom(before, after), "left", missingFrom(after, before))
+			}
 		}
 		s.adviseHomes(report.Address)
 	}
+}
+
+func missingFrom(list, addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(list, address) })
 }
 
 func (p *planning) report(ctx context.Context, planner *rpc.Client, report *wire.HomeReport) {
@@ -50,7 +57,7 @@ func (p *planning) report(ctx context.Context, planner *rpc.Client, report *wire
 	}
 }
 
-func (p *planning) plan(own *wire.HomeReport) {
+func (p *planning) plan(own *wire.HomeReport) *wire.HomeTable {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.planner == nil {
@@ -58,6 +65,7 @@ func (p *planning) plan(own *wire.HomeReport) {
 	}
 	p.planner.Hear(own)
 	p.table.Store(p.planner.Plan(p.table.Load()))
+	return p.table.Load()
 }
 
 // hear never answers with a table that was made without the gateway that asks, which would send all its devices away.
@@ -75,8 +83,8 @@ func (s *Server) homeReport(period time.Duration) *wire.HomeReport {
 	s.mu.RLock()
 	report := &wire.HomeReport{Address: s.address, TableId: s.planning.table.Load().GetId()}
 	s.mu.RUnlock()
-	report.Fit = !s.draining.Load() && !s.blockless.Load()
-	report.LagNs = max(s.load.lag.Load(), int64(s.missed()))
+	report.Fit, report.Draining = !s.blockless.Load(), s.draining.Load()
+	report.LagNs = max(s.load.lag.Load(), int64(s.missed()), int64(s.load.delays.median(time.Now())))
 	var folders []*wire.FolderWork
 	for _, sh := range s.allShards() {
 		report.Fit = report.Fit && !sh.failed.Load()

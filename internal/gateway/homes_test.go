@@ -173,9 +173,11 @@ func TestAnIdleDeviceLeavesASilentHomeAndReturnsToIt(t *testing.T) {
 	idle.cable.stall(func(address string) bool { return address == m.gateways[home].address })
 	require.NoError(t, m.devices[0].commitIn(m.folders[home].Id, m.devices[0].create(nil)))
 	idle.hears(1)
-	greeted := m.gateways[home].count("greetings_total")
 	idle.cable.stalled.Store(nil)
-	m.eventually(func() bool { return m.gateways[home].count("greetings_total") > greeted })
+	m.eventually(func() bool {
+		before := m.gateways[home].count("ops_total")
+		return idle.commitIn(m.folders[home].Id, idle.create(nil)) == nil && m.gateways[home].count("ops_total") > before
+	})
 	m.awaitConnections(3, m.gateways...)
 }
 

@@ -43,6 +43,7 @@ type load struct {
 	deliveries, large *window.Window[stream] // To devices.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.
 	pending           pending
+	delays            delays
 	returns           appointments
 	background        *semaphore.Weighted
 	logs              *semaphore.Weighted // Apart from background, so that news waits behind no content.

@@ -40,6 +40,7 @@ type connection struct {
 	sending     atomic.Int64 // Bytes of content in unanswered requests.
 	bulk        bulkPool
 	rotating    sync.Mutex
+	greeting    sync.Mutex // Keeps later hellos in order.
 
 	// Guarded by client.mu.
 	welcome *wire.Welcome // Until it is applied.
@@ -52,17 +53,17 @@ type connection struct {
 // and subscriptions carry on from where they were.
 func (c *Client) Run(ctx context.Context) {
 	var pause backoff
-	last := ""
+	var last *connection
 	c.mu.Lock()
 	c.life = ctx
 	c.mu.Unlock()
 	for ctx.Err() == nil {
-		n, err := c.connect(ctx, append(c.gatewaysExcept(last), nonEmpty(last)...))
+		n, err := c.connect(ctx, c.gatewaysEndingWith(last))
 		if err == nil {
 			since := time.Now()
 			c.adopt(n, last)
 			n = c.stay(ctx, n)
-			last, err = n.address, context.Cause(n.Context())
+			last, err = n, context.Cause(n.Context())
 			if time.Since(since) > firstSettle {
 				pause = backoff{}
 			}
@@ -79,19 +80,19 @@ func (c *Client) Run(ctx context.Context) {
 	c.disconnected(nil)
 }
 
-func (c *Client) adopt(n *connection, left string) {
+func (c *Client) adopt(n, old *connection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.replaceMain(n, left)
+	c.replaceMain(n, old)
 }
 
-// replaceMain does not go straight back to the gateway that was left, though it may be a home. The caller holds c.mu.
-func (c *Client) replaceMain(n *connection, left string) {
+// replaceMain takes a nil old at first. The caller holds c.mu.
+func (c *Client) replaceMain(n, old *connection) {
 	c.cfg.Logger.Debug("connected", "gateway", n.address)
-	if left != "" && left != n.address {
-		c.avoid(c.home(left))
-	}
 	c.current, c.problem = n, nil
+	if old != nil {
+		c.demote(old)
+	}
 	if c.connected != nil {
 		close(c.connected)
 		c.connected = nil
@@ -127,11 +128,11 @@ func shuffled(addresses []string) []string {
 	return addresses
 }
 
-func nonEmpty(address string) []string {
-	if address == "" {
-		return nil
+func (c *Client) gatewaysEndingWith(last *connection) []string {
+	if last == nil {
+		return c.gatewaysExcept("")
 	}
-	return []string{address}
+	return append(c.gatewaysExcept(last.address), last.address)
 }
 
 // connect returns the first gateway to accept. A paused one never answers, so
@@ -142,6 +143,7 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*connection, 
 	greeted, failed := make(chan *connection), make(chan failure)
 	began, err := time.Now(), errNoGateway
 	var tried []string
+	var refusals int
 	for running := 0; running > 0 || len(addresses) > 0 || ctx.Err() != nil; {
 		var hedge, again <-chan time.Time
 		if len(addresses) > 0 && ctx.Err() == nil {
@@ -159,6 +161,11 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*connection, 
 			addresses = append(addresses, c.noteSuccessors(f.err)...)
 			if running, tried, err = running-1, append(tried, f.address), f.err; IsDenied(err) {
 				return nil, err
+			} else if rpc.CodeOf(err) == rpc.Overloaded { // That took a handshake, and what several refuse, all may.
+				pause := firstHedge * time.Duration(1<<min(refusals, mostStrikes)-1)
+				if refusals++; running == 0 {
+					clock.Sleep(ctx, pause+rand.N(pause+1))
+				}
 			}
 		case <-again:
 			addresses, tried = tried, nil

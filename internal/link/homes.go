@@ -12,8 +12,11 @@ import (
 const (
 	// anyFolder routes a call to the main connection.
 	anyFolder = 0
-	// mostFailures is when a home that cannot be had is tried only every one to two minutes.
+	// firstAvoidance outlasts the pause between a failing gateway's warnings.
+	firstAvoidance = 3 * time.Second
+	// mostFailures is when a home that cannot be had is tried only every two minutes or so.
 	mostFailures = 5
+	lateCall     = 300 * time.Millisecond
 	// steadyTime is how long a home has to serve for its failures to be forgotten.
 	steadyTime = 30 * time.Second
 )
@@ -23,7 +26,8 @@ const (
 type home struct {
 	extra    *connection // Nil unless it is connected, and is not the main gateway.
 	reached  time.Time
-	waiting  bool // For a dial, or for the pause after a failure.
+	dialing  bool
+	pause    *time.Timer // Runs while it is avoided.
 	failures int
 }
 
@@ -48,7 +52,7 @@ func (t terms) grants(folder uint64) bool {
 
 // usable keeps out a gateway that knows of another restore than the callbacks do. The caller holds c.mu.
 func (c *Client) usable(h *home) bool {
-	return h != nil && h.extra != nil && h.extra.Context().Err() == nil && len(h.extra.terms.folders) > 0 && h.extra.terms.restored == c.restored
+	return h != nil && h.pause == nil && h.extra != nil && h.extra.Context().Err() == nil && len(h.extra.terms.folders) > 0 && h.extra.terms.restored == c.restored
 }
 
 // route returns the connection for a folder, or nil while disconnected. The caller holds c.mu.
@@ -97,8 +101,8 @@ func (c *Client) arrange() {
 		}
 	}
 	for _, address := range wanted {
-		if h := c.home(address); h.extra == nil && !h.waiting && address != c.current.address {
-			h.waiting = true
+		if h := c.home(address); h.extra == nil && !h.dialing && h.pause == nil && address != c.current.address {
+			h.dialing = true
 			go c.dialHome(c.life, address, h)
 		}
 	}
@@ -131,14 +135,21 @@ func (c *Client) dialHome(ctx context.Context, address string, h *home) {
 	n, err := c.open(ctx, address, true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err != nil {
+	switch h.dialing = false; {
+	case err != nil:
 		c.avoid(h)
-		return
-	} else if c.homes[address] != h {
+	case c.homes[address] != h || h.extra != nil:
 		n.Close()
-		return
+	default:
+		h.reached = time.Now()
+		c.keep(h, n)
+		c.arrange()
 	}
-	h.extra, h.reached, h.waiting = n, time.Now(), false
+}
+
+// keep makes n a home's extra connection, until it ends. The caller holds c.mu.
+func (c *Client) keep(h *home, n *connection) {
+	h.extra = n
 	context.AfterFunc(n.Context(), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -148,22 +159,47 @@ func (c *Client) dialHome(ctx context.Context, address string, h *home) {
 			c.arrange()
 		}
 	})
-	c.arrange()
 }
 
-// avoid leaves a home alone for a while, and longer after each failure. The caller holds c.mu.
+// avoid leaves a home alone for a while, and longer after each failure. Its connection is
+// kept, since doubts come to many devices at once, and handshakes are dear. The caller holds c.mu.
 func (c *Client) avoid(h *home) {
 	if !h.reached.IsZero() && time.Since(h.reached) > steadyTime {
 		h.failures = 0
 	}
-	pause := firstSettle << max(h.failures, c.pace.strikes)
-	h.reached, h.waiting, h.failures = time.Time{}, true, min(h.failures+1, mostFailures)
-	time.AfterFunc(pause+rand.N(pause), func() {
+	pause := firstAvoidance << max(h.failures, c.pace.strikes)
+	if h.pause == nil {
+		h.failures = min(h.failures+1, mostFailures)
+	} else {
+		h.pause.Stop()
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(pause+rand.N(pause), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		h.waiting = false
+		if h.pause != timer {
+			return
+		}
+		if h.pause = nil; h.extra != nil && h.extra.Silent() {
+			c.avoid(h)
+			return
+		} else if h.extra != nil {
+			h.reached = time.Now()
+		}
 		c.arrange()
 	})
+	h.pause, h.reached = timer, time.Time{}
+}
+
+// doubtExtra has a connection's folders and calls fall back on the main one.
+func (c *Client) doubtExtra(n *connection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h := c.homes[n.address]; h != nil {
+		c.avoid(h)
+		c.arrange()
+	}
+	n.cutLateCalls()
 }
 
 // mainIsNoHome reports whether an extra connection could take over, and leave one fewer. The caller holds c.mu.
@@ -191,31 +227,57 @@ func (c *Client) promote(failed bool) *connection {
 		return nil
 	}
 	n.extra.Store(false)
-	n.advice, c.homes[n.address].extra = old.advice, nil
-	if c.replaceMain(n, old.address); failed {
-		old.Close()
-	} else {
-		old.retire()
+	select {
+	case <-n.doubted: // From when it was last the main one.
+	default:
 	}
+	n.advice, c.homes[n.address].extra = old.advice, nil
+	c.replaceMain(n, old)
 	go n.helloUntilHeard()
 	return n
 }
 
-// helloUntilHeard tells a gateway that it has the main connection, which brings a welcome.
+// demote keeps what was the main connection as an extra one, but does not go straight back to it. The caller holds c.mu.
+func (c *Client) demote(old *connection) {
+	if old.address == c.current.address || !slices.Contains(c.wantedHomes(), old.address) {
+		old.retire()
+		return
+	}
+	h := c.home(old.address)
+	if c.avoid(h); old.Context().Err() == nil {
+		old.extra.Store(true)
+		c.keep(h, old)
+		old.cutLateCalls()
+		go old.helloUntilHeard()
+	}
+}
+
+// helloUntilHeard tells a gateway whether it has the main connection, which brings a welcome.
 func (n *connection) helloUntilHeard() {
+	n.greeting.Lock()
+	defer n.greeting.Unlock()
 	var pause backoff
 	for err := n.hello(n.Context()); err != nil && n.Context().Err() == nil; err = n.hello(n.Context()) {
 		pause.wait(n.Context(), err)
 	}
 }
 
-// retire closes a connection once the calls on it have ended. Late ones are better made again, since
-// the gateway may have lost its folders by being slow. The caller holds c.mu.
+// retire closes a connection once the calls on it have ended. The caller holds c.mu.
 func (n *connection) retire() {
 	if n.retired.Store(true); n.calls.Load() == 0 {
 		n.Close()
-	} else {
-		time.AfterFunc(slowCommit, n.Close)
+	}
+	n.cutLateCalls()
+}
+
+// cutLateCalls is for a connection that is given no more. Those that it does not soon answer are made again elsewhere.
+func (n *connection) cutLateCalls() {
+	if n.calls.Load() > 0 {
+		time.AfterFunc(lateCall, func() {
+			if n.calls.Load() > 0 {
+				n.Close()
+			}
+		})
 	}
 }
 

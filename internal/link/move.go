@@ -84,7 +84,7 @@ func (n *connection) doubt() { n.consider(reason{}) }
 
 func (n *connection) consider(why reason) {
 	if n.extra.Load() {
-		go n.Close() // Its folders fall back on the main one.
+		go n.client.doubtExtra(n)
 		return
 	}
 	select {
@@ -165,8 +165,10 @@ func (c *Client) move(ctx context.Context, n *connection, why reason) *connectio
 		better.Close()
 		return n
 	}
-	c.adopt(better, n.address)
-	n.Close()
+	if why.clogged {
+		defer n.Close() // Which drops what is queued.
+	}
+	c.adopt(better, n)
 	return better
 }
 

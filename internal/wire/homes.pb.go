@@ -223,8 +223,9 @@ type HomeReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Fit           bool                   `protobuf:"varint,2,opt,name=fit,proto3" json:"fit,omitempty"` // It can serve every folder.
-	LagNs         int64                  `protobuf:"varint,3,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`
-	Work          float64                `protobuf:"fixed64,4,opt,name=work,proto3" json:"work,omitempty"` // Bytes a second, for all folders.
+	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	LagNs         int64                  `protobuf:"varint,3,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"` // How late its deliveries are.
+	Work          float64                `protobuf:"fixed64,4,opt,name=work,proto3" json:"work,omitempty"`               // Bytes a second, for all folders.
 	Busiest       []*FolderWork          `protobuf:"bytes,5,rep,name=busiest,proto3" json:"busiest,omitempty"`
 	TableId       uint64                 `protobuf:"fixed64,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"` // The one that it has. The reply is empty unless the planner has another.
 	unknownFields protoimpl.UnknownFields
@@ -271,6 +272,13 @@ func (x *HomeReport) GetAddress() string {
 func (x *HomeReport) GetFit() bool {
 	if x != nil {
 		return x.Fit
+	}
+	return false
+}
+
+func (x *HomeReport) GetDraining() bool {
+	if x != nil {
+		return x.Draining
 	}
 	return false
 }
@@ -383,11 +391,12 @@ const file_homes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12#\n" +
 	"\x05value\x18\x02 \x01(\v2\r.vouch.PlacedR\x05value:\x028\x01\"\x1e\n" +
 	"\x06Placed\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xab\x01\n" +
+	"\x05homes\x18\x01 \x03(\tR\x05homes\"\xc7\x01\n" +
 	"\n" +
 	"HomeReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
-	"\x03fit\x18\x02 \x01(\bR\x03fit\x12\x15\n" +
+	"\x03fit\x18\x02 \x01(\bR\x03fit\x12\x1a\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x15\n" +
 	"\x06lag_ns\x18\x03 \x01(\x03R\x05lagNs\x12\x12\n" +
 	"\x04work\x18\x04 \x01(\x01R\x04work\x12+\n" +
 	"\abusiest\x18\x05 \x03(\v2\x11.vouch.FolderWorkR\abusiest\x12\x19\n" +

@@ -123,6 +123,7 @@ func (m *HomeReport) CloneVT() *HomeReport {
 	r := new(HomeReport)
 	r.Address = m.Address
 	r.Fit = m.Fit
+	r.Draining = m.Draining
 	r.LagNs = m.LagNs
 	r.Work = m.Work
 	r.TableId = m.TableId
@@ -325,6 +326,9 @@ func (this *HomeReport) EqualVT(that *HomeReport) bool {
 		}
 	}
 	if this.TableId != that.TableId {
+		return false
+	}
+	if this.Draining != that.Draining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -594,6 +598,16 @@ func (m *HomeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Draining {
+		i--
+		if m.Draining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TableId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TableId))
@@ -801,6 +815,9 @@ func (m *HomeReport) SizeVT() (n int) {
 	}
 	if m.TableId != 0 {
 		n += 9
+	}
+	if m.Draining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1518,6 +1535,26 @@ func (m *HomeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Draining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2353,6 +2390,26 @@ func (m *HomeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TableId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Draining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Draining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,19 +94,28 @@ func (c *cluster) lag(lag time.Duration, gateways ...int) {
 	}
 }
 
-func TestOnlyFitGatewaysThatReportAreHomes(t *testing.T) {
-	c := newCluster(4)
-	all := c.table
-	require.Equal(t, addresses(4), all.Gateways)
-	c.reports = c.reports[:3]
+func TestFailedGatewaysLeaveOneAtATimeAndDrainedOnesAtOnce(t *testing.T) {
+	c := newCluster(6)
+	all, reports := c.table, c.reports
+	require.Equal(t, addresses(6), all.Gateways)
+	c.reports = reports[:3]
 	c.run(silentRounds - 1)
 	require.Same(t, all, c.table, "a restart")
-	c.reports[2].Fit = false
+	for left := 5; left >= 3; left-- {
+		c.run(leavingRounds)
+		require.Len(t, c.table.Gateways, left)
+	}
+	reports[2].Fit = false
+	c.run(unfitRounds - 1)
+	require.Equal(t, addresses(3), c.table.Gateways, "an election")
 	c.run(1)
 	require.Equal(t, addresses(2), c.table.Gateways)
-	c.reports[0].Fit, c.reports[1].Fit = false, false
+	reports[1].Draining = true
 	c.run(1)
-	require.Equal(t, addresses(2), c.table.Gateways, "none is better")
+	require.Equal(t, addresses(1), c.table.Gateways)
+	reports[0].Fit = false
+	c.run(10 * unfitRounds)
+	require.Equal(t, addresses(1), c.table.Gateways, "none is better")
 	require.False(t, c.Hear(&wire.HomeReport{Address: "new"}))
 }
 
@@ -120,27 +129,27 @@ func TestANewPlannerWaitsForEveryoneToReport(t *testing.T) {
 }
 
 func TestAGatewayRestsOnlyIfItAloneStaysSlow(t *testing.T) {
-	c := newCluster(8)
-	c.lag(time.Second, 7)
+	c := newCluster(16)
+	c.lag(time.Second, 15)
 	c.run(slowRounds - 1)
-	require.Len(t, c.table.Gateways, 8, "one bad moment")
+	require.Len(t, c.table.Gateways, 16, "one bad moment")
 	c.run(1)
-	require.Equal(t, addresses(7), c.table.Gateways)
-	c.lag(0, 7)
+	require.Equal(t, addresses(15), c.table.Gateways)
+	c.lag(0, 15)
 	c.run(restRounds - 1)
-	require.Len(t, c.table.Gateways, 7)
+	require.Len(t, c.table.Gateways, 15)
 	c.run(1)
-	require.Len(t, c.table.Gateways, 8, "it is tried again")
+	require.Len(t, c.table.Gateways, 16, "it is tried again")
 
-	for i := range 4 {
-		c.lag(time.Second, i)
-		c.run(slowRounds)
-		c.lag(0, i)
-	}
-	require.Len(t, c.table.Gateways, 6, "a quarter at most")
-	c.lag(time.Second, 2, 3, 4, 5, 6, 7)
-	c.run(2 * slowRounds)
-	require.Len(t, c.table.Gateways, 8, "past capacity, every gateway is needed")
+	c.lag(time.Second, 0, 1, 2, 3)
+	c.run(leavingRounds)
+	require.Len(t, c.table.Gateways, 15, "one at a time")
+	c.run(10 * leavingRounds)
+	require.Len(t, c.table.Gateways, 14, "an eighth at most")
+	c.lag(time.Second, 4, 5, 6, 7, 8, 9, 10, 11)
+	c.lag(time.Minute, 12)
+	c.run(10 * leavingRounds)
+	require.Len(t, c.table.Gateways, 16, "past capacity, every gateway is needed")
 }
 
 func TestABusyFolderIsWidenedAndNarrowedWithItsWork(t *testing.T) {
