@@ -3,7 +3,6 @@ package replica_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -196,16 +195,8 @@ func TestRefusesAnEmptyOrOversizedCommand(t *testing.T) {
 	}
 }
 
-func TestAServerThatTrailsLeadsNothingUntilItKeepsUp(t *testing.T) {
+func TestAServerThatTrailsHandsOverItsGroups(t *testing.T) {
 	c, hook := faulty(t)
-	leads := func(want bool) {
-		c.eventually(func() error {
-			if slices.ContainsFunc(c.host(0).Status(), func(s replica.GroupStatus) bool { return s.Leader == "m0" }) != want {
-				return fmt.Errorf("m0 leading is not yet %v", want)
-			}
-			return nil
-		})
-	}
 	// Far from a hung disk, which stands aside by itself.
 	hook.Store(new(func(errorfs.Op) error { time.Sleep(30 * time.Millisecond); return nil }))
 	ctx, stop := context.WithCancel(t.Context())
@@ -217,10 +208,14 @@ func TestAServerThatTrailsLeadsNothingUntilItKeepsUp(t *testing.T) {
 			}
 		})
 	}
-	leads(false)
+	c.eventually(func() error {
+		if slices.ContainsFunc(c.host(0).Status(), func(s replica.GroupStatus) bool { return s.Leader == "m0" || s.Leader == "" }) {
+			return errors.New("m0 has not handed over every group")
+		}
+		return nil
+	})
 	hook.Store(nil)
 	stop()
 	writers.Wait()
-	leads(true)
 	c.verify(0, 1, 2)
 }

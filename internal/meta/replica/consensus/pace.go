@@ -15,9 +15,10 @@ const (
 	leastSamples = 8
 	// A leader stands aside once it has trailed for trailingTicks in a row. It may keep up as a follower and
 	// not as a leader, so each time it stays aside for longer. That bounds what trying again can cost.
-	trailingTicks                 = 5
-	firstAside, longestAside      = 100, 6400 // Ticks.
-	asideGrowth                   = 4
+	trailingTicks            = 5
+	firstAside, longestAside = 300, 6000 // Ticks.
+	asideGrowth              = 8
+	// A write that takes slowWriteTicks needs no peer's word.
 	slowWriteTicks, slowDiskAside = 5, 50
 )
 

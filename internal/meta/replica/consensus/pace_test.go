@@ -60,7 +60,7 @@ func TestWhenAServerStandsAside(t *testing.T) {
 
 func TestAServerThatIsSlowOnlyAsLeaderTriesEverMoreRarely(t *testing.T) {
 	s, slow := &Standing{}, Signs{Judges: 2, Trailed: 2, Leads: true}
-	for _, want := range []int{100, 400, 1600, 6400, 6400} {
+	for _, want := range []int{300, 2400, 6000, 6000} {
 		require.Equal(t, want, asideAfter(s, slow, trailingTicks))
 	}
 	asideAfter(s, Signs{Leads: true}, longestAside+1)
