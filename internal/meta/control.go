@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/kv"
@@ -16,13 +18,15 @@ import (
 	"vouch/internal/wire"
 )
 
-const maxNoteBytes = 4096
+const maxNoteBytes, largeCommandBytes = 4096, 4096
 
 // controlGroup is the control group's machine. It outlives the host's
 // reopening of it, since it caches nothing but a signal for watchers.
 type controlGroup struct {
 	server  *Server
 	founded atomic.Bool
+	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
+	large *semaphore.Weighted
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -152,8 +156,11 @@ func (s *Server) checkFormat(ctx context.Context, command *wire.ControlCommand) 
 }
 
 func controlRead[Request, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {
-	return func(ctx context.Context, _ *rpc.Conn, request Request) (Reply, error) {
-		return readControl(ctx, s, func(r kv.Reader) (Reply, error) { return read(r, request) })
+	return func(ctx context.Context, _ *rpc.Conn, request Request) (none Reply, _ error) {
+		if err := s.found(ctx); err != nil {
+			return none, err
+		}
+		return viewInTurn(ctx, s, wire.ControlGroup, func(r kv.Reader) (Reply, error) { return read(r, request) })
 	}
 }
 
@@ -180,6 +187,12 @@ func (s *Server) decideAs(ctx context.Context, actor string, command *wire.Contr
 	if err := s.checkFormat(ctx, command); err != nil {
 		return nil, err
 	}
+	if command.SizeVT() >= largeCommandBytes {
+		if err := s.control.large.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.control.large.Release(1)
+	}
 	result, err := propose[control.Result](ctx, s, wire.ControlGroup, command)
 	if err != nil {
 		return nil, err
@@ -191,7 +204,7 @@ func (s *Server) watch(ctx context.Context, _ *rpc.Conn, request *wire.WatchRequ
 	changes := func(r kv.Reader) (*wire.WatchReply, error) { return control.Changes(r, request) }
 	wait, cancel := context.WithTimeout(ctx, wire.WatchWait)
 	defer cancel()
-	for wait.Err() == nil && s.host.Leader(wire.ControlGroup) == s.cfg.Name {
+	for !request.AtOnce && wait.Err() == nil && s.host.Leader(wire.ControlGroup) == s.cfg.Name {
 		changed := s.control.nextChange()
 		reply, err := view(s, wire.ControlGroup, changes)
 		if err != nil || reply.Version == 0 || reply.Map != nil || reply.Version != request.AfterVersion && request.AfterVersion != math.MaxUint64 {

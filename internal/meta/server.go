@@ -8,11 +8,13 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/folder"
@@ -35,6 +37,7 @@ type Server struct {
 	control controlGroup
 	rewinds rewinds
 	rounds  rounds
+	readers *semaphore.Weighted
 	// outgoing holds the replies and events of a round, so that each gateway gets one packet.
 	outgoing rpc.Gatherer
 	// clockError is what to add to this server's clock, in nanoseconds.
@@ -52,7 +55,8 @@ func Open(cfg Config) (*Server, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}}
 	s.keys = signing.Open(cfg.SettingsDir, cfg.Dialer.Credentials, cfg.Authority)
-	s.control.server, s.control.changed = s, make(chan struct{})
+	s.control.server, s.control.changed, s.control.large = s, make(chan struct{}), semaphore.NewWeighted(1)
+	s.readers = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	s.rounds.submit, s.rounds.overdue = s.submit, s.outgoing.Flush
 	var err error
 	s.host, err = replica.Open(replica.Config{
@@ -216,4 +220,24 @@ func confirmedView[Reply any](ctx context.Context, s *Server, group uint32, read
 		return reply, redirect(err)
 	}
 	return view(s, group, read)
+}
+
+// longRead is when a read gives up its turn and goes on without one, so that short ones never wait long for it.
+const longRead = 50 * time.Millisecond
+
+// viewInTurn is confirmedView for reads that come in crowds, as when a leader changes or devices return.
+// They get half of the processors, or Raft, commits and leases would queue behind them at every step.
+func viewInTurn[Reply any](ctx context.Context, s *Server, group uint32, read func(kv.Reader) (Reply, error)) (reply Reply, err error) {
+	if err := s.host.Barrier(ctx, group); err != nil {
+		return reply, redirect(err)
+	}
+	if err := s.readers.Acquire(ctx, 1); err != nil {
+		return reply, err
+	}
+	release := sync.OnceFunc(func() { s.readers.Release(1) })
+	defer release()
+	defer time.AfterFunc(longRead, release).Stop()
+	reply, err = view(s, group, read)
+	runtime.Gosched() // The next reader would inherit this one's time slice, ahead of all other work.
+	return reply, err
 }

@@ -82,7 +82,7 @@ func readShard[Reply any](ctx context.Context, s *Server, shard uint32, read fun
 	if shard == wire.ControlGroup {
 		return none, errNotAShard
 	}
-	return confirmedView(ctx, s, shard, read)
+	return viewInTurn(ctx, s, shard, read)
 }
 
 func shardRead[Request interface{ GetShard() uint32 }, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {

@@ -1001,6 +1001,7 @@ type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	AtOnce        bool                   `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"` // The caller has already waited, on a leader that then failed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1048,13 @@ func (x *WatchRequest) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
 }
 
 type WatchReply struct {
@@ -2984,11 +2992,12 @@ const file_control_proto_rawDesc = "" +
 	"\vMemberCount\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\rR\bposition\"T\n" +
+	"\bposition\x18\x03 \x01(\rR\bposition\"m\n" +
 	"\fWatchRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
-	"mapVersion\"\xa3\x01\n" +
+	"mapVersion\x12\x17\n" +
+	"\aat_once\x18\t \x01(\bR\x06atOnce\"\xa3\x01\n" +
 	"\n" +
 	"WatchReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +

@@ -364,6 +364,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r := new(WatchRequest)
 	r.AfterVersion = m.AfterVersion
 	r.MapVersion = m.MapVersion
+	r.AtOnce = m.AtOnce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1591,6 +1592,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 		return false
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.AtOnce != that.AtOnce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3423,6 +3427,16 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtOnce {
+		i--
+		if m.AtOnce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -5491,6 +5505,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	}
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.AtOnce {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8287,6 +8304,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtOnce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14746,6 +14783,26 @@ func (m *WatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtOnce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

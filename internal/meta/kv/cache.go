@@ -3,7 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +22,6 @@ type Finding struct {
 type Cache struct {
 	Tx
 	tables string
-	seed   maphash.Seed
 
 	index, first uint64    // Positions in the log: being applied, and the first seen.
 	findings     []Finding // In order.
@@ -44,7 +43,7 @@ const bytesPerSlot = 128
 
 // NewCache returns a cache of about that size, for the tables whose tags are listed.
 func NewCache(size int, tables string) *Cache {
-	return &Cache{tables: tables, seed: maphash.MakeSeed(), slots: make([]slot, size/bytesPerSlot), ring: newRing(size)}
+	return &Cache{tables: tables, slots: make([]slot, size/bytesPerSlot), ring: newRing(size)}
 }
 
 // Begin puts the cache in front of tx, for applying the log's entry at index.
@@ -63,8 +62,11 @@ func (c *Cache) Learn(findings []Finding, after uint64) {
 	c.findings, c.foundAt = findings, after
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// slot is the same on every replica, so that their caches hold the same keys. A collision costs only a lookup.
 func (c *Cache) slot(key []byte) *slot {
-	return &c.slots[maphash.Bytes(c.seed, key)%uint64(len(c.slots))]
+	return &c.slots[crc32.Checksum(key, castagnoli)%uint32(len(c.slots))]
 }
 
 func (c *Cache) remembers(key []byte) bool { return strings.IndexByte(c.tables, key[0]) >= 0 }

@@ -20,7 +20,10 @@ const surveyTimeout = 2 * time.Second
 func (c *Client) Watch(ctx context.Context, request *wire.WatchRequest) (reply *wire.WatchReply, err error) {
 	err = c.onLeader(ctx, wire.ControlGroup, quick, func(ctx context.Context, leader *rpc.Client, slow *time.Timer) error {
 		slow.Reset(wire.WatchWait + patience)
-		reply, err = wire.MetaWatch.Do(ctx, leader, request)
+		if reply, err = wire.MetaWatch.Do(ctx, leader, request); err != nil {
+			request = request.CloneVT()
+			request.AtOnce = true
+		}
 		return err
 	})
 	if err == nil {

@@ -59,9 +59,9 @@ func TestRotInAnyFileIsHealedFromPeers(t *testing.T) {
 
 // faulty starts a cluster whose first server passes every change to its disk
 // through the returned hook.
-func faulty(t *testing.T) (*cluster, *atomic.Pointer[func(errorfs.Op) error]) {
+func faulty(t *testing.T, groups int) (*cluster, *atomic.Pointer[func(errorfs.Op) error]) {
 	t.Parallel()
-	c := newCluster(t, 3, 3)
+	c := newCluster(t, 3, groups)
 	var hook atomic.Pointer[func(errorfs.Op) error]
 	c.servers[0].cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if inject := hook.Load(); inject != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
@@ -78,7 +78,7 @@ func faulty(t *testing.T) (*cluster, *atomic.Pointer[func(errorfs.Op) error]) {
 func TestAServerOutlastsAFullOrFailingDisk(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 		t.Run(errno.Error(), func(t *testing.T) {
-			c, hook := faulty(t)
+			c, hook := faulty(t, 3)
 			stop := c.load()
 			hook.Store(new(func(errorfs.Op) error { return errno }))
 			c.awaitProblem(0, errno.Error())
@@ -92,7 +92,7 @@ func TestAServerOutlastsAFullOrFailingDisk(t *testing.T) {
 }
 
 func TestWritesThatFailAtRandomLoseNothing(t *testing.T) {
-	c, hook := faulty(t)
+	c, hook := faulty(t, 3)
 	var failures atomic.Int32
 	hook.Store(new(func(errorfs.Op) error {
 		if rand.IntN(150) == 0 {
@@ -114,7 +114,7 @@ func TestWritesThatFailAtRandomLoseNothing(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
-	c, hook := faulty(t)
+	c, hook := faulty(t, 3)
 	hung := make(chan struct{})
 	release := sync.OnceFunc(func() { close(hung) })
 	defer release()
@@ -196,9 +196,14 @@ func TestRefusesAnEmptyOrOversizedCommand(t *testing.T) {
 }
 
 func TestAServerThatTrailsHandsOverItsGroups(t *testing.T) {
-	c, hook := faulty(t)
+	c, hook := faulty(t, 12)
 	// Far from a hung disk, which stands aside by itself.
-	hook.Store(new(func(errorfs.Op) error { time.Sleep(30 * time.Millisecond); return nil }))
+	hook.Store(new(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return nil
+	}))
 	ctx, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	for range 32 { // Enough that some are not waiting for the slow server.

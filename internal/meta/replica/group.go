@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
@@ -174,6 +175,9 @@ func (g *group) propose() {
 	}
 	if len(g.proposed) > 0 && g.proposed[len(g.proposed)-1].at.Index >= at.Index {
 		g.refuse(&g.proposed) // From an earlier term, and overwritten since.
+	}
+	if g.mark.index == 0 {
+		g.mark = mark{index: at.Index, proposed: time.Now()}
 	}
 	for _, q := range queued {
 		q.at = at

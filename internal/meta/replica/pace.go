@@ -7,17 +7,18 @@ import (
 )
 
 const (
-	// A follower is late if it lacks an entry that was committed this long ago.
-	lateAfter = 10 * time.Millisecond
+	// A follower is late if it takes lateFactor times as long as the majority to store an entry, and at least lateAfter.
+	// Load slows the majority too, and so makes nobody late.
+	lateFactor, lateAfter = 8, 25 * time.Millisecond
 	// A peer's verdict lapses after verdictTicks of silence.
 	verdictTicks = 10
 )
 
-// mark is how far a group that this server leads was committed, and when.
+// mark follows one entry of a group that this server leads.
 type mark struct {
-	commit uint64
-	at     time.Time
-	fresh  bool // It is further than the one before.
+	index     uint64 // Zero between entries.
+	proposed  time.Time
+	committed time.Duration // How long that took; zero until then.
 }
 
 type verdict struct {
@@ -25,20 +26,19 @@ type verdict struct {
 	ticks  int // Left.
 }
 
-// samplePace compares the followers with the last mark, once that is old enough, and sets another.
+// samplePace notes which followers lack the marked entry, once they are late.
 func (g *group) samplePace(commit uint64) {
-	if !g.replica.Leads() {
-		g.mark = mark{}
-		return
+	m := &g.mark
+	switch {
+	case !g.replica.Leads():
+		*m = mark{}
+	case m.index == 0 || commit < m.index:
+	case m.committed == 0:
+		m.committed = time.Since(m.proposed)
+	case time.Since(m.proposed) >= max(lateAfter, lateFactor*m.committed):
+		g.replica.Followers(m.index, func(name string, has bool) { g.run.linkTo(name).pace.Sample(!has) })
+		*m = mark{}
 	}
-	now := time.Now()
-	if now.Sub(g.mark.at) < lateAfter {
-		return
-	}
-	if g.mark.fresh {
-		g.replica.Followers(g.mark.commit, func(name string, has bool) { g.run.linkTo(name).pace.Sample(!has) })
-	}
-	g.mark = mark{commit, now, commit > g.mark.commit}
 }
 
 // judgePace renews this server's verdicts on its peers, and weighs theirs on it. It runs on each tick.
@@ -64,7 +64,8 @@ func (r *run) judgePace() {
 	}
 	aside := r.standing.Tick(signs)
 	if aside && !r.aside && signs.Leads {
-		r.cfg.Logger.Warn("this server is slower than its peers, and hands its groups to them")
+		r.cfg.Logger.Warn("this server is slow, and hands its groups to its peers",
+			"peers_that_it_trails", signs.Trailed, "write_in_hand", time.Duration(signs.WriteTicks)*consensus.TickInterval)
 	}
 	r.aside = aside
 }

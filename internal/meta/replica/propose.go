@@ -39,14 +39,47 @@ func (h *Host) await(ctx context.Context, group uint32, command []byte) (any, er
 	}
 	done := make(chan outcome, 1)
 	q := &request{ctx: ctx, command: command, done: func(result any, err error) { done <- outcome{result, err} }}
-	if !g.run.act(func() { g.enqueue(q) }) {
-		return nil, h.unavailable(group, "", closing)
-	}
+	g.run.submit(g, q)
 	select {
 	case o := <-done:
 		return o.result, o.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+// arrival is a request on its way to its group.
+type arrival struct {
+	*request
+	group *group
+}
+
+// submit has one caller act for all that arrive meanwhile, so that Raft's messages never queue for the lock behind a crowd.
+func (r *run) submit(g *group, q *request) {
+	r.arrivalsMu.Lock()
+	r.arrivals = append(r.arrivals, arrival{q, g})
+	first := len(r.arrivals) == 1
+	r.arrivalsMu.Unlock()
+	if !first {
+		return
+	}
+	take := func() (taken []arrival) {
+		r.arrivalsMu.Lock()
+		defer r.arrivalsMu.Unlock()
+		taken, r.arrivals = r.arrivals, nil
+		return taken
+	}
+	enqueued := false
+	r.act(func() {
+		for _, a := range take() {
+			a.group.enqueue(a.request)
+		}
+		enqueued = true
+	})
+	if !enqueued {
+		for _, a := range take() {
+			a.finish(r.unavailable(a.group.id, "", closing))
+		}
 	}
 }
 

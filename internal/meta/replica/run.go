@@ -46,6 +46,9 @@ type run struct {
 	tasks    sync.WaitGroup
 	outgoing rpc.Gatherer
 
+	arrivalsMu sync.Mutex
+	arrivals   []arrival
+
 	mu         sync.Mutex
 	touched    []*group
 	writes     []groupWrite

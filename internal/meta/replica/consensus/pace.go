@@ -11,11 +11,11 @@ import (
 
 const (
 	// A follower trails if it was late in most of the recent samples, and those are enough.
-	sampleDecay  = 0.8 // For each tick.
+	sampleDecay  = 0.85 // For each tick.
 	leastSamples = 8
 	// A leader stands aside once it has trailed for trailingTicks in a row. It may keep up as a follower and
 	// not as a leader, so each time it stays aside for longer. That bounds what trying again can cost.
-	trailingTicks            = 5
+	trailingTicks            = 10
 	firstAside, longestAside = 300, 6000 // Ticks.
 	asideGrowth              = 8
 	// A write that takes slowWriteTicks needs no peer's word.
@@ -34,7 +34,7 @@ func (r *Replica) Followers(index uint64, visit func(name string, has bool)) {
 // Pace is how one peer keeps up, over all the groups that a server leads.
 type Pace struct{ late, samples float64 }
 
-// Sample notes whether the peer lacked entries that were committed a moment ago.
+// Sample notes whether the peer was late with an entry.
 func (p *Pace) Sample(late bool) {
 	if p.samples++; late {
 		p.late++
@@ -60,23 +60,29 @@ type Signs struct {
 
 // Standing decides whether a server is too slow to lead.
 type Standing struct {
-	trailing int // Ticks in a row.
-	aside    int // Ticks left.
-	spell    int // The length of the last one.
-	clean    int // Ticks since it last stood aside.
+	trailing, unjudged int // Ticks in a row.
+	aside, forDisk     int // Ticks left.
+	spell              int // The length of the last time aside.
+	clean              int // Ticks since then.
 }
 
-// Tick reports whether the server should stand aside. One peer's word is not enough, since the link
-// between them may be at fault. A server that stands aside judges nobody, so of three only one does.
+// Tick reports whether the server should stand aside. One peer's word is not enough, since the link between them
+// may be at fault. Only peers that lead, and with ease, are judges. So without two of them a server never
+// steps aside, and soon steps back, and groups do not pile up on one server.
 func (s *Standing) Tick(signs Signs) bool {
-	s.aside = max(0, s.aside-1)
+	s.aside, s.forDisk = max(0, s.aside-1), max(0, s.forDisk-1)
 	if signs.WriteTicks >= slowWriteTicks {
-		s.aside = max(s.aside, slowDiskAside)
+		s.forDisk = slowDiskAside
 	}
 	if s.trailing++; signs.Trailed < 2 || 2*signs.Trailed <= signs.Judges {
 		s.trailing = 0
 	}
+	if s.unjudged++; signs.Judges >= 2 {
+		s.unjudged = 0
+	}
 	switch {
+	case s.unjudged >= trailingTicks:
+		s.aside = 0
 	case s.trailing > 0 && (!signs.Leads || s.aside > 0):
 		s.aside = max(s.aside, trailingTicks)
 	case s.trailing >= trailingTicks:
@@ -88,5 +94,5 @@ func (s *Standing) Tick(signs Signs) bool {
 	} else if s.clean > longestAside {
 		s.spell = 0
 	}
-	return s.aside > 0
+	return s.aside > 0 || s.forDisk > 0
 }

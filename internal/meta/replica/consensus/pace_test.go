@@ -34,7 +34,7 @@ func asideAfter(s *Standing, signs Signs, ticks int) (aside int) {
 	for range ticks - 1 {
 		s.Tick(signs)
 	}
-	for ; s.Tick(signs); signs = (Signs{}) {
+	for ; s.Tick(signs); signs = (Signs{Judges: 2}) {
 		aside++
 	}
 	return aside
@@ -56,6 +56,17 @@ func TestWhenAServerStandsAside(t *testing.T) {
 	} {
 		require.Equal(t, c.aside, asideAfter(&Standing{}, c.Signs, c.ticks), name)
 	}
+}
+
+func TestAServerStepsBackWhenOnePeerIsLeftToLead(t *testing.T) {
+	s := &Standing{}
+	for range trailingTicks {
+		s.Tick(Signs{Judges: 2, Trailed: 2, Leads: true})
+	}
+	for range trailingTicks - 1 {
+		require.True(t, s.Tick(Signs{Judges: 1, Trailed: 1}))
+	}
+	require.False(t, s.Tick(Signs{Judges: 1, Trailed: 1}))
 }
 
 func TestAServerThatIsSlowOnlyAsLeaderTriesEverMoreRarely(t *testing.T) {
