@@ -8,7 +8,6 @@ package warmup
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -65,12 +64,12 @@ func padding(conn *rpc.Conn, bytes int) *wire.Block {
 	return &wire.Block{Data: zeros[:min(bytes, len(zeros))]}
 }
 
-// Answer adds a device's half to mux.
+// Answer adds a device's half to mux. Its answers leave in the order of the questions, padding first.
 func Answer(mux *rpc.Mux) {
-	wire.DeviceTakePadding.HandleLater(mux, func(_ *rpc.Conn, _ *wire.Block, reply func(*wire.Empty, error)) { reply(nil, nil) })
-	wire.DeviceGivePadding.Handle(mux, func(_ context.Context, conn *rpc.Conn, wanted *wire.Range) (*wire.Block, error) {
-		return padding(conn, int(wanted.Length)), nil
+	wire.DeviceGivePadding.HandleLater(mux, func(conn *rpc.Conn, wanted *wire.Range, reply func(*wire.Block, error)) {
+		reply(padding(conn, int(wanted.Length)), nil)
 	})
+	wire.DeviceTakePadding.HandleLater(mux, func(_ *rpc.Conn, _ *wire.Block, reply func(*wire.Empty, error)) { reply(nil, nil) })
 }
 
 // Queue is a gateway's connections that are still to be warmed. The zero value is ready.
