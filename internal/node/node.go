@@ -87,7 +87,9 @@ func Run(ctx context.Context, path string, seams Seams) error {
 
 	told := ctx
 	group, ctx := errgroup.WithContext(ctx)
-	go heap.FitServer(ctx)
+	if credentials.Peer().Role == identity.Gateway {
+		go heap.FitGateway(ctx)
+	}
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error { return rpc.Serve(ctx, peers, credentials, &mux) })
 	group.Go(func() error {
