@@ -64,7 +64,7 @@ tried: removal and rotation would have to hold for tickets too.
 
 ## One thread
 
-While Go has a processor to spare it wakes a thread for each goroutine that becomes ready. `GOMAXPROCS=1` made every role 30 to 40% cheaper, more than all of the above, and tripled the
+While Go has a processor to spare it wakes a thread for each goroutine that becomes ready. `GOMAXPROCS=1` made every role 24 to 40% cheaper, more than all of the above, and tripled the
 p99 on the busy machine. The patch uses one thread only while the process is under 70% busy and its timers are on time, and looks every 10 ms. The median save was 0.5 to 1.4 ms slower.
 
 It was left out. It is one more feedback loop. Its first form, which looked only at processor time, took a starved server for an idle one. Libraries that size themselves at first use, as
