@@ -14,7 +14,9 @@ import (
 
 const (
 	connectionFetches = 8
-	readerPatience    = 2 * time.Second
+	// largePatience is how long a large block gives way to small saves. Its file has to open within 10 s.
+	largePatience  = 6 * time.Second
+	readerPatience = 2 * time.Second
 	// Asking for a block that no server has makes every member search for it.
 	searchRate, searchBurst = 2, 32
 )
@@ -37,6 +39,12 @@ func (s *Server) get(replied context.Context, conn *rpc.Conn, request *wire.GetB
 		place, err := awaitTurn(ctx, s, step, w, from, window.Work{Bytes: bytes, Promised: owed})
 		if err != nil {
 			return nil, err
+		}
+		if w == s.load.large {
+			if err := s.load.yield.Wait(ctx, float64(bytes)/wire.BlockSize, w.State().Waiting, began.Add(largePatience)); err != nil {
+				place.Leave()
+				return nil, err
+			}
 		}
 		place.Expire(echoPatience)
 		context.AfterFunc(replied, func() {

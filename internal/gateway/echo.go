@@ -60,6 +60,9 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 		if answer(arrived); arrived {
 			c.trail.answered(ahead)
 			c.server.load.delays.note(c, time.Since(asked))
+			if w == c.server.load.deliveries {
+				c.server.load.yield.Note(time.Since(asked) - c.conn.Path().RoundTrip)
+			}
 			c.server.metrics.echoed(standsFor, time.Since(asked))
 		}
 	})

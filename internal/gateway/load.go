@@ -41,6 +41,7 @@ type load struct {
 	lag atomic.Int64 // Nanoseconds that work has waited for a full window, as told to the other gateways.
 
 	deliveries, large *window.Window[stream] // To devices.
+	yield             *window.Yield          // Of large blocks, to small saves.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.
 	pending           pending
 	delays            delays
@@ -58,6 +59,7 @@ type stream struct {
 
 func newLoad() *load {
 	return &load{
+		yield:      window.NewYield(),
 		pending:    pending{arrived: map[uint64][]time.Time{}},
 		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, largeSpan),
 		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0),
