@@ -130,6 +130,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { s.scrub(ctx, store) })
 	current.users.Go(func() { s.collect(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })
+	current.users.Go(func() { s.renewFilter(ctx, store) })
 	s.setSession(current)
 	select {
 	case <-ctx.Done():

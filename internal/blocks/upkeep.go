@@ -57,6 +57,10 @@ func (s *Server) flush(ctx context.Context, store *pack.Store) {
 	s.every(ctx, flushEvery, "flushing the index", func() error { return store.Flush(ctx) })
 }
 
+func (s *Server) renewFilter(ctx context.Context, store *pack.Store) {
+	s.every(ctx, flushEvery, "renewing the index's filter", func() error { return store.RenewFilter(ctx) })
+}
+
 // collect looks only at what changed: blocks that were stored here a grace
 // period ago, and blocks whose last revision has expired.
 func (s *Server) collect(ctx context.Context, store *pack.Store) {

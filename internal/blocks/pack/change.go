@@ -105,6 +105,10 @@ func (c *change) commit() error {
 	for key, e := range c.after {
 		account(c.before[key], -1)
 		account(e, +1)
+		if e.exists() && !c.before[key].exists() {
+			s.index.filter.Load().add(key)
+			s.index.nextFilter.add(key)
+		}
 		if e.exists() {
 			put(blockRow(key), e.append(make([]byte, 0, entrySize)))
 		} else {

@@ -87,6 +87,9 @@ func TestPowerLossKeepsEveryPromise(t *testing.T) {
 					r.adopt(p)
 				}
 				r.crash(r.disk.CutPower)
+				if epoch%2 == 0 {
+					require.NoError(t, r.RenewFilter(t.Context()))
+				}
 				r.requireHeld(p.sorted()...)
 				r.requireBooksBalance()
 			}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,6 +51,9 @@ type index struct {
 	damage  sync.Once
 	log     *slog.Logger
 	recent  recent
+	filter  atomic.Pointer[filter]
+	// nextFilter is the one being made. Store.mu guards it.
+	nextFilter *filter
 }
 
 func lockIndex(files vfs.FS, dir string, log *slog.Logger) (*index, error) {
@@ -179,6 +183,9 @@ func (x *index) get(row []byte) ([]byte, error) {
 }
 
 func (x *index) entry(key wire.BlockKey) (entry, error) {
+	if x.filter.Load().excludes(key) {
+		return entry{}, nil
+	}
 	if e, found := x.recent.get(key); found {
 		return e, nil
 	}
