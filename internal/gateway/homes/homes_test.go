@@ -37,9 +37,9 @@ func TestAGatewayThatLeavesSpreadsOnlyItsOwnFolders(t *testing.T) {
 	}
 }
 
-func TestMembersAreDealtEvenlyAmongAHomeForEvery25(t *testing.T) {
+func TestMembersAreDealtEvenlyAmongAHomeForEvery13(t *testing.T) {
 	table := &wire.HomeTable{Gateways: addresses(24)}
-	for members, width := range map[uint32]int{1: 1, 25: 1, 50: 2, 500: 20, 960: 24} {
+	for members, width := range map[uint32]int{1: 1, 13: 1, 52: 4, 260: 20, 960: 24} {
 		at := map[string]int{}
 		for position := range members {
 			at[Choose(table, []*wire.MemberCount{{Folder: 7, Members: members, Position: position}})[7]]++

@@ -120,7 +120,7 @@ func TestAtPeakRelaysAreFewGatewaysEvenAndFoldersStill(t *testing.T) {
 		s.play(10*time.Second, 40*time.Second)
 		t.Logf("%d gateways: %.2f relays and %.1f deliveries a commit, busiest %.2f of the mean, %d placed, %d moves",
 			gateways, float64(s.relays)/float64(s.commits), float64(s.deliveries)/float64(s.commits), s.busiestOverMean(), len(s.table.Placed), s.moves)
-		require.Less(t, s.relays, s.deliveries/25)
+		require.Less(t, s.relays, s.deliveries/15)
 		require.Less(t, s.busiestOverMean(), 1.35, "hashing alone gives 1.85")
 		require.Less(t, s.moves, s.plan.Devices/100)
 	}

@@ -1,7 +1,7 @@
 // Package homes decides at which gateways a folder's members meet, so that its
 // content need not be relayed. It does no I/O.
 //
-// A folder's homes follow from rendezvous hashing, one for every 25 members.
+// A folder's homes follow from rendezvous hashing, one for every 13 members.
 // That cannot keep the busiest folders apart, so a Planner places those few.
 package homes
 
@@ -16,7 +16,7 @@ import (
 
 const (
 	// membersPerHome bounds how often one gateway sends one save, and costs one relay for that many deliveries.
-	membersPerHome = 25
+	membersPerHome = 13
 	// crowd is how many members spread evenly over their homes without being dealt.
 	crowd = 100
 	// MostConnections is how many homes one device is given.
