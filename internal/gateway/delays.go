@@ -21,14 +21,13 @@ type delays struct {
 	settled time.Duration
 }
 
-func (d *delays) note(c *session, took time.Duration) {
-	took -= c.conn.Path().RoundTrip
+func (d *delays) note(c *session, late time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.latest == nil {
 		d.latest = map[*session]time.Duration{}
 	}
-	d.latest[c] = took
+	d.latest[c] = late
 }
 
 // median is of the last full sample, or zero if too few devices are active.

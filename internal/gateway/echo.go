@@ -59,9 +59,10 @@ func (c *session) sent(w *window.Window[stream], from stream, bytes int) {
 		arrived := c.conn.Context().Err() == nil
 		if answer(arrived); arrived {
 			c.trail.answered(ahead)
-			c.server.load.delays.note(c, time.Since(asked))
-			if w == c.server.load.deliveries {
-				c.server.load.yield.Note(time.Since(asked) - c.conn.Path().RoundTrip)
+			if load := c.server.load; w == load.deliveries {
+				late := time.Since(asked) - c.conn.Path().RoundTrip
+				load.delays.note(c, late)
+				load.yield.Note(late)
 			}
 			c.server.metrics.echoed(standsFor, time.Since(asked))
 		}

@@ -162,7 +162,10 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		s.cache.looks.note(key.hash, data)
 		plain, bytes = append(plain, blockclient.Decoded(block, data)), bytes+len(data)
 		if len(block.Data) <= wire.MaxInlineBlockBytes {
-			s.cache.addInline(job.folder, block.CloneVT()) // Or the cache would keep the whole request alive.
+			if len(block.Data) < rpc.RequestBytes(ctx)*3/4 {
+				block = block.CloneVT() // Or the cache would keep much more of the request alive than it counts.
+			}
+			s.cache.addInline(job.folder, block)
 		} else if block.Patch == nil {
 			s.cache.add(key, block, s.countMembers(job.folder))
 		}

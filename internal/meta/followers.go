@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -51,7 +50,7 @@ func (m *shardMachine) push(commits []*wire.FolderCommit) {
 		if len(event.Commits) == 0 && len(commits) > 0 && now.Sub(f.told) < 2*heartbeatInterval {
 			continue
 		}
-		f.told, event.SentNs = now, int64(clock.Steady())
+		f.told = now
 		frame, err := wire.MetaEvent.Encode(event)
 		if err == nil {
 			m.server.outgoing.Hold(conn)

@@ -23,17 +23,9 @@ func pathOf(conn net.Conn) (p Path) {
 		if err != nil {
 			return
 		}
-		best := min(info.Min_rtt, info.Rtt)
-		p.RoundTrip, p.Queue = time.Duration(best)*time.Microsecond, time.Duration(info.Rtt-best)*time.Microsecond
+		p.RoundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 		p.PacketBytes, p.Window = int(info.Snd_mss), int(info.Snd_mss)*int(info.Snd_cwnd)
-		const kernelTick = 10 * time.Millisecond
-		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-		if info.Unacked == 0 { // Whatever is waiting has not left this machine, so the peer owes no answer.
-			silence = 0
-		}
-		p.Alive = time.Now().Add(kernelTick - silence)
 		p.Ended = info.State != unix.BPF_TCP_ESTABLISHED
-		p.Empty = info.Unacked == 0 && info.Notsent_bytes == 0
 	})
 	return p
 }

@@ -106,7 +106,7 @@ func (c *Conn) receiveRequest(h header) error {
 	if handler.start != nil {
 		return c.serveLater(handler, h.call, request, func() { giveBack(borrowed); done() })
 	}
-	ctx := c.startServing(h.call)
+	ctx := context.WithValue(c.startServing(h.call), requestBytesKey{}, len(request))
 	go func() {
 		stack.Reserve()
 		defer done()
@@ -151,6 +151,11 @@ func (c *Conn) readInto(buffer []byte, length int) error {
 	}
 	return nil
 }
+
+type requestBytesKey struct{}
+
+// RequestBytes returns the size of the frame that a Bulk handler's request points into. ctx must come from the handler's.
+func RequestBytes(ctx context.Context) int { return ctx.Value(requestBytesKey{}).(int) }
 
 func (c *Conn) startServing(call uint32) context.Context {
 	ctx, cancel := context.WithCancel(c.ctx)

@@ -516,10 +516,9 @@ type ShardEvent struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Commits       []*FolderCommit        `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
-	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`                 // No heartbeat: events stop until the next start.
-	Started       bool                   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`             // No heartbeat: earlier commits were not reported, so read the gap.
-	Selection     uint64                 `protobuf:"varint,6,opt,name=selection,proto3" json:"selection,omitempty"`         // With `started`: the one in force. Zero if every commit is reported.
-	SentNs        int64                  `protobuf:"varint,7,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"` // By a steady clock, which means nothing across a start.
+	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`         // No heartbeat: events stop until the next start.
+	Started       bool                   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`     // No heartbeat: earlier commits were not reported, so read the gap.
+	Selection     uint64                 `protobuf:"varint,6,opt,name=selection,proto3" json:"selection,omitempty"` // With `started`: the one in force. Zero if every commit is reported.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,13 +591,6 @@ func (x *ShardEvent) GetStarted() bool {
 func (x *ShardEvent) GetSelection() uint64 {
 	if x != nil {
 		return x.Selection
-	}
-	return 0
-}
-
-func (x *ShardEvent) GetSentNs() int64 {
-	if x != nil {
-		return x.SentNs
 	}
 	return 0
 }
@@ -1275,7 +1267,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tselection\x18\x02 \x01(\x04R\tselection\x12\x14\n" +
 	"\x05added\x18\x03 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x04 \x03(\x06R\aremoved\"\xce\x01\n" +
+	"\aremoved\x18\x04 \x03(\x06R\aremoved\"\xbb\x01\n" +
 	"\n" +
 	"ShardEvent\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -1283,8 +1275,7 @@ const file_shard_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x03(\v2\x13.vouch.FolderCommitR\acommits\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\bR\astarted\x12\x1c\n" +
-	"\tselection\x18\x06 \x01(\x04R\tselection\x12\x17\n" +
-	"\asent_ns\x18\a \x01(\x03R\x06sentNs\"\xa5\x01\n" +
+	"\tselection\x18\x06 \x01(\x04R\tselectionJ\x04\b\a\x10\b\"\xa5\x01\n" +
 	"\fFolderCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12%\n" +

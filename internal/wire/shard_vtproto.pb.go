@@ -209,7 +209,6 @@ func (m *ShardEvent) CloneVT() *ShardEvent {
 	r.Ended = m.Ended
 	r.Started = m.Started
 	r.Selection = m.Selection
-	r.SentNs = m.SentNs
 	if rhs := m.Commits; rhs != nil {
 		tmpContainer := make([]*FolderCommit, len(rhs))
 		for k, v := range rhs {
@@ -771,9 +770,6 @@ func (this *ShardEvent) EqualVT(that *ShardEvent) bool {
 		return false
 	}
 	if this.Selection != that.Selection {
-		return false
-	}
-	if this.SentNs != that.SentNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1599,11 +1595,6 @@ func (m *ShardEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SentNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentNs))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.Selection != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Selection))
 		i--
@@ -2425,9 +2416,6 @@ func (m *ShardEvent) SizeVT() (n int) {
 	}
 	if m.Selection != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Selection))
-	}
-	if m.SentNs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3977,25 +3965,6 @@ func (m *ShardEvent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Selection |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
-			}
-			m.SentNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SentNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6652,25 +6621,6 @@ func (m *ShardEvent) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Selection |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentNs", wireType)
-			}
-			m.SentNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SentNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
