@@ -21,7 +21,8 @@ func (in *inbox) read(from io.Reader, b []byte) (n int, err error) {
 			return n, err
 		}
 		in.borrowed = borrow(read - n)
-		in.ahead = append((*in.borrowed)[:0], b[n:read]...)
+		in.ahead = *in.borrowed
+		copy(in.ahead, b[n:read])
 		return n, nil // An error comes again at the next read.
 	}
 	if len(in.ahead) == 0 {
