@@ -46,7 +46,8 @@ The size hardly matters. **The number of groups does**, and then going direct.
 | No goroutine or context for a store: the connection's reader checks it, and the lane's goroutine replies | 377, 330 | |
 | Recent entries in a map; repair in fewer, larger rounds; status in turn | 370, 321 | More with twelve servers than with these four |
 | Blocks stay compressed (other runs) | 306 to 341, 280 to 316 | A loss here and a gain elsewhere; see below |
-| All of it, against `aaee897` (another run) | 473 to 339 | |
+| All of the above, against `aaee897` (one other run) | 473 to 339 | |
+| A filter of all keys in memory (other runs) | 329 to 302, 344 to 308 | The look-up of a new block was 13% on the fleet |
 
 On the fleet one server's profile went from 1.15 cores to 0.67, in a run that was already collapsing for other reasons. That is about 8 cores for the twelve: **the aim of 5 is missed.**
 
@@ -74,7 +75,9 @@ An earlier entry found direct writes no better. That was for 4 MiB blocks and by
 
 **Distance.** About half of what remains follows bytes: receiving, the cipher, three copies in memory, zstd and BLAKE3. The estimate of 1.4 cores assumed six
 servers, warm caches and batches from gateways. With 24 gateways and 12 servers a connection carries one store in 13 ms, so every store is a message each way, met with cold caches.
-Fewer gateways or fewer servers would change that; nothing in the server can. The largest single item left is the look-up that proves a new block absent, a tenth.
+Fewer gateways or fewer servers would change that; nothing in the server can. The largest single item left is zstd, an eighth.
+
+The filter takes a byte for each block. It is made in the background from the whole index after each start, and again when the store has grown by half, so a start is no slower. That was not timed at 100 million blocks.
 
 ## Compressed blocks
 
@@ -95,11 +98,23 @@ Now it keeps only the calls that each server has yet to answer.
 - Batching small blocks into one call was deleted. At the fleet's density it never happened, and the connection's writer joins frames anyway.
 
 On a bed with one of six servers capped at about half of what it needs, the old and new clients had the same p99 within the noise (446 and 435 ms),
-and nothing piled up. The machine's load was about 100, so this shows little.
+and nothing piled up. The machine's load was about 100, so this shows little. Nor does the bench, at a load of 130 to 190, show more than that nothing collapses:
+
+| A put's p99 in ms, two runs, with one server of four | Before | After |
+|---|---|---|
+| Well | 65, 68 | 37, 46 |
+| Running 10 ms in 50 | 105, 69 | 90, 45 |
+| Stopped for 5 s | 307, 125 | 79, 35 |
 
 **Known fault, older than this work.** Repair has one loop, and waits for each server that it asks to fetch. A server that stays too slow for its share therefore holds up
 every other's repair: in that run they got through 17,000 probes of 41,000. New blocks have their three copies meanwhile, on stand-ins. The cure is to let the feed only list what
 each home is owed, and to pay each list in its own goroutine.
+
+## A blind spot in fsck
+
+The fleet's test of a build whose collection ignores references stopped failing, and the new map of recent entries was the first suspect. But every pack was empty, and `fsck` called
+all 65 blocks healthy: before it reported a missing block it asked whether that had expired, by the very call that the build had broken. The test had only ever passed through its
+read-back, which a gateway's cache had begun to answer. `fsck` now lists the retained blocks again.
 
 ## Calls between servers
 
