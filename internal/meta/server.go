@@ -56,7 +56,7 @@ func Open(cfg Config) (*Server, error) {
 	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}}
 	s.keys = signing.Open(cfg.SettingsDir, cfg.Dialer.Credentials, cfg.Authority)
 	s.control.server, s.control.changed, s.control.large = s, make(chan struct{}), semaphore.NewWeighted(1)
-	s.readers = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	s.readers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	s.rounds.submit, s.rounds.overdue = s.submit, s.outgoing.Flush
 	var err error
 	s.host, err = replica.Open(replica.Config{
@@ -226,7 +226,7 @@ func confirmedView[Reply any](ctx context.Context, s *Server, group uint32, read
 const longRead = 50 * time.Millisecond
 
 // viewInTurn is confirmedView for reads that come in crowds, as when a leader changes or devices return.
-// They get half of the processors, or Raft, commits and leases would queue behind them at every step.
+// Only one for each processor is let run, or Raft, commits and leases would queue behind them all at every step.
 func viewInTurn[Reply any](ctx context.Context, s *Server, group uint32, read func(kv.Reader) (Reply, error)) (reply Reply, err error) {
 	if err := s.host.Barrier(ctx, group); err != nil {
 		return reply, redirect(err)
@@ -237,7 +237,5 @@ func viewInTurn[Reply any](ctx context.Context, s *Server, group uint32, read fu
 	release := sync.OnceFunc(func() { s.readers.Release(1) })
 	defer release()
 	defer time.AfterFunc(longRead, release).Stop()
-	reply, err = view(s, group, read)
-	runtime.Gosched() // The next reader would inherit this one's time slice, ahead of all other work.
-	return reply, err
+	return view(s, group, read)
 }
