@@ -156,6 +156,7 @@ type member struct {
 	hangUp    func()
 	fetched   atomic.Int64
 	sent      atomic.Int64
+	asked     atomic.Int64 // Questions about missing blocks.
 	questions atomic.Int64 // About history.
 
 	beforeFetch func(wire.Hash)
@@ -289,6 +290,7 @@ func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (
 }
 
 func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
+	g.asked.Add(1)
 	if g.holdUploads {
 		<-ctx.Done()
 		return nil, ctx.Err()
