@@ -81,7 +81,7 @@ At 200 ms and 440 a second the wait for a turn likewise rose from 0 to 233 ms at
 
 ## The design to build
 
-In this order, each measured alone. None adds a feedback loop.
+In this order, each measured alone. None adds a feedback loop. Items 1 and 6 were [built, with the gateway keeping the order](pipelined-commits.md).
 
 1. **Many small commits out, in order.** A commit names the last op of the one before it. The shard applies it only if it knows that op, and otherwise answers "too early". The gateway stores a device's commits side by side, and
    proposes them in the order of arrival, so that answer is rare. Op ids already make a replay harmless: after any failure, send again from the oldest unanswered one. Bound what is out by bytes, about 8 MiB, and cut commits at about 256 KiB,
