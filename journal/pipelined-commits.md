@@ -71,6 +71,8 @@ their number by a tenth to a half, but the servers' time moved by little more th
   filled their folder's share, and waited for it until their places expired. I had taken the half-second stalls for the machine's load. Places are now taken in order. With three devices the waits
   for the window fell from 391 of 17 ms to 102 of 9, in one run each.
 - **The gateway's `shard` step hid that.** It included the wait for earlier commits, and read 182 ms on the fleet while metadata took 26. That wait is now in `behind_earlier`.
+- **The brake's turn between two homes never ended** while one folder always had a commit out, so another folder's commits would each wait their whole second. Found by reading. A turn now closes once it is wanted.
+  Commits of under four doubtful ops take no turn, and carry a count of other folders that is one round trip old. So across homes the brake can let through that round trip's saves more. Each folder's own count is exact.
 - A patch whose base was in the same commit, or in one still being stored, was "missing". It now waits for its base. A commit that really lacks a block keeps its other blocks, and so do those behind it.
 
 ## Large saves

@@ -30,6 +30,7 @@ type harm struct {
 type turn struct {
 	conn    *connection
 	commits int
+	wanted  bool // By another connection. No more join then, since a busy folder always has some commit out.
 	over    chan struct{}
 }
 
@@ -123,10 +124,10 @@ func (h *harm) join(n *connection) (_ *turn, ours bool) {
 	if h.turn == nil {
 		h.turn = &turn{conn: n, over: make(chan struct{})}
 	}
-	if h.turn.conn == n {
+	if h.turn.wanted = h.turn.wanted || h.turn.conn != n; !h.turn.wanted {
 		h.turn.commits++
 	}
-	return h.turn, h.turn.conn == n
+	return h.turn, !h.turn.wanted
 }
 
 func (h *harm) leave() {

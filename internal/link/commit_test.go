@@ -36,3 +36,16 @@ func TestASeriesGoesOnlyWhereItsOrderIsKept(t *testing.T) {
 	require.NoError(t, second.Err())
 	require.Error(t, fourth.Err())
 }
+
+func TestABusyFolderGivesUpItsTurnToDoHarm(t *testing.T) {
+	var h harm
+	busy, other := new(connection), new(connection)
+	joins := func(n *connection) bool { _, ours := h.join(n); return ours }
+	require.True(t, joins(busy))
+	require.True(t, joins(busy))
+	require.False(t, joins(other))
+	require.False(t, joins(busy))
+	h.leave()
+	h.leave()
+	require.True(t, joins(other))
+}
