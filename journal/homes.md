@@ -73,6 +73,7 @@ On a bed of 6 gateways with a 20 ms round trip, killing one gave a p99 of 0.18 s
 
 1. There were 1.9 times the connections, each with a beat every 1.1 s, on machines that pay by the packet. A device with two gateways is now beaten to every 5 s, and each tells it
    when the other falls silent. By arithmetic, beats went from 109,000 a second before homes, to 206,000, to 70,000.
+   Nearly half of those went to the 30% of devices with one connection, so these now keep their first, random one as a second: 51,000 beats for 15% more connections, and no handshake when a gateway fails.
 2. The devices' machines were overloaded, so gateways lagged in turn, and the planner rested some, about four in ten seconds to judge by the moves. That was 20,000 moves for nothing. We had made "slow" absolute, and capped the number that rest, but not the rate.
 3. The control group changed its leader. The last nine gateways to hear of it each blamed itself, because one other had heard, and sent away 9,000 connections. Devices closed every doubted connection and dialled again,
    and a gateway that refused after the handshake was followed at once by the next. The handshakes kept the control group silent.
@@ -98,6 +99,5 @@ Balancing by the count of devices, sending devices away in proportion to lag, re
 
 ## Next
 
-- Keep the first, random connection as a second one. The 30% or so of devices with one connection are nearly half of the remaining beats, and the only ones that need a handshake when a gateway fails.
-- Remember the homes across a restart. A start now takes 2.85 handshakes, of which one is thrown away.
+- Remember the homes across a restart. A start now takes 2.85 handshakes, of which 0.7 are thrown away.
 - Send a large file's fetches to all of a device's connections, so that 8 MiB to 13 members does not come from one link.

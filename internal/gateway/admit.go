@@ -36,7 +36,7 @@ func (l Limits) withDefaults() Limits {
 // greeted is how many connections may have said hello. Extra ones give way first, since a device can do without them.
 func (l Limits) greeted(extra bool) int64 {
 	if extra {
-		return int64(l.Connections - l.Connections/3)
+		return int64(l.Connections - l.Connections*3/10)
 	}
 	return int64(l.Connections - l.Connections/4)
 }

@@ -119,17 +119,29 @@ func TestRelaysDoNotGrowWithTheGateways(t *testing.T) {
 	}
 }
 
-func TestADeviceWithOneFolderHasOneConnection(t *testing.T) {
+func TestADeviceKeepsItsFirstConnectionOnlyAsASecondOne(t *testing.T) {
 	m := startTeam(t, 3)
 	for _, d := range m.devices {
 		d.Unsubscribe(m.folders[0].Id)
+		d.stop()
+		d.cable.only.Store(&m.gateways[0].address)
+		d.start()
+		m.eventually(func() bool { return d.Status().Connected })
+		d.roam()
+	}
+	m.awaitConnections(0, m.gateways[0])
+	m.awaitConnections(3, m.gateways[1:]...)
+
+	for _, d := range m.devices {
 		d.Unsubscribe(m.folders[1].Id)
 		d.stop()
+		d.cable.only.Store(&m.gateways[0].address)
 		d.start()
+		m.eventually(func() bool { return d.Status().Connected })
+		d.roam()
 	}
-	m.awaitConnections(0, m.gateways[:2]...)
-	m.eventually(func() bool { return m.gateways[2].count("devices") == 3 })
-	require.Zero(t, m.gateways[2].count("extra_connections"))
+	m.awaitConnections(3, m.gateways[0], m.gateways[2])
+	m.awaitConnections(0, m.gateways[1])
 }
 
 func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {

@@ -101,19 +101,6 @@ func (all *neighbours) plannerBefore(first string) (planner *rpc.Client) {
 	return planner
 }
 
-// standings returns what each has said lately, by address.
-func (all *neighbours) standings() map[string]*wire.Standing {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	standings := make(map[string]*wire.Standing, len(all.known))
-	for address, n := range all.known {
-		if time.Since(n.heard) < standingTime {
-			standings[address] = n.standing
-		}
-	}
-	return standings
-}
-
 func (s *Server) standing() *wire.Standing {
 	fresh, stale := s.freshness()
 	doubted, _ := s.blocks.Unreached()

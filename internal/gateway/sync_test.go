@@ -251,9 +251,10 @@ func TestAnEmptyGatewayIsGivenDevices(t *testing.T) {
 		devices = append(devices, c.join(fmt.Sprint("d", i), wire.Permission_WRITE, 0))
 		devices[i].roam()
 	}
-	c.eventually(func() bool { return c.gateways[1].count("devices") >= 7 })
+	c.eventually(func() bool { return c.gateways[1].count("devices")+c.gateways[1].count("extra_connections") >= 20 })
 	devices[0].save(nil)
 	for _, d := range devices {
 		d.hears(1)
 	}
+	require.GreaterOrEqual(t, c.gateways[1].count("deliveries_total"), 7)
 }

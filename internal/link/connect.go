@@ -31,7 +31,7 @@ type connection struct {
 	address     string
 	extra       atomic.Bool
 	doubted     chan reason
-	replaceable chan struct{} // Holds a token if it may be the main one, and no folder's home.
+	replaceable chan struct{} // Holds a token if it may be the main one, and needless.
 	calls       atomic.Int32
 	retired     atomic.Bool
 	pacing      atomic.Bool

@@ -16,7 +16,8 @@ const (
 	firstAvoidance = 3 * time.Second
 	// mostFailures is when a home that cannot be had is tried only every two minutes or so.
 	mostFailures = 5
-	lateCall     = 300 * time.Millisecond
+	// lateCall is how long a connection that is given no more calls has for those that it has.
+	lateCall = 300 * time.Millisecond
 	// steadyTime is how long a home has to serve for its failures to be forgotten.
 	steadyTime = 30 * time.Second
 )
@@ -111,7 +112,7 @@ func (c *Client) arrange() {
 	for _, n := range unwanted {
 		n.retire()
 	}
-	if c.mainIsNoHome() {
+	if c.mainIsNeedless() {
 		select {
 		case c.current.replaceable <- struct{}{}:
 		default:
@@ -200,66 +201,6 @@ func (c *Client) doubtExtra(n *connection) {
 		c.arrange()
 	}
 	n.cutLateCalls()
-}
-
-// mainIsNoHome reports whether an extra connection could take over, and leave one fewer. The caller holds c.mu.
-func (c *Client) mainIsNoHome() bool {
-	return c.spare() != nil && !c.narrowness.on.Load() && !slices.Contains(c.wantedHomes(), c.current.address)
-}
-
-// spare returns an extra connection that could become the main one, if any. The caller holds c.mu.
-func (c *Client) spare() *connection {
-	for _, h := range c.homes {
-		if c.usable(h) && !h.extra.Silent() {
-			return h.extra
-		}
-	}
-	return nil
-}
-
-// promote makes an extra connection the main one, which takes no round trip.
-// It returns nil if none is fit, or if the old one has not failed and is still a home.
-func (c *Client) promote(failed bool) *connection {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	old, n := c.current, c.spare()
-	if n == nil || !failed && !c.mainIsNoHome() {
-		return nil
-	}
-	n.extra.Store(false)
-	select {
-	case <-n.doubted: // From when it was last the main one.
-	default:
-	}
-	n.advice, c.homes[n.address].extra = old.advice, nil
-	c.replaceMain(n, old)
-	go n.helloUntilHeard()
-	return n
-}
-
-// demote keeps what was the main connection as an extra one, but does not go straight back to it. The caller holds c.mu.
-func (c *Client) demote(old *connection) {
-	if old.address == c.current.address || !slices.Contains(c.wantedHomes(), old.address) {
-		old.retire()
-		return
-	}
-	h := c.home(old.address)
-	if c.avoid(h); old.Context().Err() == nil {
-		old.extra.Store(true)
-		c.keep(h, old)
-		old.cutLateCalls()
-		go old.helloUntilHeard()
-	}
-}
-
-// helloUntilHeard tells a gateway whether it has the main connection, which brings a welcome.
-func (n *connection) helloUntilHeard() {
-	n.greeting.Lock()
-	defer n.greeting.Unlock()
-	var pause backoff
-	for err := n.hello(n.Context()); err != nil && n.Context().Err() == nil; err = n.hello(n.Context()) {
-		pause.wait(n.Context(), err)
-	}
 }
 
 // retire closes a connection once the calls on it have ended. The caller holds c.mu.

@@ -178,7 +178,7 @@ func (n *connection) checkPace() {
 		return
 	}
 	defer time.AfterFunc(paceInterval, func() { n.pacing.Store(false) })
-	if _, stuck, _ := n.probe(); stuck && n.sending.Load() > clogBytes {
+	if n.stuck() && n.sending.Load() > clogBytes {
 		n.clogged()
 	}
 }

@@ -28,13 +28,12 @@ type narrowness struct {
 
 func (w *narrowness) noteSlow() { w.slowAt.Store(new(time.Now())) }
 
-// probe times an empty request. It is stuck if a gateway that is not silent has not answered in clogTime.
-func (n *connection) probe() (took time.Duration, stuck bool, err error) {
+// stuck reports whether a gateway that is not silent takes over clogTime to answer an empty request.
+func (n *connection) stuck() bool {
 	ctx, cancel := context.WithTimeout(n.Context(), clogTime)
 	defer cancel()
-	began := time.Now()
-	_, err = wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
-	return time.Since(began), errors.Is(err, context.DeadlineExceeded) && !n.Silent(), err
+	_, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
+	return errors.Is(err, context.DeadlineExceeded) && !n.Silent()
 }
 
 // checkClog runs when a frame is found half received, which on a fast link is rare.
@@ -43,7 +42,7 @@ func (n *connection) checkClog() {
 		return
 	}
 	defer n.probing.Store(false)
-	if _, stuck, _ := n.probe(); stuck {
+	if n.stuck() {
 		n.clogged()
 	}
 }
