@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/gateway/series"
-	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -78,17 +77,18 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 	}
 	for {
 		epoch := sh.epoch.Load()
-		missing, err := s.confirm(ctx, folder, epoch, e, lengths)
+		job := &storing{folder: folder, epoch: epoch, lengths: lengths}
+		ahead := &relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)}}
+		if len(e.unknown) == 0 { // Nothing more is likely to be missing, so the relay need not wait for the block servers.
+			job.checked = func(baseless []wire.Hash) { ahead.start(ctx, baseless) }
+		}
+		missing, err := s.confirm(ctx, job, e)
 		if err != nil {
 			return err
 		}
 		place.Expire(deliverySpan) // Or one gateway, or one shard's election, would hold up all folders.
 		turn.Stored(len(missing) > 0)
-		ahead := &wire.Carry{Folder: folder, Blocks: small(e.inline, missing)}
-		if len(missing) == 0 {
-			ahead.Op, ahead.BytesEach = request.Ops[0].GetId(), uint32(bytesEach)
-		}
-		if err := s.relayAhead(ctx, ahead); err != nil {
+		if err := ahead.finish(ctx, missing); err != nil {
 			return err
 		}
 		var answer *wire.ShardCommitReply
@@ -198,45 +198,30 @@ func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
 }
 
 // confirm does all the checks at once, and returns the blocks that the device has to send.
-func (s *Server) confirm(ctx context.Context, folder, epoch uint64, e evidence, lengths map[wire.Hash]int) ([]wire.Hash, error) {
+func (s *Server) confirm(ctx context.Context, job *storing, e evidence) ([]wire.Hash, error) {
 	var checks errgroup.Group
 	var mu sync.Mutex
 	var missing []wire.Hash
-	check := func(hashes []wire.Hash, find func(context.Context, uint64, uint64, []wire.Hash) ([]wire.Hash, error), stamp uint64) {
+	check := func(hashes []wire.Hash, find func(context.Context, uint64, uint64, []wire.Hash) ([]wire.Hash, error)) {
 		if len(hashes) == 0 {
 			return
 		}
 		checks.Go(func() error {
-			absent, err := find(ctx, folder, stamp, hashes)
+			absent, err := find(ctx, job.folder, job.epoch, hashes)
 			mu.Lock()
 			defer mu.Unlock()
 			missing = append(missing, absent...)
 			return err
 		})
 	}
-	check(e.receipted, s.blocks.Present, epoch)
-	check(e.inherited, s.blocks.Inherited, epoch)
-	check(e.unknown, s.blocks.Confirm, epoch)
-	baseless, storeErr := s.storeInTurn(ctx, &storing{folder: folder, epoch: epoch, lengths: lengths}, e.inline)
+	check(e.receipted, s.blocks.Present)
+	check(e.inherited, s.blocks.Inherited)
+	check(e.unknown, s.blocks.Confirm)
+	baseless, storeErr := s.storeInTurn(ctx, job, e.inline)
 	if err := checks.Wait(); storeErr == nil {
 		return append(missing, baseless...), err
 	}
 	return nil, storeErr
-}
-
-func (s *Server) storeInTurn(ctx context.Context, job *storing, blocks []*wire.Block) (baseless []wire.Hash, err error) {
-	if len(blocks) == 0 {
-		return nil, nil
-	}
-	bytes := max(wire.DataBytes(blocks...), leastStore)
-	place, err := awaitTurn(ctx, s, "line", s.load.stores, job.folder, window.Work{Bytes: bytes})
-	if err != nil {
-		return nil, err
-	}
-	defer place.Deliver(bytes)
-	entered := time.Now()
-	defer func() { s.metrics.waited("store", time.Since(entered)) }()
-	return s.store(ctx, job, blocks)
 }
 
 func hashesOf(blocks []*wire.Block) []wire.Hash {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/blockcodec"
@@ -50,26 +51,55 @@ func (r *relay) listening(folder uint64) (reaches []*reach) {
 	return reaches
 }
 
-// relayAhead returns once every gateway with subscribers holds the request's blocks, which have been checked, and
-// has room for its commit. Content then never comes after its update, so it crosses each link once.
+// relaying gives every gateway with subscribers a request's small blocks, and has it reserve room for the commit.
+// Content then never comes after its update, so it crosses each link once.
 // A gateway that fails is passed over: its devices fetch from the block servers.
-func (s *Server) relayAhead(ctx context.Context, request *wire.Carry) error {
-	reaches := s.relay.listening(request.Folder)
-	if len(reaches) == 0 || len(request.Blocks) == 0 && request.BytesEach == 0 {
-		return nil
+type relaying struct {
+	server  *Server
+	request *wire.Carry
+
+	started  bool
+	carrying sync.WaitGroup
+	gaveUp   atomic.Bool
+}
+
+// start needs all the blocks to have been checked, apart from the missing ones. With any of those, no commit follows.
+func (r *relaying) start(ctx context.Context, missing []wire.Hash) {
+	if r.started {
+		return
 	}
-	began := time.Now()
-	patience, cancel := context.WithTimeout(ctx, longestWait)
-	defer cancel()
-	var others sync.WaitGroup
-	for _, to := range reaches[1:] {
-		others.Go(func() { to.carry(patience, request) })
+	r.started = true
+	reaches, request := r.server.relay.listening(r.request.Folder), r.request
+	if len(reaches) == 0 {
+		return
 	}
-	reaches[0].carry(patience, request)
-	others.Wait()
-	s.metrics.waited("relay", time.Since(began))
-	if patience.Err() != nil && ctx.Err() == nil {
-		return s.refuse("line", "another gateway has had no room for the folder's commits for %v", longestWait)
+	request.Blocks = slices.DeleteFunc(slices.Clone(request.Blocks), func(block *wire.Block) bool {
+		return len(block.Data) > wire.MaxInlineBlockBytes || slices.Contains(missing, wire.Hash(block.Hash))
+	})
+	if len(missing) > 0 {
+		request.BytesEach = 0
+	}
+	if len(request.Blocks) == 0 && request.BytesEach == 0 {
+		return
+	}
+	for _, to := range reaches {
+		r.carrying.Go(func() {
+			began := time.Now()
+			patience, cancel := context.WithTimeout(ctx, longestWait)
+			defer cancel()
+			if to.carry(patience, request); patience.Err() != nil {
+				r.gaveUp.Store(true)
+			}
+			r.server.metrics.waited("relay", time.Since(began))
+		})
+	}
+}
+
+// finish starts, unless that has been done, and returns once every gateway has answered.
+func (r *relaying) finish(ctx context.Context, missing []wire.Hash) error {
+	r.start(ctx, missing)
+	if r.carrying.Wait(); r.gaveUp.Load() && ctx.Err() == nil {
+		return r.server.refuse("line", "another gateway has had no room for the folder's commits for %v", longestWait)
 	}
 	return ctx.Err()
 }
@@ -127,60 +157,10 @@ func (r *relay) published(revisions []*wire.Revision) {
 	}
 }
 
-// small returns the blocks that go inline, apart from those that could not be stored.
-func small(blocks []*wire.Block, missing []wire.Hash) []*wire.Block {
-	return slices.DeleteFunc(slices.Clone(blocks), func(block *wire.Block) bool {
-		return len(block.Data) > wire.MaxInlineBlockBytes || slices.Contains(missing, wire.Hash(block.Hash))
-	})
-}
-
 func (s *Server) keepInline(folder uint64, blocks []*wire.Block) {
 	for _, block := range blocks {
 		if blockcodec.Check(block) == nil {
 			s.cache.addInline(folder, block)
 		}
 	}
-}
-
-// announce tells every member of a block that a commit will probably name soon. It is only a hint.
-func (s *Server) announce(incoming *wire.Incoming) {
-	message := &wire.Relay{Folder: incoming.Folder, Incoming: incoming}
-	s.relay.mu.RLock()
-	listeners := slices.Clone(s.relay.listeners[message.Folder])
-	s.relay.mu.RUnlock()
-	for _, conn := range listeners {
-		_ = wire.GatewayRelay.Send(conn, message)
-	}
-	s.relayed(message)
-}
-
-func (s *Server) relayed(message *wire.Relay) {
-	s.keepInline(message.Folder, message.Blocks)
-	if message.Incoming == nil {
-		return
-	}
-	frame, err := wire.DeviceIncoming.Encode(message.Incoming)
-	for _, c := range s.members(message.Folder) {
-		if err == nil && c.device.peer.Name != message.Incoming.Device && c.conn.Backlog() < slowBacklog {
-			_ = c.conn.Send(frame)
-		}
-	}
-}
-
-// members lists the subscribers here that may read a folder.
-func (s *Server) members(folder uint64) (sessions []*session) {
-	sh := s.shardOf(folder)
-	if sh == nil || s.roster.checkLease() != nil {
-		return nil
-	}
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if f := sh.feeds[folder]; f != nil {
-		for _, sub := range f.subscribers {
-			if sub.session.device.current().check(folder, wire.Permission_READ) == nil {
-				sessions = append(sessions, sub.session)
-			}
-		}
-	}
-	return sessions
 }

@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/gateway/window"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -30,7 +32,7 @@ func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingR
 	for _, hash := range wire.SplitHashes(request.Hashes) {
 		e.addStored(hash, s.cache.hasReceipt(request.Folder, c.device, hash))
 	}
-	missing, err := s.confirm(ctx, request.Folder, sh.epoch.Load(), e, nil)
+	missing, err := s.confirm(ctx, &storing{folder: request.Folder, epoch: sh.epoch.Load()}, e)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +57,8 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	if len(baseless) > 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "the base of the patch for block %s is gone: send it whole", baseless[0])
 	}
-	if err := s.relayAhead(ctx, &wire.Carry{Folder: folder, Blocks: small(request.Blocks, nil)}); err != nil {
+	ahead := relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: request.Blocks}}
+	if err := ahead.finish(ctx, nil); err != nil {
 		return nil, err
 	}
 	hashes := hashesOf(request.Blocks)
@@ -87,18 +90,35 @@ func checkBlocks(blocks []*wire.Block) error {
 type storing struct {
 	server        *Server
 	folder, epoch uint64
-	ahead         bool // Of a commit.
+	ahead         bool                       // Of a commit.
+	checked       func(baseless []wire.Hash) // If set, hears once all the blocks have been checked, before the last are stored.
 
-	mu       sync.Mutex
-	lengths  map[wire.Hash]int
-	baseless []wire.Hash
+	mu        sync.Mutex
+	lengths   map[wire.Hash]int
+	baseless  []wire.Hash
+	unchecked int
+}
+
+func (s *Server) storeInTurn(ctx context.Context, job *storing, blocks []*wire.Block) (baseless []wire.Hash, err error) {
+	if len(blocks) == 0 {
+		return nil, nil
+	}
+	bytes := max(wire.DataBytes(blocks...), leastStore)
+	place, err := awaitTurn(ctx, s, "line", s.load.stores, job.folder, window.Work{Bytes: bytes})
+	if err != nil {
+		return nil, err
+	}
+	defer place.Deliver(bytes)
+	entered := time.Now()
+	defer func() { s.metrics.waited("store", time.Since(entered)) }()
+	return s.store(ctx, job, blocks)
 }
 
 // store checks blocks and makes them durable. A block must have the length
 // that job.lengths gives it, if any; otherwise its length is noted there. It
 // returns the patched blocks whose base cannot be had.
 func (s *Server) store(ctx context.Context, job *storing, blocks []*wire.Block) ([]wire.Hash, error) {
-	job.server = s
+	job.server, job.unchecked = s, len(blocks)
 	for len(blocks) > 0 {
 		n := independent(blocks)
 		if err := job.storeTogether(ctx, blocks[:n]); err != nil {
@@ -169,6 +189,13 @@ func (job *storing) storeBatch(ctx context.Context, blocks []*wire.Block) error 
 		} else if block.Patch == nil {
 			s.cache.add(key, block, s.countMembers(job.folder))
 		}
+	}
+	job.mu.Lock()
+	job.unchecked -= len(blocks)
+	last := job.unchecked == 0
+	job.mu.Unlock()
+	if last && job.checked != nil {
+		job.checked(job.baseless)
 	}
 	s.metrics.storedBytes.Add(float64(bytes))
 	return job.putBlocks(ctx, plain)
