@@ -110,6 +110,14 @@ and nothing piled up. The machine's load was about 100, so this shows little. No
 every other's repair: in that run they got through 17,000 probes of 41,000. New blocks have their three copies meanwhile, on stand-ins. The cure is to let the feed only list what
 each home is owed, and to pay each list in its own goroutine.
 
+## Two old races that slower rounds exposed
+
+Both showed once, under the race detector on a loaded machine, and the causes are from reading the code.
+
+- **Garbage came back.** A copy that a delete spared for its youth was announced to repair, which copied it back to the servers that had deleted theirs; those copies were then the young ones.
+  With a grace near repair's delay that can go on for ever. Such a copy is now announced to collection alone, and the grace is at least three of repair's delays.
+- **A needless stand-in.** A starting server swept as soon as one peer had answered, and took the others for down. It now gives each up to 2 s.
+
 ## A blind spot in fsck
 
 The fleet's test of a build whose collection ignores references stopped failing, and the new map of recent entries was the first suspect. But every pack was empty, and `fsck` called

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/blocks/pack"
+	"vouch/internal/blocks/repair"
 	"vouch/internal/clock"
 	"vouch/internal/collect"
 	"vouch/internal/wire"
@@ -68,9 +69,10 @@ func (s *Server) collect(ctx context.Context, store *pack.Store) {
 	s.every(ctx, s.cfg.CollectEvery, "collection", func() error {
 		asking, cancel := context.WithTimeout(ctx, collectTime)
 		defer cancel()
+		grace := max(s.cfg.Grace, repair.LeastGrace(len(s.peers.Layout().Servers)))
 		return cmp.Or(
-			collector.Step(asking, s.cfg.Name, store, s.cfg.Grace),
-			collector.Patrol(asking, s.cfg.Name, store, s.cfg.Grace, patrolBlocks),
+			collector.Step(asking, s.cfg.Name, store, grace),
+			collector.Patrol(asking, s.cfg.Name, store, grace, patrolBlocks),
 			store.TrimFeed(),
 			s.reclaimDue(ctx, store),
 		)

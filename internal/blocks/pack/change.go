@@ -35,6 +35,7 @@ type change struct {
 	before    map[wire.BlockKey]entry
 	after     map[wire.BlockKey]entry
 	announced []wire.BlockKey
+	garbage   []wire.BlockKey // Announced to collection alone.
 	// grown is the pack whose records are being indexed, if any.
 	grown       packID
 	size, whole int64
@@ -126,10 +127,16 @@ func (c *change) commit() error {
 		s.mark.reach[c.grown.lane] = uint64(c.grown.number)<<32 | uint64(c.whole)
 		put(numberedRow(bootTable, s.mark.boot), s.mark.encode())
 	}
-	if len(c.announced) > 0 {
+	feed := func(row []byte) {
 		s.lastFeed++
-		put(numberedRow(feedTable, s.lastFeed), feedRow(s.now(), c.announced))
+		put(numberedRow(feedTable, s.lastFeed), row)
 		put(noteRow(lastFeedNote), appendNumbers(nil, s.lastFeed))
+	}
+	if len(c.announced) > 0 {
+		feed(feedRow(s.now(), c.announced))
+	}
+	if len(c.garbage) > 0 {
+		feed(append(feedRow(s.now(), c.garbage), garbageRow))
 	}
 	err := batch.Commit(pebble.NoSync)
 	if err == nil {

@@ -69,6 +69,9 @@ const (
 	Collection Reader = "feed read by collection"
 )
 
+// garbageRow is one more byte at the end of a row that only collection reads.
+const garbageRow = 'g'
+
 func feedRow(now time.Time, keys []wire.BlockKey) []byte {
 	return append(appendNumbers(nil, uint64(now.UnixNano())), wire.JoinKeys(keys)...)
 }
@@ -98,7 +101,10 @@ func (s *Store) News(reader Reader, age time.Duration, limit int) (News, error) 
 		if !aged(time.Unix(0, int64(numbers(value, 1)[0])), now, age) {
 			return false
 		}
-		news.Keys, news.Through = append(news.Keys, wire.SplitKeys(value[8:])...), numbers(key, 1)[0]
+		if keys := value[8:]; reader == Collection || len(keys)%wire.BlockKeySize == 0 {
+			news.Keys = append(news.Keys, wire.SplitKeys(keys)...)
+		}
+		news.Through = numbers(key, 1)[0]
 		return len(news.Keys) < limit
 	})
 	return news, err

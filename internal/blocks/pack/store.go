@@ -325,7 +325,8 @@ func (s *Store) dropCaches(keys []wire.BlockKey) error {
 
 // Delete removes each copy whose stamp is below its floor, and which has not
 // been stored or stamped within grace. The copies that stay are announced
-// again, so that they are looked at once more. A crash before the next Flush
+// again, so that they are looked at once more, but repair is not told of
+// garbage, which it would copy back to the others. A crash before the next Flush
 // may undo it.
 func (s *Store) Delete(keys []wire.BlockKey, floors []uint64, grace time.Duration) (deleted int, err error) {
 	const step = 256 // Writers wait for each step.
@@ -340,6 +341,8 @@ func (s *Store) Delete(keys []wire.BlockKey, floors []uint64, grace time.Duratio
 				case e.stamp < floors[i] && e.aged(s.now(), grace):
 					c.set(keys[i], entry{})
 					deleted++
+				case e.stamp < floors[i]:
+					c.garbage = append(c.garbage, keys[i])
 				default:
 					c.announce(keys[i])
 				}

@@ -237,6 +237,21 @@ func TestDeleteObeysStampAndGrace(t *testing.T) {
 	require.Equal(t, absent, r.stamp(block, 7), "a stamp does not bring a block back")
 }
 
+func TestRepairHearsOfASparedCopyOnlyIfItsStampSparedIt(t *testing.T) {
+	r := newRig(t, 1)
+	young, stamped := r.put(r.block(100, 1))[0], r.put(r.block(100, 5))[0]
+	for _, reader := range []Reader{Repair, Collection} {
+		require.NoError(t, r.Pass(reader, r.FeedEnd()))
+	}
+	require.False(t, r.delete(stamped, 5, time.Hour))
+	require.False(t, r.delete(young, 5, time.Hour))
+	for reader, want := range map[Reader][]wire.BlockKey{Repair: {stamped.Key}, Collection: {stamped.Key, young.Key}} {
+		news, err := r.News(reader, 0, 10)
+		require.NoError(t, err)
+		require.Equal(t, News{want, r.FeedEnd()}, news)
+	}
+}
+
 func TestStampsSurviveRewritesAndRebuilds(t *testing.T) {
 	r := newRig(t, 1)
 	large := r.put(r.block(wire.MaxSmallBytes+1, 1))[0]

@@ -108,6 +108,10 @@ func (r *Repairer) Run(ctx context.Context) {
 	defer watchers.Wait()
 	watchers.Go(func() { r.watch(ctx) })
 	for ctx.Err() == nil {
+		if r.awaitsAnswer() {
+			clock.Sleep(ctx, watchPause)
+			continue
+		}
 		more, err := r.Work(ctx)
 		if err != nil && ctx.Err() == nil {
 			r.cfg.Logger.Warn("repair failed, and will be tried again", "error", err)
@@ -181,6 +185,13 @@ func feedPace(servers int) (pause time.Duration, keys int) {
 	return time.Duration(others) * workPause, (others + 1) / 2 * batchKeys
 }
 
+// LeastGrace is time for repair to copy a new block, and for those copies to be looked at in turn.
+// If collection came sooner, the two could take turns to delete garbage and bring it back.
+func LeastGrace(servers int) time.Duration {
+	pause, _ := feedPace(servers)
+	return 3 * (NewsDelay + pause)
+}
+
 func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
 	now := r.cfg.Clock()
 	pause, limit := feedPace(len(r.swept.Servers))
@@ -189,9 +200,10 @@ func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
 	}
 	news, err := r.cfg.Store.News(pack.Repair, NewsDelay, limit)
 	if err == nil && len(news.Keys) > 0 {
-		if _, err = r.attend(ctx, news.Keys); err == nil {
-			err = r.cfg.Store.Pass(pack.Repair, news.Through)
-		}
+		_, err = r.attend(ctx, news.Keys)
+	}
+	if err == nil && news.Through != r.fed {
+		err = r.cfg.Store.Pass(pack.Repair, news.Through)
 	}
 	if err != nil {
 		return false, err

@@ -213,3 +213,11 @@ func TestRoutineCallsDoNotGrowWithTheServers(t *testing.T) {
 		require.Equal(t, workPause, pause/time.Duration(len(letters)-1))
 	}
 }
+
+func TestWorkWaitsAMomentForAServerThatHasNotBeenAsked(t *testing.T) {
+	s := newScene(t, "abc")
+	s.repairer.Observe(t.Context(), s.layout.Servers[1])
+	require.True(t, s.repairer.awaitsAnswer())
+	s.now = s.now.Add(silenceToIgnore)
+	require.False(t, s.repairer.awaitsAnswer())
+}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,4 +48,15 @@ func (r *Repairer) toObserve(tick int) (servers []*wire.Server) {
 		}
 	}
 	return servers
+}
+
+// awaitsAnswer gives a server that has not been observed yet a moment. Work would take it for down, and have others stand in.
+func (r *Repairer) awaitsAnswer() bool {
+	servers := r.cfg.Layout().Servers
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(servers, func(server *wire.Server) bool {
+		p := r.peer(server.Name)
+		return !p.up && !p.failed && r.cfg.Clock().Sub(p.heard).Abs() < silenceToIgnore
+	})
 }
