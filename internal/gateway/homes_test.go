@@ -97,7 +97,13 @@ func TestRelaysDoNotGrowWithTheGateways(t *testing.T) {
 		t.Run(fmt.Sprint(gateways), func(t *testing.T) {
 			const files, bytes = 10, 200 << 10
 			m := startTeam(t, gateways)
-			require.NoError(t, m.saveEverywhere(1, 10).Wait())
+			ops := func() (each []int) {
+				for _, g := range m.gateways {
+					each = append(each, g.count("ops_total"))
+				}
+				return each
+			}
+			require.NoError(t, m.saveEverywhere(1, 10).Wait()) // A gateway counts a connection before its device uses it.
 			m.requireAllHeard()
 			received := func() (sum int) { // Relays, and whatever is read back from the block servers.
 				for _, g := range m.gateways {
@@ -105,13 +111,13 @@ func TestRelaysDoNotGrowWithTheGateways(t *testing.T) {
 				}
 				return sum
 			}
-			before := received()
+			before, opsBefore := received(), ops()
 			require.NoError(t, m.saveEverywhere(files, bytes).Wait())
 			m.requireAllHeard()
 			require.Less(t, received()-before, 3*gateways*files*bytes/10)
 			mains := 0
-			for _, g := range m.gateways {
-				require.Equal(t, m.saved, g.count("ops_total"))
+			for i, g := range m.gateways {
+				require.Equal(t, 3*files, ops()[i]-opsBefore[i])
 				mains += g.count("devices")
 			}
 			require.Equal(t, 3, mains)
