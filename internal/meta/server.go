@@ -40,6 +40,8 @@ type Server struct {
 	readers *semaphore.Weighted
 	// outgoing holds the replies and events of a round, so that each gateway gets one packet.
 	outgoing rpc.Gatherer
+	// mapConfirmed is closed once a quorum has vouched for the map.
+	mapConfirmed chan struct{}
 	// clockError is what to add to this server's clock, in nanoseconds.
 	clockError atomic.Int64
 
@@ -53,7 +55,7 @@ func Open(cfg Config) (*Server, error) {
 		cfg.Clock = time.Now
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}}
+	s := &Server{cfg: cfg, metrics: newMetrics(cfg.Registerer), shards: map[uint32]*shardMachine{}, mapConfirmed: make(chan struct{})}
 	s.keys = signing.Open(cfg.SettingsDir, cfg.Dialer.Credentials, cfg.Authority)
 	s.control.server, s.control.changed, s.control.large = s, make(chan struct{}), semaphore.NewWeighted(1)
 	s.readers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
@@ -123,12 +125,14 @@ func every(ctx context.Context, interval time.Duration, work func(context.Contex
 
 // followMap is how a server outside the control group learns where it belongs.
 func (s *Server) followMap(ctx context.Context) error {
-	for ctx.Err() == nil {
-		request := &wire.WatchRequest{AfterVersion: math.MaxUint64, MapVersion: s.peers.Map().GetVersion()}
+	for first := true; ctx.Err() == nil; first = false {
+		request := &wire.WatchRequest{AfterVersion: math.MaxUint64, MapVersion: s.peers.Map().GetVersion(), AtOnce: first}
 		if _, err := s.peers.Watch(ctx, request); err != nil && ctx.Err() == nil {
 			return err
 		}
-		s.learn(s.peers.Map())
+		if s.learn(s.peers.Map()); first {
+			close(s.mapConfirmed)
+		}
 	}
 	return nil
 }

@@ -54,6 +54,12 @@ func (s *Server) keyAndList() (*identity.Authority, identity.ServerList, error) 
 // renew needs no majority, since a metadata server may need its certificate before there can be one.
 // Signing from an old list is harmless: whoever has been removed is refused by their key.
 func (s *Server) renew(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.CertificateReply, error) {
+	if s.cfg.Dialer.Credentials.Known().Version == 0 { // A new cluster may answer others just before it answers this server.
+		select {
+		case <-s.mapConfirmed:
+		case <-time.After(wire.WatchWait):
+		}
+	}
 	return s.renewFor(conn.Peer())
 }
 
