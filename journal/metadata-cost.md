@@ -139,3 +139,44 @@ Those two points put the rounds' own cost at about 50 µs of the 317, so neither
 can give much. The rest is paid for each commit, three times over, and has no peak: the memtable's skip list 15%, flushes and compactions
 12%, scouting 11%, allocation 11%. Fewer keys for each commit than today's six would cut the first two, and needs a new stored format.
 On a starved machine the ratio was 0.83, because a queue makes etcd batch too.
+
+## Ending the pause
+
+**Problem.** The pause bought half of etcd's processor time with 9.2 ms at the median, against etcd's 3.4. The new goal was etcd's median at two thirds
+of its time. **Result: not shown.** No idle machine was to be had: every figure below is from one at a load of 40 to 130 on 32 cores, with a shared disk. There the median was
+under half of etcd's (8.9, 12.9 and 13.3 ms against 24.9, 28.2 and 36.3), and processor time was **0.83, 0.86 and 0.92 of etcd's**. Load makes etcd batch, so the
+release with the pause did no better on that count: 359 to 382 µs beside those runs' 370 to 402. So the pause is gone at about its old cost.
+
+With the pause simply deleted, the three servers made 30,000 futex calls and 27,000 writes a second for 8,000 commits, and used 727 to 946 µs for each, against 439 to 549 with it. A commit passed
+through a goroutine of its own, the Raft loop, the log writer, Pebble's flusher, the loop, its shard's applier, its own goroutine again and a connection's writer. Each step woke a thread.
+
+| Change | Why |
+|---|---|
+| **A round leaves when the last has ended,** or after 4 ms | No rate is measured. Slow disks and networks make larger rounds by themselves, and a lone commit never waits |
+| **A lock in place of the Raft loop** | The reader that has a message, or the writer that has synced, acts on it and sends the answer itself |
+| **Commits are taken on the connection's reader,** and answered by whoever applies them | No goroutine, context or channel for each |
+| **One goroutine applies a round's shards in turn,** for up to 2 ms, and then writes each gateway once | It replaces the linger's timers. Events and replies share a packet |
+
+Those four were built together, since each alone leaves the same thread to be woken by the next. In one set of runs at a load of 45, the release took 439 µs, no pause 727, and these 520. With all
+of this section, futex calls were 12,400 a second and writes 8,100.
+
+**A floor of 2 ms between rounds** while commits come in company. On a disk that syncs at once, rounds that clock themselves came so fast that a commit cost 612 to 665 µs. Alone, the floor gave 520 to 451,
+448 to 426 and 474 to 446 in three pairs. On the fleet a round takes longer than that anyway.
+
+**The fleet's profile was not the benchmark's.** The benchmark's 50,000 files fit the cache of values. On the fleet, 20 to 23% of a server was the applier reading nodes, entries,
+names and brakes from Pebble, on every replica, one op at a time, with the commit waiting. So scouting now makes those reads too, and **sends the values along**, except those in the leader's own cache. A replica believes
+a value by the rule that it already had for absence. Old replicas ignore the field, and nothing stored changes. The cache became a ring of records, since a busy device's brake never fitted a slot of 254 bytes. A server that
+led nothing then spent 0.10 cores on such reads, where one had spent 0.33 to 0.39. Each replica's cache still had its own seed in that run, so some of those were values that only the leader held; they now share one hash.
+
+| Tried or weighed | Result |
+|---|---|
+| Huge pages under the whole heap | 187 to 234 µs without, 198 to 207 with, in three simultaneous pairs, and 250 MiB more memory. Left out |
+| Memtables of 16 and 8 MiB | 274 to 314 and 294 to 336 µs, against 270 to 303 at 32. The skip list's misses only move to level 0 |
+| Two threads for each server | 368 against 448 µs, one pair. A burst needs the others |
+| All shards led by one server | A third of the rounds, by arithmetic, but one machine would be full at twice the peak, and its death would stop every shard |
+| A round to one follower at once, the other later | A third fewer fsyncs, by arithmetic. It gives up the comparison that [finds a slow server](slow-leader.md) |
+| Scouting by a dry run of the commit | Needs no list of keys, but decides each op a fourth time, on a view that may not match the cache |
+
+**Distance to the floor.** The estimate of the floor is 110 µs. What is left has no peak: deciding 14%, the memtable 12%, scouting 12%, Pebble's log and its fsync 12%, the scheduler 12%, sockets 9%.
+Rounds have a fixed cost: on a quarter of the fleet, at 2,000 commits a second, the three servers used 2.85 cores, and a commit spent 5.4 to 6.3 ms inside one. The next things to try are a log file of our own, written by the
+goroutine that syncs it, and sending followers the leader's writes, which is exact whenever a shard has one round in flight.

@@ -48,3 +48,30 @@ each file's head, both mostly in blocks that miss Pebble's cache. So the largest
 began with 5,605 commits a second and was still catching up 30 s later, with one commit of 10.6 s. Its files had lain unread for two hours, so we take that for
 a cold page cache, but did not measure the reads. If so, it is the figure that matters for a server whose data is larger than its memory.
 Loading took 17 minutes on six cores.
+
+## Filters after all
+
+**Problem.** The p99 at 100 million was three to five times that at 1 million, and the goal 1.5. **It has not been timed again:** there was neither an idle machine nor the disk. Table reads were counted at
+25 million (5.1 GB) instead, with `perf stat -e syscalls:sys_enter_pread64` over 5 s of `metabench data`, compactions included. Times are at a load of 26 to 60.
+
+| | Reads for each commit, 1 million | 25 million | µs, 1 million | 25 million |
+|---|---|---|---|---|
+| Before | 0.6 | 5.9 | 347 to 382 | 489 to 519 |
+| [Scouting every read](metadata-cost.md#ending-the-pause), on tables without filters | | 6.8, 6.9 | | 554, 584 |
+| And filters on every level (**kept**) | 1.2, 1.3 | 2.05, 2.05 | 370, 404 | 477, 499 |
+
+The benchmark has one server, so scouting saves it nothing: it moves the reads from a shard's applier, which takes ops one at a time, to before the proposal. With three replicas it also makes each read once and not three times.
+We did not find out why the smallest size now reads more.
+
+The first section rejected filters because they grow with the data and are read whole. Both still hold, so the cache now grows by an eightieth of the tables' size, up to 2 GiB, which is 170 GB of data. Past that, lookups
+leave the last level's filters unread, as before. That level has 6 bits for a key and not 10. Only lookups for keys that are likely absent use it, so the filters of revisions, which are most of the bytes, are never loaded.
+**The price is that memory is no longer flat:** 1,026 to 1,065 MiB at 25 million against 826 to 861, the larger cache of values included. Tables of earlier releases gain filters as they are compacted.
+
+| Not built | Why |
+|---|---|
+| The head in the node | Saves one of the two reads that are left, 14% of the time at 25 million. It stores every living revision twice, in a new format |
+| Block references written blind | A filter already answers for a new block, and usage needs to know that it is new |
+| No memo lookup when the parent is the head | An op that came before its parent, or an id used twice, would get a second outcome |
+| Filters in a mapped file of our own | One cache line for a lookup and no cliff, but a flipped bit would say "absent" unless each line had a checksum |
+
+A gateway asks for the heads of all its folders when a leader changes. One iterator over the sorted keys took 1,000 of them from 7.2 ms to 4.7.

@@ -3,7 +3,7 @@
 **Problem.** Seventeen groups or more on each server, 16,000 commits a second, a lone commit in about one fsync
 and one round trip, and a disk that may fill, hang or rot without anyone restarting the process.
 
-**Shape.** One goroutine owns every group's Raft state, and never waits for the disk or the network. One writes
+**Shape.** (The loop has since [become a lock](metadata-cost.md#ending-the-pause).) One goroutine owns every group's Raft state, and never waits for the disk or the network. One writes
 all groups' logs with one fsync. Each group has one that applies. A turn of the loop sends each peer one frame.
 Proposals wait while a write is in flight, as their fsync would have to, and a busy host also
 [spaces its rounds out](metadata-cost.md#rounds). A leader does
