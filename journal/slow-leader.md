@@ -32,7 +32,7 @@ tuned by feedback. A server is not judged while it follows no busy shard, nor by
 
 ## The first version helped to sink the fleet
 
-It called a follower late after 10 ms. That never fired on one machine at a load of 40 to 80. On the fleet, with machines 75% busy and 1.5 times apart in speed, it fired in ordinary work. While one server stood aside, another
+It called a follower late after 10 ms. That did not fire in a minute of 4% of peak, on one machine at a load of 40 to 80. On the fleet, with machines 75% busy and 1.5 times apart in speed, it fired in ordinary work. While one server stood aside, another
 handed over too, probably by the older rule for a write of half a second, and all 17 groups were on the third. The control group then went unheard for 3 s, gateways sent their devices away, and the storm of handshakes never ended.
 
 - **Late is now relative:** eight times what the majority took for that entry, and at least 25 ms. A loaded leader so finds nobody late, and takes too few samples to give a verdict.

@@ -202,7 +202,7 @@ func TestAServerThatTrailsHandsOverItsGroups(t *testing.T) {
 		if op.Kind == errorfs.OpFileSyncData {
 			time.Sleep(200 * time.Millisecond)
 		}
-		return nil
+		return t.Context().Err()
 	}))
 	ctx, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
