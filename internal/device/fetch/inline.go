@@ -13,16 +13,31 @@ const inlineWorkers = 4
 // Inline is the blocks that came with an update. They are well formed, and otherwise unchecked.
 type Inline map[wire.Hash]*wire.Block
 
-// WithInline offers an update's blocks to each file that it changed, and returns when all have tried them.
-func WithInline[K any](files []K, blocks []*wire.Block, download func(K, Inline)) {
-	if len(files) == 0 {
-		return
-	}
+// NewInline leaves out blocks that are malformed.
+func NewInline(blocks []*wire.Block) Inline {
 	inline := make(Inline, len(blocks))
 	for _, block := range blocks {
 		if blockcodec.Check(block) == nil {
 			inline[wire.Hash(block.Hash)] = block
 		}
+	}
+	return inline
+}
+
+// MayFinish reports whether a download is worth trying before the next update is read.
+func (inline Inline) MayFinish(want *wire.Content) bool {
+	for i := range wire.BlockCount(want.GetSize()) {
+		if inline[want.BlockHash(i)] != nil {
+			return true
+		}
+	}
+	return want.GetSize() == 0
+}
+
+// WithInline offers an update's blocks to some files, and returns when all have tried them.
+func WithInline[K any](files []K, inline Inline, download func(K, Inline)) {
+	if len(files) == 0 {
+		return
 	}
 	var group errgroup.Group
 	group.SetLimit(inlineWorkers)

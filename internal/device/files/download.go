@@ -17,7 +17,7 @@ type inbox struct {
 	incoming map[key]arrival
 	blocked  map[key]map[uint64]struct{} // Who waits for each entry.
 	claims   map[spot]uint64             // Who is to get each name.
-	learning *[]key                      // Collects the downloads that an update calls for.
+	learning *learning                   // Set while an update is applied.
 
 	wanted     map[key]*transfer // Nil while it is queued, or leftToUpdate.
 	stalled    map[key]error     // Failed, and tried again now and then.
@@ -43,6 +43,12 @@ func (c *Core) newInbox() inbox {
 	}
 }
 
+// learning collects the downloads that an update's own blocks may finish.
+type learning struct {
+	inline fetch.Inline
+	keys   []key
+}
+
 // leftToUpdate stands for a transfer that is left to the update which may have its bytes.
 var leftToUpdate = new(transfer)
 
@@ -51,8 +57,8 @@ func (c *Core) want(k key, wanted *wire.Content) {
 	if _, already := c.wanted[k]; already {
 		return
 	}
-	if c.learning != nil {
-		c.wanted[k], *c.learning = leftToUpdate, append(*c.learning, k)
+	if l := c.learning; l != nil && l.inline.MayFinish(wanted) {
+		c.wanted[k], l.keys = leftToUpdate, append(l.keys, k)
 		return
 	}
 	c.schedule(k, wanted)
@@ -81,8 +87,8 @@ func (c *Core) SetConnected(connected bool) {
 }
 
 // downloadInline finishes the downloads that an update has the bytes for, and queues the rest.
-func (c *Core) downloadInline(keys []key, blocks []*wire.Block) {
-	fetch.WithInline(keys, blocks, func(k key, inline fetch.Inline) { c.download(withoutFetch(c.ctx), k, inline) })
+func (c *Core) downloadInline(l *learning) {
+	fetch.WithInline(l.keys, l.inline, func(k key, inline fetch.Inline) { c.download(withoutFetch(c.ctx), k, inline) })
 }
 
 // transfer is one attempt to get an entry's bytes.

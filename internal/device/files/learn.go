@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/fetch"
 	"vouch/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func (c *Core) Learn(update *wire.Update) error {
 		return err
 	}
 	var err error
-	var arrived []key
+	arrived := &learning{inline: fetch.NewInline(update.Blocks)}
 	done := c.cfg.Kernel.Expect(c.cachedOf(update))
 	c.locked(func() {
 		f := c.folderWithID(update.Folder)
@@ -29,9 +30,7 @@ func (c *Core) Learn(update *wire.Update) error {
 			return
 		}
 		c.historyConfirmed(f)
-		if len(update.Blocks) > 0 { // Downloads that this update may finish by itself are left for it.
-			c.learning = &arrived
-		}
+		c.learning = arrived
 		for _, revision := range update.Revisions {
 			if revision.Seq <= f.Cursor.Seq {
 				continue
@@ -51,7 +50,7 @@ func (c *Core) Learn(update *wire.Update) error {
 		c.learning = nil
 	})
 	done()
-	c.downloadInline(arrived, update.Blocks)
+	c.downloadInline(arrived)
 	return err
 }
 

@@ -54,7 +54,7 @@ func (d *Device) Learn(update *wire.Update) error {
 		}
 		wanted = d.finishAnswered(m, wanted)
 	})
-	fetch.WithInline(wanted, update.Blocks, d.download)
+	fetch.WithInline(wanted, fetch.NewInline(update.Blocks), d.download)
 	d.locked(func() { d.recordLearned(m) })
 	return nil
 }
