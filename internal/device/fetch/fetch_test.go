@@ -18,7 +18,7 @@ import (
 
 func TestLargeFilesHoldUpNoSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const small, large = 1000, 1 << 30
+		const tiny, small, large = 1000, 100_000, 1 << 30
 		var mu sync.Mutex
 		var workers sync.WaitGroup
 		online, begun := false, map[uint64]int{}
@@ -38,14 +38,15 @@ func TestLargeFilesHoldUpNoSmallOnes(t *testing.T) {
 			return maps.Clone(begun)
 		}
 		require.Empty(t, after(func() {
-			for range 50 {
+			for range 200 {
+				q.Add(tiny, &wire.Content{Size: tiny})
 				q.Add(large, &wire.Content{Size: large})
 				q.Add(small, &wire.Content{Size: small})
 			}
 		}))
-		require.Equal(t, map[uint64]int{small: 32, large: 3}, after(func() { online = true; q.Resume() }))
+		require.Equal(t, map[uint64]int{tiny: 128, small: 32, large: 3}, after(func() { online = true; q.Resume() }))
 		workers.Wait()
-		require.Equal(t, map[uint64]int{small: 50, large: 50}, begun)
+		require.Equal(t, map[uint64]int{tiny: 200, small: 200, large: 200}, begun)
 	})
 }
 

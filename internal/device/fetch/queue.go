@@ -4,17 +4,18 @@
 package fetch
 
 import (
+	"math"
 	"sync"
 	"time"
 
 	"vouch/internal/wire"
 )
 
-// How many files download at once. Large ones have a lane of their own, so that they never hold up small ones.
-const (
-	smallFiles = 32
-	largeFiles = 3
-)
+// lanes say how many files of up to each size download at once, which bounds the bytes too. Larger files never hold up smaller ones.
+var lanes = [...]struct {
+	bytes uint64
+	files int
+}{{32 << 10, 128}, {wire.MaxSmallBytes, 32}, {math.MaxUint64, 3}}
 
 // RetryPause is how long a download that failed waits before it is tried again.
 const RetryPause = time.Second
@@ -26,7 +27,7 @@ type Queue[K any] struct {
 	Spawn    func(func()) // Called with Lock held.
 	Download func(K)
 
-	small, large lane[K]
+	lanes [len(lanes)]lane[K]
 }
 
 type lane[K any] struct {
@@ -36,18 +37,19 @@ type lane[K any] struct {
 
 // Add queues a file that is to have some content.
 func (q *Queue[K]) Add(file K, content *wire.Content) {
-	l := &q.small
-	if content.GetSize() > wire.MaxSmallBytes {
-		l = &q.large
+	i := 0
+	for content.GetSize() > lanes[i].bytes {
+		i++
 	}
-	l.waiting = append(l.waiting, file)
+	q.lanes[i].waiting = append(q.lanes[i].waiting, file)
 	q.Resume()
 }
 
 // Resume starts what there is room for.
 func (q *Queue[K]) Resume() {
-	q.staff(&q.small, smallFiles)
-	q.staff(&q.large, largeFiles)
+	for i, limit := range lanes {
+		q.staff(&q.lanes[i], limit.files)
+	}
 }
 
 func (q *Queue[K]) staff(l *lane[K], limit int) {
