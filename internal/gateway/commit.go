@@ -75,10 +75,11 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 	if err := turn.AwaitBlocks(ctx); err != nil {
 		return err
 	}
+	// It is relayed once: if it waited for room again after each new epoch, it might never be proposed in time.
+	ahead := &relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)}}
 	for {
 		epoch := sh.epoch.Load()
 		job := &storing{folder: folder, epoch: epoch, lengths: lengths}
-		ahead := &relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)}}
 		if len(e.unknown) == 0 { // Nothing more is likely to be missing, so the relay need not wait for the block servers.
 			job.checked = func(baseless []wire.Hash) { ahead.start(ctx, baseless) }
 		}
@@ -86,11 +87,12 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		if err != nil {
 			return err
 		}
-		place.Expire(deliverySpan) // Or one gateway, or one shard's election, would hold up all folders.
+		place.Expire(sharedHold)
 		turn.Stored(len(missing) > 0)
 		if err := ahead.finish(ctx, missing); err != nil {
 			return err
 		}
+		place.Expire(deliverySpan) // Or one shard's election would hold up all folders.
 		var answer *wire.ShardCommitReply
 		ready := time.Now()
 		if len(missing) == 0 {

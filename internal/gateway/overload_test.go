@@ -186,3 +186,15 @@ func TestACrowdFetchesALargeBlockAFewAtATime(t *testing.T) {
 	}
 	require.Equal(t, 1, c.gateways[1].count("block_reads_total"))
 }
+
+func TestCommitsOnTwoGatewaysDoNotKeepEachOtherWaiting(t *testing.T) {
+	const members = 20
+	c := startCluster(t, gateway.Limits{})
+	var authors []*device
+	for i := range members {
+		authors = append(authors, c.join(fmt.Sprint("member", i), wire.Permission_WRITE, i%2))
+	}
+	// Each takes all of its folder's room on both.
+	require.NoError(t, saveMany(1, 1<<20, slices.Repeat(authors, 3)...).Wait())
+	require.Zero(t, c.gateways[0].count("refusals_total")+c.gateways[1].count("refusals_total"))
+}

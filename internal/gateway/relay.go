@@ -13,6 +13,10 @@ import (
 	"vouch/internal/wire"
 )
 
+// sharedHold is how long a commit keeps room on one gateway while it may be waiting for room on another.
+// Two commits can each hold what the other needs, so it is little more than a proposal takes.
+const sharedHold = 100 * time.Millisecond
+
 // reach is a connection that carries content to another gateway, at that one's pace.
 type reach struct {
 	conn    *rpc.Conn
@@ -141,7 +145,7 @@ func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*
 	}
 	op := string(request.Op)
 	s.relay.reserved.Store(op, place)
-	time.AfterFunc(deliverySpan, func() { // The commit may have failed.
+	time.AfterFunc(sharedHold, func() {
 		s.relay.reserved.CompareAndDelete(op, place)
 		place.Leave()
 	})
