@@ -72,8 +72,8 @@ It was left out. It is one more feedback loop. Its first form, which looked only
 
 ## The distance to the roofline
 
-`test/fanoutbench` plays one workload on both servers at once. At 3% of peak, on the busy machine: **nats-server 134 µs, the gateway 216. The goal of half is missed by a factor of three.**
-The floor was estimated at 50. A profile of that gateway:
+`test/fanoutbench` plays one workload on both servers at once. On the busy machine, at 6% of peak: **nats-server 128 µs, the gateway 204. The goal of half is missed by a factor of three.** At 3% it was 134 and 216.
+The floor was estimated at 50. A profile of the gateway at 3%:
 
 | Share | |
 |---|---|

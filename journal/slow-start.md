@@ -18,9 +18,10 @@ Figures are round trips beyond the unavoidable half.
 | BBR | 64 | 69 | 1.3 | 3.1 | 4.0 |
 | BBR | 128 | 114 | 0.7 | 2.3 | 3.3 |
 | BBR | 256 | 205 | 0.4 | 1.6 | 2.5 |
+| BBR | 384 | 295 | 0.2 | 1.2 | 2.0 |
 | BBR | 512 | 386 | 0.2 | 0.7 | 1.7 |
 | BBR | 16, 32, 64, 128 | 153 | | 2.0 | 2.8 |
-| **BBR** | **16, 64, 256** | 226 | | 1.5 | 2.3 |
+| BBR | 16, 64, 256 | 226 | | 1.5 | 2.3 |
 
 The goal allows about two each way. CUBIC forgets its window when idle, and BBR does not.
 
@@ -36,26 +37,29 @@ The goal allows about two each way. CUBIC forgets its window when idle, and BBR 
 
 ## The design
 
-The gateway asks for BBR on a connection that is at least 5 ms away and has small packets, and so does the device. Three rounds of padding follow, both ways at once: 336 KiB each way, once in a
+The gateway asks for BBR on a connection that is at least 5 ms away and has small packets, and so does the device. Three rounds of padding follow, both ways at once: 16, 64 and 384 KiB, once in a
 connection's life. An end that cannot have BBR, or whose window real traffic has opened, sends none.
 
-It cannot flood. A gateway starts 60 a second, the busiest first, which is 22 MB/s. A round that is late ends that try, so a slow link gets 16 KiB, and each late one delays the next start by 100 ms.
-All of the studio's 230,000 connections would take 77 GB each way, or half a minute of the peak's deliveries, spread over three minutes on 24 gateways. The reference fleet's large packets need none.
+It cannot flood. A gateway starts 60 a second, the busiest first, which is 30 MB/s. A round that is late ends that try, so a slow link gets 16 KiB, and each late one delays the next start by 100 ms.
+All of the studio's 230,000 connections would take 109 GB each way, or 40 s of the peak's deliveries, spread over under three minutes on 24 gateways. The reference fleet's large packets need none.
 
 Sixteen at a time in lockstep was written first. It would have BBR measure a sixteenth of any shared link and keep that, so starts are now spaced.
 
 ## Results
 
-| `real-packets.toml` on the bed, light devices, files up to 1 MiB; one run each | p50 | p99 |
-|---|---|---|
-| Time slowed five times (100 ms, 300 s), without padding | 1.3 round trips | 11.3 |
-| The same at the same time, with it | 1.2 | **6.1** |
-| At 20 ms, at a load of 140 to 240, when nearly every round was late | 45 ms | 374 ms |
-| At 20 ms, at a load of 60, with homes: 4,500 connections, warm after 40 s | 30 ms | **174 ms** |
+`real-packets.toml` on the bed, with light devices only and 4 files in each folder. Latencies are for files up to 1 MiB. The machine was too busy for 20 ms, so time was slowed five times: a round trip of 100 ms, 8 saves a
+second for 300 s, and the warm-up's own times likewise. Three builds ran at once, one run each, with homes, and so about 4,500 connections. In round trips, the goal is about 5.4, and 12 ms of work.
 
-**The goal of 120 ms is not shown.** Six round trips are about 130 ms. In the slowed run over half of the connections were probably warm before the first save, since connecting took long. In the last, the bed passed 9% of
-the devices' packets on late, which adds delay and makes rounds late. And that workload begins as its devices connect, so much of it meets cold connections, which a studio's would rarely do.
-Next to try: a last round of 384 KiB, which by the first table gains 0.4 round trips each way; and warming a connection further when it has just carried a large save.
+| Last round | p50 | p99 | Seconds with a save over 5.4, in each sixth of the run | Bytes that gateways sent |
+|---|---|---|---|---|
+| No padding | 1.3 | 11.7 | 28, 27, 23, 23, 24, 18 | 1.1 GB |
+| 256 KiB | 1.2 | 8.9 | 19, 14, 10, 11, 4, 5 | 2.5 GB |
+| **384 KiB** | 1.2 | **7.3** | 16, 10, 6, 3, 0, 1 | 3.0 GB |
+
+A sixth has about 410 saves. So the goal holds once connections are warm, and **is missed over the whole run**, at about 160 ms: the workload begins as its devices connect, which a studio's day rarely does.
+Warming faster would meet it, and was not done, since that is the flood to be avoided. The padding also flatters the ratio of bytes sent to bytes received in a short run with small packets.
+
+At the real 20 ms, with a last round of 256 KiB and at a load of 60, the p50 was 30 ms and the p99 174. The bed passed 9% of the devices' packets on late. No run was made on separate machines.
 
 ## What failed
 

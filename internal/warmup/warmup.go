@@ -20,12 +20,13 @@ import (
 
 const (
 	// openWindow is wide enough, and the most padding in one message.
-	openWindow = 256 << 10
+	openWindow = 384 << 10
 	// nearRoundTrip is so short that a few more go unnoticed.
 	nearRoundTrip = 5 * time.Millisecond
-	firstPackets  = 10
+	// largePacket is so large that the first ten are window enough.
+	largePacket = 16 << 10
 
-	// spacing holds a gateway's padding to 22 MB/s each way, however many devices arrive at once.
+	// spacing holds a gateway's padding to 30 MB/s each way, however many devices arrive at once.
 	spacing = 16 * time.Millisecond
 	// lateSpacing is added for each connection whose padding was late, since its network may be full.
 	lateSpacing = 100 * time.Millisecond
@@ -40,7 +41,7 @@ type round struct {
 	roundTrips float64 // What it takes on an empty path.
 }
 
-var rounds = []round{{16 << 10, 2}, {64 << 10, 3}, {openWindow, 3.5}}
+var rounds = []round{{16 << 10, 2}, {64 << 10, 3}, {openWindow, 4}}
 
 func (r round) limit(path rpc.Path) time.Duration {
 	const slack = 10 * time.Millisecond
@@ -49,7 +50,7 @@ func (r round) limit(path rpc.Path) time.Duration {
 
 // needed is false too where the path is not known.
 func needed(path rpc.Path) bool {
-	return path.RoundTrip >= nearRoundTrip && firstPackets*path.PacketBytes < openWindow
+	return path.RoundTrip >= nearRoundTrip && path.PacketBytes < largePacket
 }
 
 var errLate = errors.New("the padding was late")
