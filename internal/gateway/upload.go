@@ -63,7 +63,8 @@ func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequ
 	}
 	hashes := hashesOf(request.Blocks)
 	s.cache.giveReceipts(folder, c.device, hashes)
-	if request.Upload != 0 && len(hashes) == 1 {
+	// A small file goes inline with its update, so fetching it early would send it twice.
+	if request.Upload != 0 && len(hashes) == 1 && (request.Index > 0 || lengths[hashes[0]] > wire.MaxInlineBlockBytes) {
 		s.announce(&wire.Incoming{
 			Folder: folder, Upload: request.Upload, Index: request.Index,
 			Hash: hashes[0][:], Size: uint32(lengths[hashes[0]]), Device: c.device.peer.Name,
