@@ -67,7 +67,7 @@ At 2.4 times the link with a folder of 500, eight were also late as news. One 1 
 | Rule | Result |
 |---|---|
 | A folder may hold one device's allowance, and 1 MiB for each member | Wrong once the floor was 8 MiB: half a window was less than one allowance. Eighteen frozen devices also held their folder for 4 s again and again |
-| Leave out a device whose echo took four times the running median | When a shared link filled, the median rose too slowly. All 18 members were left out at once, and 70 MB were let in where 32 is the most |
+| Leave out a device whose echo took four times the running median | When a shared link filled, the median rose too slowly. All 18 members were left out at once, and 70 MB were on their way, where the next rule stayed under 34 |
 | **Count a device for a fifth at most, and leave it out only if most answers were prompt while its own was awaited** | Chosen. It has no estimate that can be stale |
 
 So two devices can never hold their folder. In a folder of three whose receivers both cannot keep up, they fall behind, unless the gateway is full too.
@@ -76,7 +76,7 @@ So two devices can never hold their folder. In a folder of three whose receivers
 
 A commit held room on its own gateway while it asked for room on the others. With two authors, each held what the other needed until it expired after a second. `hot-folder.toml` made **two commits in a minute**.
 No test had authors on two gateways with saves large enough. Taking room in a fixed order would cost a round trip for each gateway, so room that may be waited on now lasts 100 ms. Cut to 15 s, that workload then carried 40 of its 50 saves a second, on a starved machine.
-A commit also asked for room again after each new epoch, and a small file that was put ahead was announced, so every member fetched it and then got it inline.
+A commit also asked for room again after each new epoch, and a small file that was put ahead was announced, so every member fetched it and then got it inline: without that, gateways sent 17 GB and not 26.
 
 ## Large blocks
 
