@@ -84,7 +84,8 @@ func (sub *subscription) sendPage(page *wire.Update) {
 	}
 	c, from := sub.session, stream{folder: sub.feed.folder, catchUp: true}
 	inline := s.cache.smallContent(from.folder, page.Revisions, device.peer.Name)
-	if count, bytes := fitting(inline, c.allowance(time.Now())); count > 0 {
+	// A device stores a page's content before it reads the next, so content would keep the latest news from one that is far behind.
+	if count, bytes := fitting(inline, c.allowance(time.Now())); count > 0 && !page.More {
 		if place := s.load.deliveries.TryTake(from, window.Work{Bytes: bytes}); place != nil {
 			defer place.Leave()
 			page.Blocks = inline[:count]

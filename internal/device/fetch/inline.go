@@ -8,7 +8,11 @@ import (
 	"vouch/internal/wire"
 )
 
-const inlineWorkers = 4
+// The next update waits for these workers, and they take turns with the queue's. So there are more for more files.
+const (
+	inlineWorkers  = 4
+	filesPerWorker = 32
+)
 
 // Inline is the blocks that came with an update. They are well formed, and otherwise unchecked.
 type Inline map[wire.Hash]*wire.Block
@@ -40,7 +44,7 @@ func WithInline[K any](files []K, inline Inline, download func(K, Inline)) {
 		return
 	}
 	var group errgroup.Group
-	group.SetLimit(inlineWorkers)
+	group.SetLimit(max(inlineWorkers, len(files)/filesPerWorker))
 	for _, file := range files[1:] {
 		group.Go(func() error {
 			download(file, inline)
