@@ -95,3 +95,42 @@ They still do not keep a conflict copy back behind an unsent deletion of its ori
 Three runs in about fifteen broke promise 2 in the same way, the first of them before arrivals could pass edits. A program read a new file of this device's. That lost its name to a colleague's *move* of
 another file, whose content this device had itself written. Own content never made a program stale, so the save replaced it unread. Content that a colleague moves now counts as the colleague's.
 The price is a conflict copy where one program here saves over another's unread save, with such a move in between. Counting the move to a conflict name too began a needless second copy for an open editor.
+None of the next 25 runs on new seeds broke it. At a load above 100, two of those missed promise 4, and one gave no report in 150 s.
+
+## The simulator's disk
+
+Its one lock was held for a quarter of a busy device's time, and was 13% of all waiting for locks; the core's lock was 45%, and the index's and the journal's fsyncs 34%.
+Calls now overlap while no fault is armed, and take turns as before while one is, so a seed replays as it did. The machine was too loaded to show what that gained alone.
+A busy full device uses about 1.1 cores, spread thin: 35% in the simulated disk and the system calls beneath it, 10% in ending transactions, and 6% compressing. I found no one thing worth changing in a core that is to be replaced.
+
+## News behind a backlog
+
+A device returns to 200,000 new files, and a colleague saves. Reading the log costs 27 µs a file, so 5.4 s is this core's floor. One run each.
+
+| Change | Files | Load | The save shows after | All is here after |
+|---|---|---|---|---|
+| Before | 100,000 | 177 | 14.3 s | 59 s |
+| An update with no blocks queues its downloads at once | 200,000 | About 100 | 8.6 s | Not timed |
+| Up to 128 tiny files download at once | 200,000 | 25 | **29 s** | 34 s |
+| Only a catch-up's last page has blocks | 40,000 | 13 | 6.7 s | 8.8 s |
+| A large update has more workers | 40,000 | 15 | 1.6 s | 8.0 s |
+| All of these | 200,000 | About 20 | **8.0 s** | 49 s |
+
+The next update waits while the last one's own blocks are stored. Four workers did that, taking turns at the core's lock with the queue's 128, so a wider queue made the news *later*.
+I first blamed the blocks in the early pages alone, and found the rest in a profile of waits.
+
+I did not batch fetches, which needs a new call. A lane of 128 gives the same files for each round trip, and costs the gateway what it did: about 200 µs a block, which only a batch would save.
+With a light device away from the busy folder for 10 s, the p99 in four runs was 128, 264, 360 and 430 ms with 32 at once, and 129, 139, 149 and 161 with 128.
+
+## Where it stands
+
+Against `29b33fe` at a load of 20 to 30, one run each. The later figures include the same day's changes to the outbox and the servers.
+
+| At a 20 ms round trip | Before: p50, p99 | After |
+|---|---|---|
+| `busy-device.toml`, three full devices | 423, 1,166 ms | 45, 151 |
+| `real-packets.toml` | 32, 431 | 28, 219 |
+| Its deletions | 426, 490 | 47, 159 |
+
+The quiet office's goal of 120 ms is missed. Its files of up to 64 KiB have a p99 of 120 ms, and those of up to 1 MiB have 497.
+A deletion's floor is the round trip and the 20 ms, which is 7 ms below its median.
