@@ -143,9 +143,16 @@ On a starved machine the ratio was 0.83, because a queue makes etcd batch too.
 ## Ending the pause
 
 **Problem.** The pause bought half of etcd's processor time with 9.2 ms at the median, against etcd's 3.4. The new goal was etcd's median at two thirds
-of its time. **Result: not shown.** No idle machine was to be had: every figure below is from one at a load of 40 to 130 on 32 cores, with a shared disk. There the median was
-under half of etcd's (8.9, 12.9 and 13.3 ms against 24.9, 28.2 and 36.3), and processor time was **0.83, 0.86 and 0.92 of etcd's**. Load makes etcd batch, so the
-release with the pause did no better on that count: 359 to 382 µs beside those runs' 370 to 402. So the pause is gone at about its old cost.
+of its time. **Result: the median is missed, and the processor time is on the line.** Three alternating rounds of 10 s, at a load of about 10 on 32 cores. The machine was slower than for the sections above, etcd included.
+
+| | CPU for each commit, µs | Of etcd's in that round | p50, ms | p99, ms |
+|---|---|---|---|---|
+| With the pause | 528, 549, 580 | 0.57, 0.65, 0.66 | 10.0, 10.3, 10.6 | 18.2, 18.7, 265 |
+| Rounds at least 2 ms apart | 699, 676, 639 | 0.75, 0.79, 0.73 | 6.2, 5.6, 5.2 | 12.0, 10.8, 15.2 |
+| At least 3 ms (**kept**) | 545, 601, 556 | 0.59, 0.71, 0.64 | 5.3, 5.8, 7.0 | 9.5, 10.7, 33.3 |
+| etcd 3.7.4 | 930, 850, 875 | | 3.7, 2.8, 4.8 | 14.3, 9.7, 21.9 |
+
+Three more pairs at a load of 15 to 45 showed no difference between the two gaps. Every other figure in this section, and in [slow-leader.md](slow-leader.md), is with 2 ms or none, at a load of 40 to 130. There both systems batch more: Vouch's median was under half of etcd's (9 to 13 ms against 25 to 36), at 0.83 to 0.92 of its processor time.
 
 With the pause simply deleted, the three servers made 30,000 futex calls and 27,000 writes a second for 8,000 commits, and used 727 to 946 µs for each, against 439 to 549 with it. A commit passed
 through a goroutine of its own, the Raft loop, the log writer, Pebble's flusher, the loop, its shard's applier, its own goroutine again and a connection's writer. Each step woke a thread.
@@ -160,8 +167,8 @@ through a goroutine of its own, the Raft loop, the log writer, Pebble's flusher,
 Those four were built together, since each alone leaves the same thread to be woken by the next. In one set of runs at a load of 45, the release took 439 µs, no pause 727, and these 520. With all
 of this section, futex calls were 12,400 a second and writes 8,100.
 
-**A floor of 2 ms between rounds** while commits come in company. On a disk that syncs at once, rounds that clock themselves came so fast that a commit cost 612 to 665 µs. Alone, the floor gave 520 to 451,
-448 to 426 and 474 to 446 in three pairs. On the fleet a round takes longer than that anyway.
+**A floor between rounds, at first of 2 ms,** while commits come in company. On a disk that syncs at once, rounds that clock themselves came so fast that a commit cost 612 to 665 µs. Alone, the floor gave 520 to 451,
+448 to 426 and 474 to 446 in three pairs.
 
 **The fleet's profile was not the benchmark's.** The benchmark's 50,000 files fit the cache of values. On the fleet, 20 to 23% of a server was the applier reading nodes, entries,
 names and brakes from Pebble, on every replica, one op at a time, with the commit waiting. So scouting now makes those reads too, and **sends the values along**, except those in the leader's own cache. A replica believes

@@ -10,7 +10,7 @@ import (
 // a busy or distant one makes fewer and larger rounds.
 const (
 	// While commits come in company, rounds are at least shortestGap apart, however fast the disks are.
-	shortestGap = 2 * time.Millisecond
+	shortestGap = 3 * time.Millisecond
 	// After longestGap the next round leaves anyway, so that one slow shard holds up no other.
 	longestGap = 4 * time.Millisecond
 	// fullRoundBytes of commits leave at once.
