@@ -1,6 +1,16 @@
 package seen
 
-import "vouch/internal/device/settle"
+// Job is how it stands with the program that made a change or, once that has ended, with the nearest that started it.
+type Job uint8
+
+const (
+	// Working is also a job of which nothing is known.
+	Working Job = iota
+	// Resting waits for input, which may come from a server at any moment.
+	Resting
+	// Over has ended, or is a terminal's shell that waits for its person.
+	Over
+)
 
 // Lineage is a program and those that started it, nearest first.
 type Lineage struct {
@@ -30,7 +40,7 @@ type Jobs struct {
 }
 
 type sighting struct {
-	job   settle.Job
+	job   Job
 	alive bool
 }
 
@@ -40,7 +50,7 @@ func NewJobs(describe func(Process) (ProcessInfo, bool)) Jobs {
 }
 
 // Of judges by the nearest of a lineage that still runs.
-func (j Jobs) Of(l Lineage) settle.Job {
+func (j Jobs) Of(l Lineage) Job {
 	for _, process := range l.processes {
 		found, known := j.found[process]
 		if !known {
@@ -53,17 +63,17 @@ func (j Jobs) Of(l Lineage) settle.Job {
 		}
 	}
 	if l.isWhole {
-		return settle.Over
+		return Over
 	}
-	return settle.Working
+	return Working
 }
 
-func jobOf(info ProcessInfo) settle.Job {
+func jobOf(info ProcessInfo) Job {
 	switch {
 	case info.Rests == nil || !info.Rests():
-		return settle.Working
+		return Working
 	case info.IsShell && info.HasTerminal:
-		return settle.Over
+		return Over
 	}
-	return settle.Resting
+	return Resting
 }

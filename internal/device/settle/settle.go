@@ -6,7 +6,11 @@
 // All later changes of its folder wait with it, so evidence ends the wait early. Doubt never does.
 package settle
 
-import "time"
+import (
+	"time"
+
+	"vouch/internal/device/seen"
+)
 
 const (
 	// Long covers a script that runs a slow command between two steps.
@@ -34,28 +38,16 @@ const (
 	Move
 )
 
-// Job is how it stands with the program that made a change or, once that has ended, with the nearest that started it.
-type Job uint8
-
-const (
-	// Working is also a job of which nothing is known.
-	Working Job = iota
-	// Resting waits for input, which may come from a server at any moment.
-	Resting
-	// Over has ended, or is a terminal's shell that waits for its person.
-	Over
-)
-
 // Evidence is what is known of a change.
 type Evidence struct {
 	Step Step
 	Knew bool // The program has read or saved the file, so it may hold a document to write.
-	Job  Job
+	Job  seen.Job
 }
 
 // Wait returns how long the change waits in all.
 func (e Evidence) Wait() time.Duration {
-	if e.Job == Over && e.Step != Aside || e.Job == Resting && e.Step == Move && !e.Knew {
+	if e.Job == seen.Over && e.Step != Aside || e.Job == seen.Resting && e.Step == Move && !e.Knew {
 		return Short
 	}
 	return Long
@@ -71,8 +63,8 @@ func (e Evidence) Left(waited time.Duration) time.Duration {
 }
 
 // NameKept is Left for a save that has lost a race. Its program may open the name again, and must find its own work there.
-func NameKept(job Job, waited time.Duration) time.Duration {
-	if job == Over {
+func NameKept(job seen.Job, waited time.Duration) time.Duration {
+	if job == seen.Over {
 		return 0
 	}
 	return min(waited, Finish-waited)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
 
@@ -16,16 +17,16 @@ func TestWait(t *testing.T) {
 		want time.Duration
 	}{
 		"nothing is known":                    {Evidence{}, Long},
-		"rm at a prompt":                      {Evidence{Clear, false, Over}, Short},
-		"a program that read it and ended":    {Evidence{Clear, true, Over}, Short},
-		"rm in a script that goes on":         {Evidence{Clear, false, Working}, Long},
-		"a downloader that awaits its server": {Evidence{Clear, false, Resting}, Long},
-		"mv at a prompt":                      {Evidence{Move, true, Over}, Short},
-		"mv in a script that goes on":         {Evidence{Move, false, Working}, Long},
-		"a file manager's rename":             {Evidence{Move, false, Resting}, Short},
-		"an editor's rename":                  {Evidence{Move, true, Resting}, Long},
-		"a move to a backup, at rest":         {Evidence{Aside, false, Resting}, Long},
-		"a move to a backup at a prompt":      {Evidence{Aside, false, Over}, Long},
+		"rm at a prompt":                      {Evidence{Clear, false, seen.Over}, Short},
+		"a program that read it and ended":    {Evidence{Clear, true, seen.Over}, Short},
+		"rm in a script that goes on":         {Evidence{Clear, false, seen.Working}, Long},
+		"a downloader that awaits its server": {Evidence{Clear, false, seen.Resting}, Long},
+		"mv at a prompt":                      {Evidence{Move, true, seen.Over}, Short},
+		"mv in a script that goes on":         {Evidence{Move, false, seen.Working}, Long},
+		"a file manager's rename":             {Evidence{Move, false, seen.Resting}, Short},
+		"an editor's rename":                  {Evidence{Move, true, seen.Resting}, Long},
+		"a move to a backup, at rest":         {Evidence{Aside, false, seen.Resting}, Long},
+		"a move to a backup at a prompt":      {Evidence{Aside, false, seen.Over}, Long},
 	} {
 		if got := c.Wait(); got != c.want {
 			t.Errorf("%s: waits %v, want %v", name, got, c.want)
@@ -42,7 +43,7 @@ func TestLooksDoubleUpToTheLongWait(t *testing.T) {
 	if want := []time.Duration{20, 40, 80, 160, 320, 400}; !slices.Equal(looks, want) {
 		t.Errorf("looks at %d ms, want %d", looks, want)
 	}
-	if over := (Evidence{Step: Clear, Job: Over}); over.Left(0) != Short || over.Left(Short) != 0 {
+	if over := (Evidence{Step: Clear, Job: seen.Over}); over.Left(0) != Short || over.Left(Short) != 0 {
 		t.Error("a job that is over must wait just the short time")
 	}
 }

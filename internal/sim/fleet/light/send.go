@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
 	"vouch/internal/sim/check"
 	"vouch/internal/wire"
@@ -24,9 +25,9 @@ type op struct {
 func (o *op) wait() time.Duration {
 	switch {
 	case o.Op.Verb == wire.Op_MOVE:
-		return settle.Evidence{Step: settle.OfMove(o.From, o.Op.Place), Job: settle.Over}.Wait()
+		return settle.Evidence{Step: settle.OfMove(o.From, o.Op.Place), Job: seen.Over}.Wait()
 	case o.Op.Verb == wire.Op_DELETE, o.bytes != nil && o.Op.Content.GetSize() == 0:
-		return settle.Evidence{Step: settle.Clear, Job: settle.Over}.Wait()
+		return settle.Evidence{Step: settle.Clear, Job: seen.Over}.Wait()
 	}
 	return 0
 }
