@@ -118,6 +118,10 @@ Both showed once, under the race detector on a loaded machine, and the causes ar
   With a grace near repair's delay that can go on for ever. Such a copy is now announced to collection alone, and the grace is at least three of repair's delays.
 - **A needless stand-in.** A starting server swept as soon as one peer had answered, and took the others for down. It now gives each up to 2 s.
 
+A third showed once in the test of a scratch folder: 41 MB stayed after `folder empty`. The logs have the order: repair began on three blocks, collection deleted them, repair found no source,
+and a gateway restored them. Now devices are asked only for blocks that a revision names. The same repair could also have copied from a server that the delete had yet to reach,
+so a server refuses, for a minute, to repair what a delete with no grace would have taken. Asking the shard before every repair was rejected: uploads that await their commit need three copies too.
+
 ## A blind spot in fsck
 
 The fleet's test of a build whose collection ignores references stopped failing, and the new map of recent entries was the first suspect. But every pack was empty, and `fsck` called

@@ -32,7 +32,7 @@ func (s *Server) fetch(ctx context.Context, current *session, request *wire.Prob
 			wanted[i].Stamp = request.Stamps[i]
 		}
 	}
-	if lost := s.pull(ctx, current.store, wanted); len(lost) > 0 {
+	if lost := s.referenced(ctx, s.pull(ctx, current.store, wanted)); len(lost) > 0 {
 		s.askDevices(ctx, lost)
 		s.pull(ctx, current.store, lost)
 	}
@@ -72,7 +72,7 @@ func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Bloc
 		return err
 	}
 	block.Data, block.Compressed = found.Smallest()
-	if _, err := store.Put([]pack.Block{block}); err != nil {
+	if err := s.collected.putRepaired(store, block, s.cfg.Clock()); err != nil {
 		s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
 	}
 	return nil

@@ -118,6 +118,9 @@ func (s *Server) delete(ctx context.Context, current *session, request *wire.Del
 			return nil, rpc.Errorf(rpc.Invalid, "a floor holds for one shard only")
 		}
 	}
+	if request.GraceNs == 0 {
+		s.collected.note(keys, deletion{request.Floor, s.cfg.Clock()})
+	}
 	deleted, err := current.store.Delete(keys, floors, time.Duration(request.GraceNs))
 	if err != nil {
 		return nil, err

@@ -40,6 +40,7 @@ type Server struct {
 	metrics *metrics
 
 	reserve    reserve.Ledger
+	collected  collected
 	complaints rate.Sometimes
 	fetches    singleflight.Group
 	fetchSlots chan struct{}
