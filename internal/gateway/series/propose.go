@@ -35,6 +35,7 @@ func (m *Member) Propose(ctx context.Context, commit *wire.ShardCommit, propose 
 		group = s.ready()
 	}
 	merged := merge(group)
+	s.offered = max(s.offered, s.next+len(group))
 	s.mu.Unlock()
 	reply, err := propose(ctx, merged)
 	s.mu.Lock()

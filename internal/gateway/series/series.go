@@ -33,6 +33,7 @@ type series struct {
 	mu      sync.Mutex
 	members []*Member // From number next on. Nil for one that has yet to arrive.
 	next    int       // All before it are taken.
+	offered int       // All before it have been in a proposal, whose reply moves next past whoever has their places.
 	failed  int       // The first that left without being taken.
 	// resumable says that it failed only for lack of a block, so the content of later ones will be wanted soon.
 	resumable bool
@@ -82,7 +83,7 @@ func (s *series) admit(m *Member) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	at := m.number - s.next
-	if at < 0 || at >= wire.MaxCommitsOut || m.number == s.failed {
+	if m.number < s.offered || at >= wire.MaxCommitsOut || m.number == s.failed {
 		return false
 	}
 	for len(s.members) <= at {

@@ -188,3 +188,20 @@ func TestAPatchWaitsForItsBaseToBeStored(t *testing.T) {
 		})
 	}
 }
+
+func TestACommitThatIsBeingProposedCannotJoinAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, r *rig) {
+		brief, cancel := context.WithTimeout(t.Context(), 4*step)
+		defer cancel()
+		r.send(t.Context(), 0, 0, 2*step)
+		r.send(brief, 1, 0, step)
+		r.send(brief, 2, 0, step)
+		time.Sleep(6 * step)
+		again, err := r.Join(&wire.CommitRequest{Series: 1, Number: 2})
+		if r.running.Wait(); err == nil {
+			again.Leave()
+		}
+		require.ErrorIs(t, err, series.ErrOutOfTurn)
+		require.Equal(t, []uint64{0, 1, 2}, r.log)
+	})
+}
