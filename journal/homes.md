@@ -93,6 +93,8 @@ The goal, a p99 that at most doubles, holds once the gateway has left, and is mi
 
 **A connection that nobody watched.** One that was no longer wanted was kept until its calls ended. If its gateway had just been cut off, they ended after 30 s. `test/network` found it in one run of four.
 
+**A brake that forgot.** The device dropped its count of harm at every welcome, taking each for a change of access. A promotion brings one too, and so does a change of the map. A second reading found it: 300 deletions at one home, the main gateway stopped, and 300 at another all got through. A welcome now says whether the access is the same. A newly dialled main connection still forgets, since it may have missed a release.
+
 ## Deleted
 
 Balancing by the count of devices, sending devices away in proportion to lag, refusing greetings while doing so, and the device's own move after a slow commit.

@@ -222,22 +222,23 @@ func TestLostAccessHoldsAtEveryHome(t *testing.T) {
 	revoked.hears(0)
 }
 
+// deletions has the first device fill a folder. They are under the brake's threshold in one folder, and over it in two.
+func (m *team) deletions(folder *wire.Folder) (deletions []*wire.Op) {
+	var ops []*wire.Op
+	for range 300 {
+		op := m.devices[0].create([]byte("a colleague's work"))
+		ops = append(ops, op)
+		deletions = append(deletions, &wire.Op{Id: random(wire.IDSize), Verb: wire.Op_DELETE, File: op.File, Parent: op.Id, Place: op.Place})
+	}
+	require.NoError(m.t, m.devices[0].commitIn(folder.Id, ops...))
+	return deletions
+}
+
 func TestHarmAddsUpAcrossHomes(t *testing.T) {
-	const files = 300 // Under the brake's threshold in each folder, and over it in both.
 	for _, together := range []bool{false, true} {
 		t.Run(fmt.Sprint("together=", together), func(t *testing.T) {
 			m := startTeam(t, 2)
-			colleague, sick := m.devices[0], m.devices[1]
-			deletions := make([][]*wire.Op, len(m.folders))
-			for i, folder := range m.folders {
-				var ops []*wire.Op
-				for range files {
-					op := colleague.create([]byte("a colleague's work"))
-					ops = append(ops, op)
-					deletions[i] = append(deletions[i], &wire.Op{Id: random(wire.IDSize), Verb: wire.Op_DELETE, File: op.File, Parent: op.Id, Place: op.Place})
-				}
-				require.NoError(t, colleague.commitIn(folder.Id, ops...))
-			}
+			sick, deletions := m.devices[1], [][]*wire.Op{m.deletions(m.folders[0]), m.deletions(m.folders[1])}
 			var deleting errgroup.Group
 			if !together {
 				deleting.SetLimit(1)
@@ -248,6 +249,16 @@ func TestHarmAddsUpAcrossHomes(t *testing.T) {
 			require.Equal(t, wire.Braked, wire.DeferralIn(deleting.Wait()).GetReason())
 		})
 	}
+}
+
+func TestHarmOutlastsAChangeOfTheMainConnection(t *testing.T) {
+	m := startTeam(t, 3)
+	sick, first, second := m.devices[1], m.deletions(m.folders[1]), m.deletions(m.folders[2])
+	require.NoError(t, sick.commitIn(m.folders[1].Id, first...))
+	m.gateways[0].stop()
+	m.eventually(func() bool { return m.gateways[1].count("devices")+m.gateways[2].count("devices") == len(m.devices) })
+	require.NoError(t, sick.commitIn(m.folders[0].Id, sick.create(nil))) // Its reply comes after the welcome.
+	require.Equal(t, wire.Braked, wire.DeferralIn(sick.commitIn(m.folders[2].Id, second...)).GetReason())
 }
 
 func TestADeviceWithoutExtraConnectionsIsSentToAHome(t *testing.T) {

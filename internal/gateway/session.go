@@ -31,6 +31,7 @@ type session struct {
 
 	mu            sync.Mutex
 	subscriptions map[uint64]*subscription
+	welcomed      *access // As in the last welcome.
 	advice        advice
 	others        []string // The gateways that the device is also connected to.
 	uncount       func()
@@ -163,7 +164,8 @@ func (c *session) welcome() {
 	if a == nil || a.refusal != nil || c.hello.Load() == nil {
 		return
 	}
-	if wire.DeviceWelcome.Send(c.conn, &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: c.server.cfg.Clock().UnixNano()}) != nil {
+	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a == c.welcomed}
+	if c.welcomed = a; wire.DeviceWelcome.Send(c.conn, welcome) != nil {
 		c.conn.Close()
 	}
 	c.advice.table = nil // The folders may have changed.

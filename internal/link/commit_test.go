@@ -49,3 +49,18 @@ func TestABusyFolderGivesUpItsTurnToDoHarm(t *testing.T) {
 	h.leave()
 	require.True(t, joins(other))
 }
+
+func TestHarmIsForgottenOnlyIfAccessMayHaveChanged(t *testing.T) {
+	c := new(Client)
+	main, extra := &connection{client: c}, &connection{client: c}
+	extra.extra.Store(true)
+	forgets := func(n *connection, sameAccess bool) bool {
+		c.harm.used = map[uint64]*wire.Brake{1: {Used: 1}}
+		n.welcomed(&wire.Welcome{Grants: []*wire.Grant{{Folder: &wire.Folder{Id: 1, Name: "f"}}}, SameAccess: sameAccess})
+		return c.harm.used == nil
+	}
+	require.True(t, forgets(main, false))
+	require.False(t, forgets(main, true))
+	require.False(t, forgets(extra, false), "its first welcome")
+	require.True(t, forgets(extra, false), "the main connection may be dead")
+}

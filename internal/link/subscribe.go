@@ -114,6 +114,9 @@ func (n *connection) welcomed(welcome *wire.Welcome) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !welcome.SameAccess && (!n.extra.Load() || n.terms.folders != nil) { // Only a new main connection may have missed a change.
+		c.harm.forget()
+	}
 	n.terms = termsOf(welcome)
 	if n.extra.Load() {
 		n.noteRotation(welcome)
@@ -143,7 +146,6 @@ func (c *Client) applyWelcome() {
 	}
 	c.current.noteRotation(welcome)
 	c.restored = c.current.terms.restored
-	c.harm.forget()
 	c.renew(c.current)
 	if c.cfg.OnWelcome != nil {
 		c.post(0, func() { c.cfg.OnWelcome(welcome) })

@@ -98,8 +98,9 @@ type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
 	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	TimeNs        int64                  `protobuf:"fixed64,10,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // By the gateway's clock.
-	Listed        *ClusterMap            `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`                  // Only the gateways, by name and key, draining ones too.
+	TimeNs        int64                  `protobuf:"fixed64,10,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`           // By the gateway's clock.
+	Listed        *ClusterMap            `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`                            // Only the gateways, by name and key, draining ones too.
+	SameAccess    bool                   `protobuf:"varint,4,opt,name=same_access,json=sameAccess,proto3" json:"same_access,omitempty"` // The device's access has not changed since the last welcome on this connection.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *Welcome) GetListed() *ClusterMap {
 		return x.Listed
 	}
 	return nil
+}
+
+func (x *Welcome) GetSameAccess() bool {
+	if x != nil {
+		return x.SameAccess
+	}
+	return false
 }
 
 // MoveAdvice asks a device to try another gateway: this one is draining, has
@@ -1853,13 +1861,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
 	"\x05homes\x18( \x01(\bR\x05homes\x12\x14\n" +
-	"\x05extra\x18) \x01(\bR\x05extra\"\x8f\x01\n" +
+	"\x05extra\x18) \x01(\bR\x05extra\"\xb0\x01\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x17\n" +
 	"\atime_ns\x18\n" +
 	" \x01(\x10R\x06timeNs\x12)\n" +
-	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\"&\n" +
+	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\x12\x1f\n" +
+	"\vsame_access\x18\x04 \x01(\bR\n" +
+	"sameAccess\"&\n" +
 	"\n" +
 	"MoveAdvice\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"a\n" +

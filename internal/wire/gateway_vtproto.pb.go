@@ -49,6 +49,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r := new(Welcome)
 	r.TimeNs = m.TimeNs
 	r.Listed = m.Listed.CloneVT()
+	r.SameAccess = m.SameAccess
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -788,6 +789,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		}
 	}
 	if !this.Listed.EqualVT(that.Listed) {
+		return false
+	}
+	if this.SameAccess != that.SameAccess {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
@@ -1837,6 +1841,16 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
 		i--
 		dAtA[i] = 0x51
+	}
+	if m.SameAccess {
+		i--
+		if m.SameAccess {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Listed != nil {
 		size, err := m.Listed.MarshalToSizedBufferVT(dAtA[:i])
@@ -3556,6 +3570,9 @@ func (m *Welcome) SizeVT() (n int) {
 		l = m.Listed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SameAccess {
+		n += 2
+	}
 	if m.TimeNs != 0 {
 		n += 9
 	}
@@ -4466,6 +4483,26 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameAccess", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameAccess = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
@@ -8847,6 +8884,26 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameAccess", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameAccess = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
