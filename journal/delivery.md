@@ -78,6 +78,10 @@ A commit held room on its own gateway while it asked for room on the others. Wit
 No test had authors on two gateways with saves large enough. Taking room in a fixed order would cost a round trip for each gateway, so room that may be waited on now lasts 100 ms. Cut to 15 s, that workload then carried 40 of its 50 saves a second, on a starved machine.
 A commit also asked for room again after each new epoch, and a small file that was put ahead was announced, so every member fetched it and then got it inline: without that, gateways sent 17 GB and not 26.
 
+That short hold cost the bound whenever a commit took over 100 ms: the test of a full link failed once under load, with 70 MiB undelivered. With 400 ms added to each proposal it reached 59 to 65 MiB in three runs.
+A commit that is relayed to one gateway, and follows no other of its series, waits for nothing once it has that room, so it now keeps it for a second: 14 to 15 MiB. The others still have 100 ms.
+A second message that extends the hold, once a commit has all its room, would cover those too.
+
 ## Large blocks
 
 On a quarter of the fleet, one 8 MiB save to 500 members took small saves' p99 to 4 s. The large blocks themselves took 158 ms each, so their window saw nothing: the devices' machines were what had filled.

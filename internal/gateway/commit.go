@@ -76,7 +76,10 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		return err
 	}
 	// It is relayed once: if it waited for room again after each new epoch, it might never be proposed in time.
-	ahead := &relaying{server: s, request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)}}
+	ahead := &relaying{
+		server: s, follows: request.Number > 0,
+		request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)},
+	}
 	for {
 		epoch := sh.epoch.Load()
 		job := &storing{folder: folder, epoch: epoch, lengths: lengths}

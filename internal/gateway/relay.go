@@ -61,6 +61,7 @@ func (r *relay) listening(folder uint64) (reaches []*reach) {
 type relaying struct {
 	server  *Server
 	request *wire.Carry
+	follows bool // An earlier commit of its series may still be waiting for room.
 
 	started  bool
 	carrying sync.WaitGroup
@@ -86,6 +87,7 @@ func (r *relaying) start(ctx context.Context, missing []wire.Hash) {
 	if len(request.Blocks) == 0 && request.BytesEach == 0 {
 		return
 	}
+	request.Last = len(reaches) == 1 && !r.follows
 	for _, to := range reaches {
 		r.carrying.Go(func() {
 			began := time.Now()
@@ -122,7 +124,7 @@ func (r *reach) carry(ctx context.Context, request *wire.Carry) {
 	reply, _ := wire.GatewayCarry.Do(ctx, r.conn, request)
 	place.Deliver(bytes)
 	if reply.GetFull() {
-		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Wait: true})
+		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Last: request.Last, Wait: true})
 	}
 }
 
@@ -143,9 +145,12 @@ func (s *Server) carry(ctx context.Context, _ *rpc.Conn, request *wire.Carry) (*
 			return nil, err
 		}
 	}
-	op := string(request.Op)
+	op, hold := string(request.Op), sharedHold
+	if request.Last {
+		hold = deliverySpan
+	}
 	s.relay.reserved.Store(op, place)
-	time.AfterFunc(sharedHold, func() {
+	time.AfterFunc(hold, func() { // The commit may have failed.
 		s.relay.reserved.CompareAndDelete(op, place)
 		place.Leave()
 	})

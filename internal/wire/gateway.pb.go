@@ -1127,6 +1127,7 @@ type Carry struct {
 	BytesEach     uint32                 `protobuf:"varint,3,opt,name=bytes_each,json=bytesEach,proto3" json:"bytes_each,omitempty"` // The room to reserve for each subscriber there.
 	Wait          bool                   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                            // For that room.
 	Op            []byte                 `protobuf:"bytes,5,opt,name=op,proto3" json:"op,omitempty"`                                 // The commit's first. The room is reserved until its revision is published.
+	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`                            // The commit waits for no other room, so this may be kept for longer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1195,13 @@ func (x *Carry) GetOp() []byte {
 		return x.Op
 	}
 	return nil
+}
+
+func (x *Carry) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type CarryReply struct {
@@ -1945,14 +1953,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12+\n" +
-	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\x88\x01\n" +
+	"\bincoming\x18\x03 \x01(\v2\x0f.vouch.IncomingR\bincoming\"\x9c\x01\n" +
 	"\x05Carry\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12$\n" +
 	"\x06blocks\x18\x02 \x03(\v2\f.vouch.BlockR\x06blocks\x12\x1d\n" +
 	"\n" +
 	"bytes_each\x18\x03 \x01(\rR\tbytesEach\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x0e\n" +
-	"\x02op\x18\x05 \x01(\fR\x02op\" \n" +
+	"\x02op\x18\x05 \x01(\fR\x02op\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\" \n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\"\xd1\x01\n" +

@@ -463,6 +463,7 @@ func (m *Carry) CloneVT() *Carry {
 	r.Folder = m.Folder
 	r.BytesEach = m.BytesEach
 	r.Wait = m.Wait
+	r.Last = m.Last
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*Block, len(rhs))
 		for k, v := range rhs {
@@ -1368,6 +1369,9 @@ func (this *Carry) EqualVT(that *Carry) bool {
 		return false
 	}
 	if string(this.Op) != string(that.Op) {
+		return false
+	}
+	if this.Last != that.Last {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2849,6 +2853,16 @@ func (m *Carry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Last {
+		i--
+		if m.Last {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Op) > 0 {
 		i -= len(m.Op)
 		copy(dAtA[i:], m.Op)
@@ -3962,6 +3976,9 @@ func (m *Carry) SizeVT() (n int) {
 	l = len(m.Op)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Last {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7024,6 +7041,26 @@ func (m *Carry) UnmarshalVT(dAtA []byte) error {
 				m.Op = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11406,6 +11443,26 @@ func (m *Carry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Op = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
