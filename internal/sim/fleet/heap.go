@@ -10,13 +10,17 @@ import (
 
 // Thousands of devices share one heap, so each collection scans all their stacks and slows them
 // all at once, which no real device's does. More room makes that rarer.
-const leastGCPercent, mostGCPercent = 200, 1500
+const (
+	loadGCPercent = 200
+	// heapPerDevice lasts a light device half a minute at peak.
+	heapPerDevice = 2 << 20
+)
 
-// spareMemory is what a load process may grow by: its share of half a machine that runs no server.
-func (l *load) spareMemory() uint64 {
+// heapSize is what a process of light devices may keep: up to its share of half a machine that runs no gateway. Otherwise it is zero.
+func (l *load) heapSize() uint64 {
 	host := l.Loads[l.index]
 	proc, err := procfs.NewDefaultFS()
-	if err != nil || l.OnBed || len(l.gateways(host)) > 0 {
+	if err != nil || l.OnBed || l.index >= l.lightLoads() || len(l.gateways(host)) > 0 {
 		return 0
 	}
 	memory, err := proc.Meminfo()
@@ -29,17 +33,26 @@ func (l *load) spareMemory() uint64 {
 			sharers++
 		}
 	}
-	return *memory.MemTotalBytes / 2 / max(sharers, 1)
+	return min(*memory.MemTotalBytes/2/sharers, heapPerDevice*uint64(len(l.devices)))
 }
 
-// warmHeap gives the heap room to grow, and uses it before the clock starts. A virtual
-// machine's first touch of a page is slow enough to show in the figures.
-func warmHeap(room uint64) {
+// warmHeap uses the heap's room to grow before the clock starts. A virtual machine's first touch of a
+// page is slow enough to show in the figures, so a heap that is given a size keeps exactly that.
+func warmHeap(size uint64) {
+	const leastSize = 2 << 30 // A smaller heap could be outgrown by what the process records.
 	var heap runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&heap)
-	debug.SetGCPercent(int(min(max(100*room/(heap.HeapAlloc+heap.StackInuse), leastGCPercent), mostGCPercent)))
-	runtime.ReadMemStats(&heap)
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, int(heap.NextGC-min(heap.HeapAlloc, heap.NextGC))))
+	goal := heap.NextGC
+	if size >= max(leastSize, 2*goal) {
+		debug.SetGCPercent(-1)
+		debug.SetMemoryLimit(int64(size))
+		goal = size / 10 * 9
+	}
+	var pieces [][]byte
+	for used := heap.HeapAlloc; used < goal; used += 1 << 20 {
+		pieces = append(pieces, bytes.Repeat([]byte{1}, 1<<20))
+	}
+	runtime.KeepAlive(pieces)
 	runtime.GC()
 }

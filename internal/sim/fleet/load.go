@@ -67,7 +67,7 @@ type load struct {
 
 // RunLoad is a load process. Its full devices live in dir.
 func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
-	debug.SetGCPercent(leastGCPercent)
+	debug.SetGCPercent(loadGCPercent)
 	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}}
 	l.meter.watch("light devices", loadParty(index), os.Getpid())
 	return l.takePart(ctx, loadParty(index), l.run)
@@ -147,7 +147,7 @@ func (l *load) setUp(run, fleetCtx context.Context) error {
 	if err := l.backUpIndexes(); err != nil {
 		return err
 	}
-	warmHeap(l.spareMemory())
+	warmHeap(l.heapSize())
 	return l.awaitStart(run)
 }
 
