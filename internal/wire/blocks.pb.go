@@ -364,6 +364,7 @@ type ProbeRequest struct {
 	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Stamps        []uint64               `protobuf:"varint,2,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // None, or one for each key.
 	Depth         ProbeRequest_Depth     `protobuf:"varint,3,opt,name=depth,proto3,enum=vouch.ProbeRequest_Depth" json:"depth,omitempty"`
+	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"` // Each copy's grace starts again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +418,13 @@ func (x *ProbeRequest) GetDepth() ProbeRequest_Depth {
 		return x.Depth
 	}
 	return ProbeRequest_INDEX
+}
+
+func (x *ProbeRequest) GetKeep() bool {
+	if x != nil {
+		return x.Keep
+	}
+	return false
 }
 
 type ProbeReply struct {
@@ -1194,11 +1202,13 @@ const file_blocks_proto_rawDesc = "" +
 	"\x05large\x18\x02 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
-	"compressed\"\x97\x01\n" +
+	"compressed\"\xab\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +
-	"\x05depth\x18\x03 \x01(\x0e2\x19.vouch.ProbeRequest.DepthR\x05depth\"*\n" +
+	"\x05depth\x18\x03 \x01(\x0e2\x19.vouch.ProbeRequest.DepthR\x05depth\x12\x12\n" +
+	"\x04keep\x18\n" +
+	" \x01(\bR\x04keep\"*\n" +
 	"\x05Depth\x12\t\n" +
 	"\x05INDEX\x10\x00\x12\n" +
 	"\n" +

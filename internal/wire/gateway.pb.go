@@ -431,8 +431,11 @@ type CommitRequest struct {
 	Restored  *uint64 `protobuf:"varint,15,opt,name=restored,proto3,oneof" json:"restored,omitempty"`     // The last restore, as in Grant, that the ops allow for. If it is set and wrong, the commit is refused.
 	// Commits that are out together share a random series, and are numbered from zero. Each is applied only after
 	// all before it. One with a number above zero goes only where the first went, to a gateway that has said `ordered`.
-	Series        uint64           `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
-	Number        uint32           `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	Series uint64 `protobuf:"fixed64,6,opt,name=series,proto3" json:"series,omitempty"`
+	Number uint32 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	// The positions of the ops whose blocks, inherited ones apart, the servers have written or read again for this save.
+	// Those are looked up and stamped, and not read once more. So the proof outlasts any gateway.
+	Uploaded      []uint32         `protobuf:"varint,8,rep,packed,name=uploaded,proto3" json:"uploaded,omitempty"`
 	BrakeUsed     map[uint64]int64 `protobuf:"bytes,40,rep,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // What replies said of other folders, which other gateways may serve, less what has drained since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -522,6 +525,13 @@ func (x *CommitRequest) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetUploaded() []uint32 {
+	if x != nil {
+		return x.Uploaded
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetBrakeUsed() map[uint64]int64 {
@@ -617,10 +627,13 @@ func (x *CommitReply) GetBrakeUsed() int64 {
 
 // MissingRequest asks which of these hashes have to be sent.
 type MissingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Lengths       []uint32               `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // One for each hash. A folder's quota admits all the blocks or none.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Folder  uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Hashes  []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Lengths []uint32               `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"` // One for each hash. A folder's quota admits all the blocks or none.
+	// The rest of the same save, which is admitted with these and asked about later.
+	Later         []byte   `protobuf:"bytes,4,opt,name=later,proto3" json:"later,omitempty"`
+	LaterLengths  []uint32 `protobuf:"varint,5,rep,packed,name=later_lengths,json=laterLengths,proto3" json:"later_lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +689,73 @@ func (x *MissingRequest) GetLengths() []uint32 {
 	return nil
 }
 
+func (x *MissingRequest) GetLater() []byte {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *MissingRequest) GetLaterLengths() []uint32 {
+	if x != nil {
+		return x.LaterLengths
+	}
+	return nil
+}
+
+// KeepRequest starts the grace of uploaded blocks again, since their commit is yet to come.
+type KeepRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Hashes        []byte                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"` // At most MaxBlockBatch. Those that the servers lack are passed over.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRequest) Reset() {
+	*x = KeepRequest{}
+	mi := &file_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRequest) ProtoMessage() {}
+
+func (x *KeepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
+func (*KeepRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeepRequest) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *KeepRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type MissingReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []byte                 `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
@@ -685,7 +765,7 @@ type MissingReply struct {
 
 func (x *MissingReply) Reset() {
 	*x = MissingReply{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +777,7 @@ func (x *MissingReply) String() string {
 func (*MissingReply) ProtoMessage() {}
 
 func (x *MissingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +790,7 @@ func (x *MissingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReply.ProtoReflect.Descriptor instead.
 func (*MissingReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MissingReply) GetHashes() []byte {
@@ -734,7 +814,7 @@ type PutBlockRequest struct {
 
 func (x *PutBlockRequest) Reset() {
 	*x = PutBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +826,7 @@ func (x *PutBlockRequest) String() string {
 func (*PutBlockRequest) ProtoMessage() {}
 
 func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +839,7 @@ func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBlockRequest.ProtoReflect.Descriptor instead.
 func (*PutBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutBlockRequest) GetFolder() uint64 {
@@ -806,7 +886,7 @@ type Incoming struct {
 
 func (x *Incoming) Reset() {
 	*x = Incoming{}
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +898,7 @@ func (x *Incoming) String() string {
 func (*Incoming) ProtoMessage() {}
 
 func (x *Incoming) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +911,7 @@ func (x *Incoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incoming.ProtoReflect.Descriptor instead.
 func (*Incoming) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Incoming) GetFolder() uint64 {
@@ -889,7 +969,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +981,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +994,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBlockRequest) GetFolder() uint64 {
@@ -963,7 +1043,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1055,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1068,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Wanted) GetFolder() uint64 {
@@ -1016,7 +1096,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1108,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1121,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Interest) GetAdded() []uint64 {
@@ -1070,7 +1150,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1162,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1175,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relay) GetFolder() uint64 {
@@ -1134,7 +1214,7 @@ type Carry struct {
 
 func (x *Carry) Reset() {
 	*x = Carry{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1226,7 @@ func (x *Carry) String() string {
 func (*Carry) ProtoMessage() {}
 
 func (x *Carry) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1239,7 @@ func (x *Carry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carry.ProtoReflect.Descriptor instead.
 func (*Carry) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Carry) GetFolder() uint64 {
@@ -1213,7 +1293,7 @@ type CarryReply struct {
 
 func (x *CarryReply) Reset() {
 	*x = CarryReply{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1305,7 @@ func (x *CarryReply) String() string {
 func (*CarryReply) ProtoMessage() {}
 
 func (x *CarryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1318,7 @@ func (x *CarryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryReply.ProtoReflect.Descriptor instead.
 func (*CarryReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CarryReply) GetFull() bool {
@@ -1263,7 +1343,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1355,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1368,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Standing) GetFreshGroups() []uint32 {
@@ -1346,7 +1426,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1438,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1451,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -1416,7 +1496,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1508,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1521,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1533,7 +1613,7 @@ type TimedSave struct {
 
 func (x *TimedSave) Reset() {
 	*x = TimedSave{}
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1625,7 @@ func (x *TimedSave) String() string {
 func (*TimedSave) ProtoMessage() {}
 
 func (x *TimedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1638,7 @@ func (x *TimedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimedSave.ProtoReflect.Descriptor instead.
 func (*TimedSave) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TimedSave) GetSave() uint64 {
@@ -1594,7 +1674,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1686,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1699,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AwaitRequest) GetFolder() uint64 {
@@ -1652,7 +1732,7 @@ type AwaitReply struct {
 
 func (x *AwaitReply) Reset() {
 	*x = AwaitReply{}
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1744,7 @@ func (x *AwaitReply) String() string {
 func (*AwaitReply) ProtoMessage() {}
 
 func (x *AwaitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1757,7 @@ func (x *AwaitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitReply.ProtoReflect.Descriptor instead.
 func (*AwaitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitReply) GetSavedAgoNs() int64 {
@@ -1699,7 +1779,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -1766,7 +1846,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1858,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1871,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lag) GetFiles() uint32 {
@@ -1818,7 +1898,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1910,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1923,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1894,7 +1974,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
-	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\x81\x03\n" +
+	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\x9d\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
@@ -1903,7 +1983,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\asent_ns\x18\x05 \x01(\x10R\x06sentNs\x12\x1f\n" +
 	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
-	"\x06number\x18\a \x01(\rR\x06number\x12B\n" +
+	"\x06number\x18\a \x01(\rR\x06number\x12\x1a\n" +
+	"\buploaded\x18\b \x03(\rR\buploaded\x12B\n" +
 	"\n" +
 	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x1a<\n" +
 	"\x0eBrakeUsedEntry\x12\x10\n" +
@@ -1917,11 +1998,16 @@ const file_gateway_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\bR\aordered\x12\x1c\n" +
 	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\x1d\n" +
 	"\n" +
-	"brake_used\x18( \x01(\x03R\tbrakeUsed\"Z\n" +
+	"brake_used\x18( \x01(\x03R\tbrakeUsed\"\x95\x01\n" +
 	"\x0eMissingRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\x12\x18\n" +
-	"\alengths\x18\x03 \x03(\rR\alengths\"&\n" +
+	"\alengths\x18\x03 \x03(\rR\alengths\x12\x14\n" +
+	"\x05later\x18\x04 \x01(\fR\x05later\x12#\n" +
+	"\rlater_lengths\x18\x05 \x03(\rR\flaterLengths\"=\n" +
+	"\vKeepRequest\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"&\n" +
 	"\fMissingReply\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"}\n" +
 	"\x0fPutBlockRequest\x12\x16\n" +
@@ -2030,7 +2116,7 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
 	(*Welcome)(nil),             // 1: vouch.Welcome
@@ -2041,55 +2127,56 @@ var file_gateway_proto_goTypes = []any{
 	(*CommitRequest)(nil),       // 6: vouch.CommitRequest
 	(*CommitReply)(nil),         // 7: vouch.CommitReply
 	(*MissingRequest)(nil),      // 8: vouch.MissingRequest
-	(*MissingReply)(nil),        // 9: vouch.MissingReply
-	(*PutBlockRequest)(nil),     // 10: vouch.PutBlockRequest
-	(*Incoming)(nil),            // 11: vouch.Incoming
-	(*GetBlockRequest)(nil),     // 12: vouch.GetBlockRequest
-	(*Wanted)(nil),              // 13: vouch.Wanted
-	(*Interest)(nil),            // 14: vouch.Interest
-	(*Relay)(nil),               // 15: vouch.Relay
-	(*Carry)(nil),               // 16: vouch.Carry
-	(*CarryReply)(nil),          // 17: vouch.CarryReply
-	(*Standing)(nil),            // 18: vouch.Standing
-	(*GatewayStatsRequest)(nil), // 19: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 20: vouch.GatewayStats
-	(*TimedSave)(nil),           // 21: vouch.TimedSave
-	(*AwaitRequest)(nil),        // 22: vouch.AwaitRequest
-	(*AwaitReply)(nil),          // 23: vouch.AwaitReply
-	(*ConnectedDevice)(nil),     // 24: vouch.ConnectedDevice
-	(*Lag)(nil),                 // 25: vouch.Lag
-	(*Histogram)(nil),           // 26: vouch.Histogram
-	nil,                         // 27: vouch.CommitRequest.BrakeUsedEntry
-	(*Grant)(nil),               // 28: vouch.Grant
-	(*ClusterMap)(nil),          // 29: vouch.ClusterMap
-	(*Cursor)(nil),              // 30: vouch.Cursor
-	(*Revision)(nil),            // 31: vouch.Revision
-	(*Block)(nil),               // 32: vouch.Block
-	(*LockNews)(nil),            // 33: vouch.LockNews
-	(*Op)(nil),                  // 34: vouch.Op
-	(*Outcome)(nil),             // 35: vouch.Outcome
+	(*KeepRequest)(nil),         // 9: vouch.KeepRequest
+	(*MissingReply)(nil),        // 10: vouch.MissingReply
+	(*PutBlockRequest)(nil),     // 11: vouch.PutBlockRequest
+	(*Incoming)(nil),            // 12: vouch.Incoming
+	(*GetBlockRequest)(nil),     // 13: vouch.GetBlockRequest
+	(*Wanted)(nil),              // 14: vouch.Wanted
+	(*Interest)(nil),            // 15: vouch.Interest
+	(*Relay)(nil),               // 16: vouch.Relay
+	(*Carry)(nil),               // 17: vouch.Carry
+	(*CarryReply)(nil),          // 18: vouch.CarryReply
+	(*Standing)(nil),            // 19: vouch.Standing
+	(*GatewayStatsRequest)(nil), // 20: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 21: vouch.GatewayStats
+	(*TimedSave)(nil),           // 22: vouch.TimedSave
+	(*AwaitRequest)(nil),        // 23: vouch.AwaitRequest
+	(*AwaitReply)(nil),          // 24: vouch.AwaitReply
+	(*ConnectedDevice)(nil),     // 25: vouch.ConnectedDevice
+	(*Lag)(nil),                 // 26: vouch.Lag
+	(*Histogram)(nil),           // 27: vouch.Histogram
+	nil,                         // 28: vouch.CommitRequest.BrakeUsedEntry
+	(*Grant)(nil),               // 29: vouch.Grant
+	(*ClusterMap)(nil),          // 30: vouch.ClusterMap
+	(*Cursor)(nil),              // 31: vouch.Cursor
+	(*Revision)(nil),            // 32: vouch.Revision
+	(*Block)(nil),               // 33: vouch.Block
+	(*LockNews)(nil),            // 34: vouch.LockNews
+	(*Op)(nil),                  // 35: vouch.Op
+	(*Outcome)(nil),             // 36: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	28, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	29, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
+	29, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	30, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
 	4,  // 2: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	30, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
-	31, // 4: vouch.Update.revisions:type_name -> vouch.Revision
-	32, // 5: vouch.Update.blocks:type_name -> vouch.Block
-	30, // 6: vouch.Update.after:type_name -> vouch.Cursor
-	33, // 7: vouch.Update.locks:type_name -> vouch.LockNews
-	34, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
-	32, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	27, // 10: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	35, // 11: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	32, // 12: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	32, // 13: vouch.Relay.blocks:type_name -> vouch.Block
-	11, // 14: vouch.Relay.incoming:type_name -> vouch.Incoming
-	32, // 15: vouch.Carry.blocks:type_name -> vouch.Block
-	24, // 16: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	24, // 17: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	26, // 18: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	21, // 19: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	31, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
+	32, // 4: vouch.Update.revisions:type_name -> vouch.Revision
+	33, // 5: vouch.Update.blocks:type_name -> vouch.Block
+	31, // 6: vouch.Update.after:type_name -> vouch.Cursor
+	34, // 7: vouch.Update.locks:type_name -> vouch.LockNews
+	35, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
+	33, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	28, // 10: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	36, // 11: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	33, // 12: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	33, // 13: vouch.Relay.blocks:type_name -> vouch.Block
+	12, // 14: vouch.Relay.incoming:type_name -> vouch.Incoming
+	33, // 15: vouch.Carry.blocks:type_name -> vouch.Block
+	25, // 16: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	25, // 17: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	27, // 18: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	22, // 19: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -2112,7 +2199,7 @@ func file_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
