@@ -464,6 +464,7 @@ type Stored struct {
 	Parent        []byte                 `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`                                     // On earlier ones: Agreed.parent in their time.
 	NeedsJournal  bool                   `protobuf:"varint,50,opt,name=needs_journal,json=needsJournal,proto3" json:"needs_journal,omitempty"`   // It was copied in with a hot journal, so it is never sent as it is.
 	Resumed       bool                   `protobuf:"varint,51,opt,name=resumed,proto3" json:"resumed,omitempty"`                                 // As in Op.
+	Beginning     bool                   `protobuf:"varint,52,opt,name=beginning,proto3" json:"beginning,omitempty"`                             // It came to this name only as the start of the draft on top of it, so it is never sent.
 	XattrsOfNext  bool                   `protobuf:"varint,80,opt,name=xattrs_of_next,json=xattrsOfNext,proto3" json:"xattrs_of_next,omitempty"` // On disk only, on earlier ones: it has those of the copy that follows it.
 	Foreign       bool                   `protobuf:"varint,20,opt,name=foreign,proto3" json:"foreign,omitempty"`                                 // It came with another device's revision.
 	BuiltOn       uint64                 `protobuf:"fixed64,21,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`                 // Otherwise, a sum of the last such content that it replaced.
@@ -576,6 +577,13 @@ func (x *Stored) GetNeedsJournal() bool {
 func (x *Stored) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
+	}
+	return false
+}
+
+func (x *Stored) GetBeginning() bool {
+	if x != nil {
+		return x.Beginning
 	}
 	return false
 }
@@ -744,6 +752,7 @@ type Draft struct {
 	BuiltOn       bool     `protobuf:"varint,51,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"` // It was written to while held, or through several handles, so it may hold finished saves.
 	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`              // While held, it was only appended to.
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                  // Its writers have closed it, and their fate is awaited.
+	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                   // The name of the program that wrote last, if that is known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +862,13 @@ func (x *Draft) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Draft) GetWriter() []byte {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
 }
 
 // Queued is an op that waits for its outcome.
@@ -1133,7 +1149,7 @@ const file_entry_proto_rawDesc = "" +
 	"\asharing\x18- \x01(\x0e2\x14.vouch.entry.SharingR\asharing\x12\x12\n" +
 	"\x04turn\x18F \x01(\x04R\x04turn\x12\x1b\n" +
 	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12,\n" +
-	"\x12by_version_control\x18P \x01(\bR\x10byVersionControlJ\x04\b\x14\x10\x15\"\xdf\x03\n" +
+	"\x12by_version_control\x18P \x01(\bR\x10byVersionControlJ\x04\b\x14\x10\x15\"\xfd\x03\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1147,7 +1163,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bctime_ns\x18\b \x01(\x10R\actimeNs\x12\x16\n" +
 	"\x06parent\x18\t \x01(\fR\x06parent\x12#\n" +
 	"\rneeds_journal\x182 \x01(\bR\fneedsJournal\x12\x18\n" +
-	"\aresumed\x183 \x01(\bR\aresumed\x12$\n" +
+	"\aresumed\x183 \x01(\bR\aresumed\x12\x1c\n" +
+	"\tbeginning\x184 \x01(\bR\tbeginning\x12$\n" +
 	"\x0exattrs_of_next\x18P \x01(\bR\fxattrsOfNext\x12\x18\n" +
 	"\aforeign\x18\x14 \x01(\bR\aforeign\x12\x19\n" +
 	"\bbuilt_on\x18\x15 \x01(\x06R\abuiltOn\x12\x1d\n" +
@@ -1160,7 +1177,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Unsent\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\xc7\x02\n" +
+	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\xdf\x02\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1174,7 +1191,8 @@ const file_entry_proto_rawDesc = "" +
 	"\brecovery\x182 \x01(\x0e2\x15.vouch.entry.RecoveryR\brecovery\x12\x19\n" +
 	"\bbuilt_on\x183 \x01(\bR\abuiltOn\x12\x1a\n" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
-	"\x06closed\x187 \x01(\bR\x06closedJ\x04\b\a\x10\b\"\x9e\x01\n" +
+	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
+	"\x06writer\x188 \x01(\fR\x06writerJ\x04\b\a\x10\b\"\x9e\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +

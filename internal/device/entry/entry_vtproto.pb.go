@@ -106,6 +106,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.CtimeNs = m.CtimeNs
 	r.NeedsJournal = m.NeedsJournal
 	r.Resumed = m.Resumed
+	r.Beginning = m.Beginning
 	r.XattrsOfNext = m.XattrsOfNext
 	r.Foreign = m.Foreign
 	r.BuiltOn = m.BuiltOn
@@ -234,6 +235,11 @@ func (m *Draft) CloneVT() *Draft {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Parent = tmpBytes
+	}
+	if rhs := m.Writer; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Writer = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -523,6 +529,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 	if this.Resumed != that.Resumed {
 		return false
 	}
+	if this.Beginning != that.Beginning {
+		return false
+	}
 	if this.Coming != that.Coming {
 		return false
 	}
@@ -637,6 +646,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.Closed != that.Closed {
+		return false
+	}
+	if string(this.Writer) != string(that.Writer) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1138,6 +1150,18 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Beginning {
+		i--
+		if m.Beginning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Resumed {
 		i--
 		if m.Resumed {
@@ -1447,6 +1471,15 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Writer) > 0 {
+		i -= len(m.Writer)
+		copy(dAtA[i:], m.Writer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Writer)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Closed {
 		i--
@@ -2053,6 +2086,9 @@ func (m *Stored) SizeVT() (n int) {
 	if m.Resumed {
 		n += 3
 	}
+	if m.Beginning {
+		n += 3
+	}
 	if m.Coming {
 		n += 3
 	}
@@ -2160,6 +2196,10 @@ func (m *Draft) SizeVT() (n int) {
 	}
 	if m.Closed {
 		n += 3
+	}
+	l = len(m.Writer)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3325,6 +3365,26 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resumed = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beginning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Beginning = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Coming", wireType)
@@ -4013,6 +4073,40 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Writer", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Writer = append(m.Writer[:0], dAtA[iNdEx:postIndex]...)
+			if m.Writer == nil {
+				m.Writer = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
