@@ -714,6 +714,8 @@ type ControlCommand struct {
 	Note          *AuditNote             `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
 	MassChanges   *MassChanges           `protobuf:"bytes,9,opt,name=mass_changes,json=massChanges,proto3" json:"mass_changes,omitempty"`
 	Sightings     *Sightings             `protobuf:"bytes,10,opt,name=sightings,proto3" json:"sightings,omitempty"`
+	Replicate     bool                   `protobuf:"varint,11,opt,name=replicate,proto3" json:"replicate,omitempty"` // Give each group as many replicas as the servers allow.
+	Recovery      *Recovery              `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -820,6 +822,20 @@ func (x *ControlCommand) GetSightings() *Sightings {
 	return nil
 }
 
+func (x *ControlCommand) GetReplicate() bool {
+	if x != nil {
+		return x.Replicate
+	}
+	return false
+}
+
+func (x *ControlCommand) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *ControlCommand) GetTrust() *TrustChange {
 	if x != nil {
 		return x.Trust
@@ -834,11 +850,65 @@ func (x *ControlCommand) GetCaller() *Subject {
 	return nil
 }
 
+// Recovery follows `cluster recover`, which may have lost versions that others have seen.
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // Of the group's log. Each recovery begins a later one.
+	Map           *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`  // The newest that the leader has seen.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_metastate_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_metastate_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_metastate_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Recovery) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Recovery) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 type ControlState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Totals        *Totals                `protobuf:"bytes,3,opt,name=totals,proto3" json:"totals,omitempty"`
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`            // As in the last Recovery.
 	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"` // As in Grant.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -846,7 +916,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +928,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +941,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{8}
+	return file_metastate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlState) GetFormat() uint32 {
@@ -895,6 +965,13 @@ func (x *ControlState) GetTotals() *Totals {
 	return nil
 }
 
+func (x *ControlState) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 func (x *ControlState) GetRestored() uint64 {
 	if x != nil {
 		return x.Restored
@@ -912,7 +989,7 @@ type Scouting_Found struct {
 
 func (x *Scouting_Found) Reset() {
 	*x = Scouting_Found{}
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1001,7 @@ func (x *Scouting_Found) String() string {
 func (*Scouting_Found) ProtoMessage() {}
 
 func (x *Scouting_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1103,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\xf0\x03\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\xbb\x04\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1038,13 +1115,19 @@ const file_metastate_proto_rawDesc = "" +
 	"\x04note\x18\b \x01(\v2\x10.vouch.AuditNoteR\x04note\x125\n" +
 	"\fmass_changes\x18\t \x01(\v2\x12.vouch.MassChangesR\vmassChanges\x12.\n" +
 	"\tsightings\x18\n" +
-	" \x01(\v2\x10.vouch.SightingsR\tsightings\x12(\n" +
+	" \x01(\v2\x10.vouch.SightingsR\tsightings\x12\x1c\n" +
+	"\treplicate\x18\v \x01(\bR\treplicate\x12+\n" +
+	"\brecovery\x18\f \x01(\v2\x0f.vouch.RecoveryR\brecovery\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
-	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"\x83\x01\n" +
+	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
+	"\bRecovery\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12#\n" +
+	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\x95\x01\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x06totals\x18\x03 \x01(\v2\r.vouch.TotalsR\x06totals\x12\x1a\n" +
+	"\x06totals\x18\x03 \x01(\v2\r.vouch.TotalsR\x06totals\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestored\x18Z \x01(\x04R\brestoredB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
@@ -1059,7 +1142,7 @@ func file_metastate_proto_rawDescGZIP() []byte {
 	return file_metastate_proto_rawDescData
 }
 
-var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_metastate_proto_goTypes = []any{
 	(*ShardCommand)(nil),       // 0: vouch.ShardCommand
 	(*Scouting)(nil),           // 1: vouch.Scouting
@@ -1069,58 +1152,61 @@ var file_metastate_proto_goTypes = []any{
 	(*TreeNode)(nil),           // 5: vouch.TreeNode
 	(*Memo)(nil),               // 6: vouch.Memo
 	(*ControlCommand)(nil),     // 7: vouch.ControlCommand
-	(*ControlState)(nil),       // 8: vouch.ControlState
-	(*Scouting_Found)(nil),     // 9: vouch.Scouting.Found
-	(*ShardCommit)(nil),        // 10: vouch.ShardCommit
-	(*UsageCommand)(nil),       // 11: vouch.UsageCommand
-	(*LockRequest)(nil),        // 12: vouch.LockRequest
-	(*BrakeRequest)(nil),       // 13: vouch.BrakeRequest
-	(*Cursor)(nil),             // 14: vouch.Cursor
-	(*Usage)(nil),              // 15: vouch.Usage
-	(*FolderLocks)(nil),        // 16: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 17: vouch.FolderBrakes
-	(*Revision)(nil),           // 18: vouch.Revision
-	(Outcome_Result)(0),        // 19: vouch.Outcome.Result
-	(*ClusterMap)(nil),         // 20: vouch.ClusterMap
-	(*Change)(nil),             // 21: vouch.Change
-	(*CertificateRequest)(nil), // 22: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 23: vouch.IncidentReport
-	(*AuditNote)(nil),          // 24: vouch.AuditNote
-	(*MassChanges)(nil),        // 25: vouch.MassChanges
-	(*Sightings)(nil),          // 26: vouch.Sightings
-	(*TrustChange)(nil),        // 27: vouch.TrustChange
-	(*Subject)(nil),            // 28: vouch.Subject
-	(*Totals)(nil),             // 29: vouch.Totals
+	(*Recovery)(nil),           // 8: vouch.Recovery
+	(*ControlState)(nil),       // 9: vouch.ControlState
+	(*Scouting_Found)(nil),     // 10: vouch.Scouting.Found
+	(*ShardCommit)(nil),        // 11: vouch.ShardCommit
+	(*UsageCommand)(nil),       // 12: vouch.UsageCommand
+	(*LockRequest)(nil),        // 13: vouch.LockRequest
+	(*BrakeRequest)(nil),       // 14: vouch.BrakeRequest
+	(*Cursor)(nil),             // 15: vouch.Cursor
+	(*Usage)(nil),              // 16: vouch.Usage
+	(*FolderLocks)(nil),        // 17: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 18: vouch.FolderBrakes
+	(*Revision)(nil),           // 19: vouch.Revision
+	(Outcome_Result)(0),        // 20: vouch.Outcome.Result
+	(*ClusterMap)(nil),         // 21: vouch.ClusterMap
+	(*Change)(nil),             // 22: vouch.Change
+	(*CertificateRequest)(nil), // 23: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 24: vouch.IncidentReport
+	(*AuditNote)(nil),          // 25: vouch.AuditNote
+	(*MassChanges)(nil),        // 26: vouch.MassChanges
+	(*Sightings)(nil),          // 27: vouch.Sightings
+	(*TrustChange)(nil),        // 28: vouch.TrustChange
+	(*Subject)(nil),            // 29: vouch.Subject
+	(*Totals)(nil),             // 30: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
-	10, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
+	11, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
 	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
-	11, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
-	12, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
-	13, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	9,  // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	14, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
-	14, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
-	15, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
-	16, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	17, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	18, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
-	19, // 12: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	20, // 13: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	21, // 14: vouch.ControlCommand.change:type_name -> vouch.Change
-	22, // 15: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	23, // 16: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	24, // 17: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	25, // 18: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	26, // 19: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	27, // 20: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	28, // 21: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	29, // 22: vouch.ControlState.totals:type_name -> vouch.Totals
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
+	13, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
+	14, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
+	10, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	15, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
+	15, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
+	16, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
+	17, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	18, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	19, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
+	20, // 12: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	21, // 13: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	22, // 14: vouch.ControlCommand.change:type_name -> vouch.Change
+	23, // 15: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	24, // 16: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	25, // 17: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	26, // 18: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	27, // 19: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	8,  // 20: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	28, // 21: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	29, // 22: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	21, // 23: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	30, // 24: vouch.ControlState.totals:type_name -> vouch.Totals
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1135,14 +1221,14 @@ func file_metastate_proto_init() {
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
-	file_metastate_proto_msgTypes[9].OneofWrappers = []any{}
+	file_metastate_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metastate_proto_rawDesc), len(file_metastate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
