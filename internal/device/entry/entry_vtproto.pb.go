@@ -219,6 +219,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.BuiltOn = m.BuiltOn
 	r.Appended = m.Appended
 	r.Closed = m.Closed
+	r.Unmarked = m.Unmarked
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -649,6 +650,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if string(this.Writer) != string(that.Writer) {
+		return false
+	}
+	if this.Unmarked != that.Unmarked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1472,6 +1476,18 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unmarked {
+		i--
+		if m.Unmarked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Writer) > 0 {
 		i -= len(m.Writer)
 		copy(dAtA[i:], m.Writer)
@@ -2200,6 +2216,9 @@ func (m *Draft) SizeVT() (n int) {
 	l = len(m.Writer)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unmarked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4107,6 +4126,26 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				m.Writer = []byte{}
 			}
 			iNdEx = postIndex
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
