@@ -84,6 +84,7 @@ const (
 	Sharing_POSTPONED       Sharing = 1 // It is ignored only for now: no rule has matched it.
 	Sharing_ACCEPTED        Sharing = 2 // Until its first op: the person has asked for it to be published.
 	Sharing_PARTLY_ACCEPTED Sharing = 3 // A directory that left for the sake of one file. What is new in it stays.
+	Sharing_CONTINUED       Sharing = 4 // Until its first op: it goes on from a file that syncs, so no rule applies.
 )
 
 // Enum value maps for Sharing.
@@ -93,12 +94,14 @@ var (
 		1: "POSTPONED",
 		2: "ACCEPTED",
 		3: "PARTLY_ACCEPTED",
+		4: "CONTINUED",
 	}
 	Sharing_value = map[string]int32{
 		"BY_RULES":        0,
 		"POSTPONED":       1,
 		"ACCEPTED":        2,
 		"PARTLY_ACCEPTED": 3,
+		"CONTINUED":       4,
 	}
 )
 
@@ -470,6 +473,7 @@ type Stored struct {
 	BuiltOn       uint64                 `protobuf:"fixed64,21,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`                 // Otherwise, a sum of the last such content that it replaced.
 	ArrivedNs     int64                  `protobuf:"fixed64,22,opt,name=arrived_ns,json=arrivedNs,proto3" json:"arrived_ns,omitempty"`           // When sync brought either of them to this place. With neither, when the file was begun here.
 	Coming        bool                   `protobuf:"varint,70,opt,name=coming,proto3" json:"coming,omitempty"`                                   // It is partial only until its download ends. Entry.earlier keeps the last whole revision meanwhile.
+	WasShared     bool                   `protobuf:"varint,90,opt,name=was_shared,json=wasShared,proto3" json:"was_shared,omitempty"`            // Everyone had it until it was moved to an ignored place.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +623,13 @@ func (x *Stored) GetArrivedNs() int64 {
 func (x *Stored) GetComing() bool {
 	if x != nil {
 		return x.Coming
+	}
+	return false
+}
+
+func (x *Stored) GetWasShared() bool {
+	if x != nil {
+		return x.WasShared
 	}
 	return false
 }
@@ -1157,7 +1168,7 @@ const file_entry_proto_rawDesc = "" +
 	"\asharing\x18- \x01(\x0e2\x14.vouch.entry.SharingR\asharing\x12\x12\n" +
 	"\x04turn\x18F \x01(\x04R\x04turn\x12\x1b\n" +
 	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12,\n" +
-	"\x12by_version_control\x18P \x01(\bR\x10byVersionControlJ\x04\b\x14\x10\x15\"\xfd\x03\n" +
+	"\x12by_version_control\x18P \x01(\bR\x10byVersionControlJ\x04\b\x14\x10\x15\"\x9c\x04\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1178,7 +1189,9 @@ const file_entry_proto_rawDesc = "" +
 	"\bbuilt_on\x18\x15 \x01(\x06R\abuiltOn\x12\x1d\n" +
 	"\n" +
 	"arrived_ns\x18\x16 \x01(\x10R\tarrivedNs\x12\x16\n" +
-	"\x06coming\x18F \x01(\bR\x06coming\"D\n" +
+	"\x06coming\x18F \x01(\bR\x06coming\x12\x1d\n" +
+	"\n" +
+	"was_shared\x18Z \x01(\bR\twasShared\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"H\n" +
@@ -1229,12 +1242,13 @@ const file_entry_proto_rawDesc = "" +
 	"\n" +
 	"\x06PINNED\x10\x01\x12\f\n" +
 	"\bUNPINNED\x10\x02\x12\r\n" +
-	"\tON_DEMAND\x10\x03*I\n" +
+	"\tON_DEMAND\x10\x03*X\n" +
 	"\aSharing\x12\f\n" +
 	"\bBY_RULES\x10\x00\x12\r\n" +
 	"\tPOSTPONED\x10\x01\x12\f\n" +
 	"\bACCEPTED\x10\x02\x12\x13\n" +
-	"\x0fPARTLY_ACCEPTED\x10\x03*?\n" +
+	"\x0fPARTLY_ACCEPTED\x10\x03\x12\r\n" +
+	"\tCONTINUED\x10\x04*?\n" +
 	"\bRecovery\x12\x11\n" +
 	"\rUNRECOVERABLE\x10\x00\x12\r\n" +
 	"\tJOURNALED\x10\x01\x12\x11\n" +

@@ -112,6 +112,7 @@ func (m *Stored) CloneVT() *Stored {
 	r.BuiltOn = m.BuiltOn
 	r.ArrivedNs = m.ArrivedNs
 	r.Coming = m.Coming
+	r.WasShared = m.WasShared
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -537,6 +538,9 @@ func (this *Stored) EqualVT(that *Stored) bool {
 		return false
 	}
 	if this.XattrsOfNext != that.XattrsOfNext {
+		return false
+	}
+	if this.WasShared != that.WasShared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1129,6 +1133,18 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasShared {
+		i--
+		if m.WasShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.XattrsOfNext {
 		i--
@@ -2109,6 +2125,9 @@ func (m *Stored) SizeVT() (n int) {
 		n += 3
 	}
 	if m.XattrsOfNext {
+		n += 3
+	}
+	if m.WasShared {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3444,6 +3463,26 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.XattrsOfNext = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
