@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -38,14 +37,7 @@ type published struct {
 	at        time.Time
 }
 
-func cursorOf(revisions []*wire.Revision) *wire.Cursor {
-	last := revisions[len(revisions)-1]
-	return &wire.Cursor{Seq: last.Seq, Revision: last.Id}
-}
-
-func sameCursor(a, b *wire.Cursor) bool {
-	return a.GetSeq() == b.GetSeq() && bytes.Equal(a.GetRevision(), b.GetRevision())
-}
+func cursorOf(revisions []*wire.Revision) *wire.Cursor { return revisions[len(revisions)-1].Cursor() }
 
 // publish sends on the revisions that follow the head. It returns false if
 // they leave a gap, or the lease has run out: they are then read again later. The caller holds the shard's lock.
@@ -87,11 +79,11 @@ func (f *feed) forgetOld() {
 
 // since returns the revisions from cursor to the head, if the feed remembers them all.
 func (f *feed) since(cursor *wire.Cursor) (revisions []*wire.Revision, remembered bool) {
-	if f.head == nil || sameCursor(cursor, f.head) {
+	if f.head == nil || cursor.Matches(f.head) {
 		return nil, f.head != nil
 	}
 	for _, p := range f.recent {
-		if remembered = remembered || sameCursor(cursor, p.after); remembered {
+		if remembered = remembered || cursor.Matches(p.after); remembered {
 			revisions = append(revisions, p.revisions...)
 		}
 	}
@@ -103,10 +95,10 @@ func (f *feed) isAt(head *wire.Cursor) bool {
 	f.shard.mu.Lock()
 	defer f.shard.mu.Unlock()
 	if f.head == nil {
-		f.head = &wire.Cursor{Seq: head.GetSeq(), Revision: head.GetRevision()}
+		f.head = &wire.Cursor{Seq: head.GetSeq(), Revision: head.GetRevision(), TimeNs: head.GetTimeNs()}
 		close(f.known)
 	}
-	return sameCursor(head, f.head)
+	return head.Matches(f.head)
 }
 
 // readGap publishes from the shard's log until the feed has reached head.

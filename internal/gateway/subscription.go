@@ -105,7 +105,7 @@ func (sub *subscription) restart(after *wire.Cursor) {
 	if sub.feed.locks != nil {
 		sub.send(&wire.Update{Locks: &wire.LockNews{Summary: sub.feed.locks}})
 	}
-	sub.wanted = &wire.Cursor{Seq: after.GetSeq(), Revision: after.GetRevision()}
+	sub.wanted = &wire.Cursor{Seq: after.GetSeq(), Revision: after.GetRevision(), TimeNs: after.GetTimeNs()}
 	if !sub.join() && !sub.paging {
 		sub.paging = true
 		go sub.page()

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -192,9 +191,8 @@ func (n *connection) updated(update *wire.Update) {
 	case update.NeedsSnapshot:
 		c.post(0, func() { c.endSubscription(s, update) })
 	case len(fresh) > 0 && c.inbox.bytes < inboxBytes:
-		last := fresh[len(fresh)-1]
 		update.Revisions, update.After = fresh, s.cursor
-		s.cursor, s.asked = &wire.Cursor{Seq: last.Seq, Revision: last.Id}, false
+		s.cursor, s.asked = fresh[len(fresh)-1].Cursor(), false
 		c.post(update.SizeVT(), func() { c.deliver(s, update) })
 	case update.More, len(fresh) > 0:
 		c.askLater(s)
@@ -209,11 +207,11 @@ func unseen(cursor *wire.Cursor, update *wire.Update) (fresh []*wire.Revision, c
 	case from > seen:
 		return nil, false
 	case from == seen:
-		return update.Revisions, bytes.Equal(update.After.GetRevision(), cursor.GetRevision())
+		return update.Revisions, cursor.Matches(update.After)
 	case seen-from > uint64(len(update.Revisions)):
 		return nil, !update.NeedsSnapshot
 	}
-	return update.Revisions[seen-from:], bytes.Equal(update.Revisions[seen-from-1].Id, cursor.GetRevision())
+	return update.Revisions[seen-from:], cursor.Matches(update.Revisions[seen-from-1].Cursor())
 }
 
 func checkUpdate(update *wire.Update) error {

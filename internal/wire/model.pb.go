@@ -912,12 +912,13 @@ func (x *Outcome) GetReason() string {
 	return ""
 }
 
-// Cursor is a position in a folder's log. The revision's id ties it to one
-// history, so a log that was rolled back and rewritten does not match it.
+// Cursor is a position in a folder's log. The revision's id and time tie it to one history, so a log that was
+// rolled back and rewritten does not match it. The id alone would: an op that is sent again may get its old position.
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Revision      []byte                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	TimeNs        int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // The revision's. Zero if it was stored before format 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +965,13 @@ func (x *Cursor) GetRevision() []byte {
 		return x.Revision
 	}
 	return nil
+}
+
+func (x *Cursor) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
 }
 
 // Block carries one block: whole, or as a patch to another of the same folder.
@@ -1276,10 +1284,11 @@ const file_model_proto_rawDesc = "" +
 	"\n" +
 	"\x06MERGED\x10\x02\x12\v\n" +
 	"\aDROPPED\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"6\n" +
+	"\aREFUSED\x10\x04\"O\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\fR\brevision\"s\n" +
+	"\brevision\x18\x02 \x01(\fR\brevision\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +

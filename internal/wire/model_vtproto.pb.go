@@ -261,6 +261,7 @@ func (m *Cursor) CloneVT() *Cursor {
 	}
 	r := new(Cursor)
 	r.Seq = m.Seq
+	r.TimeNs = m.TimeNs
 	if rhs := m.Revision; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -676,6 +677,9 @@ func (this *Cursor) EqualVT(that *Cursor) bool {
 		return false
 	}
 	if string(this.Revision) != string(that.Revision) {
+		return false
+	}
+	if this.TimeNs != that.TimeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1469,6 +1473,12 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeNs))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Revision) > 0 {
 		i -= len(m.Revision)
 		copy(dAtA[i:], m.Revision)
@@ -1957,6 +1967,9 @@ func (m *Cursor) SizeVT() (n int) {
 	l = len(m.Revision)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeNs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3794,6 +3807,16 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				m.Revision = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5996,6 +6019,16 @@ func (m *Cursor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Revision = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeNs", wireType)
+			}
+			m.TimeNs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,7 +15,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// The log reaches a device only if it continues the device's cursor by id, so what it replaces is on
+// The log reaches a device only if it continues the device's cursor, so what it replaces is on
 // the servers. A snapshot and an eviction have no such proof, and ask for one.
 
 const lostRevision = "the servers went back to an earlier state that lacks this revision"
@@ -23,11 +23,16 @@ const lostRevision = "the servers went back to an earlier state that lacks this 
 var errUnconfirmed = errors.New("whole files stay until the servers confirm that they have them: try again once connected")
 
 func positionOf(cursor *wire.Cursor) safe.Position {
-	return safe.Position{Seq: cursor.GetSeq(), ID: string(cursor.GetRevision())}
+	return safe.Position{Seq: cursor.GetSeq(), ID: string(cursor.GetRevision()), TimeNs: cursor.GetTimeNs()}
 }
 
 func positionOfRevision(revision *wire.Revision) safe.Position {
-	return safe.Position{Seq: revision.Seq, ID: string(revision.Id)}
+	return safe.Position{Seq: revision.Seq, ID: string(revision.Id), TimeNs: revision.TimeNs}
+}
+
+// sameRevision tells a revision from what its op became when it was sent again in another history.
+func sameRevision(a, b *wire.Revision) bool {
+	return bytes.Equal(a.Id, b.Id) && a.Place.EqualVT(b.Place) && entry.SameContent(a.Content, b.Content) && entry.SameAttributes(a.Attributes, b.Attributes)
 }
 
 func revisionOf(id []byte, c *wire.Content) safe.Revision {
@@ -65,15 +70,20 @@ func (c *Core) confirmHistory(f *folder) error {
 	return nil
 }
 
-// hasDiverged judges a snapshot before any of it is applied. Only for a position that has expired does it read every page.
+// hasDiverged judges a snapshot before any of it is applied. A position that has expired proves nothing: after a
+// restore it counts as lost, and otherwise every page is read for a contradiction.
 func (c *Core) hasDiverged(f *folder, first *wire.SnapshotReply, next snapshotPages) (diverged bool, _ error) {
 	var cursor, known *wire.Cursor
-	if c.locked(func() { cursor, known, diverged = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack }); diverged {
+	var restored bool
+	c.locked(func() {
+		cursor, known, diverged, restored = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack, f.restored != c.knownRestore(f)
+	})
+	if diverged {
 		return true, nil
 	}
 	history, err := c.compareHistory(f, known, first.Cursor)
-	if err != nil || history != safe.Unknown {
-		return history == safe.Diverged, err
+	if err != nil || history != safe.Unknown || restored {
+		return history != safe.Same, err
 	}
 	err = next.each(first, func(page *wire.SnapshotReply) error {
 		inChunks(c, page.Revisions, func(revision *wire.Revision) {
@@ -98,7 +108,7 @@ func (c *Core) stakeIn(f *folder, revision *wire.Revision) *stake {
 		return nil // A rebuild judges the disk itself.
 	}
 	stored := atStake(e)
-	if !revision.Deleted && (bytes.Equal(e.Remote.GetId(), revision.Id) || entry.SameContent(stored.Content, revision.Content)) {
+	if !revision.Deleted && (e.Remote != nil && sameRevision(e.Remote, revision) || entry.SameContent(stored.Content, revision.Content)) {
 		return nil
 	}
 	basis, queued := e.Agreed.Parent, c.queued[e.key]

@@ -39,7 +39,7 @@ func (c *Core) Learn(update *wire.Update) error {
 				err = fmt.Errorf("revision %d of %s follows %d", revision.Seq, f.Name, f.Cursor.Seq)
 				break
 			}
-			f.Cursor = &wire.Cursor{Seq: revision.Seq, Revision: bytes.Clone(revision.Id)}
+			f.Cursor = revision.Cursor()
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.notePassed(f, revision.File)
 			c.takeRemote(f, revision)
@@ -111,7 +111,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	if err != nil {
 		return err
 	}
-	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision())}
+	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
 	c.locked(func() { c.beginSnapshot(f, cursor, diverged) })
 	defer c.locked(func() {
 		c.snapshots[f]--
@@ -124,7 +124,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 			}
 		}
 		inChunks(c, revisions, func(revision *wire.Revision) {
-			if e := c.get(key{f, revision.File}); e == nil || !e.Alive() || revision.Deleted || !bytes.Equal(e.Remote.Id, revision.Id) {
+			if e := c.get(key{f, revision.File}); e == nil || !e.Alive() || revision.Deleted || !sameRevision(e.Remote, revision) {
 				c.takeRemote(f, revision)
 			}
 		})

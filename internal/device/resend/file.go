@@ -55,15 +55,17 @@ func (f *File) decide() change {
 		return c
 	}
 	wrote, shared := f.Work.Content == contentSum(f.Last), alive(f.base) && contentSum(f.base) == contentSum(f.Last)
+	// Content that was written back is sent again too, or the work that it undid would return unopposed.
+	rewritten := !shared || f.Work.WroteSeq > f.base.Seq
 	if f.Last.Kind == wire.Kind_DIRECTORY {
 		c.creates = wrote && f.head == f.base && !alive(f.head)
-	} else if wrote && f.HasBytes && !shared {
+	} else if wrote && f.HasBytes && rewritten {
 		c.creates, c.writes = f.head == nil, f.head != nil
 	}
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.
 		c.moves = f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && f.head.Place.EqualVT(f.base.Place)
-		c.setsAttributes = shared && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
+		c.setsAttributes = shared && !c.writes && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
 	}
 	c.rebases = c.creates || c.writes || f.base != nil && (wrote || shared)
 	return c

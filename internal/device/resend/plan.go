@@ -205,6 +205,8 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		}
 		if op.Kind == wire.Kind_DIRECTORY {
 			op.Id = opID(c.Last.Id, step)
+		} else if alive(c.base) && contentSum(c.base) == contentSum(c.Last) {
+			op.Origin = &wire.Origin{Content: c.base.Seq}
 		}
 	case wire.Op_SET_ATTRIBUTES:
 		op.Attributes = c.Last.Attributes

@@ -25,6 +25,8 @@ type Work struct {
 	Content, Place, Attributes uint64
 
 	Deleted, VersionControl bool
+
+	WroteSeq uint64 // The position at which Content was made. Earlier releases did not store it.
 }
 
 // Encode returns what the index stores.
@@ -35,9 +37,9 @@ func (w Work) Encode() []byte {
 
 // Decode returns the zero Work, which is none, for no data.
 func Decode(data []byte) (w Work) {
-	if len(data) > 0 {
-		_, _ = binary.Decode(data, binary.BigEndian, &w) // It passed the index's checksum.
-	}
+	whole := make([]byte, binary.Size(w))
+	copy(whole, data)
+	_, _ = binary.Decode(whole, binary.BigEndian, &w) // Cannot fail: its size is fixed.
 	return w
 }
 
@@ -52,7 +54,7 @@ func (w Work) After(before, r *wire.Revision) Work {
 	w.Revision, w.Seq, w.TimeNs, w.Deleted = wire.ID(r.Id), r.Seq, r.TimeNs, r.Deleted
 	if before == nil || contentSum(before) != contentSum(r) {
 		if r.WroteContent() || r.Kind == wire.Kind_DIRECTORY {
-			w.Content = contentSum(r)
+			w.Content, w.WroteSeq = contentSum(r), r.Seq
 		}
 	}
 	if before == nil || !before.Place.EqualVT(r.Place) {
@@ -87,7 +89,7 @@ func (w Work) follows(r *wire.Revision) bool {
 }
 
 // opID names an op that sends a revision again; step 0 is its last. It must not be the revision's own
-// id: at its old position, that would tell other devices that nothing before it had been lost.
+// id, which other devices' work names as a parent in the history that was lost.
 func opID(revision []byte, step byte) []byte {
 	id := wire.Sum(append([]byte{'r', step}, revision...))
 	return id[:wire.IDSize]

@@ -1,15 +1,21 @@
 // Package safe decides whether the servers hold what a device is about to drop.
 //
-// Servers that were restored from a backup give old positions to new revisions, so a
-// position proves nothing. A revision's id proves that revision, and the log up to it.
+// Servers that have gone back give old positions to new revisions, and an op that is sent again keeps its id.
+// Only a revision's id together with the time of its commit proves that revision, and the log up to it.
 //
 // It sees values only: no disk, clock or network.
 package safe
 
-// Position is a revision's place in a folder's log, and its id. The zero value is none.
+// Position is a revision's place in a folder's log, its id and its time. The zero value is none.
 type Position struct {
-	Seq uint64
-	ID  string
+	Seq    uint64
+	ID     string
+	TimeNs int64 // Zero in a cursor that an earlier release stored.
+}
+
+// is reports whether both are one position of one history.
+func (p Position) is(other Position) bool {
+	return p.Seq == other.Seq && p.ID == other.ID && (p.TimeNs == other.TimeNs || p.TimeNs == 0 || other.TimeNs == 0)
 }
 
 // History says how the servers' log relates to the one that a device has followed.
@@ -28,7 +34,7 @@ const (
 // is at hand, the first revision that they retain from the device's position on.
 func Compare(known, head, retained Position) History {
 	switch {
-	case known.Seq == 0, known == head, known == retained:
+	case known.Seq == 0, known.is(head), known.is(retained):
 		return Same
 	case known.Seq >= head.Seq, known.Seq == retained.Seq:
 		return Diverged

@@ -8,22 +8,24 @@ import (
 
 func TestCompare(t *testing.T) {
 	var none Position
-	known := Position{5, "a"}
+	known := Position{5, "a", 1}
 	for name, c := range map[string]struct {
 		known, head, retained Position
 		want                  History
 	}{
-		"a new device":                    {none, Position{9, "z"}, none, Same},
+		"a new device":                    {none, Position{9, "z", 1}, none, Same},
 		"an empty folder":                 {none, none, none, Same},
 		"up to date":                      {known, known, none, Same},
-		"behind":                          {known, Position{9, "z"}, known, Same},
-		"behind, and not yet asked":       {known, Position{9, "z"}, none, Unknown},
-		"its position has expired":        {known, Position{9, "z"}, Position{8, "y"}, Unknown},
-		"restored":                        {known, Position{3, "c"}, none, Diverged},
+		"behind":                          {known, Position{9, "z", 1}, known, Same},
+		"behind, and not yet asked":       {known, Position{9, "z", 1}, none, Unknown},
+		"its position has expired":        {known, Position{9, "z", 1}, Position{8, "y", 1}, Unknown},
+		"restored":                        {known, Position{3, "c", 1}, none, Diverged},
 		"restored to nothing":             {known, none, none, Diverged},
-		"restored, and grown just as far": {known, Position{5, "b"}, none, Diverged},
-		"restored, and grown further":     {known, Position{9, "z"}, Position{5, "b"}, Diverged},
-		"restored, and its op sent again": {known, Position{4, "a"}, none, Diverged},
+		"restored, and grown just as far": {known, Position{5, "b", 1}, none, Diverged},
+		"restored, and grown further":     {known, Position{9, "z", 1}, Position{5, "b", 1}, Diverged},
+		"its op sent again, to its place": {known, Position{5, "a", 2}, none, Diverged},
+		"stored without a time":           {Position{5, "a", 0}, known, none, Same},
+		"restored, and its op sent again": {known, Position{4, "a", 1}, none, Diverged},
 	} {
 		require.Equal(t, c.want, Compare(c.known, c.head, c.retained), name)
 	}
@@ -35,13 +37,13 @@ func TestContradicts(t *testing.T) {
 		knownNewest string
 		want        bool
 	}{
-		"unchanged":                 {Position{3, "a"}, "a", false},
-		"changed since":             {Position{6, "b"}, "a", false},
-		"made since":                {Position{6, "b"}, "", false},
-		"gone back":                 {Position{3, "b"}, "a", true},
-		"made at a position passed": {Position{5, "b"}, "", true},
+		"unchanged":                 {Position{3, "a", 1}, "a", false},
+		"changed since":             {Position{6, "b", 1}, "a", false},
+		"made since":                {Position{6, "b", 1}, "", false},
+		"gone back":                 {Position{3, "b", 1}, "a", true},
+		"made at a position passed": {Position{5, "b", 1}, "", true},
 	} {
-		require.Equal(t, c.want, Contradicts(Position{5, "x"}, c.newest, c.knownNewest), name)
+		require.Equal(t, c.want, Contradicts(Position{5, "x", 1}, c.newest, c.knownNewest), name)
 	}
 }
 

@@ -180,7 +180,9 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if saved := max(w.savedNs, previous.SaveTimeNs()); saved < w.timeNs {
 		next.SavedNs = saved
 	}
-	w.folder.Head = &wire.Cursor{Seq: next.Seq, Revision: next.Id}
+	if w.folder.Head = next.Cursor(); w.format < 5 {
+		w.folder.Head.TimeNs = 0
+	}
 	w.log(w.describe(&wire.LogEntry{Revision: next, Replaces: previous.GetSeq(), Period: w.period}, previous))
 
 	node := &wire.TreeNode{Seq: next.Seq, Directory: next.Place.Directory, IsDirectory: isDirectory(next), Deleted: next.Deleted}

@@ -34,7 +34,8 @@ import (
 // Format 2 changed only how equal content merges, and format 3 how directories do.
 // Format 4 lets a revision carry more of its op: when it was saved, its origin, and whether it was resumed.
 // It also keeps each folder's usage, applies the brake, and enforces locks.
-const Format = 4
+// Format 5 puts its revision's time in a cursor, and counts content that is put back as written, even over equal bytes.
+const Format = 5
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }
 

@@ -114,7 +114,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	next := written(op, s.file)
 	next.Place, next.ConflictOf = s.head.Place, s.head.ConflictOf
 	next.Attributes = w.mergeAttributes(op, s)
-	if holds(s.head, op) {
+	if putsBack := w.format >= 5 && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
 	return w.add(s.head, next), nil

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"vouch/internal/meta/kv"
@@ -54,11 +53,11 @@ func (v view) continues(state *wire.FolderState, c *wire.Cursor) bool {
 	case seq < state.Expired.Seq || seq > state.Head.Seq:
 		return false
 	case seq == state.Expired.Seq:
-		return bytes.Equal(c.GetRevision(), state.Expired.Revision)
+		return c.Matches(&wire.Cursor{Seq: seq, Revision: state.Expired.Revision, TimeNs: state.ExpiredTimeNs})
 	case seq == state.Head.Seq:
-		return bytes.Equal(c.Revision, state.Head.Revision)
+		return c.Matches(state.Head)
 	default:
-		return bytes.Equal(c.Revision, v.entry(seq).Revision.Id)
+		return c.Matches(v.entry(seq).Revision.Cursor())
 	}
 }
 

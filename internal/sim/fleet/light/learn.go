@@ -49,7 +49,7 @@ func (d *Device) Learn(update *wire.Update) error {
 			m.learn(r)
 			d.recordLearned(m)
 			l := d.fallBehind(m, r)
-			m.state.Cursor, m.unrecorded = &wire.Cursor{Seq: r.Seq, Revision: r.Id}, r
+			m.state.Cursor, m.unrecorded = r.Cursor(), r
 			wanted = d.follow(l, wanted)
 		}
 		wanted = d.finishAnswered(m, wanted)
