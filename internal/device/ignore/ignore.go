@@ -2,10 +2,12 @@
 package ignore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/git-pkgs/gitignore"
 	"golang.org/x/text/encoding/unicode"
@@ -59,6 +61,10 @@ func Decode(name string, data []byte) (string, error) {
 	if len(data) > MaxBytes {
 		return "", fmt.Errorf("%s is over the limit of %d KiB", name, MaxBytes>>10)
 	}
+	data, appended := cutAppended(data)
+	if isUTF16(data) && len(data)%2 != 0 {
+		return "", errors.New(name + " begins as UTF-16 and goes on as something else: save it as UTF-8")
+	}
 	// Without a mark the bytes stay as they are: names need not be UTF-8.
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(data))
 	if err != nil {
@@ -67,8 +73,34 @@ func Decode(name string, data []byte) (string, error) {
 	if strings.ContainsRune(text, 0) {
 		return "", errors.New(name + " holds zero bytes, as UTF-16 without a byte order mark does: save it as UTF-8")
 	}
-	return text, nil
+	if appended != "" && !strings.HasSuffix(text, "\n") {
+		text += "\n"
+	}
+	return text + appended, nil
 }
+
+var littleEndian, bigEndian = []byte{0xff, 0xfe}, []byte{0xfe, 0xff}
+
+func isUTF16(data []byte) bool {
+	return bytes.HasPrefix(data, littleEndian) || bytes.HasPrefix(data, bigEndian)
+}
+
+// cutAppended parts UTF-16 from the lines of UTF-8 that a shell has appended to it, which follow its last Latin character.
+func cutAppended(data []byte) (_ []byte, appended string) {
+	if !isUTF16(data) {
+		return data, ""
+	}
+	end := bytes.LastIndexByte(data, 0) + 1
+	end = min(len(data), max(end+end%2, len(littleEndian)))
+	tail := data[end:]
+	if !utf8.Valid(tail) || len(tail)%2 == 0 && !bytes.HasSuffix(tail, []byte("\n")) && !plainPattern.Match(tail) {
+		return data, ""
+	}
+	return data[:end], string(tail)
+}
+
+// plainPattern is too long to be ideographs by chance.
+var plainPattern = regexp.MustCompile(`^[\w*./ -]{8,}$`)
 
 // compile skips a malformed pattern, as git does.
 func compile(text string) *Rules {
