@@ -181,10 +181,7 @@ func (v *Version) copyToBody(id ID) error {
 func (v *Version) copyTo(file disk.File) error {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	size := v.state.GetCurrent().GetSize()
-	if v.flat {
-		size = int64(v.content.Size)
-	}
+	size := v.size()
 	buffer, giveBack := v.store.borrow(int(min(blockSize, size)))
 	defer giveBack()
 	var unreadable error

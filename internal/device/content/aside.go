@@ -22,11 +22,66 @@ const fillPatience = 5 * time.Second
 // SetAside durably copies what is left of the version to quarantine. If the disk
 // refuses to read some of it, that fails with ErrUnreadable until patience runs out.
 func (v *Version) SetAside(reason string) (quarantine.Item, error) {
+	return v.setAside(reason, v.ReadAt)
+}
+
+// verifiedRead is the ReadAt of a version or a draft.
+type verifiedRead func(ctx context.Context, p []byte, offset int64) (int, error)
+
+func (v *Version) setAside(reason string, read verifiedRead) (quarantine.Item, error) {
 	defer v.Retain().Close()
+	kept, path := v.store.cfg.Quarantine, v.currentName().Path
 	if !v.fillGaps() {
-		reason += quarantine.OnlyChangedBlocks
+		return kept.Keep(path, reason+quarantine.OnlyChangedBlocks, v.copyRemains)
 	}
-	return v.store.cfg.Quarantine.Keep(v.currentName().Path, reason, v.copyRemains)
+	return kept.KeepWithNote(path, reason, func(file disk.File) (string, error) {
+		if sound, err := v.copyVerified(file, read); sound || err != nil {
+			return "", err
+		}
+		if err := file.Truncate(0); err != nil {
+			return "", err
+		}
+		return quarantine.Unsound, v.copyRemains(file)
+	})
+}
+
+// copyVerified stops at the first block that is not what was written. An item may be restored, so
+// rot in the file beneath an edit is repaired on the way. With a nil file it only reads.
+func (v *Version) copyVerified(file disk.File, read verifiedRead) (sound bool, _ error) {
+	v.mu.RLock()
+	size, isEdit := v.size(), !v.flat && v.base != nil
+	v.mu.RUnlock()
+	buffer, giveBack := v.store.borrow(int(min(blockSize, size)))
+	defer giveBack()
+	for offset := int64(0); offset < size; offset += blockSize {
+		data := buffer[:min(blockSize, size-offset)]
+		_, err := read(offline, data, offset)
+		if err != nil && isEdit {
+			ctx, cancel := context.WithTimeout(v.store.ctx, fillPatience)
+			_, err = read(ctx, data, offset)
+			cancel()
+		}
+		if err != nil {
+			return false, nil
+		}
+		if file != nil && !isZero(data) {
+			if _, err := file.WriteAt(data, offset); err != nil {
+				return false, err
+			}
+		}
+	}
+	if file == nil {
+		return true, nil
+	}
+	return true, file.Truncate(size)
+}
+
+// size needs v.mu.
+func (v *Version) size() int64 {
+	if v.flat {
+		return int64(v.content.Size)
+	}
+	return v.state.GetCurrent().GetSize()
 }
 
 // fillGaps fetches what an edit of a modest file kept on demand never read, and
@@ -115,11 +170,15 @@ func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
 	if ended {
 		return item, ErrEnded
 	}
-	if movable { // That takes no time, and keeps even what the record missed.
-		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason, Path(v.ID()))
+	if movable { // That takes no room, and keeps even what the record missed.
+		note := ""
+		if sound, _ := v.copyVerified(nil, d.ReadAt); !sound {
+			note = quarantine.Unsound
+		}
+		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason+note, Path(v.ID()))
 	}
 	if !movable || errors.Is(err, fs.ErrNotExist) { // An attempt that failed late may have moved it.
-		item, err = v.SetAside(reason)
+		item, err = v.setAside(reason, d.ReadAt)
 	}
 	if err != nil {
 		return item, err
@@ -132,7 +191,7 @@ func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
 // CopyAside durably copies the draft to quarantine as it stands, and leaves it open.
 func (d *Draft) CopyAside(reason string) (quarantine.Item, error) {
 	_ = d.Stored()
-	return d.v.SetAside(reason)
+	return d.v.setAside(reason, d.ReadAt)
 }
 
 // isItsBody reports whether one plain file holds the draft and nothing else.

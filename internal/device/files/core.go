@@ -82,6 +82,7 @@ func Open(cfg Config) (*Core, error) {
 	c.health, c.copies, c.space = newHealth(), database.NewCopies[Process](), newSpace(cfg.Budget)
 	c.adoptMu, c.sweepMu = newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
+	c.quarantine.RemoveUnfinished()
 
 	var condition index.Condition
 	var recovered []content.Recovered

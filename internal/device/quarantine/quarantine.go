@@ -3,6 +3,7 @@
 //
 //	quarantine/ID/about.json   what it was, and why it is here
 //	quarantine/ID/kept.EXT     the bytes
+//	quarantine/ID/unfinished   a copy under way, which is no item yet
 //
 // The directory is the only state, so an item whose description was lost is still listed.
 package quarantine
@@ -21,6 +22,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"vouch/internal/clock"
 	"vouch/internal/device/patient"
@@ -28,12 +30,13 @@ import (
 )
 
 const (
-	root          = "quarantine"
-	aboutName     = "about.json"
-	keptName      = "kept"
-	formatVersion = 1
-	maxExtension  = 16
-	maxAboutBytes = 1 << 20
+	root           = "quarantine"
+	aboutName      = "about.json"
+	keptName       = "kept"
+	unfinishedName = "unfinished"
+	formatVersion  = 1
+	maxExtension   = 16
+	maxAboutBytes  = 1 << 20
 )
 
 // ErrNotFound means that no item has the given id.
@@ -72,9 +75,40 @@ func New(state disk.FS, clk clock.Clock, random io.Reader) *Store {
 
 // Keep adds an item whose bytes fill writes. It is durable on return.
 func (s *Store) Keep(filePath, reason string, fill func(disk.File) error) (Item, error) {
+	return s.KeepWithNote(filePath, reason, func(file disk.File) (string, error) { return "", fill(file) })
+}
+
+// KeepWithNote is Keep for a fill that may find something to add to the reason.
+func (s *Store) KeepWithNote(filePath, reason string, fill func(disk.File) (note string, _ error)) (Item, error) {
 	return s.add(filePath, reason, func(kept string) error {
-		return s.write(kept, os.O_CREATE, fill)
+		var note string
+		unfinished := path.Join(path.Dir(kept), unfinishedName)
+		err := s.write(unfinished, os.O_CREATE, func(file disk.File) (err error) {
+			note, err = fill(file)
+			return err
+		})
+		if err == nil && note != "" {
+			err = s.describe(path.Dir(kept), filePath, reason+note)
+		}
+		if err != nil {
+			return err
+		}
+		return s.disk.Rename(unfinished, kept)
 	})
+}
+
+// RemoveUnfinished frees the copies that a crash cut short, whose sources are still where they were. None may be under way.
+func (s *Store) RemoveUnfinished() {
+	entries, _ := s.disk.ReadDir(root)
+	for _, entry := range entries {
+		dir := path.Join(root, entry.Name())
+		if _, err := s.disk.Lstat(path.Join(dir, unfinishedName)); err != nil {
+			continue
+		}
+		if _, _, err := s.find(entry.Name()); errors.Is(err, ErrNotFound) {
+			_ = s.removeTree(dir) // The next start tries again.
+		}
+	}
 }
 
 // Move adds the file, link or directory at source, a name in the state
@@ -128,7 +162,7 @@ func (s *Store) add(filePath, reason string, place func(kept string) error) (Ite
 	}
 	dir := path.Join(root, id)
 	kept := path.Join(dir, keptName)
-	if extension := path.Ext(filePath); len(extension) <= maxExtension {
+	if extension := path.Ext(filePath); len(extension) <= maxExtension && utf8.ValidString(extension) {
 		kept += extension
 	}
 	if err := s.disk.Mkdir(root, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -164,7 +198,7 @@ func (s *Store) newID() (string, error) {
 }
 
 func (s *Store) describe(dir, filePath, reason string) error {
-	return s.write(path.Join(dir, aboutName), os.O_CREATE, func(file disk.File) error {
+	return s.write(path.Join(dir, aboutName), os.O_CREATE|os.O_TRUNC, func(file disk.File) error {
 		return json.NewEncoder(io.NewOffsetWriter(file, 0)).Encode(about{formatVersion, []byte(filePath), reason, s.clock()})
 	})
 }
