@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -73,14 +72,6 @@ func noteStart(cmd *cobra.Command, started *bool) {
 
 // JSONFlag adds --json to a command.
 func JSONFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }
-
-// PrintJSON writes one value.
-func PrintJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
-}
 
 // PrintList writes items as a JSON array, or as a table of row's cells.
 func PrintList[T any](w io.Writer, asJSON bool, items []T, headings []string, row func(T) []string) error {

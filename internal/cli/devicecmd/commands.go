@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,9 @@ func askDevice[Request, Reply any](cmd *cobra.Command, call local.Call[Request, 
 // eachPath makes a command that does the same to each of its arguments.
 func eachPath(do func(cmd *cobra.Command, at target) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
+		if slices.Contains(args, "") {
+			return errEmptyPath
+		}
 		var failures error
 		for _, arg := range args {
 			at, err := findPath(cmd, arg)

@@ -3,12 +3,8 @@ package devicecmd
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
@@ -132,6 +128,9 @@ Look at them first: the list gives their place on disk. The item stays until it 
 	}
 	to := cmd.Flags().String("to", "", "save them at this new `path` instead")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("to") && *to == "" {
+			return cliutil.Usagef("--to is empty: name a new path, or leave it out")
+		}
 		found, err := findDevice(cmd)
 		if err != nil {
 			return err
@@ -146,12 +145,10 @@ Look at them first: the list gives their place on disk. The item stays until it 
 			return fmt.Errorf("%q: %w", args[0], quarantine.ErrNotFound)
 		case *to != "" && exists(*to):
 			return fmt.Errorf("%s already exists", *to)
-		case *to == "" && items[i].IsFragment():
-			return fmt.Errorf("it holds only the damaged parts of %s, so it cannot replace it: copy it elsewhere with --to", items[i].Path)
-		case *to == "" && !filepath.IsLocal(items[i].Path):
-			return errors.New("its old name is not known: choose one with --to")
 		case *to == "":
-			*to = found.mounted(items[i].Path)
+			if *to, err = homeOf(items[i], found); err != nil {
+				return err
+			}
 		}
 		if err := copyOut(items[i].File, *to); err != nil {
 			return err
@@ -160,36 +157,4 @@ Look at them first: the list gives their place on disk. The item stays until it 
 		return nil
 	}
 	return cmd
-}
-
-// copyOut copies a file, a link or a tree. A file arrives whole or not at all.
-func copyOut(source, destination string) error {
-	info, err := os.Lstat(source)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
-		return err
-	}
-	if info.IsDir() {
-		return os.CopyFS(destination, os.DirFS(source))
-	}
-	if link, err := os.Readlink(source); err == nil {
-		return os.Symlink(link, destination)
-	}
-	kept, err := os.Open(source)
-	if err != nil {
-		return err
-	}
-	defer kept.Close()
-	pending, err := renameio.NewPendingFile(destination,
-		renameio.WithTempDir(filepath.Dir(destination)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer pending.Cleanup() //nolint:errcheck // It has nothing to do after success.
-	if _, err := io.Copy(pending, kept); err != nil {
-		return err
-	}
-	return pending.CloseAtomicallyReplace()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"vouch/internal/cli/cliutil"
 	"vouch/internal/device"
 	"vouch/internal/device/mount"
 )
@@ -26,6 +27,16 @@ type target struct {
 
 // mounted returns where applications find a path that starts with a folder's name.
 func (t target) mounted(path string) string { return filepath.Join(t.mount, path) }
+
+// linkAbove returns a symbolic link that stands where such a path has a directory, or "".
+func (t target) linkAbove(path string) (link string) {
+	for path = filepath.Dir(path); path != filepath.Dir(path); path = filepath.Dir(path) {
+		if info, err := os.Lstat(t.mounted(path)); err == nil && info.Mode().Type() == os.ModeSymlink {
+			link = path
+		}
+	}
+	return link
+}
 
 // givenState is the state that the flag, the environment or the default names.
 func givenState(cmd *cobra.Command) (string, error) {
@@ -61,8 +72,14 @@ func findDevice(cmd *cobra.Command, paths ...string) (target, error) {
 	return target{state: state, mount: settings.Mount}, err
 }
 
+// errEmptyPath is for what an unset variable leaves, which must not mean the working directory.
+var errEmptyPath = cliutil.Usagef("a path is empty: name a file, or use . for this directory")
+
 // findPath reads a path in the mount, or one as `vouch status` prints it. It need not exist.
 func findPath(cmd *cobra.Command, arg string) (target, error) {
+	if arg == "" {
+		return target{}, errEmptyPath
+	}
 	found, err := findDevice(cmd, arg)
 	if err != nil {
 		return found, err

@@ -138,7 +138,7 @@ bring back a deleted file or directory as it was just before the deletion.`,
 			_, err := ask(cmd, at.state, device.CallRestore, device.RevisionRequest{Path: at.path, Revision: *revision})
 			return err
 		}
-		if exists(at.mounted(at.path)) {
+		if exists(at.mounted(at.path)) && at.linkAbove(at.path) == "" {
 			return cliutil.Usagef("%s is not deleted: name a --revision from `vouch log`, or use `vouch rewind`", at.path)
 		}
 		plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path})

@@ -1,0 +1,66 @@
+package devicecmd
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"vouch/internal/device/quarantine"
+)
+
+// homeOf returns where an item would be restored to, or says why it must be given another place.
+func homeOf(item quarantine.Item, device target) (string, error) {
+	home := device.mounted(item.Path)
+	switch link := device.linkAbove(item.Path); {
+	case item.IsFragment():
+		return "", fmt.Errorf("it holds only the damaged parts of %s, so it cannot replace it: copy it elsewhere with --to", item.Path)
+	case item.IsUnsound():
+		return "", fmt.Errorf("some of its bytes are not what was written, so it cannot replace %s: copy it elsewhere with --to", item.Path)
+	case !filepath.IsLocal(item.Path):
+		return "", errors.New("its old name is not known: choose one with --to")
+	case link != "":
+		return "", fmt.Errorf("%s is now a symbolic link, which may lead out of the folder: choose a place with --to", link)
+	case isDirectory(item.File) && exists(home):
+		return "", fmt.Errorf("%s already exists: choose another place with --to", home)
+	}
+	return home, nil
+}
+
+// copyOut copies a file, a link or a tree. A file arrives whole or not at all.
+func copyOut(source, destination string) error {
+	if err := os.MkdirAll(filepath.Dir(destination), 0o777); err != nil {
+		return err
+	}
+	if isDirectory(source) {
+		return os.CopyFS(destination, os.DirFS(source))
+	}
+	if link, err := os.Readlink(source); err == nil {
+		return os.Symlink(link, destination)
+	}
+	kept, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	// Every folder ignores this name, since the file may be one that must not leave. It is short, since the other may be the longest.
+	pending, err := os.OpenFile(filepath.Join(filepath.Dir(destination), ".#"+rand.Text()+".tmp"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	if old, statErr := os.Lstat(destination); statErr == nil && old.Mode().IsRegular() {
+		err = pending.Chmod(old.Mode().Perm())
+	}
+	if err == nil {
+		_, err = io.Copy(pending, kept)
+	}
+	if err = errors.Join(err, pending.Sync(), pending.Close()); err == nil {
+		err = os.Rename(pending.Name(), destination)
+	}
+	if err != nil {
+		_ = os.Remove(pending.Name())
+	}
+	return err
+}
