@@ -68,15 +68,12 @@ func callBack[Request, Reply any](ctx context.Context, c Cluster, m *wire.Cluste
 		return nil, errors.New("the cluster map has no server named " + server)
 	}
 	conn, err := ask(ctx, func(ctx context.Context) (*rpc.Conn, error) {
-		return c.Dialer.Dial(ctx, m.Servers[at].Address, identity.Meta, mux)
+		return c.Dialer.To(server).Dial(ctx, m.Servers[at].Address, identity.Meta, mux)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", server, err)
 	}
 	defer conn.Close()
-	if conn.Peer().Name != server {
-		return nil, rpc.Errorf(rpc.Invalid, "%s answered at the address of %s", conn.Peer(), server)
-	}
 	reply, err := call.Do(ctx, conn, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", server, err)

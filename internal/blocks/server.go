@@ -104,6 +104,10 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) runSession(ctx context.Context) (err error) {
 	cfg := s.cfg
+	labelled, err := s.checkLabel()
+	if err != nil {
+		return err
+	}
 	store, err := pack.Open(ctx, pack.Config{
 		FS: cfg.FS, IndexFS: cfg.IndexFS, Boot: rand.Uint64(), Clock: cfg.Clock, Logger: cfg.Logger, Gather: gatherTime,
 	})
@@ -122,6 +126,11 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 		case <-store.Damaged():
 			return nil
 		default:
+			return err
+		}
+	}
+	if !labelled {
+		if err := s.adopt(ctx, repairer.LastMap()); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}

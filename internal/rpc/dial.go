@@ -21,6 +21,8 @@ const (
 // Dialer opens connections as one identity.
 type Dialer struct {
 	Credentials *identity.Credentials
+	// Server, if set, is the only one that may answer. An address says nothing of who is there.
+	Server string
 	// Network is the seam for tests. Nil means TCP.
 	Network func(ctx context.Context, address string) (net.Conn, error)
 	// KeepAlive is the watchdog's tick. Two silent ticks prompt a ping (one,
@@ -33,6 +35,12 @@ type Dialer struct {
 	OnMidFrame func(*Conn)
 }
 
+// To returns a Dialer that accepts only the named server.
+func (d Dialer) To(server string) Dialer {
+	d.Server = server
+	return d
+}
+
 // Dial connects to a server of the given role. mux receives what the server
 // pushes or calls, and may be nil. ctx bounds the dial, not the connection.
 func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mux *Mux) (*Conn, error) {
@@ -43,6 +51,10 @@ func (d Dialer) Dial(ctx context.Context, address string, role identity.Role, mu
 	conn, err := handshake(ctx, tls.Client(&socket{Conn: raw}, configure(d.Credentials.ClientTLS(role))), d.Credentials, mux)
 	if err != nil {
 		return nil, Errorf(Unavailable, "greet the %s server at %s: %v", role, address, err)
+	}
+	if d.Server != "" && conn.Peer().Name != d.Server {
+		conn.Close()
+		return nil, Errorf(Unavailable, "%s answered at the address of %s", conn.Peer(), d.Server)
 	}
 	conn.endAtRemoval()
 	conn.watch(cmp.Or(d.KeepAlive, defaultKeepAlive), d.OnSilence, d.OnMidFrame)

@@ -48,7 +48,7 @@ type Client struct {
 	putSeconds prometheus.Histogram
 
 	mu    sync.Mutex
-	peers map[string]*peer // By address.
+	peers map[endpoint]*peer
 }
 
 // New returns a Client, which connects as it needs to.
@@ -61,7 +61,7 @@ func New(cfg Config) *Client {
 		dialer:    cfg.Dialer,
 		hedges:    counter("hedges_total", "Times that a slow answer made the client ask one more server."),
 		abandoned: counter("abandoned_total", "Requests to a lagging server that were left for repair to finish."),
-		peers:     map[string]*peer{},
+		peers:     map[endpoint]*peer{},
 		putSeconds: promauto.With(cfg.Registerer).NewHistogram(prometheus.HistogramOpts{
 			Name: "vouch_blockclient_put_seconds", Help: "Time until two servers have made a batch durable.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
@@ -77,10 +77,11 @@ func (c *Client) Close() { c.close() }
 func (c *Client) peer(server *wire.Server) *peer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := c.peers[server.Address]
+	at := endpointOf(server)
+	p := c.peers[at]
 	if p == nil {
-		p = newPeer(c.life, c.dialer, server.Address)
-		c.peers[server.Address] = p
+		p = newPeer(c.life, c.dialer, at)
+		c.peers[at] = p
 	}
 	return p
 }

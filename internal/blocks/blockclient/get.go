@@ -97,7 +97,7 @@ func (c *Client) sources(hash wire.Hash) []*peer {
 	return peers
 }
 
-func (p *peer) is(server *wire.Server) bool { return server.Address == p.address }
+func (p *peer) is(server *wire.Server) bool { return endpointOf(server) == p.at }
 
 // witness reports when a server has answered an empty question, or failed to in ample time.
 func (c *Client) witness(ctx context.Context, p *peer) chan struct{} {

@@ -19,10 +19,15 @@ const (
 	failedFor = 500 * time.Millisecond
 )
 
+// endpoint is a server and where it should be. One machine may answer at two addresses, and must count as one copy.
+type endpoint struct{ name, address string }
+
+func endpointOf(server *wire.Server) endpoint { return endpoint{server.Name, server.Address} }
+
 // peer is one block server, as this client sees it.
 type peer struct {
 	life    context.Context
-	address string
+	at      endpoint
 	small   *link
 	reading *link // For small blocks, apart from all else, so that its silence says something.
 	large   [largeLinks]*link
@@ -41,13 +46,13 @@ type link struct {
 	takesCompressed atomic.Pointer[rpc.Conn] // The connection on which the server said so.
 }
 
-func newPeer(life context.Context, dialer rpc.Dialer, address string) *peer {
+func newPeer(life context.Context, dialer rpc.Dialer, at endpoint) *peer {
 	newLink := func() *link {
-		client := dialer.Client(address, identity.Block, nil)
+		client := dialer.To(at.name).Client(at.address, identity.Block, nil)
 		context.AfterFunc(life, client.Close)
 		return &link{Client: client}
 	}
-	p := &peer{life: life, address: address, small: newLink(), reading: newLink(), reach: reach{link: newLink().Client}}
+	p := &peer{life: life, at: at, small: newLink(), reading: newLink(), reach: reach{link: newLink().Client}}
 	for i := range p.large {
 		p.large[i] = newLink()
 	}

@@ -20,7 +20,7 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 			return rpc.Errorf(rpc.Invalid, "a block of %d bytes is over the limit of %d", len(block.Data), wire.BlockSize)
 		}
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
-		servers := layout.Writable(placement.PartitionOf(block.Hash))
+		servers := layout.WritableWhile(placement.PartitionOf(block.Hash), func(server *wire.Server) bool { return !c.peer(server).down() })
 		p.ballots[i] = ballot{unasked: c.rank(servers), weight: weight(block.Data)}
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.

@@ -43,7 +43,7 @@ func (c *Client) doubt(p *peer) {
 			ctx, cancel := context.WithTimeout(c.life, reachTimeout)
 			_, err := wire.ProbeBlocks.Do(ctx, r.link, &wire.ProbeRequest{})
 			cancel()
-			if err == nil || !slices.ContainsFunc(c.Layout().Servers, func(s *wire.Server) bool { return s.Address == p.address }) {
+			if err == nil || !slices.ContainsFunc(c.Layout().Servers, p.is) {
 				r.doubted.Store(nil)
 			}
 			clock.Sleep(c.life, reachPause)
@@ -57,7 +57,7 @@ func (c *Client) Unreached() (doubted, lost []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, server := range c.Layout().Servers {
-		if p := c.peers[server.Address]; p != nil && p.reach.doubted.Load() != nil {
+		if p := c.peers[endpointOf(server)]; p != nil && p.reach.doubted.Load() != nil {
 			if doubted = append(doubted, server.Name); p.reach.lost() {
 				lost = append(lost, server.Name)
 			}

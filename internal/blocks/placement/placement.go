@@ -88,6 +88,24 @@ func (l *Layout) Writable(p Partition) []*wire.Server {
 	return l.Order(p)[:max(l.active, len(l.Homes(p)))]
 }
 
+// WritableWhile is Writable while only some servers are usable. A stand-in comes first if its zone would otherwise have no copy.
+func (l *Layout) WritableWhile(p Partition, usable func(*wire.Server) bool) []*wire.Server {
+	homes, order := l.Homes(p), l.Writable(p)
+	if !slices.ContainsFunc(homes, func(s *wire.Server) bool { return !usable(s) }) {
+		return order
+	}
+	var holders, preferred, rest []*wire.Server
+	for i, server := range order {
+		crowded := server.Zone != "" && slices.ContainsFunc(holders, func(s *wire.Server) bool { return s.Zone == server.Zone })
+		if i >= len(homes) && crowded {
+			rest = append(rest, server)
+		} else if preferred = append(preferred, server); usable(server) {
+			holders = append(holders, server)
+		}
+	}
+	return append(preferred, rest...)
+}
+
 // Has reports whether the named server is among servers.
 func Has(servers []*wire.Server, name string) bool {
 	return slices.ContainsFunc(servers, func(s *wire.Server) bool { return s.Name == name })

@@ -61,18 +61,18 @@ func (r *Repairer) isUp(name string) bool {
 }
 
 // takers returns who can take a copy at this moment.
-func (r *Repairer) takers() func(name string) bool {
+func (r *Repairer) takers() takers {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.takersLocked("")
 }
 
-func (r *Repairer) takersLocked(also string) func(name string) bool {
+func (r *Repairer) takersLocked(also string) takers {
 	can := map[string]bool{}
 	for name, p := range r.peers {
 		can[name] = p.up && !p.full
 	}
-	return func(name string) bool { return can[name] || name == also }
+	return func(s *wire.Server) bool { return can[s.Name] || s.Name == also }
 }
 
 // believe reports whether an answer may be counted: only from a boot that
@@ -144,7 +144,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 func (r *Repairer) sweepFor(name string) {
 	layout, canTake := r.cfg.Layout(), r.takersLocked(name)
 	for _, p := range r.occupied() {
-		if placement.Has(likelyHolders(layout.Writable(p), canTake), name) {
+		if placement.Has(likelyHolders(layout, p, canTake), name) {
 			r.unswept.raise(p, lost)
 		}
 	}

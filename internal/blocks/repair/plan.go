@@ -1,23 +1,33 @@
 package repair
 
 import (
+	"slices"
+
 	"vouch/internal/blocks/placement"
 	"vouch/internal/wire"
 )
+
+// takers says which servers can take a copy.
+type takers func(*wire.Server) bool
+
+// holders returns those of order that have a good copy. One on a draining server is not among them.
+func holders(order []*wire.Server, good map[string]bool) []*wire.Server {
+	return slices.DeleteFunc(slices.Clone(order), func(s *wire.Server) bool { return !good[s.Name] })
+}
 
 // plan says what one block needs. order is its writable servers, homes first;
 // good is the servers known to have a good copy.
 //
 // Every home should have a copy, and the servers after them stand in until
 // there are three. A server that cannot take its copy now is owed it.
-func plan(order []*wire.Server, good map[string]bool, canTake func(string) bool) (fetch, owe []*wire.Server) {
-	short := placement.Copies - len(good)
+func plan(order []*wire.Server, good map[string]bool, canTake takers) (fetch, owe []*wire.Server) {
+	short := placement.Copies - len(holders(order, good))
 	for i, server := range order {
 		switch {
 		case i >= placement.Copies && short <= 0:
 			return fetch, owe
 		case good[server.Name]:
-		case canTake(server.Name):
+		case canTake(server):
 			fetch = append(fetch, server)
 			short--
 		default:
@@ -27,19 +37,32 @@ func plan(order []*wire.Server, good map[string]bool, canTake func(string) bool)
 	return fetch, owe
 }
 
-// likelyHolders is the start of order that plan can reach: the homes, and a
+// likelyHolders is the servers that plan can reach: the homes, and a
 // stand-in for each that cannot take a copy.
-func likelyHolders(order []*wire.Server, canTake func(string) bool) []*wire.Server {
-	takers := 0
+func likelyHolders(layout *placement.Layout, p placement.Partition, canTake takers) []*wire.Server {
+	order, count := layout.WritableWhile(p, canTake), 0
 	for i, server := range order {
-		if takers == placement.Copies {
+		if count == placement.Copies {
 			return order[:i]
 		}
-		if canTake(server.Name) {
-			takers++
+		if canTake(server) {
+			count++
 		}
 	}
 	return order
+}
+
+// heirs returns the three servers whose copies let self drop its own, or nil. Those are the homes.
+// A draining server may rely on stand-ins too, since none of them relies on it.
+func heirs(layout *placement.Layout, p placement.Partition, self string, good map[string]bool) []*wire.Server {
+	among := layout.Writable(p)
+	if placement.Has(among, self) {
+		among = layout.Homes(p)
+	}
+	if found := holders(among, good); len(found) >= placement.Copies && !placement.Has(among, self) {
+		return found[:placement.Copies]
+	}
+	return nil
 }
 
 // How much a cause adds to a partition's urgency. A partition that lost two
@@ -49,12 +72,13 @@ const (
 	lost  = 4
 )
 
-// urgencyOfChange compares a partition's homes under two maps.
-func urgencyOfChange(before, after *placement.Layout, p placement.Partition) (urgency byte) {
-	for _, home := range before.Homes(p) {
-		if !placement.Has(after.Servers, home.Name) {
-			urgency += lost
-		} else if !placement.Has(after.Homes(p), home.Name) {
+// urgencyOfChange compares a partition's homes and stand-ins under two maps.
+func urgencyOfChange(before, after *placement.Layout, p placement.Partition, canTake takers) (urgency byte) {
+	now := likelyHolders(after, p, canTake)
+	for _, holder := range likelyHolders(before, p, canTake) {
+		if !placement.Has(after.Servers, holder.Name) {
+			urgency = min(urgency, placement.Copies*lost) + lost
+		} else if !placement.Has(now, holder.Name) || placement.Has(before.Homes(p), holder.Name) && !placement.Has(after.Homes(p), holder.Name) {
 			urgency += moved
 		}
 	}

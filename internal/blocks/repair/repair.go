@@ -69,6 +69,9 @@ type Repairer struct {
 	caughtUp bool
 }
 
+// LastMap returns the map that the store was last repaired under. Call it before Run.
+func (r *Repairer) LastMap() *wire.ClusterMap { return r.swept.Map }
+
 // New resumes the work that the store remembers.
 func New(cfg Config) (*Repairer, error) {
 	var state wire.RepairState

@@ -43,7 +43,7 @@ func TestPlan(t *testing.T) {
 		for _, server := range servers(c.good) {
 			good[server.Name] = true
 		}
-		fetch, owe := plan(servers("abcde"), good, func(name string) bool { return !strings.Contains(c.down, name) })
+		fetch, owe := plan(servers("abcde"), good, func(s *wire.Server) bool { return !strings.Contains(c.down, s.Name) })
 		require.Equal(t, servers(c.fetch), fetch, "%+v", c)
 		require.Equal(t, servers(c.owe), owe, "%+v", c)
 	}
@@ -53,6 +53,8 @@ func TestPlan(t *testing.T) {
 type others struct {
 	boot    map[string]uint64
 	down    map[string]bool
+	full    string
+	version uint64
 	holds   map[string]map[wire.BlockKey]bool
 	probed  int
 	fetched []wire.BlockKey
@@ -67,11 +69,11 @@ func (o *others) Status(_ context.Context, on *wire.Server, request *wire.BlockS
 	if o.down[on.Name] {
 		return nil, errors.New("down")
 	}
-	return &wire.BlockStatusReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, Intact: request.Seen.GetBoot() == o.boot[on.Name]}, nil
+	return &wire.BlockStatusReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, Intact: request.Seen.GetBoot() == o.boot[on.Name], Full: o.full == on.Name}, nil
 }
 
 func (o *others) Probe(_ context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
-	reply := &wire.ProbeReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, MapVersion: 1}
+	reply := &wire.ProbeReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, MapVersion: o.version}
 	for _, key := range wire.SplitKeys(request.Keys) {
 		reply.States = append(reply.States, map[bool]wire.CopyState{true: wire.CopyState_GOOD}[o.holds[on.Name][key]])
 		o.probed++
@@ -98,7 +100,7 @@ type scene struct {
 
 func newScene(t *testing.T, letters string) *scene {
 	s := &scene{t: t, now: time.Unix(1e9, 0), layout: placement.New(&wire.ClusterMap{Version: 1, Servers: servers(letters)})}
-	s.others = &others{boot: map[string]uint64{}, down: map[string]bool{}, holds: map[string]map[wire.BlockKey]bool{}}
+	s.others = &others{version: 1, boot: map[string]uint64{}, down: map[string]bool{}, holds: map[string]map[wire.BlockKey]bool{}}
 	for _, server := range s.layout.Servers {
 		s.wipe(server.Name)
 	}

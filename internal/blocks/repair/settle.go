@@ -81,7 +81,7 @@ func (r *Repairer) look(keys []wire.BlockKey) (blocks []*block, err error) {
 func (r *Repairer) survey(ctx context.Context, layout *placement.Layout, blocks []*block) {
 	questions, canTake := errands{}, r.takers()
 	for _, b := range blocks {
-		questions.add(b, likelyHolders(layout.Writable(b.partition()), canTake)...)
+		questions.add(b, likelyHolders(layout, b.partition(), canTake)...)
 	}
 	delete(questions, r.cfg.Name)
 	r.ask(ctx, layout, questions, r.cfg.Peers.Probe, wire.ProbeRequest_INDEX, false)
@@ -96,9 +96,9 @@ func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks 
 		for _, b := range blocks {
 			// With no copy to make more from, asking further servers is no use.
 			sourceless := len(b.good) == 0 && len(b.tried) > 0
-			fetch, owe := plan(layout.Writable(b.partition()), b.good, func(name string) bool {
-				return canTake(name) && !sourceless && !placement.Has(b.tried, name)
-			})
+			untried := func(s *wire.Server) bool { return canTake(s) && !sourceless && !placement.Has(b.tried, s.Name) }
+			order := layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return b.good[s.Name] || untried(s) })
+			fetch, owe := plan(order, b.good, untried)
 			switch {
 			case len(fetch) > 0:
 				fetches.add(b, fetch...)
@@ -121,19 +121,15 @@ func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks 
 	}
 }
 
-// handOver drops the copies that belong elsewhere, once every home has just
+// handOver drops the copies that belong elsewhere, once each heir has just
 // read its own under the same map.
 func (r *Repairer) handOver(ctx context.Context, layout *placement.Layout, blocks []*block, owed errands) error {
-	atHome := func(b *block) bool {
-		homes := layout.Homes(b.partition())
-		return len(homes) == placement.Copies && !slices.ContainsFunc(homes, func(s *wire.Server) bool { return !b.good[s.Name] })
-	}
 	questions := errands{}
 	var strays []*block
 	for _, b := range blocks {
-		if homes := layout.Homes(b.partition()); !placement.Has(homes, r.cfg.Name) && atHome(b) {
+		if others := heirs(layout, b.partition(), r.cfg.Name, b.good); others != nil {
 			clear(b.good)
-			questions.add(b, homes...)
+			questions.add(b, others...)
 			strays = append(strays, b)
 		}
 	}
@@ -145,8 +141,8 @@ func (r *Repairer) handOver(ctx context.Context, layout *placement.Layout, block
 	var keys []wire.BlockKey
 	var floors []uint64
 	for _, b := range strays {
-		if agreed && atHome(b) {
-			// A copy stamped since carries a promise that the homes have not taken on.
+		if agreed && len(b.good) == placement.Copies {
+			// A copy stamped since carries a promise that the heirs have not taken on.
 			keys, floors = append(keys, b.key), append(floors, b.Stamp+1)
 		} else {
 			owed[r.cfg.Name] = append(owed[r.cfg.Name], b)

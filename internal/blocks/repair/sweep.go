@@ -110,7 +110,7 @@ func (r *Repairer) finishSweep(failed bool) {
 	}
 }
 
-// followMap marks the partitions whose homes have changed.
+// followMap marks the partitions whose homes or stand-ins have changed.
 func (r *Repairer) followMap(layout *placement.Layout) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -118,8 +118,9 @@ func (r *Repairer) followMap(layout *placement.Layout) {
 	if r.swept = layout; slices.EqualFunc(before.Servers, layout.Servers, (*wire.Server).EqualVT) {
 		return
 	}
+	canTake := r.takersLocked("")
 	for _, p := range r.occupied() {
-		r.unswept.raise(p, urgencyOfChange(before, layout, p))
+		r.unswept.raise(p, urgencyOfChange(before, layout, p, canTake))
 	}
 	for _, p := range r.peers {
 		p.replaced = false // Its stand-ins may have changed too.

@@ -30,7 +30,7 @@ type Surveyor struct {
 	clients map[peer]*rpc.Client
 }
 
-type peer struct{ address, role string }
+type peer struct{ name, address, role string }
 
 // New returns a Surveyor that dials when first needed.
 func New(meta *metaclient.Client, dialer rpc.Dialer) *Surveyor {
@@ -44,7 +44,7 @@ func (s *Surveyor) keepOnly(servers []*wire.Server) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for p, client := range s.clients {
-		if !slices.ContainsFunc(servers, func(server *wire.Server) bool { return p == peer{server.Address, server.Role} }) {
+		if !slices.ContainsFunc(servers, func(server *wire.Server) bool { return p == peer{server.Name, server.Address, server.Role} }) {
 			client.Close()
 			delete(s.clients, p)
 		}
@@ -52,10 +52,10 @@ func (s *Surveyor) keepOnly(servers []*wire.Server) {
 }
 
 func ask[Request, Reply any](ctx context.Context, s *Surveyor, server *wire.Server, call rpc.Call[Request, Reply], request *Request) (*Reply, error) {
-	p := peer{server.Address, server.Role}
+	p := peer{server.Name, server.Address, server.Role}
 	s.mu.Lock()
 	if s.clients[p] == nil {
-		s.clients[p] = s.dialer.Client(p.address, identity.Role(p.role), nil)
+		s.clients[p] = s.dialer.To(p.name).Client(p.address, identity.Role(p.role), nil)
 	}
 	client := s.clients[p]
 	s.mu.Unlock()

@@ -104,10 +104,5 @@ func (r *run) dial(name string, mux *rpc.Mux) (*rpc.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, dialTimeout)
 	defer cancel()
-	conn, err := r.cfg.Dialer.Dial(ctx, address, identity.Meta, mux)
-	if err == nil && conn.Peer().Name != name {
-		conn.Close()
-		return nil, rpc.Errorf(rpc.Unavailable, "%s answered at the address of %s", conn.Peer(), name)
-	}
-	return conn, err
+	return r.cfg.Dialer.To(name).Dial(ctx, address, identity.Meta, mux)
 }

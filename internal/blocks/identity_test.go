@@ -1,0 +1,64 @@
+package blocks
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blocks/blockclient"
+	"vouch/internal/identity"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
+)
+
+func TestOneServerAtTwoAddressesIsOneCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	alias := "localhost" + c.nodes[0].Address[len("127.0.0.1"):]
+	c.meta.edit(func(m *wire.ClusterMap) {
+		m.Servers = append(m.Servers, &wire.Server{Name: "block2", Role: "block", Address: alias})
+	})
+	err := c.client.Put(t.Context(), testFolder, 1, c.newBlock(100))
+	require.ErrorIs(t, err, blockclient.ErrUnavailable)
+	require.ErrorContains(t, err, "block1 answered at the address of block2")
+}
+
+func TestADiskServesOnlyItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.meta.edit(func(m *wire.ClusterMap) { m.Servers[1].PublicKey = []byte("ours") })
+	c.save(10, 100)
+	c.eventually("repair has settled", c.settled)
+	n := c.nodes[0]
+	refuse := func() {
+		n.stop()
+		theirs := &oneShard{}
+		theirs.cluster.Store(&wire.ClusterMap{Version: 1, Servers: []*wire.Server{{Name: n.Name, Role: "block", PublicKey: []byte("theirs")}}})
+		server, err := open(Config{
+			Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: rpctest.NewTrust(t).Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
+		}, theirs)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		require.ErrorContains(t, server.Run(ctx), "belongs to another cluster")
+	}
+	refuse()
+	require.NoError(t, n.disk.Boot().Remove(labelFile), "as an earlier release left it")
+	refuse()
+	c.start(n)
+	c.awaitReady(n)
+
+	n.stop()
+	label, err := n.disk.Boot().OpenFile(labelFile, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = label.WriteAt([]byte("rot"), 5)
+	require.NoError(t, err)
+	c.start(n)
+	c.awaitReady(n)
+	require.NoError(t, c.atHome())
+	refuse()
+}
