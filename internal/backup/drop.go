@@ -22,6 +22,7 @@ var sweptAtOnce uint64 = 8 << 20
 const deadShare = 0.1
 
 // Drop removes backups, and then all that the others do not need, which includes what interrupted commands left.
+// If it refuses, it has removed nothing.
 func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ error) {
 	all, err := a.Numbers()
 	if err != nil {
@@ -32,19 +33,29 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 			return 0, fmt.Errorf("%s has no backup %d", a.dir, number)
 		}
 	}
-	var kept []*Manifest
+	var kept, dropped []*Manifest
 	for _, number := range all {
-		if slices.Contains(numbers, number) {
-			continue
-		}
-		m, err := a.Manifest(number)
-		if err != nil {
+		switch m, err := a.Manifest(number); {
+		case slices.Contains(numbers, number) && err == nil:
+			dropped = append(dropped, m)
+		case slices.Contains(numbers, number):
+		case err != nil:
 			return 0, fmt.Errorf("cannot tell what backup %d needs, so drop that too: %w", number, err)
+		default:
+			kept = append(kept, m)
 		}
-		kept = append(kept, m)
 	}
 	if len(kept) == 0 {
 		return 0, fmt.Errorf("that would leave no backup. If you mean it, delete %s", a.dir)
+	}
+	if err := a.eachGroup(ctx, 0, len(kept[0].Groups), func(ctx context.Context, s store) error {
+		_, err := s.needed(ctx, kept, func(wire.BlockKey) bool { return false })
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	if err := a.checkOneStaysWhole(ctx, kept, dropped); err != nil {
+		return 0, err
 	}
 	if err := a.removeManifests(numbers); err != nil {
 		return 0, err
@@ -65,6 +76,33 @@ func (a *Archive) Drop(ctx context.Context, numbers []int) (freed uint64, _ erro
 	return uint64(total.Load()), err
 }
 
+// checkOneStaysWhole refuses to drop the last whole backup. One that is kept is as good as
+// those that go if all that it does not share with each is sound, so that is all it reads.
+func (a *Archive) checkOneStaysWhole(ctx context.Context, kept, dropped []*Manifest) error {
+	for _, heir := range kept {
+		var damaged atomic.Uint64
+		if err := a.eachGroup(ctx, 0, len(heir.Groups), func(ctx context.Context, s store) error {
+			for _, m := range dropped {
+				found, err := s.verify(ctx, heir.Groups[s.group], m.Groups[s.group], &Progress{})
+				if damaged.Add(found.Damaged); err != nil {
+					return err
+				}
+			}
+			return nil
+		}); err != nil || damaged.Load() == 0 {
+			return err
+		}
+	}
+	for _, m := range slices.Backward(dropped) {
+		if verdicts, err := a.Verify(ctx, []int{m.Number}, &Progress{}); err != nil {
+			return err
+		} else if verdicts[0].Damaged == 0 {
+			return fmt.Errorf("backup %d is whole, and all that would be left are damaged: back up again, or drop others by number", m.Number)
+		}
+	}
+	return nil
+}
+
 func (a *Archive) removeManifests(numbers []int) error {
 	dir, err := a.subdirectory(manifestDir)
 	if err != nil {
@@ -82,12 +120,13 @@ func fingerprint(key wire.BlockKey) uint64 { return binary.BigEndian.Uint64(key.
 
 // sweep deletes what no backup needs, a range of hashes at a time.
 func (s store) sweep(ctx context.Context, kept []*Manifest) error {
-	if whole, err := s.isWhole(kept[len(kept)-1].Groups[s.group]); err != nil {
+	whole, err := s.isWhole(kept[len(kept)-1].Groups[s.group])
+	doubted, failure := s.inDoubt()
+	if err = cmp.Or(err, failure); err == nil && !whole && !doubted { // The note is of a state that is about to lose its blocks.
+		err = s.noteWhole(Group{})
+	}
+	if err != nil {
 		return err
-	} else if !whole { // The note is of a state that is about to lose its blocks.
-		if err := s.doubt(); err != nil {
-			return err
-		}
 	}
 	passes := s.Usage().Copies/sweptAtOnce + 1
 	passOf := func(key wire.BlockKey) uint64 { return uint64(binary.BigEndian.Uint32(key.Hash[:])) * passes >> 32 }

@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,18 +36,31 @@ const (
 type store struct {
 	*pack.Store
 	group uint32
+	// rereads has the store read a copy back before it counts.
+	rereads bool
 }
 
+// withStore gives up on a disk that has no room for the index, whose writes would wait for ever.
+// The store then stays locked until the process ends, which costs it no more than a crash.
 func (a *Archive) withStore(ctx context.Context, group uint32, use func(store) error) error {
+	ended := make(chan error, 2)
+	full := sync.OnceFunc(func() {
+		ended <- fmt.Errorf("%s: the disk is full, and its index needs a few MiB of room", filepath.Join(a.dir, groupDir, strconv.Itoa(int(group))))
+	})
+	go func() { ended <- a.useStore(ctx, group, full, use) }()
+	return <-ended
+}
+
+func (a *Archive) useStore(ctx context.Context, group uint32, full func(), use func(store) error) error {
 	dir, err := a.subdirectory(groupDir, strconv.Itoa(int(group)))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
 	for again := true; ; again = false {
-		packs, err := pack.Open(ctx, pack.Config{FS: dir, IndexFS: vfs.Default, Boot: rand.Uint64(), Clock: time.Now, Logger: slog.With("group", group)})
+		packs, err := pack.Open(ctx, pack.Config{FS: dir, IndexFS: vfs.Default, Boot: rand.Uint64(), Clock: time.Now, Logger: slog.With("group", group), OnFull: full})
 		if err == nil {
-			err = cmp.Or(use(store{packs, group}), passFeed(packs))
+			err = cmp.Or(use(store{Store: packs, group: group}), passFeed(packs))
 			select {
 			case <-packs.Damaged(): // The next Open rebuilds the index.
 			default:
@@ -107,8 +122,12 @@ func eachBatch(ctx context.Context, keys iter.Seq[wire.BlockKey], use func(conte
 }
 
 func (s store) has(key wire.BlockKey) (bool, error) {
-	found, err := s.Look(key)
-	return found.State == wire.CopyState_GOOD, err
+	depth := wire.ProbeRequest_INDEX
+	if s.rereads {
+		depth = wire.ProbeRequest_MEDIUM
+	}
+	states, err := s.Probe([]wire.BlockKey{key}, nil, depth)
+	return slices.Contains(states, wire.CopyState_GOOD), err
 }
 
 func (s store) put(blocks []pack.Block) error {
@@ -124,7 +143,8 @@ func isDamage(err error) bool {
 }
 
 // wholeNote names the state that was last known to have all its pages and blocks
-// in the store. It goes when damage is found, and when the index is rebuilt.
+// in the store. It goes when damage is found, and when the index is rebuilt. The store is then in
+// doubt: a damaged page hides what it names, so more may be bad than the index knows.
 const wholeNote = "whole state"
 
 func (s store) isWhole(g Group) (bool, error) {
@@ -139,6 +159,11 @@ func (s store) noteWhole(g Group) error {
 }
 
 func (s store) doubt() error { return s.SetNote(wholeNote, nil) }
+
+func (s store) inDoubt() (bool, error) {
+	note, err := s.Note(wholeNote)
+	return len(note) == 0, err
+}
 
 // reader walks states on one goroutine. It steps over a page that it cannot read, so check err afterwards.
 type reader struct {

@@ -80,6 +80,9 @@ func (r *run) takeGroup(ctx context.Context, s store, earlier Group) (state Grou
 	}
 	for range maxRounds {
 		var err error
+		if s.rereads, err = s.inDoubt(); err != nil {
+			return state, 0, err
+		}
 		if state, err = r.export(ctx, s, earlier); err != nil {
 			return state, 0, err
 		}
@@ -95,7 +98,7 @@ func (r *run) takeGroup(ctx context.Context, s store, earlier Group) (state Grou
 			return state, 0, cmp.Or(err, pages.err)
 		case gaps.collected.Load() > 0:
 		case gaps.lost.Load() > 0:
-			return state, gaps.lost.Load(), s.doubt()
+			return state, gaps.lost.Load(), s.noteWhole(Group{})
 		default:
 			return state, 0, s.noteWhole(state)
 		}

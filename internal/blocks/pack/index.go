@@ -50,6 +50,7 @@ type index struct {
 	damaged chan struct{}
 	damage  sync.Once
 	log     *slog.Logger
+	onFull  func()
 	recent  recent
 	filter  atomic.Pointer[filter]
 	// nextFilter is the one being made. Store.mu guards it.
@@ -77,15 +78,10 @@ func lockIndex(files vfs.FS, dir string, log *slog.Logger) (*index, error) {
 
 // open starts the database, whose writes wait while the disk has no room:
 // Pebble treats some failed writes as fatal, and reads should go on.
-func (x *index) open(free func() uint64) (err error) {
+func (x *index) open(awaitRoom func()) (err error) {
 	complaints := &rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
-		FS: vfs.OnDiskFull(x.fs, func() {
-			x.log.Error("the disk is full: the block index waits for room")
-			for time.Sleep(100 * time.Millisecond); free() < roomToResume; {
-				time.Sleep(100 * time.Millisecond)
-			}
-		}),
+		FS:                          vfs.OnDiskFull(x.fs, awaitRoom),
 		Lock:                        x.lock,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,

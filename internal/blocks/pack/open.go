@@ -37,6 +37,8 @@ type Config struct {
 	// Gather is the time between two fsyncs of small blocks while callers overlap. Such groups
 	// are also written in whole pages, past the page cache. With zero, neither happens.
 	Gather time.Duration
+	// OnFull, if set, hears that the index has begun to wait for room.
+	OnFull func()
 }
 
 // Open recovers a store from whatever its disk holds. That costs what was
@@ -63,6 +65,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if s.index, err = lockIndex(cfg.IndexFS, cfg.FS.Path("index"), cfg.Logger); err != nil {
 		return nil, err
 	}
+	s.index.onFull = cfg.OnFull
 	if err := s.recover(ctx); err != nil {
 		return nil, errors.Join(err, s.closeIndex())
 	}
@@ -83,7 +86,7 @@ func (s *Store) recover(ctx context.Context) error {
 	if err := s.index.erase(); err != nil {
 		return err
 	}
-	s.index = &index{lock: s.index.lock, fs: s.index.fs, dir: s.index.dir, log: s.log, damaged: make(chan struct{})}
+	s.index = &index{lock: s.index.lock, fs: s.index.fs, dir: s.index.dir, log: s.log, onFull: s.index.onFull, damaged: make(chan struct{})}
 	if err := s.loadIndex(files); err != nil {
 		return err
 	}
@@ -155,7 +158,7 @@ const maxPackFile = 1<<32 - 1
 
 // loadIndex opens the index, and says why if it cannot be believed.
 func (s *Store) loadIndex(files map[uint32]packFile) error {
-	err := s.index.open(func() uint64 { space, _ := s.fs.Space(); return space.Free })
+	err := s.index.open(s.awaitRoom)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,19 @@ func (s *Store) Full() bool {
 	return room < 0
 }
 
+// awaitRoom returns once a full disk has room for the index to go on.
+func (s *Store) awaitRoom() {
+	if s.log.Error("the disk is full: the block index waits for room"); s.index.onFull != nil {
+		s.index.onFull()
+	}
+	for {
+		time.Sleep(100 * time.Millisecond)
+		if space, _ := s.fs.Space(); space.Free >= roomToResume {
+			return
+		}
+	}
+}
+
 // measured is the disk's room at one moment. It is believed until the next group has been written.
 type measured struct {
 	total, room int64
