@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"vouch/internal/blocks/blockclient"
@@ -31,6 +32,16 @@ type adminSettings struct {
 
 func saveSeeds(dir string, seeds []string) error {
 	return config.Save(filepath.Join(dir, adminFile), adminSettings{adminVersion, seeds})
+}
+
+// refreshSeeds saves the metadata servers of the newest known map, or all would go stale as servers are replaced.
+func (a *Admin) refreshSeeds() error {
+	var saved adminSettings
+	current := a.Meta.Map().Addresses(identity.Meta)
+	if err := config.Load(filepath.Join(a.Dir, adminFile), &saved); err != nil || len(current) == 0 || slices.Equal(saved.Meta, current) {
+		return err
+	}
+	return saveSeeds(a.Dir, current)
 }
 
 // Admin is an administrator's access to a running cluster. Calls retry until

@@ -100,10 +100,11 @@ func (a *Admin) KeepCurrent(ctx context.Context) (stop func()) {
 	}
 }
 
-// CheckIn renews and saves the certificate if that is due, and has the cluster's list show where this administrator stands.
+// CheckIn saves the seeds, renews and saves the certificate if that is due, and has the cluster's list show where this administrator stands.
 func (a *Admin) CheckIn(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
+	_ = a.refreshSeeds() // The directory may be read-only.
 	credentials := a.Dialer.Credentials
 	if err := credentials.RenewIfDue(ctx, a.Meta.Renew); err != nil {
 		return err

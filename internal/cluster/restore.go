@@ -135,6 +135,13 @@ func (a *Admin) CheckRestoreLoaded() (backedUp time.Time, _ error) {
 	return r.Began, err
 }
 
+// isAdded reports whether a server is on the map, and home has the identity that it lists.
+func (a *Admin) isAdded(ctx context.Context, name, home string) bool {
+	server, absent := a.server(ctx, name)
+	credentials, lacking := identity.LoadCredentials(home)
+	return absent == nil && lacking == nil && bytes.Equal(server.PublicKey, credentials.Peer().Key)
+}
+
 // OpenRestore revokes devices, and then writes each gateway's directory in dir. It may be repeated until it succeeds.
 func (a *Admin) OpenRestore(ctx context.Context, dir string, revoked []string) (gateways []string, _ error) {
 	if _, err := a.CheckRestoreLoaded(); err != nil {
@@ -150,8 +157,8 @@ func (a *Admin) OpenRestore(ctx context.Context, dir string, revoked []string) (
 		return nil, err
 	}
 	for _, gateway := range r.Gateways {
-		if _, absent := a.server(ctx, gateway.Name); absent != nil {
-			if err := a.AddServer(ctx, gateway, filepath.Join(dir, gateway.Name)); err != nil {
+		if home := filepath.Join(dir, gateway.Name); !a.isAdded(ctx, gateway.Name, home) {
+			if err := a.AddServer(ctx, gateway, home); err != nil {
 				return nil, err
 			}
 		}

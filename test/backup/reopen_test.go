@@ -1,0 +1,59 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/cluster"
+	"vouch/internal/config"
+	"vouch/internal/identity"
+	"vouch/internal/testbed"
+	"vouch/internal/wire"
+)
+
+// beginRestore loses a bed's servers, and starts new metadata and block servers that wait for the archive's newest backup.
+func beginRestore(t *testing.T, bed *testbed.Bed, archive string) {
+	old := t.TempDir()
+	for _, server := range bed.Servers {
+		bed.Kill(server.Name)
+		require.NoError(t, os.Rename(filepath.Join(bed.Dir, server.Name), filepath.Join(old, server.Name)))
+	}
+	require.NoError(t, os.RemoveAll(bed.Admin))
+	plan, err := cluster.LocalPlan(3, 4, 2)
+	require.NoError(t, err)
+	plan.Servers[7].Address, plan.Servers[7].Listen = bed.Server("gateway1").Address, bed.Server("gateway1").Address
+	planFile := filepath.Join(old, "plan.toml")
+	require.NoError(t, config.Save(planFile, plan))
+	testbed.Run(t, "admin", "restore", "init", archive, planFile, bed.Dir, "--authority", filepath.Join(old, "meta1")).OK()
+	for _, server := range bed.Servers[:7] {
+		bed.Restart(server.Name)
+	}
+}
+
+func TestAnOpeningThatWasCutShortIsFinished(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	take(bed, archive)
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+
+	// The gateway is on the map, and has no certificate yet.
+	home := filepath.Join(bed.Dir, "gateway1")
+	require.NoError(t, os.Mkdir(home, 0o700))
+	key, err := identity.PendingKey(home, nil)
+	require.NoError(t, err)
+	admin, err := cluster.OpenAdmin(bed.Admin)
+	require.NoError(t, err)
+	defer admin.Close()
+	gateway := &wire.Server{Name: "gateway1", Role: string(identity.Gateway), Address: bed.Server("gateway1").Address, PublicKey: identity.PublicKey(key)}
+	require.NoError(t, admin.Change(t.Context(), &wire.Change{PutServers: []*wire.Server{gateway}}))
+
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	require.NoFileExists(t, filepath.Join(home, identity.PendingKeyFile))
+	bed.Restart("gateway1")
+	bed.Device(1).Write("saved", "after the restore")
+	bed.Device(1).Wait()
+}
