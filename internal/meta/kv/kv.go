@@ -113,11 +113,17 @@ type Record[T any] interface {
 	UnmarshalVTUnsafe([]byte) error
 }
 
+// sharedBytes is the largest value that a record's fields point into. Whoever keeps one field keeps all of that.
+const sharedBytes = 4 << 10
+
 // Load returns the record at key, or nil.
 func Load[T any, R Record[T]](r Reader, key Key) *T {
 	value := Get(r, key)
 	if value == nil {
 		return nil
+	}
+	if len(value) > sharedBytes {
+		return Decode[T, R](key, value)
 	}
 	record := new(T)
 	check(R(record).UnmarshalVTUnsafe(value), key)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	smallJobBytes = 64 << 10
 	longestTurn   = 2 * time.Millisecond
 )
+
+// txBytes of changes end a transaction. Tiny entries can write a lot, and their results are held as long.
+const txBytes = 8 << 20
 
 // applier holds a group's Machine. One job at a time uses it, except that the
 // log writer replaces it when the replica has nothing to apply.
@@ -94,22 +98,36 @@ func (g *group) runJob(job *applyJob) error {
 	return nil
 }
 
-func (g *group) applyEntries(entries []*pb.Entry, requests []*request, caughtUp bool) error {
+func (g *group) applyEntries(entries []*pb.Entry, requests []*request, caughtUp bool) (err error) {
+	for len(entries) > 0 && err == nil {
+		if err = context.Cause(g.run.ctx); err == nil {
+			entries, err = g.applySome(entries, &requests, caughtUp)
+		}
+	}
+	return err
+}
+
+// applySome applies one transaction's worth of entries, and returns the rest.
+func (g *group) applySome(entries []*pb.Entry, requests *[]*request, caughtUp bool) (rest []*pb.Entry, _ error) {
 	tx := g.run.store.Begin(g.id)
 	defer tx.Close()
 	results := make([]any, 0, len(entries))
-	for _, e := range entries {
+	for i, e := range entries {
+		if tx.Size() >= txBytes {
+			entries, rest = entries[:i], entries[i:]
+			break
+		}
 		var result any
 		if command := consensus.Command(e); command != nil {
 			var err error
 			if result, err = g.machine.Apply(tx, e.GetIndex(), command); err != nil {
-				return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+				return nil, fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
 			}
 			results = append(results, result)
 		} else if members := consensus.MembersAfter(e); members != nil {
 			tx.SetMembers(members)
 		}
-		for _, q := range takeUpTo(&requests, e.GetIndex()) {
+		for _, q := range takeUpTo(requests, e.GetIndex()) {
 			if q.at == consensus.PositionOf(e) {
 				q.result = result
 			} else { // Another leader's entry took its place.
@@ -118,16 +136,16 @@ func (g *group) applyEntries(entries []*pb.Entry, requests []*request, caughtUp 
 		}
 	}
 	if err := tx.Commit(entries[0].GetIndex(), consensus.PositionOf(entries[len(entries)-1])); err != nil {
-		return err
+		return nil, err
 	}
-	if caughtUp {
+	if caughtUp && rest == nil {
 		g.readable.Store(true)
 	}
 	if len(results) > 0 {
 		g.run.metrics.applied.Add(float64(len(results)))
 		g.machine.Applied(results)
 	}
-	return nil
+	return rest, nil
 }
 
 func (g *group) setLeading(leading bool) {

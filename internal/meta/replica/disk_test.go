@@ -174,7 +174,7 @@ func TestAnotherClustersDiskIsRefusedUntouched(t *testing.T) {
 	host, err := replica.Open(stranger)
 	require.NoError(t, err)
 	require.ErrorContains(t, host.Run(t.Context()), "belongs to another cluster")
-	require.NoDirExists(t, filepath.Join(stranger.Dir, "damaged"))
+	require.NoDirExists(t, filepath.Join(stranger.Dir, "raft.damaged"))
 	c.start(0, 1, 2)
 	c.verify(0)
 }

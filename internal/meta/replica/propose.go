@@ -6,8 +6,8 @@ import (
 	"vouch/internal/rpc"
 )
 
-// MaxCommand is the largest command, in bytes.
-const MaxCommand = 16 << 20
+// MaxCommand is the largest command, in bytes. An edit of the largest file names each of its blocks twice, in 16 MiB.
+const MaxCommand = 24 << 20
 
 // Propose commits a command and returns what Apply returned for it here. It
 // fails with an *UnavailableError unless this server leads the group, or with

@@ -24,6 +24,7 @@ const (
 	logKind    = 'l'
 	recordKind = 'r'
 	stateKind  = 's'
+	userPart   = 'u'
 
 	groupKeyLength = 5
 	userKeyOffset  = groupKeyLength + 1
@@ -41,8 +42,8 @@ func stateKey(group uint32, part byte) []byte { return append(groupKey(stateKind
 
 func appliedKey(group uint32) []byte { return stateKey(group, 'a') }
 func membersKey(group uint32) []byte { return stateKey(group, 'm') }
-func userStart(group uint32) []byte  { return stateKey(group, 'u') }
-func stateEnd(group uint32) []byte   { return stateKey(group, 'v') }
+func userStart(group uint32) []byte  { return stateKey(group, userPart) }
+func stateEnd(group uint32) []byte   { return stateKey(group, userPart+1) }
 
 func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }
 func indexOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[groupKeyLength:]) }

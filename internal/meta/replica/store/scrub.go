@@ -38,7 +38,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 }
 
 func (s *Store) scrubTable(ctx context.Context, name string) error {
-	file, err := s.disk.fs.Open(s.disk.fs.PathJoin(s.disk.path("raft"), name))
+	file, err := s.disk.fs.Open(s.disk.fs.PathJoin(s.disk.path(databaseDir), name))
 	if err != nil {
 		return err
 	}

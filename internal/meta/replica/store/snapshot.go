@@ -7,17 +7,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"vouch/internal/wire"
 )
 
-const (
-	chunkBytes = 1 << 20
-	tableBytes = 64 << 20
-)
+const chunkBytes = 1 << 20
 
 // Export is a frozen copy of a group's state, read a chunk at a time.
 type Export struct {
@@ -74,14 +68,12 @@ func (e *Export) Close() { _ = e.iter.Close() } // Next has reported any error.
 // Import is a snapshot being received into table files.
 type Import struct {
 	Header *wire.RaftSnapshotHeader
-	store  *Store
-	paths  []string
-	table  *sstable.Writer
+	tables
 }
 
 // Import starts receiving a snapshot. Discard it afterwards.
 func (s *Store) Import(h *wire.RaftSnapshotHeader) (*Import, error) {
-	in := &Import{Header: h, store: s}
+	in := &Import{h, tables{store: s}}
 	members, err := h.Members.MarshalVT()
 	return in, errors.Join(err, in.set(appliedKey(h.Group), link{0, h.Index, h.Term}.encode()), in.set(membersKey(h.Group), members))
 }
@@ -98,33 +90,13 @@ func (in *Import) Add(chunk *wire.RaftSnapshotChunk) error {
 			return err
 		}
 	}
-	if chunk.Last || in.table != nil && in.table.Raw().EstimatedSize() > tableBytes {
-		return errors.Join(in.closeTable(), in.store.Err())
+	if chunk.Last {
+		return errors.Join(in.cut(), in.store.Err())
 	}
-	return in.store.Err()
+	return errors.Join(in.cutIfFull(), in.store.Err())
 }
 
-func (in *Import) set(key, value []byte) error {
-	if in.table == nil {
-		s := in.store
-		path := s.disk.fs.PathJoin(s.disk.path("incoming"), fmt.Sprintf("%d.sst", s.spools.Add(1)))
-		file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		in.paths = append(in.paths, path)
-		in.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	}
-	return in.table.Set(key, value)
-}
-
-func (in *Import) closeTable() error {
-	table := in.table
-	if in.table = nil; table == nil {
-		return nil
-	}
-	return table.Close()
-}
+func (in *Import) set(key, value []byte) error { return in.current().Set(key, value) }
 
 // Install atomically and durably replaces the group's state with the snapshot.
 func (in *Import) Install() error {
@@ -134,12 +106,4 @@ func (in *Import) Install() error {
 		s.fail(fmt.Errorf("install a snapshot of group %d: %w", group, err))
 	}
 	return s.Err()
-}
-
-// Discard deletes whatever Install has not taken. Open sweeps up what this misses.
-func (in *Import) Discard() {
-	_ = in.closeTable()
-	for _, path := range in.paths {
-		_ = in.store.disk.fs.Remove(path)
-	}
 }

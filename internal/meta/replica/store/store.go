@@ -51,7 +51,7 @@ type Store struct {
 
 // Open opens the database, or makes an empty one.
 func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
-	if err := errors.Join(d.fs.RemoveAll(d.path("incoming")), d.fs.MkdirAll(d.path("incoming"), 0o700)); err != nil {
+	if err := d.prepare(); err != nil {
 		return nil, err
 	}
 	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil && usage.AvailBytes < minimumFree {
@@ -108,7 +108,7 @@ func (s *Store) open() (err error) {
 			err = fmt.Errorf("open the database: %v", cause)
 		}
 	}()
-	if s.db, err = pebble.Open(s.disk.path("raft"), s.options); err != nil {
+	if s.db, err = pebble.Open(s.disk.path(databaseDir), s.options); err != nil {
 		return err
 	}
 	s.FitCache()
@@ -172,7 +172,7 @@ func (s *Store) CheckCluster(cluster []byte) error {
 
 // CheckPresent fails the store if its files have been deleted, which open ones do not show.
 func (s *Store) CheckPresent() {
-	if names, err := s.disk.fs.List(s.disk.path("raft")); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+	if names, err := s.disk.fs.List(s.disk.path(databaseDir)); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		s.fail(fmt.Errorf("%s has been emptied", s.disk.dir))
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -22,6 +23,8 @@ type Tx struct {
 	state   State
 	batch   *pebble.Batch // Nil until something has to be in it.
 	members *wire.RaftMembers
+	size    int    // Of all that was written.
+	spool   *spool // Nil until that is too much to hold.
 }
 
 // changes is used again by later transactions, so that a change allocates nothing.
@@ -49,7 +52,14 @@ func (c *changes) find(key []byte) (*change, uint64) {
 	}
 }
 
+// keep never grows the arena, since the earlier changes would pin each copy that it outgrew.
 func (c *changes) keep(data []byte) []byte {
+	const arenaBytes = 64 << 10
+	if len(data) > arenaBytes {
+		return bytes.Clone(data)
+	} else if len(data) > cap(c.arena)-len(c.arena) {
+		c.arena = make([]byte, 0, arenaBytes)
+	}
 	c.arena = append(c.arena, data...)
 	return c.arena[len(c.arena)-len(data):]
 }
@@ -82,33 +92,71 @@ func (t *Tx) Close() {
 	if t.changes = nil; t.batch != nil {
 		_ = t.batch.Close() // Cannot fail.
 	}
+	if t.spool != nil {
+		t.spool.close()
+	}
 }
 
+// Size returns how many bytes have been written.
+func (t *Tx) Size() int { return t.size }
+
 // Set stores a value.
-func (t *Tx) Set(key, value []byte) { t.record(key, t.keep(value)) }
+func (t *Tx) Set(key, value []byte) {
+	t.spool.forget(key)
+	if t.size += len(key) + len(value); t.size > heldBytes && len(value) >= leastSpooled {
+		if t.spool == nil {
+			t.spool = t.state.store.newSpool()
+		}
+		t.spool.put(key, value)
+		value = nil
+	}
+	t.record(key, t.keep(value))
+}
 
 // Delete removes a key.
-func (t *Tx) Delete(key []byte) { t.record(key, nil) }
+func (t *Tx) Delete(key []byte) {
+	t.spool.forget(key)
+	t.size += len(key)
+	t.record(key, nil)
+}
 
 // Get is State.Get.
 func (t *Tx) Get(key []byte) ([]byte, error) {
 	if changed, _ := t.find(key); changed != nil {
-		return bytes.Clone(changed.value), nil
+		return t.spool.resolve(key, bytes.Clone(changed.value))
 	}
-	return t.state.Get(key)
+	value, err := t.state.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return t.spool.resolve(key, value)
 }
 
 // GetAll is State.GetAll.
-func (t *Tx) GetAll(keys []kv.Key) ([][]byte, error) { return t.merged().GetAll(keys) }
+func (t *Tx) GetAll(keys []kv.Key) ([][]byte, error) {
+	values, err := t.merged().GetAll(keys)
+	for i := 0; i < len(values) && err == nil; i++ {
+		values[i], err = t.spool.resolve(keys[i], values[i])
+	}
+	return values, err
+}
 
 // Scan is State.Scan.
 func (t *Tx) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return t.merged().Scan(lower, upper, visit)
+	return t.merged().Scan(lower, upper, t.resolving(visit))
 }
 
 // ScanBack is State.ScanBack.
 func (t *Tx) ScanBack(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return t.merged().ScanBack(lower, upper, visit)
+	return t.merged().ScanBack(lower, upper, t.resolving(visit))
+}
+
+// resolving shows a scan the spooled values. An error has failed the store, which the scan reports.
+func (t *Tx) resolving(visit func(key, value []byte) bool) func(key, value []byte) bool {
+	return func(key, held []byte) bool {
+		value, err := t.spool.resolve(key, held)
+		return err == nil && visit(key, value)
+	}
 }
 
 // merged returns a state that shows the changes so far.
@@ -152,6 +200,11 @@ func (t *Tx) Commit(first uint64, last consensus.Position) error {
 	if t.members != nil {
 		put(t.batch, membersKey(group), t.members)
 	}
-	t.spill()
+	if t.spill(); t.spool != nil {
+		if err := t.spool.commit(t.batch); err != nil {
+			store.fail(fmt.Errorf("commit a large change to group %d: %w", group, err))
+		}
+		return store.Err()
+	}
 	return store.check(t.batch.Commit(pebble.NoSync))
 }
