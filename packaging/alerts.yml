@@ -18,6 +18,16 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $value }} metadata groups have no leader, so their commits are refused."
+      - alert: VouchGroupThin
+        expr: max(vouch_problems{kind="thin_groups"}) > 0
+        for: 30m
+        annotations:
+          summary: "{{ $value }} metadata groups are on fewer than three servers."
+      - alert: VouchBlockServersLacking
+        expr: max(vouch_problems{kind="lacking_block_servers"}) > 0
+        for: 2m
+        annotations:
+          summary: "The cluster needs {{ $value }} more block servers to keep three copies."
       - alert: VouchBlocksLost
         expr: max(vouch_problems{kind="lost_blocks"}) > 0
         for: 2m

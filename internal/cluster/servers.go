@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/identity"
+	"vouch/internal/node"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -34,6 +35,11 @@ func (a *Admin) AddServer(ctx context.Context, server ServerPlan, home string) e
 		// Without one here, a metadata server fetches the signing key from its peers.
 		if err := server.write(home, a.signingKey(), m.Addresses(identity.Meta)); err != nil {
 			return err
+		}
+		if m.Restore != nil && server.Role == identity.Meta {
+			if err := node.SaveRestore(home, m.Restore.Number); err != nil {
+				return err
+			}
 		}
 		return a.changeServers(ctx, &wire.Change{PutServers: []*wire.Server{entry}})
 	})

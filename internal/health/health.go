@@ -31,21 +31,23 @@ type Kind string
 
 // Each kind counts what its name says.
 const (
-	Unanswered     Kind = "unanswered" // Questions whose answers could hide a problem.
-	FailingServers Kind = "failing_servers"
-	StoppedGroups  Kind = "stopped_groups"
-	LostBlocks     Kind = "lost_blocks"
-	MissingCopies  Kind = "missing_copies"
-	MassChanges    Kind = "mass_change_devices"
-	Braked         Kind = "braked_devices"
-	Frozen         Kind = "frozen_devices"
-	LostSaves      Kind = "lost_save_devices"
-	Sick           Kind = "sick_devices"
-	Behind         Kind = "behind_devices"
+	Unanswered          Kind = "unanswered" // Questions whose answers could hide a problem.
+	FailingServers      Kind = "failing_servers"
+	StoppedGroups       Kind = "stopped_groups"
+	ThinGroups          Kind = "thin_groups" // With too few voters to outlast one's loss.
+	BlockServersLacking Kind = "lacking_block_servers"
+	LostBlocks          Kind = "lost_blocks"
+	MissingCopies       Kind = "missing_copies"
+	MassChanges         Kind = "mass_change_devices"
+	Braked              Kind = "braked_devices"
+	Frozen              Kind = "frozen_devices"
+	LostSaves           Kind = "lost_save_devices"
+	Sick                Kind = "sick_devices"
+	Behind              Kind = "behind_devices"
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, LostBlocks, MissingCopies, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, BlockServersLacking, LostBlocks, MissingCopies, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {

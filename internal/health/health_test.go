@@ -29,10 +29,13 @@ func well() Facts {
 		Fleet: &wire.Overview{Totals: &wire.Totals{Enrolled: 9}, Alarms: &wire.Alarms{Stored: true}},
 		Room:  Room{Usage: &wire.UsageReply{}, Names: map[uint64]string{7: "scratch"}},
 		Answers: []Answer{
-			{Server: &wire.Server{Name: "m", Role: "meta"}, Meta: &wire.MetaStatus{Server: "m", Groups: []*wire.GroupStatus{{Leader: "m"}}}},
+			{Server: &wire.Server{Name: "m", Role: "meta"}, Meta: &wire.MetaStatus{Server: "m", Groups: []*wire.GroupStatus{{Leader: "m", Voters: []string{"m", "n", "o"}}}}},
 			{Server: &wire.Server{Name: "b", Role: "block"}, Block: &wire.BlockStatusReply{}},
 			{Server: &wire.Server{Name: "g", Role: "gateway"}, Gateway: &wire.GatewayStats{ConnectedDevices: 2, LagKnownDevices: 2}},
 			{Server: &wire.Server{Name: "h", Role: "gateway"}, Gateway: &wire.GatewayStats{ConnectedDevices: 3, LagKnownDevices: 3}},
+			{Server: &wire.Server{Name: "c", Role: "block"}, Block: &wire.BlockStatusReply{}},
+			{Server: &wire.Server{Name: "d", Role: "block"}, Block: &wire.BlockStatusReply{}},
+			{Server: &wire.Server{Name: "e", Role: "block"}, Block: &wire.BlockStatusReply{}},
 		},
 	}
 }
@@ -84,6 +87,12 @@ func TestJudge(t *testing.T) {
 		"a save does not fit a quota, at both gateways": {func(f *Facts) {
 			f.Answers[gateway].Gateway.OverQuotaFolders, f.Answers[otherGateway].Gateway.OverQuotaFolders = []uint64{7}, []uint64{7}
 		}, counts{OverQuota: "1"}, []string{`"scratch" has saves that do not fit`}, 0},
+		"a group has two voters": {
+			func(f *Facts) { f.Answers[meta].Meta.Groups[0].Voters = []string{"m", "n"} }, counts{ThinGroups: "1"}, []string{"groups 0 are on fewer than 3"}, 0,
+		},
+		"one block server is left on the map": {
+			func(f *Facts) { f.Answers = f.Answers[:otherGateway+1] }, counts{BlockServersLacking: "2"}, []string{"take new content: 1"}, 0,
+		},
 		"a full disk": {func(f *Facts) { f.Answers[block].Block.Full = true }, counts{FailingServers: "1"}, []string{"b: its disk is full"}, 0},
 		"a block server is down": {
 			func(f *Facts) { f.down(block) }, counts{FailingServers: "1", LostBlocks: "unknown", MissingCopies: "unknown", InReserve: "unknown", StoppedFolders: "unknown"}, []string{"b: connection refused"}, 0,
@@ -109,7 +118,7 @@ func TestJudge(t *testing.T) {
 			0,
 		},
 		"nothing answers": {func(f *Facts) { *f = Facts{FleetErr: errDown} }, counts{
-			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
+			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", ThinGroups: "unknown", BlockServersLacking: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
 			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown",
 			MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
 		}, []string{"connection refused"}, 0},

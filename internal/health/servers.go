@@ -8,6 +8,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// copies of each group and of each block are promised.
+const copies = 3
+
 // Answer is what one server said of itself, in the field for its role.
 type Answer struct {
 	Server  *wire.Server
@@ -94,12 +97,17 @@ func (r *Report) judgeGroups(f Facts) {
 	for _, a := range f.Answers {
 		statuses = append(statuses, a.Meta)
 	}
-	var stopped []uint32
+	var stopped, thin []uint32
 	for _, group := range f.Map.GetGroups() {
 		view := LeaderView(group.Id, statuses)
 		if r.Groups = append(r.Groups, view); view.Leader == "" {
 			stopped = append(stopped, group.Id)
+		} else if len(view.Voters) < copies {
+			thin = append(thin, group.Id)
 		}
+	}
+	if r.Counts[ThinGroups] = (Figure{uint64(len(thin)), f.Map != nil}); len(thin) > 0 {
+		r.add(ThinGroups, "", "groups %s are on fewer than %d servers, so one's loss would stop them or lose their files: %d metadata servers must be on the map, upgraded and running", ranges(thin), copies, copies)
 	}
 	if r.Counts[StoppedGroups] = (Figure{uint64(len(stopped)), f.Map != nil}); len(stopped) > 0 {
 		r.add(StoppedGroups, "", "no leader for groups %s, so their commits are refused", ranges(stopped))
@@ -120,6 +128,16 @@ func LeaderView(group uint32, servers []*wire.MetaStatus) Group {
 }
 
 func (r *Report) judgeBlocks(f Facts) {
+	active := 0
+	for _, a := range f.Answers {
+		if a.Server.Role == "block" && a.Server.State == wire.Server_ACTIVE {
+			active++
+		}
+	}
+	if r.Counts[BlockServersLacking] = (Figure{Exact: f.Map != nil}); f.Map != nil && active < copies {
+		r.Counts[BlockServersLacking] = Exactly(uint64(copies - active))
+		r.add(BlockServersLacking, "", "block servers that take new content: %d. A save needs two, and a block's copies need %d: add more", active, copies)
+	}
 	lost := sum(f, "block", func(a Answer) Figure { return Figure{a.Block.GetLostBlocks(), a.Block != nil} })
 	missing := sum(f, "block", func(a Answer) Figure { return Figure{a.Block.GetMissingCopies(), a.Block != nil} })
 	if r.Counts[LostBlocks] = lost; lost.N > 0 {

@@ -22,7 +22,9 @@ type Config struct {
 	SettingsDir string
 	// Founding is the map that the cluster began with, as control.Found makes
 	// it. It is nil on a server added later, which learns the map from Seeds.
-	Founding   *wire.ClusterMap
+	Founding *wire.ClusterMap
+	// Restore is the number of the restore that began the cluster, if one did, on a server added later.
+	Restore    uint64
 	Seeds      []string
 	Authority  *identity.Authority // The signing key in SettingsDir. If nil or replaced, peers supply it.
 	Dialer     rpc.Dialer

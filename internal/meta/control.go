@@ -25,6 +25,7 @@ const maxNoteBytes, largeCommandBytes = 4096, 4096
 type controlGroup struct {
 	server  *Server
 	founded atomic.Bool
+	era     atomic.Uint64 // The recoveries up to this one are known to be marked.
 	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
 	large *semaphore.Weighted
 
@@ -112,6 +113,14 @@ func (s *Server) overview(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wir
 	return overview, err
 }
 
+// prepare comes before each use of the control group.
+func (s *Server) prepare(ctx context.Context) error {
+	if err := s.found(ctx); err != nil {
+		return err
+	}
+	return s.markRecovery(ctx)
+}
+
 // found puts the founding map into the control group, ahead of its first use.
 func (s *Server) found(ctx context.Context) error {
 	if s.control.founded.Load() {
@@ -157,7 +166,7 @@ func (s *Server) checkFormat(ctx context.Context, command *wire.ControlCommand) 
 
 func controlRead[Request, Reply any](s *Server, read func(kv.Reader, Request) (Reply, error)) func(context.Context, *rpc.Conn, Request) (Reply, error) {
 	return func(ctx context.Context, _ *rpc.Conn, request Request) (none Reply, _ error) {
-		if err := s.found(ctx); err != nil {
+		if err := s.prepare(ctx); err != nil {
 			return none, err
 		}
 		return viewInTurn(ctx, s, wire.ControlGroup, func(r kv.Reader) (Reply, error) { return read(r, request) })
@@ -165,7 +174,7 @@ func controlRead[Request, Reply any](s *Server, read func(kv.Reader, Request) (R
 }
 
 func readControl[Reply any](ctx context.Context, s *Server, read func(kv.Reader) (Reply, error)) (none Reply, _ error) {
-	if err := s.found(ctx); err != nil {
+	if err := s.prepare(ctx); err != nil {
 		return none, err
 	}
 	return confirmedView(ctx, s, wire.ControlGroup, read)
@@ -180,7 +189,7 @@ func (s *Server) decide(ctx context.Context, caller *rpc.Conn, command *wire.Con
 }
 
 func (s *Server) decideAs(ctx context.Context, actor string, command *wire.ControlCommand) (*control.Result, error) {
-	if err := s.found(ctx); err != nil {
+	if err := s.prepare(ctx); err != nil {
 		return nil, err
 	}
 	command.Format, command.TimeNs, command.Actor = s.controlFormat(), s.now().UnixNano(), actor
@@ -231,30 +240,4 @@ func (s *Server) change(ctx context.Context, conn *rpc.Conn, change *wire.Change
 	}
 	s.cfg.Logger.Info("cluster changed", "by", conn.Peer().Name, "items", change.Items())
 	return result.Reply, nil
-}
-
-// checkRemovals refuses to remove servers that a group still needs for its
-// majority, which must answer now, since a removed server is cut off at once.
-// The map says where groups should be; only the servers know where they are.
-func (s *Server) checkRemovals(ctx context.Context, names []string) error {
-	if len(names) == 0 {
-		return nil
-	}
-	statuses, err := s.peers.Status(ctx)
-	if err != nil {
-		return err
-	}
-	staying := map[string]bool{}
-	for _, status := range statuses {
-		staying[status.Server] = len(status.Groups) > 0 && !slices.Contains(names, status.Server)
-	}
-	for _, status := range statuses {
-		for _, group := range status.Groups {
-			left := slices.DeleteFunc(slices.Clone(group.Voters), func(name string) bool { return !staying[name] })
-			if group.Leader == status.Server && 2*len(left) <= len(group.Voters) {
-				return rpc.Errorf(rpc.Invalid, "group %d is still on %v and would lose its majority: start those that are down, or drain first and wait for it to move", group.Group, group.Voters)
-			}
-		}
-	}
-	return nil
 }

@@ -62,7 +62,7 @@ func Open(cfg Config) (*Server, error) {
 	s.rounds.submit, s.rounds.overdue = s.submit, s.outgoing.Flush
 	var err error
 	s.host, err = replica.Open(replica.Config{
-		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Dialer: cfg.Dialer,
+		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Restore: cfg.Restore, Dialer: cfg.Dialer,
 		Format: folder.Format, ControlFormat: control.Format, OpenMachine: s.openMachine, Idle: s.outgoing.Flush,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
@@ -104,6 +104,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return every(ctx, clockInterval, s.checkClock) })
 	tasks.Go(func() error { return every(ctx, recountInterval, s.countEarlierFormats()) })
 	tasks.Go(func() error { return every(ctx, uploadsInterval, s.forgetOldUploads) })
+	tasks.Go(func() error { return every(ctx, replicateInterval, s.replicate) })
 	return tasks.Wait()
 }
 

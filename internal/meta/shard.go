@@ -79,6 +79,11 @@ func (m *shardMachine) Applied(results []any) {
 	for _, applied := range results {
 		result := applied.(*folder.Result)
 		m.epoch, m.format, m.applied = result.State.Epoch, result.State.Format, result.Index
+		if result.Abridged() { // They will read it from the log, a page at a time.
+			for conn := range m.followers {
+				m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d has more news than it can push", m.id))
+			}
+		}
 		if m.uncounted = append(m.uncounted, result.Commits...); len(m.followers) == 0 {
 			continue
 		}

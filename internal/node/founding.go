@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -17,6 +19,7 @@ import (
 const (
 	foundingFile   = "founding.json"
 	foundingFormat = 2
+	restoreFile    = "restored"
 )
 
 // founding is the file. In format 1 it was the map alone, which has no "format".
@@ -60,4 +63,25 @@ func loadFounding(dir string) (*wire.ClusterMap, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return first, nil
+}
+
+// SaveRestore tells a server that joins later which restore began its cluster, so that it refuses the lost one's disks.
+func SaveRestore(dir string, number uint64) error {
+	return disk.WritePrivateFile(filepath.Join(dir, restoreFile), fmt.Appendln(nil, number))
+}
+
+// loadRestore returns zero if there is no such file.
+func loadRestore(dir string) (uint64, error) {
+	path := filepath.Join(dir, restoreFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	number, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
+	}
+	return number, nil
 }

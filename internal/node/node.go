@@ -149,9 +149,13 @@ func open(dir string, s Settings, dialer rpc.Dialer, now clock.Clock, metrics pr
 		if err != nil {
 			return nil, err
 		}
+		restore, err := loadRestore(dir)
+		if err != nil {
+			return nil, err
+		}
 		return meta.Open(meta.Config{
 			Name: self.Name, Dir: s.Data, Seeds: s.Meta, Dialer: dialer, Clock: now, Registerer: metrics,
-			SettingsDir: dir, Founding: founding, Authority: authority,
+			SettingsDir: dir, Founding: founding, Restore: restore, Authority: authority,
 		})
 	case identity.Block:
 		return blocks.Open(blocks.Config{

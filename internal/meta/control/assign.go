@@ -14,7 +14,8 @@ const (
 	// DefaultShards is enough for the shards to spread evenly over 12 servers.
 	DefaultShards = 16
 	maxShards     = 1024
-	replicas      = 3
+	// Replicas of each group outlast the loss of any one server.
+	Replicas = 3
 )
 
 // Found returns a new cluster's map. Each group gets three replicas, or one on
@@ -36,11 +37,13 @@ func Found(servers []*wire.Server, shards int) (*wire.ClusterMap, error) {
 	for id := range uint32(shards + 1) {
 		m.Groups = append(m.Groups, &wire.Group{Id: id})
 	}
-	if m.Groups, err = Assign(m.Servers, m.Groups, max(1, min(replicas, len(activeZones(m.Servers))))); err != nil {
+	if m.Groups, err = Assign(m.Servers, m.Groups, replicasFor(m.Servers)); err != nil {
 		return nil, err
 	}
 	return m, nil
 }
+
+func replicasFor(servers []*wire.Server) int { return max(1, min(Replicas, len(activeZones(servers)))) }
 
 // withServer adds a server to a list, or updates it there.
 func withServer(servers []*wire.Server, server *wire.Server) ([]*wire.Server, error) {

@@ -110,7 +110,11 @@ func (e *edit) reassign() error {
 	if e.Map == nil {
 		return nil
 	}
-	groups, err := Assign(e.Map.Servers, e.Map.Groups, len(e.Map.Groups[0].Servers))
+	size := len(e.Map.Groups[0].Servers)
+	if e.command.Format >= UpkeepFormat && size < Replicas { // Until then it may shrink too, so that adding a server can be undone.
+		size = replicasFor(e.Map.Servers)
+	}
+	groups, err := Assign(e.Map.Servers, e.Map.Groups, size)
 	if err != nil {
 		return invalid(err)
 	}

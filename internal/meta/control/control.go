@@ -89,6 +89,10 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.found(command.Found)
 	case command.Change != nil:
 		m.Refusal = m.change(command.Change)
+	case command.Replicate:
+		m.replicate()
+	case command.Recovery != nil:
+		m.markRecovery(command.Recovery)
 	case command.Certify != nil:
 		m.Refusal = m.certify(command.Certify)
 	case command.Incidents != nil:

@@ -21,10 +21,11 @@ type Result struct {
 	Index   uint64 // The command's position in the log, if a Runner applied it.
 	More    bool   // The command stopped at its budget, and should be given again.
 	// Deferral is set if a command's uploads were not admitted.
-	Deferral *wire.Deferral
-	Brake    *wire.BrakeReply
-	Lock     *wire.LockReply
-	Refusal  error // Of a request for a lock. Nothing changed.
+	Deferral  *wire.Deferral
+	Brake     *wire.BrakeReply
+	Lock      *wire.LockReply
+	Refusal   error // Of a request for a lock. Nothing changed.
+	newsBytes int   // Of all the revisions.
 }
 
 // Apply runs one command. It fails only if the state cannot be read.
@@ -75,7 +76,7 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		reply.Reconfirm = true
 		return reply
 	}
-	w := &writer{view: v, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, timeNs: timeNs, sentNs: commit.SentNs}
+	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, timeNs: timeNs, sentNs: commit.SentNs}
 	reply.Unlimited = w.folder.Usage.GetQuota() == 0
 	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
 		return reply
@@ -118,6 +119,7 @@ func (v view) confirmed(commit *wire.ShardCommit, floor uint64) bool {
 // writer applies one commit to one folder.
 type writer struct {
 	view
+	result *Result
 	tx     kv.Tx
 	format uint32 // The command's, whose rules apply.
 	folder *wire.FolderState
@@ -244,7 +246,7 @@ func (w *writer) log(entry *wire.LogEntry) {
 	entry.Continues = w.opsLeft > 0
 	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
 	part := w.parts[len(w.parts)-1]
-	part.Revisions, part.VersionControl = append(part.Revisions, entry.Revision), part.VersionControl || w.op.GetVersionControl()
+	part.Revisions, part.VersionControl = append(part.Revisions, w.result.announce(entry.Revision, size)), part.VersionControl || w.op.GetVersionControl()
 	w.last, w.partBytes = entry, w.partBytes+size
 }
 

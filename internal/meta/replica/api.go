@@ -24,6 +24,8 @@ type Config struct {
 	// Founding is the map that the cluster began with. It is nil on a server
 	// added later, which hosts nothing until SetMap assigns it a group.
 	Founding *wire.ClusterMap
+	// Restore is the number of the restore that began the cluster, if one did, on a server added later.
+	Restore uint64
 	// SettingsDir outlives Dir. A marker there tells a wiped disk from a first
 	// start, so that a majority of wiped disks stops a group instead of emptying it.
 	SettingsDir string

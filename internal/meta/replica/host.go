@@ -144,6 +144,9 @@ func (h *Host) SetMap(m *wire.ClusterMap) {
 	}
 }
 
+// Map returns the newest map that the host has been given, or nil. Do not modify it.
+func (h *Host) Map() *wire.ClusterMap { return h.layout.Load().ClusterMap }
+
 func (h *Host) group(id uint32) (*group, error) {
 	r := h.run.Load()
 	if r == nil {
@@ -209,6 +212,27 @@ func (h *Host) CommonFormat(group uint32) uint32 {
 	return max(common, 1)
 }
 
+// unproven lists the servers that are not known to apply every format that this one does. Any other would fail its whole store.
+func (h *Host) unproven(group uint32, servers []string) (names []string) {
+	own := formats{h.cfg.Format, h.cfg.ControlFormat}.of(group)
+	for _, name := range servers {
+		said, _ := h.formats.Load(name)
+		if theirs, spoke := said.(formats); name != h.cfg.Name && (!spoke || theirs.of(group) < own) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Era returns how far recoveries have taken a group, as consensus.Era counts.
+func (h *Host) Era(group uint32) uint64 {
+	g, err := h.group(group)
+	if err != nil {
+		return 0
+	}
+	return consensus.Era(g.status.Load().Term)
+}
+
 // Status describes the hosted groups, by id.
 func (h *Host) Status() []GroupStatus {
 	var all []GroupStatus
@@ -250,7 +274,7 @@ func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
 	r := h.run.Load()
 	if r == nil || !r.act(func() {
 		for _, g := range *r.groups.Load() {
-			if g.replica.Override(remaining) {
+			if g.replica.Override(remaining, time.Now()) {
 				groups = append(groups, g.id)
 			}
 		}

@@ -196,7 +196,9 @@ func (r *run) tick() {
 	}
 	leading := 0
 	for _, g := range *r.groups.Load() {
-		g.tick(layout.placements[g.id], r.aside)
+		placement := layout.placements[g.id]
+		placement.Unproven = r.unproven(g.id, placement.Servers)
+		g.tick(placement, r.aside)
 		if g.replica.Leads() {
 			leading++
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -50,8 +51,9 @@ func (h *Host) found(ctx context.Context, st *store.Store) error {
 	}
 	startedBefore := h.started || err == nil && h.cfg.SettingsDir != ""
 	cluster, restore := h.cfg.Dialer.Credentials.Cluster(), h.cfg.Founding.GetRestore()
-	if restore != nil { // It shares its authority with the cluster that was lost, and must not take up that one's disks.
-		cluster = binary.BigEndian.AppendUint64(slices.Clip(cluster), restore.Number)
+	// A restored cluster shares its authority with the one that was lost, and must not take up that one's disks.
+	if number := cmp.Or(restore.GetNumber(), h.cfg.Restore); number != 0 {
+		cluster = binary.BigEndian.AppendUint64(slices.Clip(cluster), number)
 	}
 	if st.Fresh() {
 		groups := map[uint32]consensus.Stored{}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -55,7 +56,7 @@ func (r *Replica) campaignSoon() {
 // campaign starts a pre-vote, which disturbs nobody unless it can succeed.
 func (r *Replica) campaign() {
 	r.campaignSoon()
-	if r.floor == (Position{}) {
+	if r.floor == (Position{}) && !slices.ContainsFunc(r.log.members.GetVoters(), r.awaitsFounder) {
 		_ = r.raft.Campaign() // Cannot fail.
 	}
 }

@@ -28,17 +28,37 @@ type finding struct {
 	members *wire.RaftMembers // The newest known to be committed.
 	silent  []string          // Those who must still report.
 	lost    []string          // The voters that lost their disks, if too many did.
-	intact  int               // The voters that reported, and did not.
+	intact  int               // The voters that reported, did not, and hold something.
 	term    uint64
 	floor   Position
+	begun   bool // Some log holds something.
+}
+
+// lostBy also counts a disk that was never used, as when settings were copied before their
+// first start. Nothing is written until every founder has used its disk.
+func (f finding) lostBy(report *wire.RaftReport) bool {
+	return report.Lost || f.begun && unused(report)
+}
+
+// unused is also true of one that has not reported.
+func unused(report *wire.RaftReport) bool {
+	return report == nil || report.Term == Genesis.Term && report.LastIndex == Genesis.Index
+}
+
+// awaitsFounder reports that the group has yet to begin, and may not until a peer has passed its gate.
+func (r *Replica) awaitsFounder(peer string) bool {
+	return r.log.last == Genesis && peer != r.Self && unused(r.reports[peer])
 }
 
 // weigh reads the reports, the replica's own among them.
 func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	var f finding
+	var era uint64 // What a log from before it says of membership may have been given up.
 	for _, report := range reports {
-		f.term = max(f.term, report.Term)
-		if report.Members.GetIndex() > f.members.GetIndex() {
+		f.term, f.begun, era = max(f.term, report.Term), f.begun || report.LastIndex > Genesis.Index, max(era, eraOf(report))
+	}
+	for _, report := range reports {
+		if eraOf(report) == era && report.Members.GetIndex() > f.members.GetIndex() {
 			f.members = report.Members
 		}
 	}
@@ -47,16 +67,16 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
-			if setAt(f.members).Before(setAt(proposed)) {
+			if eraOf(report) == era && setAt(f.members).Before(setAt(proposed)) {
 				asked = append(asked, proposed.Voters...)
 			}
 		}
 		if !slices.Contains(f.members.GetVoters(), name) {
 			continue
 		}
-		if report.Lost {
+		if f.lostBy(report) {
 			f.lost = append(f.lost, name)
-		} else {
+		} else if report.LastIndex > Genesis.Index {
 			f.intact++
 		}
 		// One that does not know itself a voter cannot win with its log, and
@@ -80,13 +100,6 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 
 func (f finding) conclusive() bool { return f.members != nil && len(f.silent) == 0 && f.lost == nil }
 
-// conclusiveAmong is conclusive for an administrator who has given up on all but
-// some servers. Empty disks alone may not outvote one that is merely down.
-func (f finding) conclusiveAmong(remaining []string) bool {
-	awaited := slices.ContainsFunc(f.silent, func(name string) bool { return slices.Contains(remaining, name) })
-	return remaining != nil && !awaited && (f.intact > 0 || len(f.silent) == 0)
-}
-
 // gate is a replica's progress through the restart gate.
 type gate struct {
 	inquiry   uint64
@@ -94,11 +107,15 @@ type gate struct {
 	finding   finding
 	floor     Position // Zero once reached.
 	firstTerm uint64
-	caller    string   // The last server that treated this replica as a member.
-	remaining []string // Set by Override, until it has taken effect.
+	caller    string    // The last server that treated this replica as a member.
+	override  *override // Until it has taken effect.
 }
 
-const inquiryTicks = 5
+const (
+	inquiryTicks = 5
+	// A sole voter has nobody to ask, so it waits this long to be told that its group has grown since its disk was current.
+	soleVoterTicks = 10
+)
 
 // inquire asks for the reports that are missing, and now and then for fresh
 // ones: a floor may have been overwritten, or the group may have moved on.
@@ -112,7 +129,7 @@ func (r *Replica) inquire() {
 	peers := slices.Concat(r.finding.silent, r.finding.members.GetVoters(), r.placement.Servers, []string{r.caller})
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
-		if peer != r.Self && peer != "" && (r.reports[peer] == nil || r.ticks%inquiryTicks == 0) {
+		if peer != r.Self && peer != "" && (r.reports[peer] == nil || r.awaitsFounder(peer) || r.ticks%inquiryTicks == 0) {
 			r.effects.Send(peer, &wire.RaftMessage{Inquiry: r.inquiry})
 		}
 	}
@@ -141,31 +158,39 @@ func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
 	f := weigh(r.Self, r.reports)
 	r.finding = f
-	overridden := f.conclusiveAmong(r.remaining)
 	switch {
 	case f.members == nil:
 	case !isMember(f.members, r.Self):
 		r.retire(f)
-	case !f.conclusive() && !overridden:
+	case len(f.members.Voters) == 1 && r.ticks < soleVoterTicks:
+	case f.conclusive() && r.raft == nil:
+		r.enter(f, f.term+1)
+	case f.conclusive():
+		r.lowerFloor(f) // Any finding made since the start is sound.
+	case !r.override.settles(f, r.ticks):
 	case r.raft == nil:
-		r.enter(f)
-	case f.floor.Before(r.floor): // Any finding made since the start is sound.
-		r.floor = f.floor
-		r.checkFloor()
-	}
-	if overridden {
-		r.remaining = nil
+		r.enter(f, r.override.firstTerm(f))
+	case f.floor.Before(r.floor):
+		r.skipTo(r.override.firstTerm(f))
+		r.lowerFloor(f)
 	}
 }
 
-func (r *Replica) enter(f finding) {
-	r.floor, r.firstTerm, r.remaining = f.floor, f.term+1, nil
+func (r *Replica) lowerFloor(f finding) {
+	if r.override = nil; f.floor.Before(r.floor) {
+		r.floor = f.floor
+		r.checkFloor()
+	}
+}
+
+func (r *Replica) enter(f finding, term uint64) {
+	r.floor, r.firstTerm, r.override = f.floor, term, nil
 	r.record.Term, r.record.Vote = r.firstTerm, raft.None
 	// A member removed by this entry may be gone, so do not wait for its vote.
 	if at := setAt(f.members); r.log.has(at) {
 		r.record.Commit = max(r.record.Commit, at.Index)
 	}
-	r.record.Lost = r.record.Lost || r.log.members == nil
+	r.record.Lost = f.lostBy(r.reports[r.Self])
 	r.recordChanged = true
 	r.startRaft()
 }
@@ -173,7 +198,7 @@ func (r *Replica) enter(f finding) {
 // checkFloor lifts the gate's last limits once the log has reached the floor.
 func (r *Replica) checkFloor() {
 	if r.floor != (Position{}) && !r.log.last.Before(r.floor) {
-		r.floor, r.remaining = Position{}, nil
+		r.floor, r.override = Position{}, nil
 		r.recordChanged = r.recordChanged || r.record.Lost
 		r.record.Lost = false
 	}
@@ -219,18 +244,6 @@ func (r *Replica) closeGate() {
 	r.gate = gate{inquiry: r.Rand.Uint64() | 1, reports: map[string]*wire.RaftReport{}}
 }
 
-// Override makes a replica that the gate holds back go on once the remaining
-// servers have reported, and says whether it was held back. What only the
-// others had is lost.
-func (r *Replica) Override(remaining []string) bool {
-	held := r.hosted() && r.leader == raft.None && (r.raft == nil || r.floor != Position{})
-	if held {
-		clear(r.reports)
-		r.remaining = remaining
-	}
-	return held
-}
-
 // contradicts reports whether a leader's log, in which an entry stands at the
 // given position, must lack something that this replica holds as committed.
 // That follows an Override that left this replica out.
@@ -264,6 +277,8 @@ func (r *Replica) gateProblem() string {
 		return "waiting to be added to the group"
 	case f.lost != nil:
 		return fmt.Sprintf("a majority lost their disks (%s), so acknowledged commits may be missing", strings.Join(f.lost, ", ")) + wayOut
+	case len(f.silent) == 0:
+		return "is starting"
 	default:
 		return fmt.Sprintf("restarted, and cannot trust its disk until it hears from %s", strings.Join(f.silent, " and ")) + wayOut
 	}

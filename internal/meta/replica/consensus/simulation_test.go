@@ -143,6 +143,9 @@ func (w *world) injectFault(n *node) {
 			servers = append(servers, w.nodes[i].name)
 		}
 		w.placement = consensus.Placement{MapVersion: w.placement.MapVersion + 1, Servers: servers, Leader: servers[0], Deputy: servers[len(servers)-1]}
+		if w.placement.MapVersion%2 == 0 { // Otherwise the others count as dropped.
+			w.placement.Listed = []string{"a", "b", "c", "d", "e"}
+		}
 		w.trace("the map wants %v", servers)
 	}
 }

@@ -15,21 +15,25 @@ type Placement struct {
 	MapVersion uint64
 	Servers    []string
 	Leader     string
-	Deputy     string // Leads when Leader cannot.
+	Deputy     string   // Leads when Leader cannot.
+	Listed     []string // Every server on the map.
+	// Unproven are those of Servers that have not said that they read what this server may have written.
+	Unproven []string
 }
 
 // Place reads a cluster map. Each group's leader is whichever of its active
 // servers leads the fewest groups so far. One leader's groups have its peers as deputies in turn.
 func Place(m *wire.ClusterMap) map[uint32]Placement {
 	led := map[string]int{}
+	var listed []string
 	for _, server := range m.GetServers() {
-		if server.State == wire.Server_ACTIVE {
+		if listed = append(listed, server.Name); server.State == wire.Server_ACTIVE {
 			led[server.Name] = 0
 		}
 	}
 	placements := map[uint32]Placement{}
 	for _, group := range m.GetGroups() {
-		placement := Placement{MapVersion: m.Version, Servers: group.Servers}
+		placement := Placement{MapVersion: m.Version, Servers: group.Servers, Listed: listed}
 		active := slices.DeleteFunc(slices.Clone(group.Servers), func(name string) bool { _, is := led[name]; return !is })
 		if len(active) > 0 {
 			placement.Leader = slices.MinFunc(active, func(a, b string) int { return led[a] - led[b] })
@@ -67,9 +71,8 @@ type move struct {
 	server string
 }
 
-// nextMove takes a group one step toward its placement. A live replica leaves
-// only after its successor can vote. A dead one leaves first, because the gate
-// would make its successor wait for it.
+// nextMove takes a group one step toward its placement. A replica leaves only after its successor
+// can vote, since one that is silent may be rebooting. Only one that the map has dropped leaves first.
 func nextMove(leader string, members *wire.RaftMembers, want Placement, healthOf map[string]health) move {
 	wanted := func(name string) bool { return slices.Contains(want.Servers, name) }
 	allFit := func(names []string, except string) bool {
@@ -97,12 +100,12 @@ func nextMove(leader string, members *wire.RaftMembers, want Placement, healthOf
 	}
 	arrived := !slices.ContainsFunc(want.Servers, func(name string) bool { return !slices.Contains(members.Voters, name) })
 	for _, name := range members.Voters {
-		if !wanted(name) && name != leader && allFit(members.Voters, name) && (arrived || healthOf[name] == dead) {
+		if !wanted(name) && name != leader && allFit(members.Voters, name) && (arrived || healthOf[name] == dead && !slices.Contains(want.Listed, name)) {
 			return move{remove, name}
 		}
 	}
 	for _, name := range want.Servers {
-		if !isMember(members, name) {
+		if !isMember(members, name) && !slices.Contains(want.Unproven, name) {
 			return move{addLearner, name}
 		}
 	}
@@ -125,6 +128,7 @@ type contact struct {
 }
 
 const (
+	idleInquiry   = 2 // No gate's, since those are odd.
 	deadTicks     = 30
 	fitReplies    = 3
 	fitLag        = 2048 // Entries.
@@ -169,6 +173,11 @@ func (r *Replica) steer() {
 			healthOf[name] = behind
 		}
 	})
+	for _, name := range r.placement.Unproven {
+		if r.ticks%inquiryTicks == 0 && !isMember(r.log.members, name) { // Any answer says what it reads.
+			r.effects.Send(name, &wire.RaftMessage{Inquiry: idleInquiry})
+		}
+	}
 	next := nextMove(r.Self, r.log.members, r.placement, healthOf)
 	switch {
 	case next.kind == stay:

@@ -34,8 +34,8 @@ func TestALostServersGroupsAreSharedByItsPeers(t *testing.T) {
 // Server a leads. Each letter is a server, and the first one wanted should lead.
 func TestNextMove(t *testing.T) {
 	for name, c := range map[string]struct {
-		voters, learners, wanted, behind, dead string
-		want                                   move
+		voters, learners, wanted, behind, dead, listed string
+		want                                           move
 	}{
 		"in place":                        {voters: "abc", wanted: "abc"},
 		"a dead member stays if wanted":   {voters: "abc", wanted: "abc", dead: "c"},
@@ -45,6 +45,8 @@ func TestNextMove(t *testing.T) {
 		"then the other leaves":           {voters: "abcd", wanted: "abd", want: move{remove, "c"}},
 		"but not while another is down":   {voters: "abcd", wanted: "abd", dead: "b"},
 		"a dead member leaves first":      {voters: "abc", wanted: "abd", dead: "c", want: move{remove, "c"}},
+		"unless it is still on the map":   {voters: "abc", wanted: "abd", dead: "c", listed: "c", want: move{addLearner, "d"}},
+		"then its successor must vote":    {voters: "abc", learners: "d", wanted: "abd", dead: "cd", listed: "c"},
 		"an unwanted learner leaves":      {voters: "abc", learners: "d", wanted: "abc", want: move{remove, "d"}},
 		"an unwanted leader hands over":   {voters: "abcd", wanted: "bcd", behind: "b", want: move{handOver, "c"}},
 		"leadership goes where it should": {voters: "abc", wanted: "bac", want: move{handOver, "b"}},
@@ -60,6 +62,6 @@ func TestNextMove(t *testing.T) {
 			healthOf[server] = dead
 		}
 		members := &wire.RaftMembers{Voters: split(c.voters), Learners: split(c.learners)}
-		require.Equal(t, c.want, nextMove("a", members, Placement{Servers: split(c.wanted), Leader: c.wanted[:1]}, healthOf), name)
+		require.Equal(t, c.want, nextMove("a", members, Placement{Servers: split(c.wanted), Leader: c.wanted[:1], Listed: split(c.listed)}, healthOf), name)
 	}
 }
