@@ -54,16 +54,17 @@ type connection struct {
 func (c *Client) Run(ctx context.Context) {
 	var pause backoff
 	var last *connection
+	var suspect string // The gateway whose connection has just ended.
 	c.mu.Lock()
 	c.life = ctx
 	c.mu.Unlock()
 	for ctx.Err() == nil {
-		n, err := c.connect(ctx, c.gatewaysEndingWith(last))
-		if err == nil {
+		n, err := c.connect(ctx, c.gatewaysEndingWith(suspect))
+		if suspect = ""; err == nil {
 			since := time.Now()
 			c.adopt(n, last)
 			n = c.stay(ctx, n)
-			last, err = n, context.Cause(n.Context())
+			last, suspect, err = n, n.address, context.Cause(n.Context())
 			if time.Since(since) > firstSettle {
 				pause = backoff{}
 			}
@@ -128,11 +129,11 @@ func shuffled(addresses []string) []string {
 	return addresses
 }
 
-func (c *Client) gatewaysEndingWith(last *connection) []string {
-	if last == nil {
+func (c *Client) gatewaysEndingWith(suspect string) []string {
+	if suspect == "" {
 		return c.gatewaysExcept("")
 	}
-	return append(c.gatewaysExcept(last.address), last.address)
+	return append(c.gatewaysExcept(suspect), suspect)
 }
 
 // connect returns the first gateway to accept. A paused one never answers, so
@@ -148,11 +149,11 @@ func (c *Client) connect(ctx context.Context, addresses []string) (*connection, 
 		var hedge, again <-chan time.Time
 		if len(addresses) > 0 && ctx.Err() == nil {
 			go c.greetFor(ctx, addresses[0], greeted, failed)
-			addresses, hedge = addresses[1:], time.After(c.currentPace().hedge()<<(2*running))
+			addresses, hedge = addresses[1:], time.After(c.currentPace().hedge(running))
 			running++
 		}
 		if len(addresses) == 0 && len(tried) > 0 {
-			again = time.After(c.currentPace().hedge())
+			again = time.After(c.currentPace().hedge(0))
 		}
 		select {
 		case n := <-greeted:

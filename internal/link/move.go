@@ -42,8 +42,11 @@ func (p pace) after(greeting time.Duration, accepted bool) pace {
 	return p
 }
 
-// hedge is how long a gateway has to answer before another is tried too.
-func (p pace) hedge() time.Duration { return firstHedge << p.strikes }
+// hedge is how long a gateway has to answer before another is tried too, with so many tries under way before it.
+// However slow the network seems, no silent gateway may use up a whole attempt.
+func (p pace) hedge(running int) time.Duration {
+	return min(firstHedge<<min(p.strikes+2*running, mostStrikes), greetTimeout/3)
+}
 
 // patience is how long another gateway has to accept a device that could also stay.
 func (p pace) patience() time.Duration { return (p.quickest + 2*greetingMargin) << p.strikes }
