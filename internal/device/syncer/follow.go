@@ -78,7 +78,13 @@ func (s *Syncer) follow(folder uint64, cause error, needsSnapshot bool) {
 	}
 	ctx, cancel := context.WithCancel(s.live.ctx)
 	s.followers[folder] = cancel
+	earlier, returned := s.followed[folder], make(chan struct{})
+	s.followed[folder] = returned
 	s.live.workers.Go(func() {
+		defer close(returned)
+		if earlier != nil {
+			<-earlier // It may still be applying a snapshot, and two at once would undo each other.
+		}
 		if cause != nil {
 			_ = s.problems.attempt(ctx, task{folder, learning}, func(context.Context) error { return cause })
 		}

@@ -51,6 +51,7 @@ type Syncer struct {
 	mu        sync.Mutex
 	live      *session // Nil while paused.
 	followers map[uint64]context.CancelFunc
+	followed  map[uint64]chan struct{} // Closed once a folder's latest follower has returned.
 }
 
 // session is the work between a resume and a pause.
@@ -67,6 +68,7 @@ func New(cfg Config) *Syncer {
 		cfg:       cfg,
 		welcomed:  make(chan struct{}),
 		followers: map[uint64]context.CancelFunc{},
+		followed:  map[uint64]chan struct{}{},
 	}
 	s.reach = newReach(s.goOffline)
 	s.link = link.New(link.Config{
