@@ -26,9 +26,9 @@ const (
 	uselessChecks = 8
 	peerPatience  = 250 * time.Millisecond
 
-	// sharedChecks is how long a gateway waits if more than one in mostAlone had its trouble too, since the cause is
+	// sharedWait is how long a gateway waits if more than one in mostAlone had its trouble too, since the cause is
 	// then seldom in them. So only a few gateways at once can send their devices away in haste.
-	sharedChecks, mostAlone = 25, 8
+	sharedWait, mostAlone = 5 * time.Second, 8
 
 	// Devices are sent away in waves, so that a brief silence costs few of them.
 	firstWave    = 200
@@ -105,7 +105,7 @@ func (s *Server) watchFreshness() {
 			peers := s.askPeers()
 			sharing := others - countSpared(stale, lost, peers)
 			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, servers, peers)
-			spell = spell.after(len(now) > 0 || blockless, sharing, others)
+			spell = spell.after(time.Since(slept), len(now) > 0 || blockless, sharing, others)
 		} else {
 			spell = trouble{}
 		}
@@ -132,19 +132,20 @@ func (s *Server) watchFreshness() {
 
 // trouble is one spell in which a gateway has lost touch with some server.
 type trouble struct {
-	shared bool // At some time in it, many gateways had.
-	own    int  // Checks in a row at which another gateway would have done better.
+	shared bool          // At some time in it, many gateways had.
+	own    time.Duration // How long on end another gateway would have done better.
 }
 
-func (t trouble) after(ownFault bool, sharing, others int) trouble {
-	if t.own++; !ownFault {
+// after takes in one check, which lasts longer while peers do not answer.
+func (t trouble) after(check time.Duration, ownFault bool, sharing, others int) trouble {
+	if t.own += check; !ownFault {
 		t.own = 0
 	}
 	t.shared = t.shared || (sharing-1)*mostAlone >= others
 	return t
 }
 
-func (t trouble) mayPass() bool { return t.shared && t.own < sharedChecks }
+func (t trouble) mayPass() bool { return t.shared && t.own < sharedWait }
 
 // countSpared counts the gateways that have none of this one's trouble.
 func countSpared(stale []uint32, lost []string, peers map[string]*wire.Standing) (spared int) {

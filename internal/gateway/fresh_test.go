@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,17 +20,26 @@ func TestOnlyAGatewayThatIsCutOffBlamesItself(t *testing.T) {
 }
 
 func TestAGatewayIsSlowToBlameItselfForWhatManyShare(t *testing.T) {
-	require.False(t, trouble{}.after(true, 3, 23).mayPass(), "a few")
-	require.False(t, trouble{}.after(true, 1, 1).mayPass(), "its only neighbour does not answer")
-	require.True(t, trouble{}.after(true, 23, 23).mayPass(), "none answers, so it may be starved")
-	spell := trouble{}.after(false, 23, 23)
-	for range sharedChecks - 1 {
-		spell = spell.after(true, 0, 23)
+	require.False(t, trouble{}.after(freshnessCheck, true, 3, 23).mayPass(), "a few")
+	require.False(t, trouble{}.after(freshnessCheck, true, 1, 1).mayPass(), "its only neighbour does not answer")
+	require.True(t, trouble{}.after(freshnessCheck, true, 23, 23).mayPass(), "none answers, so it may be starved")
+	spell := trouble{}.after(freshnessCheck, false, 23, 23)
+	for range sharedWait/freshnessCheck - 1 {
+		spell = spell.after(freshnessCheck, true, 0, 23)
 		require.True(t, spell.mayPass(), "it is the last to hear of a new leader")
 	}
-	require.False(t, spell.after(true, 0, 23).mayPass())
+	require.False(t, spell.after(freshnessCheck, true, 0, 23).mayPass())
 
 	peers := map[string]*wire.Standing{"a": {FreshGroups: []uint32{0, 1}}, "b": {FreshGroups: []uint32{1}}, "c": {FreshGroups: []uint32{0}, DoubtedBlockServers: []string{"x", "y"}}}
 	require.Equal(t, 2, countSpared([]uint32{0}, nil, peers))
 	require.Equal(t, 2, countSpared(nil, []string{"x", "y"}, peers))
+}
+
+func TestSilentPeersDoNotLengthenAGatewaysWait(t *testing.T) {
+	const check = freshnessCheck + peerPatience
+	waited := check
+	for spell := (trouble{}).after(check, true, 2, 2); spell.mayPass(); waited += check {
+		spell = spell.after(check, true, 2, 2)
+	}
+	require.InDelta(t, 5*time.Second, waited, float64(check))
 }
