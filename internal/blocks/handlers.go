@@ -104,6 +104,11 @@ func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeR
 		return nil, err
 	}
 	s.metrics.probed.Add(float64(len(keys)))
+	if request.Keep {
+		if err := current.store.Keep(keys); err != nil {
+			return nil, err
+		}
+	}
 	return current.repairer.Answer(keys, request.Stamps, request.Depth)
 }
 

@@ -78,8 +78,8 @@ func (c *session) tellHomes(table *wire.HomeTable, room *arrivals) {
 	if !room.admit(fresh...) {
 		return
 	}
-	if !maps.Equal(chosen, c.advice.homes) && wire.DeviceHomes.Send(c.conn, &wire.Homes{Addresses: chosen}) != nil {
-		c.conn.Close()
+	if !maps.Equal(chosen, c.advice.homes) {
+		wire.DeviceHomes.Insist(c.conn, &wire.Homes{Addresses: chosen})
 	}
 	c.advice = advice{table, chosen}
 }

@@ -172,10 +172,12 @@ func (c *cache) hasReceipt(folder uint64, d *device, hash wire.Hash) bool {
 	return ok && time.Since(given) < receiptTime
 }
 
-func (c *cache) spendReceipts(folder uint64, d *device, hashes []wire.Hash) {
+func (c *cache) spendReceipts(folder uint64, d *device, lists ...[]wire.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, hash := range hashes {
-		c.receipts.Remove(receipt{folder, hash, d})
+	for _, hashes := range lists {
+		for _, hash := range hashes {
+			c.receipts.Remove(receipt{folder, hash, d})
+		}
 	}
 }

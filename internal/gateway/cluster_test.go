@@ -42,6 +42,7 @@ type cluster struct {
 	servers  []*wire.Server
 	gateways []*gatewayNode
 	admin    *metaclient.Client
+	ahead    *atomic.Int64 // How far the block servers' clocks are.
 	folder   uint64
 	name     string // The folder's.
 }
@@ -70,7 +71,7 @@ func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
 	t.Cleanup(func() { <-clusters })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
-	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx}
+	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx, ahead: new(atomic.Int64)}
 	var listeners []net.Listener
 	var seeds []string
 	for i, role := range strings.Fields("meta meta meta block block block" + strings.Repeat(" gateway", gateways)) {
@@ -90,7 +91,10 @@ func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
 		case "meta":
 			s, err = meta.Open(meta.Config{Name: spec.Name, Dir: t.TempDir(), Founding: founding, Seeds: seeds, Authority: c.Authority, Dialer: dialer, Logger: quiet})
 		case "block":
-			s, err = blocks.Open(blocks.Config{Name: spec.Name, Dir: t.TempDir(), Seeds: seeds, Dialer: dialer, Logger: quiet})
+			s, err = blocks.Open(blocks.Config{
+				Name: spec.Name, Dir: t.TempDir(), Seeds: seeds, Dialer: dialer, Logger: quiet,
+				Clock: func() time.Time { return time.Now().Add(time.Duration(c.ahead.Load())) },
+			})
 		default:
 			node.metrics, node.upstream = prometheus.NewRegistry(), &cable{}
 			dialer.Network = node.upstream.dial

@@ -4,28 +4,20 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/gateway/series"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// evidence sorts a commit's blocks by what it takes to be sure of them.
-type evidence struct {
-	inline    []*wire.Block // To be stored.
-	receipted []wire.Hash   // Just written or read for this device: to be found and stamped.
-	inherited []wire.Hash   // Said to be retained, which the shard will check: to be found.
-	unknown   []wire.Hash   // To be read again and stamped.
-}
-
 // commit answers one that is out of turn without an error, so that the device sends it again at once.
 func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	if len(request.Ops) == 0 || len(request.Ops) > wire.MaxCommitOps {
 		return nil, rpc.Errorf(rpc.Invalid, "a commit needs 1 to %d ops, not %d", wire.MaxCommitOps, len(request.Ops))
+	}
+	if len(request.Uploaded) > len(request.Ops) {
+		return nil, rpc.Errorf(rpc.Invalid, "a commit of %d ops says that %d were uploaded", len(request.Ops), len(request.Uploaded))
 	}
 	if err := checkBlocks(request.Blocks); err != nil {
 		return nil, err
@@ -65,7 +57,8 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 	if err != nil {
 		return err
 	}
-	e := sortBlocks(request, lengths, carried, func(hash wire.Hash) bool { return s.cache.hasReceipt(folder, d, hash) })
+	hasReceipt := func(hash wire.Hash) bool { return s.cache.hasReceipt(folder, d, hash) }
+	e := sortBlocks(request, lengths, carried, hasReceipt)
 	bytesEach := deliveryBytes(len(request.Ops), e, lengths)
 	place, err := s.reserveDelivery(ctx, folder, bytesEach)
 	if err != nil {
@@ -80,16 +73,17 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		server: s, follows: request.Number > 0,
 		request: &wire.Carry{Folder: folder, Blocks: e.inline, Op: request.Ops[0].GetId(), BytesEach: uint32(bytesEach)},
 	}
-	for {
-		epoch := sh.epoch.Load()
-		job := &storing{folder: folder, epoch: epoch, lengths: lengths}
+	for tries := 0; ; tries++ {
+		epoch := sh.epoch.Load() + lead(tries)
+		job := &storing{folder: folder, epoch: epoch, lengths: lengths, again: tries > 0}
 		if len(e.unknown) == 0 { // Nothing more is likely to be missing, so the relay need not wait for the block servers.
 			job.checked = func(baseless []wire.Hash) { ahead.start(ctx, baseless) }
 		}
-		missing, err := s.confirm(ctx, job, e)
+		found, err := s.confirm(ctx, d, job, e)
 		if err != nil {
 			return err
 		}
+		missing := append(found.missing, found.unread...) // An upload asks about those a few at a time, and sends only what is lacking.
 		place.Expire(sharedHold)
 		turn.Stored(len(missing) > 0)
 		if err := ahead.finish(ctx, missing); err != nil {
@@ -115,7 +109,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			s.noteWaste(request, answer.GetOutcomes())
 		}
 		if len(missing) > 0 || errors.Is(err, series.ErrOutOfTurn) {
-			s.cache.giveReceipts(folder, d, except(slices.Concat(hashesOf(e.inline), e.unknown), missing))
+			s.cache.giveReceipts(folder, d, except(hashesOf(e.inline), missing))
 			reply.Missing, reply.Stored = wire.JoinHashes(missing), true
 			return nil
 		} else if err != nil {
@@ -125,7 +119,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 			s.metrics.waited("behind_earlier", time.Since(ready))
 		}
 		if !answer.Reconfirm {
-			s.cache.spendReceipts(folder, d, e.receipted)
+			s.cache.spendReceipts(folder, d, e.receipted, e.unknown)
 			s.load.returns.took.Store(int64(time.Since(began)))
 			s.metrics.committed(len(request.Ops), time.Since(began))
 			reply.Outcomes, reply.Unlimited, reply.BrakeUsed = answer.Outcomes, answer.Unlimited, answer.GetBrake().GetUsed()
@@ -133,9 +127,13 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		}
 		s.metrics.reconfirmations.Inc()
 		sh.raiseEpoch(answer.Epoch)
-		e = evidence{receipted: slices.Concat(hashesOf(e.inline), e.receipted, e.unknown), unknown: e.inherited}
+		e = e.again(answer.Epoch > epoch, hasReceipt)
 	}
 }
+
+// lead is how far ahead of the floor a commit stamps its blocks, once collections have kept overtaking it.
+// That is safe, and only has the blocks wait for a later collection if the commit never comes.
+func lead(tries int) uint64 { return 1<<min(max(tries-1, 0), 6) - 1 }
 
 // needs returns a test for the blocks that a commit names or patches, and does not bring.
 func needs(request *wire.CommitRequest, named map[wire.Hash]int) func(wire.Hash) bool {
@@ -168,65 +166,6 @@ func blockLengths(ops []*wire.Op) map[wire.Hash]int {
 		}
 	}
 	return lengths
-}
-
-// sortBlocks takes the blocks that earlier commits of the series have just stored as carried. No revision may name those yet.
-func sortBlocks(request *wire.CommitRequest, named map[wire.Hash]int, carried []wire.Hash, hasReceipt func(wire.Hash) bool) (e evidence) {
-	sorted := make(map[wire.Hash]bool, len(named))
-	first := func(hash wire.Hash) bool {
-		_, isNamed := named[hash]
-		seen := sorted[hash]
-		sorted[hash] = true
-		return isNamed && !seen
-	}
-	for _, block := range request.Blocks {
-		if first(wire.Hash(block.Hash)) {
-			e.inline = append(e.inline, block)
-		}
-	}
-	e.receipted = slices.DeleteFunc(carried, func(hash wire.Hash) bool { return !first(hash) })
-	e.inherited = slices.DeleteFunc(wire.SplitHashes(request.Inherited), func(hash wire.Hash) bool { return !first(hash) })
-	for hash := range named {
-		if !sorted[hash] {
-			e.addStored(hash, hasReceipt(hash))
-		}
-	}
-	return e
-}
-
-func (e *evidence) addStored(hash wire.Hash, hasReceipt bool) {
-	if hasReceipt {
-		e.receipted = append(e.receipted, hash)
-	} else {
-		e.unknown = append(e.unknown, hash)
-	}
-}
-
-// confirm does all the checks at once, and returns the blocks that the device has to send.
-func (s *Server) confirm(ctx context.Context, job *storing, e evidence) ([]wire.Hash, error) {
-	var checks errgroup.Group
-	var mu sync.Mutex
-	var missing []wire.Hash
-	check := func(hashes []wire.Hash, find func(context.Context, uint64, uint64, []wire.Hash) ([]wire.Hash, error)) {
-		if len(hashes) == 0 {
-			return
-		}
-		checks.Go(func() error {
-			absent, err := find(ctx, job.folder, job.epoch, hashes)
-			mu.Lock()
-			defer mu.Unlock()
-			missing = append(missing, absent...)
-			return err
-		})
-	}
-	check(e.receipted, s.blocks.Present)
-	check(e.inherited, s.blocks.Inherited)
-	check(e.unknown, s.blocks.Confirm)
-	baseless, storeErr := s.storeInTurn(ctx, job, e.inline)
-	if err := checks.Wait(); storeErr == nil {
-		return append(missing, baseless...), err
-	}
-	return nil, storeErr
 }
 
 func hashesOf(blocks []*wire.Block) []wire.Hash {

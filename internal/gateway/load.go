@@ -27,6 +27,9 @@ const (
 	relaySpan, relayFloor             = 250 * time.Millisecond, 2 << 20
 	readWindow, leastRead             = 64 << 20, 256 << 10
 
+	// rereadWindow is what a few slow disks read in seconds, so that each run ends long before its request would.
+	rereadWindow = 512 << 20
+
 	measureInterval = 250 * time.Millisecond
 )
 
@@ -43,6 +46,7 @@ type load struct {
 	deliveries, large *window.Window[stream] // To devices.
 	yield             *window.Yield          // Of large blocks, to small saves.
 	stores, reads     *window.Window[uint64] // With the block servers, by folder.
+	rereads           *window.Window[uint64]
 	pending           pending
 	delays            delays
 	returns           appointments
@@ -62,7 +66,7 @@ func newLoad() *load {
 		yield:      window.NewYield(),
 		pending:    pending{arrived: map[uint64][]time.Time{}},
 		deliveries: window.New[stream](deliveryFloor, deliverySpan), large: window.New[stream](largeFloor, largeSpan),
-		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0),
+		stores: window.New[uint64](storeFloor, storeSpan), reads: window.New[uint64](readWindow, 0), rereads: window.New[uint64](rereadWindow, 0),
 		background: semaphore.NewWeighted(backgroundSlots), logs: semaphore.NewWeighted(logSlots),
 	}
 }

@@ -25,6 +25,18 @@ func inBackground[Request, Reply any, P interface {
 	}
 }
 
+// snapshot takes turns with the connection's other pages.
+func (s *Server) snapshot(ctx context.Context, c *session, request *wire.SnapshotRequest) (*wire.SnapshotReply, error) {
+	patience, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	done, err := c.awaitPageRoom(patience)
+	if err != nil {
+		return nil, overloaded(busyRetry, "the device is still receiving the pages of its other folders")
+	}
+	defer done()
+	return inBackground(s, s.meta.Snapshot)(ctx, c, request)
+}
+
 // heads goes to the leaders, since `vouch wait` must not trust a cache.
 func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
 	// A device whose commit is late asks about no folder, to see whether it should move.

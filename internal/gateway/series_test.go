@@ -109,8 +109,9 @@ func (q *queue) NextUpload(ctx context.Context) (_ *outbox.Upload, err error) {
 	return nil, err
 }
 
-func (*queue) Defer(uint64, *wire.Deferral) {}
-func (*queue) RetryDeferred()               {}
+func (*queue) Uncommitted() []outbox.Uncommitted { return nil }
+func (*queue) Defer(uint64, *wire.Deferral)      {}
+func (*queue) RetryDeferred()                    {}
 
 func requireLog(t *testing.T, reader *device, ops []*wire.Op) {
 	for i, revision := range reader.hears(len(ops)) {

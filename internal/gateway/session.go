@@ -24,6 +24,7 @@ type session struct {
 	device    *device
 	since     time.Time
 	fetches   *semaphore.Weighted
+	pages     *semaphore.Weighted // Of logs and snapshots, from before each is read until it is queued.
 	trail     trail
 	progress  progress
 	hello     atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
@@ -45,7 +46,7 @@ func (s *Server) accept(conn *rpc.Conn) error {
 	if err := s.checkRemoved(); err != nil {
 		return err
 	}
-	c := &session{server: s, conn: conn, since: time.Now(), fetches: semaphore.NewWeighted(connectionFetches)}
+	c := &session{server: s, conn: conn, since: time.Now(), fetches: semaphore.NewWeighted(connectionFetches), pages: semaphore.NewWeighted(pagesAtOnce)}
 	c.trail.init()
 	if s.load.connections.Load() >= int64(s.cfg.Limits.Connections) {
 		return s.refuse("connections", "the gateway is at its limit of %d connections", s.cfg.Limits.Connections)
@@ -165,9 +166,8 @@ func (c *session) welcome() {
 		return
 	}
 	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a == c.welcomed}
-	if c.welcomed = a; wire.DeviceWelcome.Send(c.conn, welcome) != nil {
-		c.conn.Close()
-	}
+	c.welcomed = a
+	wire.DeviceWelcome.Insist(c.conn, welcome)
 	c.advice.table = nil // The folders may have changed.
 	c.tellHomes(s.planning.table.Load(), nil)
 }

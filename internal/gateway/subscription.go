@@ -10,6 +10,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// pagesAtOnce is more than one, so that a folder whose shard is slow to answer holds up no other.
+const pagesAtOnce = 4
+
 // subscription is one connection's interest in one folder. It is live, or
 // waiting for a page of the log, or waiting for the device to ask again.
 // The shard's lock guards it.
@@ -68,12 +71,9 @@ func (sub *subscription) fallBack() {
 	sub.send(&wire.Update{More: true})
 }
 
-// send ends the connection if it cannot take a message that the device depends on.
 func (sub *subscription) send(update *wire.Update) {
 	update.Folder = sub.feed.folder
-	if wire.DeviceUpdate.Send(sub.session.conn, update) != nil {
-		sub.session.conn.Close()
-	}
+	wire.DeviceUpdate.Insist(sub.session.conn, update)
 }
 
 func (sub *subscription) sendPage(page *wire.Update) {
@@ -136,25 +136,51 @@ func (sub *subscription) page() {
 	f.shard.mu.Lock()
 	defer f.shard.mu.Unlock()
 	for conn.Context().Err() == nil && sub.wanted != nil && !sub.join() {
-		after, headBefore := sub.wanted, f.head
 		f.shard.mu.Unlock()
-		reply, err := sub.readLog(after)
-		if err != nil {
+		if err := sub.pageInTurn(); err != nil {
 			clock.Sleep(conn.Context(), max(shortRetry, rpc.AsError(err).RetryAfter))
 		}
 		f.shard.mu.Lock()
-		if err == nil && sub.wanted == after {
-			sub.answer(reply, headBefore)
-		}
 	}
 	sub.paging = false
 }
 
-func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
-	c := sub.session
-	if err := c.conn.WaitForBacklog(c.conn.Context(), slowBacklog/8); err != nil {
+// pageInTurn takes the shard's lock itself.
+func (sub *subscription) pageInTurn() error {
+	f, c := sub.feed, sub.session
+	done, err := c.awaitPageRoom(c.conn.Context())
+	if err != nil {
+		return err
+	}
+	defer done()
+	f.shard.mu.Lock()
+	after, headBefore := sub.wanted, f.head
+	if f.shard.mu.Unlock(); after == nil {
+		return nil
+	}
+	reply, err := sub.readLog(after)
+	f.shard.mu.Lock()
+	defer f.shard.mu.Unlock()
+	if err == nil && sub.wanted == after {
+		sub.answer(reply, headBefore)
+	}
+	return err
+}
+
+// awaitPageRoom lets a few pages at a time onto a connection, so that catching up in any number of folders queues little.
+func (c *session) awaitPageRoom(ctx context.Context) (done func(), err error) {
+	if err := c.pages.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	if err := c.conn.WaitForBacklog(ctx, slowBacklog/8); err != nil {
+		c.pages.Release(1)
+		return nil, err
+	}
+	return func() { c.pages.Release(1) }, nil
+}
+
+func (sub *subscription) readLog(after *wire.Cursor) (*wire.LogReply, error) {
+	c := sub.session
 	if err := c.server.permits(c.device, sub.feed.folder, wire.Permission_READ); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,26 +19,39 @@ import (
 const parallelStores = 4
 
 func (s *Server) missing(ctx context.Context, c *session, request *wire.MissingRequest) (*wire.MissingReply, error) {
-	if len(request.Hashes)%wire.HashSize != 0 {
+	if len(request.Hashes)%wire.HashSize != 0 || len(request.Later) != len(request.LaterLengths)*wire.HashSize {
 		return nil, errHashSize
 	}
-	sh, err := s.servingShard(request.Folder)
+	folder, hashes, lengths := request.Folder, wire.SplitHashes(request.Hashes), lengthsIn(request)
+	sh, err := s.servingShard(folder)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admitBlocks(ctx, request.Folder, wire.SplitHashes(request.Hashes), lengthsIn(request)); err != nil {
+	if err := s.admitBlocks(ctx, folder, slices.Concat(hashes, wire.SplitHashes(request.Later)), slices.Concat(lengths, request.LaterLengths)); err != nil {
 		return nil, err
 	}
 	var e evidence
-	for _, hash := range wire.SplitHashes(request.Hashes) {
-		e.addStored(hash, s.cache.hasReceipt(request.Folder, c.device, hash))
+	job := &storing{folder: folder, epoch: sh.epoch.Load(), lengths: make(map[wire.Hash]int, len(hashes))}
+	for i, hash := range hashes {
+		job.lengths[hash] = int(lengths[i])
+		e.addStored(hash, s.cache.hasReceipt(folder, c.device, hash))
 	}
-	missing, err := s.confirm(ctx, &storing{folder: request.Folder, epoch: sh.epoch.Load()}, e)
+	s.cache.giveReceipts(folder, c.device, e.receipted) // They last for as long as the device keeps asking.
+	found, err := s.confirm(ctx, c.device, job, e)
 	if err != nil {
 		return nil, err
 	}
-	s.cache.giveReceipts(request.Folder, c.device, except(e.unknown, missing))
-	return &wire.MissingReply{Hashes: wire.JoinHashes(missing)}, nil
+	if len(found.unread) > 0 {
+		return nil, overloaded(retryPause, "the block servers have %d more of the file's blocks to read again", len(found.unread))
+	}
+	return &wire.MissingReply{Hashes: wire.JoinHashes(found.missing)}, nil
+}
+
+func (s *Server) keep(ctx context.Context, _ *session, request *wire.KeepRequest) (*wire.Empty, error) {
+	if len(request.Hashes)%wire.HashSize != 0 || len(request.Hashes) > wire.MaxBlockBatch*wire.HashSize {
+		return nil, rpc.Errorf(rpc.Invalid, "want at most %d hashes of %d bytes, not %d bytes", wire.MaxBlockBatch, wire.HashSize, len(request.Hashes))
+	}
+	return &wire.Empty{}, s.blocks.Keep(ctx, request.Folder, wire.SplitHashes(request.Hashes))
 }
 
 func (s *Server) put(ctx context.Context, c *session, request *wire.PutBlockRequest) (*wire.Empty, error) {
@@ -92,6 +106,7 @@ type storing struct {
 	server        *Server
 	folder, epoch uint64
 	ahead         bool                       // Of a commit.
+	again         bool                       // They have been stored under an earlier epoch.
 	checked       func(baseless []wire.Hash) // If set, hears once all the blocks have been checked, before the last are stored.
 
 	mu        sync.Mutex

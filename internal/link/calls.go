@@ -15,7 +15,18 @@ const enrolTimeout = 5 * time.Second
 
 // Missing asks which blocks have to be sent.
 func (c *Client) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
-	return callHome(ctx, c, wire.GatewayMissing, request)
+	if len(request.Later) == 0 {
+		return callHome(ctx, c, wire.GatewayMissing, request)
+	}
+	return retry(ctx, c, request.Folder, func(n *connection) (*wire.MissingReply, error) {
+		return transfer(ctx, n, cargo{up: request.SizeVT()}, wire.GatewayMissing, request)
+	})
+}
+
+// Keep has collection spare uploaded blocks for another grace period.
+func (c *Client) Keep(ctx context.Context, request *wire.KeepRequest) error {
+	_, err := callHome(ctx, c, wire.GatewayKeep, request)
+	return err
 }
 
 // Put stores blocks ahead of their commit.

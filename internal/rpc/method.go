@@ -97,12 +97,22 @@ func (p Push[Message]) Encode(m *Message) (Frame, error) {
 }
 
 // Send never blocks, and fails as Conn.Send does.
-func (p Push[Message]) Send(conn *Conn, m *Message) error {
+func (p Push[Message]) Send(conn *Conn, m *Message) error { return p.send(conn, m, MaxBacklog) }
+
+// Insist is Send for a message that the peer cannot do without. It has room that
+// no other frame may take, and ends the connection of a peer that lets even that fill.
+func (p Push[Message]) Insist(conn *Conn, m *Message) {
+	if p.send(conn, m, utmostBacklog) != nil {
+		conn.Close()
+	}
+}
+
+func (p Push[Message]) send(conn *Conn, m *Message, limit int) error {
 	frame, err := p.Encode(m)
 	if err != nil {
 		return err
 	}
-	return conn.send(frame, conn.sendPromptly)
+	return conn.send(frame, limit, conn.sendPromptly)
 }
 
 // Handle receives the push on the connection's reading goroutine, so receive

@@ -11,6 +11,9 @@ import (
 // MaxBacklog is how many queued bytes make a connection refuse more.
 const MaxBacklog = 16 << 20
 
+// utmostBacklog is above what a full connection holds, since any frame fits while it is not yet full.
+const utmostBacklog = 2*MaxBacklog + MaxPayload
+
 // quietTime without a write makes a connection quiet. A busy one's frames queue, and so share packets.
 const quietTime = time.Millisecond
 
@@ -18,13 +21,13 @@ const quietTime = time.Millisecond
 var ErrBacklog = &Error{Code: Overloaded, Message: "the peer is not keeping up"}
 
 // Send queues a frame, or returns ErrBacklog. It costs the caller no system call, and so suits a fan-out under a lock.
-func (c *Conn) Send(frame Frame) error { return c.send(frame, c.enqueuePacket) }
+func (c *Conn) Send(frame Frame) error { return c.send(frame, MaxBacklog, c.enqueuePacket) }
 
-func (c *Conn) send(frame Frame, put func(packet)) error {
+func (c *Conn) send(frame Frame, limit int, put func(packet)) error {
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
 	}
-	if c.Backlog() >= MaxBacklog {
+	if c.Backlog() >= limit {
 		return ErrBacklog
 	}
 	put(packet{frame: frame})

@@ -25,7 +25,7 @@ var (
 	GatewayReport    = rpc.NewCall[IncidentReport, Empty](110, "report", identity.Device)
 	GatewayRenew     = rpc.NewCall[CertificateRequest, CertificateReply](111, "renew", identity.Device).Renews()
 	GatewayEnrol     = rpc.NewCall[CertificateRequest, CertificateReply](112, "enrol", identity.Enrolling)
-	GatewayKeep      = rpc.NewCall[KeepRequest, Empty](127, "keep", identity.Device)
+	GatewayKeep      = rpc.NewCall[KeepRequest, Empty](118, "keep", identity.Device)
 )
 
 // What a gateway sends to a device.

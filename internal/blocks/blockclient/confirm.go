@@ -23,6 +23,7 @@ type inquiry struct {
 	stamp, epoch uint64
 	// likelyNew lets two servers call a block missing: new content must not cost a call to every one.
 	likelyNew bool
+	keep      bool
 }
 
 // Confirm has two servers read each block again and stamp it with epoch. It
@@ -42,6 +43,12 @@ func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wir
 // Inherited is Present for blocks that a retained revision names, and which so need no stamp.
 func (c *Client) Inherited(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
 	return c.probe(ctx, folder, hashes, inquiry{epoch: epoch})
+}
+
+// Keep starts the grace of each block again, where the servers have it.
+func (c *Client) Keep(ctx context.Context, folder uint64, hashes []wire.Hash) error {
+	_, err := c.probe(ctx, folder, hashes, inquiry{keep: true})
+	return err
 }
 
 // Secure is Confirm for a caller that has no bytes to Put. A block is lost only
@@ -69,7 +76,7 @@ func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, h
 	p.hopeless = func(b *ballot) bool { return how.settles(b, p.overdue) }
 	ask := func(q *question) (*link, sender) {
 		request := &wire.ProbeRequest{
-			Keys: wire.JoinKeys(pick(keys, q.ballots)), Depth: how.depth, Stamps: slices.Repeat([]uint64{how.stamp}, len(q.ballots)),
+			Keys: wire.JoinKeys(pick(keys, q.ballots)), Depth: how.depth, Stamps: slices.Repeat([]uint64{how.stamp}, len(q.ballots)), Keep: how.keep,
 		}
 		return q.to.small, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { wire.ProbeBlocks.Start(conn, request, done) }
 	}
@@ -101,7 +108,8 @@ func (how inquiry) settles(b *ballot, overdue bool) bool {
 		return false
 	}
 	if b.good == 0 {
-		return how.likelyNew && b.bad == 0
+		// Much of what is to be kept has yet to be sent, so it is sought only on its homes and their stand-ins.
+		return how.likelyNew && b.bad == 0 || how.keep && b.absent >= 2*placement.Copies
 	}
 	// Copying is quicker than waiting for the one server that is silent.
 	return overdue && how.epoch != 0 && b.waiting == 1 && len(b.unasked) == 0

@@ -12,7 +12,7 @@ type entry struct {
 	pack, offset, length uint32 // Where the data is. With no pack, it is lost.
 	stampPack            uint32 // A pack with a record of this stamp.
 	stamp                uint64
-	touched              uint32 // When it was last stored or stamped, in Unix seconds.
+	touched              uint32 // When it was last stored, stamped or kept, in Unix seconds.
 	compressed           bool
 	rotten               bool // The data failed its last check.
 }

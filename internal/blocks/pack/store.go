@@ -323,16 +323,18 @@ func (s *Store) dropCaches(keys []wire.BlockKey) error {
 	return nil
 }
 
+// keysAtOnce is how many entries one step of the index changes. Writers wait for each step.
+const keysAtOnce = 256
+
 // Delete removes each copy whose stamp is below its floor, and which has not
-// been stored or stamped within grace. The copies that stay are announced
+// been stored, stamped or kept within grace. The copies that stay are announced
 // again, so that they are looked at once more, but repair is not told of
 // garbage, which it would copy back to the others. A crash before the next Flush
 // may undo it.
 func (s *Store) Delete(keys []wire.BlockKey, floors []uint64, grace time.Duration) (deleted int, err error) {
-	const step = 256 // Writers wait for each step.
-	for from := 0; from < len(keys) && err == nil; from += step {
+	for from := 0; from < len(keys) && err == nil; from += keysAtOnce {
 		err = s.update(func(c *change) error {
-			for i := from; i < min(from+step, len(keys)); i++ {
+			for i := from; i < min(from+keysAtOnce, len(keys)); i++ {
 				e, err := c.get(keys[i])
 				switch {
 				case err != nil:

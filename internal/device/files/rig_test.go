@@ -301,6 +301,8 @@ func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*w
 	return &wire.MissingReply{Hashes: wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Hashes), stored))}, nil
 }
 
+func (*gateway) Keep(context.Context, *wire.KeepRequest) error { return nil }
+
 func (g *gateway) Put(ctx context.Context, request *wire.PutBlockRequest) error {
 	if g.holdUploads {
 		<-ctx.Done()

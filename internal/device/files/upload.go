@@ -95,6 +95,13 @@ func (c *Core) NextUpload(ctx context.Context) (*outbox.Upload, error) {
 	}
 }
 
+// Uncommitted lists the blocks that have been offered, and that no revision names yet.
+func (c *Core) Uncommitted() []outbox.Uncommitted {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outbox.Uncommitted()
+}
+
 func (c *Core) takeUpload() *outbox.Upload {
 	if len(c.lostBodies) > 0 {
 		return nil

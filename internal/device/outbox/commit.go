@@ -112,9 +112,11 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 		return nil
 	}
 	request := &wire.CommitRequest{Folder: q.folder.Id, Blocks: c.inline}
-	for _, o := range c.Ops {
+	for i, o := range c.Ops {
 		p := o.pending()
-		p.State = Sent
+		if p.State = Sent; p.confirmed && len(p.lacking) == 0 {
+			request.Uploaded = append(request.Uploaded, uint32(i))
+		}
 		request.Ops = append(request.Ops, p.Op.CloneVT())
 		for block := range wire.BlockCount(p.Op.Content.GetSize()) {
 			if _, isNew := slices.BinarySearch(p.Blocks, uint32(block)); !isNew {
@@ -184,7 +186,7 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 			}
 		}
 		if p.State = Ready; len(blocks) > 0 {
-			p.Blocks = slices.Compact(slices.Sorted(slices.Values(append(blocks, p.Blocks...))))
+			p.lack(blocks)
 			b.NeedUpload(o)
 		} else if p.uploaded || reply.GetStored() {
 			p.WithoutBytes()

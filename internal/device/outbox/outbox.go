@@ -41,8 +41,12 @@ type Pending struct {
 	Unique bool // No other file here has them, so the servers probably lack them.
 
 	uploaded bool
-	taken    bool // Some commit has had it.
-	from     *origin
+	// confirmed says that an upload has had the servers write or read again each of its Blocks, except the lacking ones.
+	confirmed bool
+	lacking   []uint32
+	losses    int  // How often they have since lost some of them.
+	taken     bool // Some commit has had it.
+	from      *origin
 }
 
 // Op is a core's own type of op, which embeds a Pending.

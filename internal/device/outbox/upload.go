@@ -74,7 +74,7 @@ func (b *Outbox[O]) TakeUpload(heldBack func(O) bool) (none O, _ *Upload) {
 		upload.Unasked = p.Unique && len(p.Blocks) <= UnaskedBlocks && p.from.HasRoom()
 		p.State, p.Unique = Uploading, false
 		p.from.uploading++
-		for _, index := range p.Blocks {
+		for _, index := range p.toUpload() {
 			upload.Blocks = append(upload.Blocks, BlockOf(p.Op.Content, int(index)))
 		}
 		return o, upload
@@ -105,6 +105,7 @@ func (b *Outbox[O]) FinishUpload(o O, err error) {
 	case p.State != Uploading:
 	case err == nil:
 		p.WithoutBytes()
+		p.confirmed, p.lacking = true, nil
 		b.Sendable.Raise()
 		b.passTurn(p.from)
 	default:

@@ -77,13 +77,22 @@ func (s *Sender) Commit(ctx context.Context, batch Batch) ([]*wire.Outcome, erro
 
 // uploadBatch leaves no op waiting for an upload, so that none is overtaken.
 func (s *Sender) uploadBatch(ctx context.Context, box *outbox.Outbox[*outbox.Pending], batch Batch) error {
-	uploads, ctx := errgroup.WithContext(ctx)
-	uploads.SetLimit(allSlots)
+	taken := map[*outbox.Pending]*outbox.Upload{}
 	for {
 		p, upload := box.TakeUpload(func(*outbox.Pending) bool { return false })
 		if upload == nil {
-			return uploads.Wait()
+			break
 		}
+		taken[p] = upload
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(allSlots)
+	uncommitted := box.Uncommitted()
+	go s.keepUploads(ctx, func() []outbox.Uncommitted { return uncommitted })
+	for p, upload := range taken {
 		upload.ID, upload.Read = p.Entry, func(ctx context.Context, block outbox.Block) ([]byte, error) {
 			return batchContent{p.Op.Content, batch.Read}.Block(ctx, block.Index)
 		}
@@ -91,6 +100,7 @@ func (s *Sender) uploadBatch(ctx context.Context, box *outbox.Outbox[*outbox.Pen
 		uploads.Go(func() error { return s.upload(ctx, upload) })
 		box.FinishUpload(p, nil) // A failure ends the whole batch.
 	}
+	return uploads.Wait()
 }
 
 type batchContent struct {

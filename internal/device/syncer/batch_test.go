@@ -31,6 +31,8 @@ func (s *store) Put(_ context.Context, request *wire.PutBlockRequest) error {
 	return nil
 }
 
+func (*store) Keep(context.Context, *wire.KeepRequest) error { return nil }
+
 func (s *store) Missing(_ context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
 	return &wire.MissingReply{Hashes: wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Hashes), s.has))}, nil
 }

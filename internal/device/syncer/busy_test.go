@@ -84,6 +84,8 @@ func (g *distant) Put(_ context.Context, request *wire.PutBlockRequest) error {
 	return nil
 }
 
+func (*distant) Keep(context.Context, *wire.KeepRequest) error { return nil }
+
 func (g *distant) Missing(_ context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
 	g.locked(func() { g.asks++ })
 	time.Sleep(g.roundTrip + 2*time.Millisecond)
@@ -241,6 +243,12 @@ func (a *author) NextUpload(ctx context.Context) (_ *outbox.Upload, err error) {
 		}
 	}
 	return nil, err
+}
+
+func (a *author) Uncommitted() []outbox.Uncommitted {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.outbox.Uncommitted()
 }
 
 func (*author) Defer(uint64, *wire.Deferral) {}

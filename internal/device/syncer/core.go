@@ -21,6 +21,8 @@ type Source interface {
 	FinishCommit(*wire.CommitRequest, *wire.CommitReply)
 	// NextUpload waits for blocks that go ahead of their commit.
 	NextUpload(context.Context) (*outbox.Upload, error)
+	// Uncommitted lists the blocks that have gone ahead, or are going.
+	Uncommitted() []outbox.Uncommitted
 	// Defer rests a folder until RetryDeferred.
 	Defer(folder uint64, why *wire.Deferral)
 	RetryDeferred()

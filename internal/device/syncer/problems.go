@@ -27,9 +27,10 @@ type task struct {
 }
 
 const (
-	committing = "commit saves"
-	uploading  = "upload content"
-	learning   = "apply changes from other devices"
+	committing     = "commit saves"
+	uploading      = "upload content"
+	keepingUploads = "keep uploaded content on the servers"
+	learning       = "apply changes from other devices"
 )
 
 type failure struct {
@@ -81,7 +82,7 @@ func (p *problems) list(folders []entry.Subscription) []report.Problem {
 	defer p.mu.Unlock()
 	var list []report.Problem
 	for _, folder := range folders {
-		for _, doing := range []string{committing, uploading, learning} {
+		for _, doing := range []string{committing, uploading, keepingUploads, learning} {
 			if f := p.failures[task{folder.Folder, doing}]; f.err != nil && (f.lapses.IsZero() || time.Now().Before(f.lapses)) {
 				list = append(list, report.Problem{Path: folder.Name, Message: fmt.Sprintf("cannot %s, and will keep trying: %v", doing, f.err)})
 			}

@@ -20,6 +20,7 @@ const slowCommit = time.Second
 type Gateway interface {
 	SendCommit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
 	Missing(context.Context, *wire.MissingRequest) (*wire.MissingReply, error)
+	Keep(context.Context, *wire.KeepRequest) error
 	Put(context.Context, *wire.PutBlockRequest) error
 }
 
@@ -44,6 +45,7 @@ func (s *Sender) Run(ctx context.Context, source Source) {
 	run := &session{ctx: ctx}
 	run.workers.Go(func() { s.sendCommits(run, source) })
 	run.workers.Go(func() { s.sendUploads(run, source) })
+	run.workers.Go(func() { s.keepUploads(ctx, source.Uncommitted) })
 	for clock.Sleep(ctx, deferredPause) {
 		source.RetryDeferred()
 	}
@@ -79,7 +81,8 @@ func (s *Sender) sendCommits(run *session, source Source) {
 
 func (s *Sender) commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	outgoing := &wire.CommitRequest{
-		Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Restored: request.Restored, Series: request.Series, Number: request.Number,
+		Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Uploaded: request.Uploaded,
+		Restored: request.Restored, Series: request.Series, Number: request.Number,
 	}
 	for _, block := range request.Blocks {
 		outgoing.Blocks = append(outgoing.Blocks, compressed(block))

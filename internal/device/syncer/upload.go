@@ -15,6 +15,9 @@ import (
 	"vouch/internal/wire"
 )
 
+// askedAtOnce bounds what one question can cost the servers, which read again each block that they have.
+const askedAtOnce = 256
+
 var errUnreadable = errors.New("the core could not read block")
 
 func (s *Sender) sendUploads(run *session, source Source) {
@@ -102,13 +105,18 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 		s.sending.release(blockKey{upload.Folder, block.Hash}, stored && upload.IsEarly())
 	}
 	var missing map[wire.Hash]bool
-	if ask && len(blocks) > 0 {
-		missing, err = s.missing(ctx, upload.Folder, blocks)
-	}
 	puts, putCtx := errgroup.WithContext(ctx)
-	for _, block := range blocks {
-		if needless := ask && !missing[block.Hash]; needless || putCtx.Err() != nil {
-			finish(block, needless && err == nil)
+	for i, block := range blocks {
+		if ask && i%askedAtOnce == 0 && err == nil && putCtx.Err() == nil {
+			asked := blocks[i:min(i+askedAtOnce, len(blocks))]
+			var later []outbox.Block
+			if i == 0 { // A quota admits all of a save, or none.
+				later = blocks[len(asked):]
+			}
+			missing, err = s.missing(putCtx, upload.Folder, asked, later)
+		}
+		if failed := err != nil || putCtx.Err() != nil; failed || ask && !missing[block.Hash] {
+			finish(block, !failed)
 			continue
 		}
 		giveBack := s.slots.take(upload.ID)
@@ -122,17 +130,23 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 	return cmp.Or(puts.Wait(), err, ctx.Err())
 }
 
-func (s *Sender) missing(ctx context.Context, folder uint64, blocks []outbox.Block) (map[wire.Hash]bool, error) {
+func (s *Sender) missing(ctx context.Context, folder uint64, blocks, later []outbox.Block) (map[wire.Hash]bool, error) {
 	request := &wire.MissingRequest{Folder: folder}
-	for _, block := range blocks {
-		request.Hashes, request.Lengths = append(request.Hashes, block.Hash[:]...), append(request.Lengths, uint32(block.Size))
-	}
+	request.Hashes, request.Lengths = describe(blocks)
+	request.Later, request.LaterLengths = describe(later)
 	reply, err := s.gateway.Missing(ctx, request)
 	missing := map[wire.Hash]bool{}
 	for _, hash := range wire.SplitHashes(reply.GetHashes()) {
 		missing[hash] = true
 	}
 	return missing, err
+}
+
+func describe(blocks []outbox.Block) (hashes []byte, lengths []uint32) {
+	for _, block := range blocks {
+		hashes, lengths = append(hashes, block.Hash[:]...), append(lengths, uint32(block.Size))
+	}
+	return hashes, lengths
 }
 
 func (s *Sender) put(ctx context.Context, upload *outbox.Upload, part outbox.Block) error {

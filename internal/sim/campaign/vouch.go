@@ -170,6 +170,8 @@ func (c *vouchClient) Missing(_ context.Context, request *wire.MissingRequest) (
 	return &wire.MissingReply{Hashes: wire.JoinHashes(slices.DeleteFunc(wire.SplitHashes(request.Hashes), c.servers.has))}, nil
 }
 
+func (*vouchClient) Keep(context.Context, *wire.KeepRequest) error { return nil }
+
 func (c *vouchClient) Put(_ context.Context, request *wire.PutBlockRequest) (err error) {
 	if !c.reachable() {
 		return errOffline

@@ -131,6 +131,12 @@ func (d *Device) NextUpload(ctx context.Context) (*outbox.Upload, error) {
 	}
 }
 
+// Uncommitted implements syncer.Source.
+func (d *Device) Uncommitted() (folders []outbox.Uncommitted) {
+	d.locked(func() { folders = d.outbox.Uncommitted() })
+	return folders
+}
+
 func waitsItsTurn(o *op) bool { return o.local.member.queue.WaitsItsTurn(o) }
 
 // Defer implements syncer.Source.
