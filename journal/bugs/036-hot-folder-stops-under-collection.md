@@ -10,6 +10,9 @@ of every line, and so lost them again. Each failure also held room for a deliver
 
 **Fix.** The gateway still has a commit's inline blocks, so it stores the collected ones again itself, and proposes at once with the room that it has.
 
+On an idle 32-core machine the workload then passed three runs of three, at 50 commits a second, and the slowest save took 1.5 to 4 s. On one with a load of 130 it
+committed throughout, at 20 a second, and its starved devices were late.
+
 **Cost.** A commit keeps its inline blocks until it is answered, as its request did anyway.
 
 **Tests.** `TestACommitOutlivesTheCollectionOfItsOwnBlocks` (`gateway`).
