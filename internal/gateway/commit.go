@@ -83,7 +83,7 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		if err != nil {
 			return err
 		}
-		missing := append(found.missing, found.unread...) // An upload asks about those a few at a time, and sends only what is lacking.
+		missing := slices.Concat(found.missing, found.unread) // An upload asks about those a few at a time, and sends only what is lacking.
 		place.Expire(sharedHold)
 		turn.Stored(len(missing) > 0)
 		if err := ahead.finish(ctx, missing); err != nil {
