@@ -3,6 +3,7 @@ package files
 import (
 	"encoding/binary"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 
@@ -142,7 +143,10 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	c.attend.raise()
 }
 
+// addFolder rebuilds a folder that is on the disk already, since a lost index may have known it.
 func (c *Core) addFolder(id uint64, name string) {
+	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, name))
+	found := err == nil && c.folderNamed(name) == nil
 	if old := c.folderNamed(name); old != nil {
 		old.Name = plan.Suffixed(name, fmt.Sprint("removed ", old.slot))
 		c.markDeep(old)
@@ -150,7 +154,7 @@ func (c *Core) addFolder(id uint64, name string) {
 		c.noteRelocated(c.get(old.root()), nil)
 	}
 	f := &folder{Folder: &entry.Folder{Id: id, Name: name, AddedNs: c.now()}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
-	f.Rebuilding, f.rulesMu, f.queue = c.inDoubt(), newLongLock(), c.outbox.AddFolder(f.Folder)
+	f.Rebuilding, f.rulesMu, f.queue = found || c.inDoubt(), newLongLock(), c.outbox.AddFolder(f.Folder)
 	c.all = append(c.all, f)
 	root := c.add(f.root(), wire.Kind_DIRECTORY)
 	root.Inode = c.newID()

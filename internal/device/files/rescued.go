@@ -16,46 +16,42 @@ const comparedAtOnce = 128 << 20
 
 // rescued is what is known of the content that was quarantined because the servers had lost it, by item.
 type rescued struct {
-	mu    sync.Mutex // Taken before the core's lock.
-	items map[string]rescuedItem
+	mu    sync.Mutex        // Taken before the core's lock.
+	items map[string][]byte // The hashes of each one's first blocks.
 }
 
-type rescuedItem struct {
-	hashes []byte // Of its first blocks.
-	back   bool
-}
-
-// cameBack returns the ids of the rescued items whose content the servers have had again at the same path.
+// cameBack returns the ids of the rescued items whose content the servers have again at the same path.
 func (c *Core) cameBack(items []quarantine.Item) map[string]bool {
 	c.rescued.mu.Lock()
 	defer c.rescued.mu.Unlock()
-	known, back, budget := map[string]rescuedItem{}, map[string]bool{}, comparedAtOnce
+	known, back, budget := map[string][]byte{}, map[string]bool{}, comparedAtOnce
 	for _, item := range items {
 		if item.Reason != rescuedReason {
 			continue
 		}
-		r := c.rescued.items[item.ID]
-		if now := c.remoteContentAt(item.Path); !r.back && now != nil && int64(now.Size) == item.Size {
-			for budget > 0 && len(r.hashes) < len(now.Hashes) && bytes.HasPrefix(now.Hashes, r.hashes) {
-				index := len(r.hashes) / len(wire.Hash{})
+		hashes := c.rescued.items[item.ID]
+		if now := c.remoteContentAt(item.Path); now != nil && int64(now.Size) == item.Size {
+			for budget > 0 && len(hashes) < len(now.Hashes) && bytes.HasPrefix(now.Hashes, hashes) {
+				index := len(hashes) / len(wire.Hash{})
 				hash, err := c.hashKept(item.ID, index, now.BlockLength(index))
 				if err != nil {
 					break
 				}
-				r.hashes, budget = append(r.hashes, hash[:]...), budget-now.BlockLength(index)
+				hashes, budget = append(hashes, hash[:]...), budget-now.BlockLength(index)
 			}
-			r.back = bytes.Equal(r.hashes, now.Hashes)
+			back[item.ID] = bytes.Equal(hashes, now.Hashes)
 		}
-		known[item.ID], back[item.ID] = r, r.back
+		known[item.ID] = hashes
 	}
 	c.rescued.items = known
 	return back
 }
 
+// remoteContentAt returns nil until it is known what the servers lost.
 func (c *Core) remoteContentAt(path string) *wire.Content {
 	c.mu.Lock()
 	defer c.unlock()
-	if e, err := c.find(path); err == nil && e != nil && e.Alive() && e.Kind == wire.Kind_FILE {
+	if e, err := c.find(path); err == nil && e != nil && e.Alive() && e.Kind == wire.Kind_FILE && !e.folder.RolledBack && !e.folder.queue.Held {
 		return e.Remote.GetContent()
 	}
 	return nil

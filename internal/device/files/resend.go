@@ -130,7 +130,7 @@ func (c *Core) sendAgain(f *folder, own, deletions []*wire.Revision) ([]*wire.Re
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(8)
 	for _, head := range slices.Concat(own, gone) {
-		file := &resend.File{ID: head.File}
+		file := &resend.File{ID: head.File, Device: c.cfg.Device}
 		c.locked(func() { file.Work = c.workAgainst(f, head) })
 		if files = append(files, file); !head.Deleted && file.SeeOnly(head) {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -106,4 +107,93 @@ func TestOlderWorkThatIsSentAgainDoesNotUndoAColleaguesRevert(t *testing.T) {
 			require.Equal(t, want, withoutDates(requireSame(ana, ben)))
 		})
 	}
+}
+
+func TestARestoreOfANewerBackupLetsNobodyOverwriteWhatOnlyThatHas(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ben.write("edited", "base")
+		ben.write("deleted", "base")
+		restoreOlder := s.disaster(ana, ben)
+		ana.disconnect()
+		ben.write("edited", "ben's")
+		ben.write("deleted", "ben's")
+		restoreNewer := s.disaster(ben)
+		ben.disconnect()
+		restoreOlder()
+
+		for i := range 3 {
+			ana.mkdir(fmt.Sprint(i))
+		}
+		ana.write("edited", "ana's")
+		ana.remove("deleted")
+		connectInTurn(ana)
+		ana.disconnect()
+		restoreNewer()
+		connectInTurn(ana, ben)
+		require.Subset(t, withoutDates(requireSame(ana, ben)), tree{"edited": "ben's", "deleted": "ben's", "edited (conflict from ana": "ana's"})
+	})
+}
+
+func TestTheOnlyCopyIsNeverCalledNeedless(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		strike := s.disaster(ana, ben)
+		ana.write("hers", "the only copy")
+		settle(ana, ben)
+		strike()
+		connectInTurn(ben, ana)
+		ben.wait()
+		require.Contains(t, ben.Status().Problems[0].Message, "not needed")
+		strike()
+		connectInTurn(ben)
+		for _, problem := range ben.Status().Problems {
+			require.NotContains(t, problem.Message, "not needed")
+		}
+	})
+}
+
+func TestAFolderThatIsGrantedAfterARebuildKeepsWhatWasOnTheDisk(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		strike := s.disaster(ana)
+		ana.write("hers", "the only copy")
+		ana.wait()
+		strike()
+		ana.loseIndex()
+		ana.start()
+		ana.SetFolders(nil)
+		ana.SetConnected(true)
+		ana.wait()
+		connectInTurn(ana)
+		require.Equal(t, tree{"hers": "the only copy"}, ana.keptAside())
+	})
+}
+
+func TestWorkOnAColleaguesLostWorkDoesNotOverwriteWhatOnlyANewerBackupHas(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben, cyd := s.join("ana"), s.join("ben"), s.join("cyd")
+		ben.write("edited", "base")
+		restoreOlder := s.disaster(ana, ben, cyd)
+		ana.disconnect()
+		cyd.disconnect()
+		ben.write("edited", "ben's")
+		restoreNewer := s.disaster(ben)
+		ben.disconnect()
+		restoreOlder()
+
+		cyd.write("edited", "cyd's")
+		connectInTurn(cyd, ana)
+		ana.write("edited", "ana's")
+		ana.wait()
+		ana.disconnect()
+		cyd.disconnect()
+		restoreNewer()
+		connectInTurn(ana)
+		var fault error
+		if shown := ana.read("edited"); shown != "ben's" {
+			fault = fmt.Errorf("ben's save was replaced with %s", shown)
+		}
+		known.Fails(t, "replaced with ana's", fault)
+	})
 }

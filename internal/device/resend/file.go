@@ -8,27 +8,31 @@ import (
 
 // File is one that this device has worked on, and that the servers have in another state or not at all.
 type File struct {
-	ID   uint64
-	Work Work
+	ID     uint64
+	Device string // This one.
+	Work   Work
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
 	HasBytes bool // The device has all of Last's content.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	kept       bool           // The servers have the work.
+	builtOn    bool           // They have Work.BuiltOn, so no later revision of another device's was seen here.
 }
 
 // See takes the servers' revisions of the file, oldest first.
 func (f *File) See(r *wire.Revision) {
 	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0))
-	if r.File == f.ID && f.Work.follows(r) {
+	if r.File == f.ID && f.Work.follows(r) && (!f.builtOn || r.Device == f.Device) {
 		f.base = r
 	}
+	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
 }
 
 // SeeOnly takes the servers' newest revision alone, if that says enough. If not, call See for all of them.
 func (f *File) SeeOnly(head *wire.Revision) bool {
-	enough := f.Work.follows(head) || bytes.Equal(head.Id, f.Work.Revision[:])
+	known := head.Device == f.Device || bytes.Equal(head.Id, f.Work.BuiltOn[:])
+	enough := known && f.Work.follows(head) || bytes.Equal(head.Id, f.Work.Revision[:])
 	if enough {
 		f.See(head)
 	}

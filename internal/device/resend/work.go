@@ -74,7 +74,7 @@ func (w Work) Took(place *wire.Place) bool { return w.Place == sum(place) }
 func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 	if w.Seq < taker.Seq {
 		w.Revision = wire.ID(opID(binary.BigEndian.AppendUint64(taker.Revision[:], file), 0))
-		w.Seq, w.TimeNs = taker.Seq, taker.TimeNs
+		w.Seq, w.TimeNs, w.BuiltOn = taker.Seq, taker.TimeNs, wire.ID{}
 	}
 	if w.Deleted = last == nil; !w.Deleted {
 		w.Place = sum(last.Place)
@@ -82,7 +82,7 @@ func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 	return w
 }
 
-// follows reports whether a revision on the servers is one that the work was built on. One from the shared
+// follows reports whether a revision on the servers may be one that the work was built on. One from the shared
 // history has an earlier position and an earlier time, since all that is new came after the loss.
 func (w Work) follows(r *wire.Revision) bool {
 	return r.Seq < w.Seq && r.TimeNs <= w.TimeNs || bytes.Equal(r.Id, opID(w.BuiltOn[:], 0))
