@@ -2080,7 +2080,8 @@ func (x *AuditEntry) GetActions() []string {
 type AuditNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
-	Device        string                 `protobuf:"bytes,80,opt,name=device,proto3" json:"device,omitempty"` // If set, it is welcomed again, so that it retries deferred work.
+	Device        string                 `protobuf:"bytes,80,opt,name=device,proto3" json:"device,omitempty"`                        // If set, it is welcomed again, so that it retries deferred work.
+	GoingBack     bool                   `protobuf:"varint,2,opt,name=going_back,json=goingBack,proto3" json:"going_back,omitempty"` // Shards are about to be recovered, so devices are to check what was lost, as after a restore.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2127,6 +2128,13 @@ func (x *AuditNote) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *AuditNote) GetGoingBack() bool {
+	if x != nil {
+		return x.GoingBack
+	}
+	return false
 }
 
 // Overview counts what the cluster holds, and ranks its damaged devices.
@@ -3072,10 +3080,12 @@ const file_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x18\n" +
-	"\aactions\x18\x04 \x03(\tR\aactions\";\n" +
+	"\aactions\x18\x04 \x03(\tR\aactions\"Z\n" +
 	"\tAuditNote\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06device\x18P \x01(\tR\x06device\"\x9b\x01\n" +
+	"\x06device\x18P \x01(\tR\x06device\x12\x1d\n" +
+	"\n" +
+	"going_back\x18\x02 \x01(\bR\tgoingBack\"\x9b\x01\n" +
 	"\bOverview\x12%\n" +
 	"\x06totals\x18\x01 \x01(\v2\r.vouch.TotalsR\x06totals\x12-\n" +
 	"\adamaged\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\adamaged\x12\x12\n" +

@@ -803,6 +803,7 @@ func (m *AuditNote) CloneVT() *AuditNote {
 	r := new(AuditNote)
 	r.Action = m.Action
 	r.Device = m.Device
+	r.GoingBack = m.GoingBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2146,6 +2147,9 @@ func (this *AuditNote) EqualVT(that *AuditNote) bool {
 		return false
 	}
 	if this.Action != that.Action {
+		return false
+	}
+	if this.GoingBack != that.GoingBack {
 		return false
 	}
 	if this.Device != that.Device {
@@ -4449,6 +4453,16 @@ func (m *AuditNote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.GoingBack {
+		i--
+		if m.GoingBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Action) > 0 {
 		i -= len(m.Action)
 		copy(dAtA[i:], m.Action)
@@ -5897,6 +5911,9 @@ func (m *AuditNote) SizeVT() (n int) {
 	l = len(m.Action)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GoingBack {
+		n += 2
 	}
 	l = len(m.Device)
 	if l > 0 {
@@ -10770,6 +10787,26 @@ func (m *AuditNote) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Action = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoingBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GoingBack = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
@@ -17265,6 +17302,26 @@ func (m *AuditNote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Action = stringValue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoingBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GoingBack = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Device", wireType)
