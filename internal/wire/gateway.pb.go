@@ -173,8 +173,10 @@ func (x *Welcome) GetSameAccess() bool {
 // MoveAdvice asks a device to try another gateway: this one is draining, has
 // lost touch with a shard, or has more than its share.
 type MoveAdvice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // Empty for any.
+	// If set, why this gateway has long served nobody. The device is as good as offline here until the next welcome.
+	Unserved      string `protobuf:"bytes,2,opt,name=unserved,proto3" json:"unserved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (*MoveAdvice) Descriptor() ([]byte, []int) {
 func (x *MoveAdvice) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *MoveAdvice) GetUnserved() string {
+	if x != nil {
+		return x.Unserved
 	}
 	return ""
 }
@@ -1957,10 +1966,11 @@ const file_gateway_proto_rawDesc = "" +
 	" \x01(\x10R\x06timeNs\x12)\n" +
 	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\x12\x1f\n" +
 	"\vsame_access\x18\x04 \x01(\bR\n" +
-	"sameAccess\"&\n" +
+	"sameAccess\"B\n" +
 	"\n" +
 	"MoveAdvice\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"a\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bunserved\x18\x02 \x01(\tR\bunserved\"a\n" +
 	"\x10SubscribeRequest\x129\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x13.vouch.SubscriptionR\rsubscriptions\x12\x12\n" +
 	"\x04drop\x18\x02 \x03(\x04R\x04drop\"K\n" +

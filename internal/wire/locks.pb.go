@@ -281,6 +281,7 @@ type LockRequest struct {
 	Place         *Place                 `protobuf:"bytes,5,opt,name=place,proto3" json:"place,omitempty"`
 	Id            uint64                 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
 	Automatic     bool                   `protobuf:"varint,7,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	After         *uint64                `protobuf:"varint,20,opt,name=after,proto3,oneof" json:"after,omitempty"` // With TAKE: the version that the device knew. It does nothing if the device has released a lock since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,11 +365,19 @@ func (x *LockRequest) GetAutomatic() bool {
 	return false
 }
 
+func (x *LockRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
 type LockReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	News          *LockNews              `protobuf:"bytes,1,opt,name=news,proto3" json:"news,omitempty"`
-	Lock          *Lock                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"` // After TAKE: the lock on the name, whoever holds it.
-	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`  // After TAKE: the position of the file's newest revision.
+	Lock          *Lock                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`           // After TAKE: the lock on the name, whoever holds it.
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`            // After TAKE: the position of the file's newest revision.
+	Outdated      bool                   `protobuf:"varint,20,opt,name=outdated,proto3" json:"outdated,omitempty"` // After TAKE: it may be older than a release. Ask again, after the version in `news`.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +431,13 @@ func (x *LockReply) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *LockReply) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 type LocksRequest struct {
@@ -538,11 +554,13 @@ func (x *LocksReply) GetPaths() [][]byte {
 
 // FolderLocks is what a shard knows of a folder's locks without a lookup.
 type FolderLocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Summary       *LockSummary           `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Moves         []*LockMove            `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"` // The last few, oldest first.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Summary        *LockSummary           `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
+	Moves          []*LockMove            `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`                                           // The last few, oldest first.
+	Releases       []*LockRelease         `protobuf:"bytes,20,rep,name=releases,proto3" json:"releases,omitempty"`                                    // The last of each of a few devices, oldest first.
+	ReleasedBefore uint64                 `protobuf:"varint,21,opt,name=released_before,json=releasedBefore,proto3" json:"released_before,omitempty"` // No other device has released one since this version.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FolderLocks) Reset() {
@@ -589,6 +607,73 @@ func (x *FolderLocks) GetMoves() []*LockMove {
 	return nil
 }
 
+func (x *FolderLocks) GetReleases() []*LockRelease {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *FolderLocks) GetReleasedBefore() uint64 {
+	if x != nil {
+		return x.ReleasedBefore
+	}
+	return 0
+}
+
+// LockRelease is the version at which a device last gave up a lock.
+type LockRelease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRelease) Reset() {
+	*x = LockRelease{}
+	mi := &file_locks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRelease) ProtoMessage() {}
+
+func (x *LockRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_locks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRelease.ProtoReflect.Descriptor instead.
+func (*LockRelease) Descriptor() ([]byte, []int) {
+	return file_locks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LockRelease) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *LockRelease) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // LockMove is a lock that followed its file, which may have been the first step of a save.
 type LockMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -602,7 +687,7 @@ type LockMove struct {
 
 func (x *LockMove) Reset() {
 	*x = LockMove{}
-	mi := &file_locks_proto_msgTypes[8]
+	mi := &file_locks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +699,7 @@ func (x *LockMove) String() string {
 func (*LockMove) ProtoMessage() {}
 
 func (x *LockMove) ProtoReflect() protoreflect.Message {
-	mi := &file_locks_proto_msgTypes[8]
+	mi := &file_locks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +712,7 @@ func (x *LockMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockMove.ProtoReflect.Descriptor instead.
 func (*LockMove) Descriptor() ([]byte, []int) {
-	return file_locks_proto_rawDescGZIP(), []int{8}
+	return file_locks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LockMove) GetId() uint64 {
@@ -675,7 +760,7 @@ type LockHolder struct {
 
 func (x *LockHolder) Reset() {
 	*x = LockHolder{}
-	mi := &file_locks_proto_msgTypes[9]
+	mi := &file_locks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +772,7 @@ func (x *LockHolder) String() string {
 func (*LockHolder) ProtoMessage() {}
 
 func (x *LockHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_locks_proto_msgTypes[9]
+	mi := &file_locks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +785,7 @@ func (x *LockHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
 func (*LockHolder) Descriptor() ([]byte, []int) {
-	return file_locks_proto_rawDescGZIP(), []int{9}
+	return file_locks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockHolder) GetFolder() uint64 {
@@ -761,7 +846,7 @@ type LockHolders struct {
 
 func (x *LockHolders) Reset() {
 	*x = LockHolders{}
-	mi := &file_locks_proto_msgTypes[10]
+	mi := &file_locks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +858,7 @@ func (x *LockHolders) String() string {
 func (*LockHolders) ProtoMessage() {}
 
 func (x *LockHolders) ProtoReflect() protoreflect.Message {
-	mi := &file_locks_proto_msgTypes[10]
+	mi := &file_locks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +871,7 @@ func (x *LockHolders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockHolders.ProtoReflect.Descriptor instead.
 func (*LockHolders) Descriptor() ([]byte, []int) {
-	return file_locks_proto_rawDescGZIP(), []int{10}
+	return file_locks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockHolders) GetHolders() []*LockHolder {
@@ -814,7 +899,7 @@ const file_locks_proto_rawDesc = "" +
 	"\bLockNews\x12,\n" +
 	"\asummary\x18\x01 \x01(\v2\x12.vouch.LockSummaryR\asummary\x12\"\n" +
 	"\x05ended\x18\x02 \x03(\v2\f.vouch.PlaceR\x05ended\x12!\n" +
-	"\x05begun\x18\x03 \x03(\v2\v.vouch.LockR\x05begun\"\x80\x02\n" +
+	"\x05begun\x18\x03 \x03(\v2\v.vouch.LockR\x05begun\"\xa5\x02\n" +
 	"\vLockRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12+\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x17.vouch.LockRequest.VerbR\x04verb\x12\x16\n" +
@@ -822,15 +907,18 @@ const file_locks_proto_rawDesc = "" +
 	"\x04file\x18\x04 \x01(\x06R\x04file\x12\"\n" +
 	"\x05place\x18\x05 \x01(\v2\f.vouch.PlaceR\x05place\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tautomatic\x18\a \x01(\bR\tautomatic\".\n" +
+	"\tautomatic\x18\a \x01(\bR\tautomatic\x12\x19\n" +
+	"\x05after\x18\x14 \x01(\x04H\x00R\x05after\x88\x01\x01\".\n" +
 	"\x04Verb\x12\b\n" +
 	"\x04TAKE\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\x0f\n" +
-	"\vRELEASE_ALL\x10\x02\"c\n" +
+	"\vRELEASE_ALL\x10\x02B\b\n" +
+	"\x06_after\"\x7f\n" +
 	"\tLockReply\x12#\n" +
 	"\x04news\x18\x01 \x01(\v2\x0f.vouch.LockNewsR\x04news\x12\x1f\n" +
 	"\x04lock\x18\x02 \x01(\v2\v.vouch.LockR\x04lock\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"E\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x1a\n" +
+	"\boutdated\x18\x14 \x01(\bR\boutdated\"E\n" +
 	"\fLocksRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1d\n" +
 	"\n" +
@@ -839,10 +927,15 @@ const file_locks_proto_rawDesc = "" +
 	"LocksReply\x12,\n" +
 	"\asummary\x18\x01 \x01(\v2\x12.vouch.LockSummaryR\asummary\x12!\n" +
 	"\x05locks\x18\x02 \x03(\v2\v.vouch.LockR\x05locks\x12\x14\n" +
-	"\x05paths\x18\x03 \x03(\fR\x05paths\"b\n" +
+	"\x05paths\x18\x03 \x03(\fR\x05paths\"\xbb\x01\n" +
 	"\vFolderLocks\x12,\n" +
 	"\asummary\x18\x01 \x01(\v2\x12.vouch.LockSummaryR\asummary\x12%\n" +
-	"\x05moves\x18\x02 \x03(\v2\x0f.vouch.LockMoveR\x05moves\"s\n" +
+	"\x05moves\x18\x02 \x03(\v2\x0f.vouch.LockMoveR\x05moves\x12.\n" +
+	"\breleases\x18\x14 \x03(\v2\x12.vouch.LockReleaseR\breleases\x12'\n" +
+	"\x0freleased_before\x18\x15 \x01(\x04R\x0ereleasedBefore\"?\n" +
+	"\vLockRelease\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"s\n" +
 	"\bLockMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04from\x18\x02 \x01(\v2\f.vouch.PlaceR\x04from\x12\x1c\n" +
@@ -873,7 +966,7 @@ func file_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_locks_proto_goTypes = []any{
 	(LockRequest_Verb)(0), // 0: vouch.LockRequest.Verb
 	(*Lock)(nil),          // 1: vouch.Lock
@@ -884,32 +977,34 @@ var file_locks_proto_goTypes = []any{
 	(*LocksRequest)(nil),  // 6: vouch.LocksRequest
 	(*LocksReply)(nil),    // 7: vouch.LocksReply
 	(*FolderLocks)(nil),   // 8: vouch.FolderLocks
-	(*LockMove)(nil),      // 9: vouch.LockMove
-	(*LockHolder)(nil),    // 10: vouch.LockHolder
-	(*LockHolders)(nil),   // 11: vouch.LockHolders
-	(*Place)(nil),         // 12: vouch.Place
+	(*LockRelease)(nil),   // 9: vouch.LockRelease
+	(*LockMove)(nil),      // 10: vouch.LockMove
+	(*LockHolder)(nil),    // 11: vouch.LockHolder
+	(*LockHolders)(nil),   // 12: vouch.LockHolders
+	(*Place)(nil),         // 13: vouch.Place
 }
 var file_locks_proto_depIdxs = []int32{
-	12, // 0: vouch.Lock.place:type_name -> vouch.Place
+	13, // 0: vouch.Lock.place:type_name -> vouch.Place
 	2,  // 1: vouch.LockNews.summary:type_name -> vouch.LockSummary
-	12, // 2: vouch.LockNews.ended:type_name -> vouch.Place
+	13, // 2: vouch.LockNews.ended:type_name -> vouch.Place
 	1,  // 3: vouch.LockNews.begun:type_name -> vouch.Lock
 	0,  // 4: vouch.LockRequest.verb:type_name -> vouch.LockRequest.Verb
-	12, // 5: vouch.LockRequest.place:type_name -> vouch.Place
+	13, // 5: vouch.LockRequest.place:type_name -> vouch.Place
 	3,  // 6: vouch.LockReply.news:type_name -> vouch.LockNews
 	1,  // 7: vouch.LockReply.lock:type_name -> vouch.Lock
 	2,  // 8: vouch.LocksReply.summary:type_name -> vouch.LockSummary
 	1,  // 9: vouch.LocksReply.locks:type_name -> vouch.Lock
 	2,  // 10: vouch.FolderLocks.summary:type_name -> vouch.LockSummary
-	9,  // 11: vouch.FolderLocks.moves:type_name -> vouch.LockMove
-	12, // 12: vouch.LockMove.from:type_name -> vouch.Place
-	12, // 13: vouch.LockMove.to:type_name -> vouch.Place
-	10, // 14: vouch.LockHolders.holders:type_name -> vouch.LockHolder
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 11: vouch.FolderLocks.moves:type_name -> vouch.LockMove
+	9,  // 12: vouch.FolderLocks.releases:type_name -> vouch.LockRelease
+	13, // 13: vouch.LockMove.from:type_name -> vouch.Place
+	13, // 14: vouch.LockMove.to:type_name -> vouch.Place
+	11, // 15: vouch.LockHolders.holders:type_name -> vouch.LockHolder
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_locks_proto_init() }
@@ -918,13 +1013,14 @@ func file_locks_proto_init() {
 		return
 	}
 	file_model_proto_init()
+	file_locks_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_locks_proto_rawDesc), len(file_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
