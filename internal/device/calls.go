@@ -116,7 +116,10 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallRestore, func(ctx context.Context, r RevisionRequest, _ *local.Stream) error {
 		return d.Restore(ctx, r.Path, r.Revision)
 	})
-	order(d, mux, CallAccept, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Accept(path) })
+	order(d, mux, CallAccept, func(ctx context.Context, path string, _ *local.Stream) error {
+		d.core.AskForStores(path)
+		return d.settled(ctx, func() error { return d.core.Accept(path) })
+	})
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
 		// Blocks count only once they are whole, and on a slow link many travel at once.
 		before := d.syncer.Received()

@@ -26,7 +26,7 @@ type Version struct {
 	Change    string    `json:"change"` // created, edited, moved, attributes, deleted, restored, or just changed.
 	Deleted   bool      `json:"deleted"`
 	Coming    bool      `json:"coming"`  // Saved elsewhere, and not shown here yet.
-	Resumed   bool      `json:"resumed"` // An unfinished write that another program appended to.
+	Resumed   bool      `json:"resumed"` // An unfinished write that its program came back and appended to.
 }
 
 // LogRequest asks for the revisions of a file, or of everything in a directory.

@@ -71,6 +71,25 @@ var endings = map[string]ending{
 	"killed while it feeds a child":   {script: `w pipe=$f say=half signal=KILL 2>&1 | cat`, kept: "first half", needs: laterStatus | tracing | processTable},
 	"killed far up a pipeline":        {script: `w say=-half size=0 signal=KILL | cat | { read -n 1; exec sort >$f; }`, kept: "half\n", needs: laterStatus | tracing | processTable},
 
+	"an exception in a longer file":  {script: `w open=$f say=$long nonsense`, kept: longText, needs: laterStatus | processTable},
+	"new: an exception":              {script: `w open=$f say=half nonsense`, kept: "half", needs: laterStatus | processTable},
+	"an exception, redirected":       {script: `w say=[$long] exit=1 >$f`, kept: "[" + longText + "]", needs: tracing},
+	"an exception after checkpoints": {script: `w open=$f say=ha fsync say=lf fsync nonsense`, kept: "half", needs: laterStatus},
+	"cat misses a part":              {script: `cat <(echo half) $OUTSIDE/absent >$f`, kept: "half\n", needs: laterStatus | processTable},
+	"cat finds nothing":              {script: `dash -c "cat $OUTSIDE/absent >$f; true"`, needs: laterStatus | processTable},
+	"a script stops at a failure":    {script: `dash -ec 'echo half; ls $OUTSIDE/absent; echo rest' >$f`, kept: "half\n", needs: tracing},
+	"an exception before tee":        {script: `w say=half size=4 exit=1 | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed before a subshell":       {script: `w say=half size=4 signal=KILL | (tee $f; true)`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed in a substitution":       {script: `cat <(w say=half size=4 signal=KILL) >$f`, kept: "half", needs: laterStatus | tracing | processTable},
+	"Ctrl-C in a synchronous dd":     {script: `(w say=half size=4; kill -INT $(<$OUTSIDE/sync); sleep 1) | sh -c "echo \$\$ >$OUTSIDE/sync; exec dd bs=4 oflag=dsync of=$f"`, kept: "half", needs: laterStatus},
+	"killed after its child's fsync": {script: `dash -c 'echo half | dd conv=fsync; kill -9 $$' >$f`, kept: "half\n"},
+	"a fork dies with the mapping":   {script: `python3 -c 'import ctypes as c, os, sys; mmap = c.CDLL(None).mmap; mmap.restype = c.c_void_p; fd = os.open(sys.argv[1], os.O_RDWR); at = mmap(None, c.c_size_t(4), 3, 1, fd, c.c_long(0)); os.close(fd); os.fork() or (c.memmove(at, b"HALF", 4), os.kill(os.getpid(), 9)); os.wait()' $f`, kept: "HALF" + goodText[4:], needs: laterStatus | tracing | processTable},
+
+	"a failing build's log":        {script: `make -sf <(printf 'a:\n\techo built; false') 2>/dev/null >$f`, synced: "built\n", needs: processTable},
+	"that log through tee":         {script: `dash -c 'sleep 0.1; echo failed >&2; exit 1' 2>&1 | tee $f`, synced: "failed\n"},
+	"a log of errors alone":        {script: `dash -c 'echo failed >&2; exit 1' 2>$f`, synced: "failed\n", needs: laterStatus | tracing | processTable},
+	"diff in a script":             {script: `dash -ec 'echo a | diff /dev/null -; true' >$f`, synced: "0a1\n> a\n", needs: processTable},
+	"grep in a pipeline":           {script: `grep -c x /dev/null | cat >$f`, synced: "0\n"},
 	"closes":                       {script: `w open=$f say=whole close`, synced: "whole"},
 	"exits with it open":           {script: `w open=$f say=whole exit=0`, synced: "whole"},
 	"exits from a thread":          {script: `w open=$f say=whole thread=exit=0`, synced: "whole", needs: tracing},
@@ -83,16 +102,16 @@ var endings = map[string]ending{
 	"Ctrl-C long after closing":    {script: `w open=$f say=whole close sleep=3 signal=INT`, synced: "whole"},
 	"Ctrl-C after fsync and close": {script: `w open=$f say=whole fsync close signal=INT`, synced: "whole"},
 	"Ctrl-C in the next file":      {script: `w open=$f say=whole close open=$f.next say=next fsync close signal=INT`, synced: "whole"},
-	"mends it and exits 1":         {script: `w open=$f say=${long::35} close exit=1`, synced: longText[:35]},
-	"a report exits with a count":  {script: `perl -e 'print "3 faults\n"; exit 3' >$f`, synced: "3 faults\n"},
-	"a JSON report exits with one": {script: `w open=$f say=[$long] close exit=5`, synced: "[" + longText + "]"},
+	"mends it and exits 1":         {script: `ln -sf $(command -v perl) $OUTSIDE/ruff; $OUTSIDE/ruff -e 'open F, ">", shift; print F "mended"; close F; exit 1' $f`, synced: "mended", needs: processTable},
+	"a report exits with a count":  {script: `perl -e 'print "3 faults\n"; exit 3' >$f 2>&1`, synced: "3 faults\n"},
+	"a JSON report exits with one": {script: `echo 'import sys; print([]); sys.exit(16)' >$OUTSIDE/pylint.py; PYTHONPATH=$OUTSIDE python3 -m pylint >$f`, synced: "[]\n", needs: processTable},
 	"printf, then exit 3":          {script: `bash -c "printf whole >$f; exit 3"`, synced: "whole"},
 	"a download is tried again":    {script: `{ curl -s $(broken-download wh) || w say=ole; } >$f`, synced: "whole"},
 	"redirected under bash":        {script: `w say=whole >$f`, synced: "whole"},
 	"redirected under dash":        {script: `dash -c "w say=whole >$f"`, synced: "whole"},
 	"a builtin, then exit 1":       {script: `dash -c "echo whole >$f; exit 1"`, synced: "whole\n"},
-	"diff":                         {script: `diff /dev/null <(echo a) >$f`, synced: "0a1\n> a\n"},
-	"grep under dash":              {script: `dash -c "grep -c x /dev/null >$f"`, synced: "0\n"},
+	"diff":                         {script: `diff /dev/null <(echo a) >$f`, synced: "0a1\n> a\n", needs: processTable},
+	"grep under dash":              {script: `dash -c "grep -c x /dev/null >$f"`, synced: "0\n", needs: processTable},
 	"a pipeline":                   {script: `echo whole | gzip | zcat | tee $f`, synced: "whole\n"},
 	"feeds a child":                {script: `w pipe=$f say=whole wait`, synced: "first whole"},
 	"a pipeline cut by head":       {script: `yes | head -n 2 | cat >$f`, synced: "y\ny\n"},
@@ -115,7 +134,7 @@ var endings = map[string]ending{
 var longText = strings.Repeat("0123456789", 10)
 
 func TestOnlyWhatAProgramEndedOnPurposeSyncs(t *testing.T) {
-	need(t, "python3", "curl", "dash", "perl", "gofmt", "gcc", "setpriv", "unshare")
+	need(t, "python3", "curl", "dash", "perl", "gofmt", "gcc", "make", "setpriv", "unshare")
 	t.Parallel()
 	tools := t.TempDir()
 	for name, script := range map[string]string{"w": "writer.py", "broken-download": "broken_download.py"} {
@@ -243,6 +262,7 @@ func TestACopyThatVouchFailedReplacesNothing(t *testing.T) {
 		copies = append(copies, `cat source | tee $f >/dev/null`, `tar czf $f source`)
 	}
 	b.Write("source", source)
+	b.Write("other", goodText)
 	for i := range copies {
 		b.Write(fmt.Sprint("f", i), goodText)
 	}
@@ -252,7 +272,7 @@ func TestACopyThatVouchFailedReplacesNothing(t *testing.T) {
 	for i, script := range copies {
 		sh(t, a, fmt.Sprintf("f=f%d; %s || true", i, script))
 	}
-	sh(t, a, `cp source new || cp f0 healthy`)
+	sh(t, a, `cp source new || cp other healthy`)
 	sh(t, a, `perl -MIPC::Open2 -e 'open2 $from, $to, q{exec perl -e "\$| = 1; open F, q{>helped}; syswrite F, 1; print qq{\n}; <STDIN>; close F; print qq{\n}; <STDIN>"};
 		<$from>; open S, "source"; @all = <S>; print $to "close\n"; <$from>'`)
 	online(a)

@@ -27,10 +27,11 @@ func TestWaitNamesWhatItDoesNotWaitFor(t *testing.T) {
 func TestARevisionThatAnAppendReleasedIsMarked(t *testing.T) {
 	bed, a, b := pair(t)
 	a.Write("farm.log", "day 1\n")
-	sh(t, a, killedAppend)
+	need(t, "perl")
+	sh(t, a, `(perl -e 'syswrite STDOUT, "half"; kill KILL, $$' >>farm.log || true) 2>/dev/null`)
 	bed.Sync()
 	require.Equal(t, 1, a.Status().Held)
-	sh(t, a, "echo day 2 >> farm.log; echo day 3 >> farm.log")
+	sh(t, a, `perl -le 'print "day 2"' >>farm.log; echo day 3 >> farm.log`)
 	bed.Sync()
 	require.Equal(t, "day 1\nhalfday 2\nday 3\n", b.Read("farm.log"))
 	require.True(t, reports(a, "farm.log: it was unfinished"))

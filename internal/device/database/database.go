@@ -99,6 +99,24 @@ func (d Directory) IsLockTable(name string) bool {
 	return role.begins(start)
 }
 
+// IsDatabase reports whether a file is SQLite's or LMDB's.
+func (d Directory) IsDatabase(name string) bool {
+	f := d(name)
+	if f == nil {
+		return false
+	}
+	start, _ := f.start()
+	return isSQLite(start) || slices.ContainsFunc(lockTables(name), d.IsLockTable)
+}
+
+// IsTiedToName reports whether a program that opens these bytes will look for companions by the name that it used.
+// Once other bytes have that name, the two sets would share them.
+func (f *File) IsTiedToName() bool {
+	start, readable := f.start()
+	mayBeSQLite := isSQLite(start) || !readable && f.Size%minPageSize == 0 // Its header may have yet to be fetched.
+	return f.Writable && mayBeSQLite || usesLog(start)
+}
+
 // InUse reports whether giving a file other bytes or another name would break a database.
 // Connections in WAL mode and of LMDB share a file that describes one set of bytes,
 // so even those that only read count.
@@ -107,10 +125,8 @@ func (d Directory) InUse(name string) bool {
 	if f == nil {
 		return false
 	}
-	if f.Open {
-		if start, _ := f.start(); isSQLite(start) && f.Writable || usesLog(start) || d.isShared(name) {
-			return true
-		}
+	if f.Open && (f.IsTiedToName() || d.isShared(name)) {
+		return true
 	}
 	return slices.ContainsFunc(append(Companions(name), lockTables(name)...), d.isShared) || d.Journal(name).Hot()
 }

@@ -72,7 +72,7 @@ func (e *Entry) Copies() []*Stored {
 // Applied returns the newest content that is safely in its body, if any.
 func (e *Entry) Applied() *Stored {
 	for _, stored := range slices.Backward(e.Copies()) {
-		if !stored.Fresh && !stored.Coming {
+		if !stored.Fresh && !stored.Coming && !stored.Beginning {
 			return stored
 		}
 	}

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 
@@ -49,6 +50,18 @@ func (c *Core) Accept(path string) error {
 		}
 	})
 	return c.actOn(subjects, "accept", c.accept)
+}
+
+// AskForStores has the kernel send what programs have stored through mappings of the files at or beneath a path.
+func (c *Core) AskForStores(path string) {
+	c.locked(func() {
+		top, _ := c.findKnown(path) // Accept reports a wrong path.
+		for _, h := range c.handles {
+			if top != nil && h.access() == os.O_RDWR && slices.ContainsFunc(c.entriesOf(h.node), func(e *file) bool { return c.within(e, top) }) {
+				c.cfg.Kernel.InvalidateNode(h.node.id)
+			}
+		}
+	})
 }
 
 func (c *Core) isIgnoredNow(e *file) bool {

@@ -9,6 +9,14 @@ import (
 	"vouch/internal/device/finished"
 )
 
+// SyncWrite follows a synchronous write. No Sync through that handle says that the file is complete: the kernel sends some by itself.
+func (c *Core) SyncWrite(number Handle) error {
+	if h, err := c.handle(number); err == nil {
+		c.locked(func() { h.synchronous = true })
+	}
+	return c.Sync(number)
+}
+
 // Sync makes a file durable as it stands, with its name.
 func (c *Core) Sync(number Handle) error {
 	h, err := c.handle(number)
@@ -36,9 +44,12 @@ func (c *Core) Sync(number Handle) error {
 		c.locked(func() {
 			if err != nil {
 				w.failure = cmp.Or(w.failure, "saving it to disk failed: "+err.Error())
-			} else {
-				w.synced, w.syncedChanges = true, changes
+				return
 			}
+			if !h.synchronous {
+				w.fsyncs.Note(w.synced && w.syncedChanges == changes, c.cfg.Stopwatch())
+			}
+			w.synced, w.syncedChanges = true, changes
 		})
 	case version != nil:
 		defer version.Close()
@@ -69,7 +80,8 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		h.flushed = true
 	}
 	if h != nil && h.use != nil {
-		h.use.Closed(finished.ID(closer.Process), closer.Status, c.misled, c.cfg.Stopwatch())
+		h.use.closed = c.cfg.Stopwatch()
+		h.use.Closed(finished.ID(closer.Process), closer.Status, c.misled, h.use.closed)
 	}
 	if h == nil || h.node.work == nil || h.use == nil {
 		c.mu.Unlock()
@@ -77,6 +89,9 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 	}
 	n := h.node
 	marks, draft := c.noteClose(h, closer), n.work.draft
+	if !marks {
+		c.noteEnding(h, closer)
+	}
 	c.unlock()
 	if !marks {
 		return content.AsErrno(draft.Stored()) // The last chance to report a write that failed behind its writer.
@@ -87,7 +102,7 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 	c.locked(func() {
 		if n.work != nil && c.noteClose(h, closer) {
 			w = n.work
-			h.use.committed = w.changes + 1
+			c.noteMark(h)
 		}
 	})
 	if w == nil {
@@ -117,6 +132,7 @@ func (c *Core) Release(number Handle) {
 		c.mu.Unlock()
 		return
 	}
+	h.use.stopTimer()
 	verdict := c.judgeUse(h, 0)
 	if verdict.Outcome == finished.Undecided {
 		c.postponeRelease(number, h)
@@ -156,7 +172,7 @@ func (c *Core) noteClose(h *handle, closer Closer) bool {
 	})
 	unspoiled := w.failure == "" && w.ended.Outcome == finished.Finished && !w.StaysHeld()
 	return wrote && w.isSynced() && unspoiled && h.use.Commits(finished.ID(closer.Process)) &&
-		!othersWrite && n.orphan == nil && !c.hasHotJournal(n)
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && len(c.heldLike(n)) == 0
 }
 
 // noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.

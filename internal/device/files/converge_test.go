@@ -216,7 +216,7 @@ func (c *crowd) requireConverged(s *servers) {
 	for _, m := range c.members {
 		status := m.Status()
 		resumed := func(p report.Problem) bool {
-			return c.unfinished && strings.Contains(p.Message, "another program appended")
+			return c.unfinished && strings.Contains(p.Message, "came back and appended")
 		}
 		require.Len(c.t, slices.DeleteFunc(status.Problems, resumed), status.Quarantined, m.name)
 		require.True(c.t, c.unfinished || status.Quarantined == 0, "%s: %+v", m.name, status)

@@ -1,6 +1,8 @@
 package files
 
 import (
+	"os"
+
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
@@ -99,6 +101,16 @@ func (c *Core) inUse(e *file) bool {
 	return e.AwaitsJournal() || ask(c, e.folder, e.Place, database.Directory.InUse)
 }
 
+// isReplacedDatabase reports an open that has met a database just after sync gave its name to other bytes.
+func (c *Core) isReplacedDatabase(n *node, flags int) bool {
+	if n.orphan.where() == nil || n.version == nil || n.work != nil {
+		return false
+	}
+	read := func(p []byte, offset int64) (int, error) { return n.version.ReadAt(withoutFetch(c.ctx), p, offset) }
+	f := database.File{Bytes: database.ReaderFunc(read), Size: int64(n.orphan.saved.GetContent().GetSize()), Writable: flags&os.O_RDWR != 0}
+	return f.IsTiedToName()
+}
+
 // reviewDatabase runs before an entry is published. It reports false if the entry has left the folder's history.
 func (c *Core) reviewDatabase(e *file) bool {
 	if e.Kind != wire.Kind_FILE || e.Place == nil {
@@ -175,6 +187,11 @@ func (c *Core) clearCompanions(f *folder, place *wire.Place, names func(string) 
 // clearJournals runs before sync puts other bytes at a place.
 func (c *Core) clearJournals(f *folder, place *wire.Place) {
 	c.clearCompanions(f, place, database.Journals, "it is a journal, and another database came to take the place of its own")
+}
+
+// clearSpentJournals runs before a database that is not in use is evicted. Only its bytes show that a log has nothing to add.
+func (c *Core) clearSpentJournals(e *file) {
+	c.clearCompanions(e.folder, e.Place, database.Companions, "its database was evicted")
 }
 
 // leaveCompanions runs before sync moves or removes a file.

@@ -34,6 +34,7 @@ type work struct {
 
 	changes, syncedChanges uint64
 	synced                 bool
+	fsyncs                 finished.Fsyncs
 
 	opener Process // Of the handle that wrote last.
 	plain  bool    // It had a write that was not of mapped pages.
@@ -117,6 +118,7 @@ func (n *node) isSupersededBy(change edit) bool {
 func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error) {
 	record := n.work == nil || n.isSupersededBy(change)
 	if record {
+		c.endCopy(c.entryOf(n))
 		if err := c.startDraft(n, change.empties); err != nil {
 			return nil, err
 		}
@@ -135,13 +137,13 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	}
 	note(&w.Closed, false)
 	record = c.renewOp(w) || record
+	if !change.empties {
+		c.noteWrite(p, h, change.data)
+	}
 	record = c.noteEdit(p, h, change) || record
 	w.failure = cmp.Or(w.failure, h.failed)
 	record = c.judgeEdit(n, p, h, change) || record
 	w.noteWriter(p, h)
-	if !change.empties {
-		noteWrite(p, h, change.data)
-	}
 	c.noteChange(w)
 	if record {
 		c.saveWork(n)

@@ -28,6 +28,8 @@ type handle struct {
 	use     *use   // Nil if it cannot write.
 	failed  string // Why a write through it never reached a draft.
 
+	synchronous bool // Each write through it is synced.
+
 	written     held.Span // In the current draft.
 	harm        seen.Harm // The most that it has done to the last save, in the current draft.
 	overwriting seen.Overwriting
@@ -111,6 +113,8 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		return 0, syscall.EISDIR
 	case n.kind == wire.Kind_SYMLINK:
 		return 0, syscall.ELOOP
+	case c.isReplacedDatabase(n, flags):
+		return 0, syscall.ESTALE // The kernel looks the name up again.
 	case opensForWriting(flags) && !n.folder.Writer:
 		return 0, syscall.EROFS
 	case opensForWriting(flags) && c.lockAgainst(n) != nil:

@@ -57,6 +57,9 @@ func (c *Core) split(e *file) *file {
 
 // transfer moves an inode, with its saved bytes and its draft, to an entry that has none.
 func (c *Core) transfer(from, to *file, judged placing) {
+	if to.Saved != nil {
+		noteBeginning(from)
+	}
 	c.rebind(from, to)
 	if from.Saved == nil {
 		c.placeDraft(to, judged)

@@ -213,6 +213,7 @@ func (c *Core) evictable(e *file) bool {
 
 // evict drops a file's bytes, and returns how many there were.
 func (c *Core) evict(e *file) int64 {
+	c.clearSpentJournals(e)
 	old, n := e.Saved, c.byEntry[e.key]
 	freed := entry.StoredBytes(e.Entry)
 	if old.Partial {

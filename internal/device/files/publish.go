@@ -32,7 +32,7 @@ func (e *file) onlySetsAttributes() bool {
 
 // tryToPublish reports whether a change is left that will go by itself. One that waits for a person does not count.
 func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
-	if !c.reviewDatabase(e) {
+	if c.dropBeginning(e); !c.reviewDatabase(e) {
 		return false
 	}
 	verbs, wait := plan.Outgoing(e.Entry)

@@ -397,7 +397,7 @@ func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 		case found.Broken:
 			c.setAside(n, verdict.OfWrite(verdict.Write{Finished: found.Marked}), "the device stopped before all of it was on the disk")
 			c.letGo(n)
-		case found.Marked:
+		case found.Marked && !w.Unmarked:
 			w.Held, finished = "", true
 		case w.Closed:
 			w.Held, w.rewound, finished = cmp.Or(w.Held, "the device stopped before it had learnt how the program writing it ended"), true, true

@@ -33,6 +33,9 @@ func (h *handle) describe(change edit) held.Edit {
 // noteEdit runs before each edit, and reports whether the index must learn of it.
 func (c *Core) noteEdit(p Process, h *handle, change edit) bool {
 	w, described := h.node.work, h.describe(change)
+	if h.use != nil {
+		described.Writer = h.use.Writer(finished.ID(p))
+	}
 	w.plain = w.plain || p != 0 && change.data != nil
 	w.opener, h.written = h.opener, h.written.With(described.Span)
 	if w.baseSize == 0 && h.flags&os.O_APPEND == 0 {
@@ -44,7 +47,7 @@ func (c *Core) noteEdit(p Process, h *handle, change edit) bool {
 			described.InTransaction = described.InTransaction || described.ReadWrite && ask(c, e.folder, e.Place, database.Directory.InTransaction)
 			if begins {
 				c.claimJournal(e)
-			} else if change.empties && !described.Journaled() {
+			} else if change.empties && !w.Journals(described) {
 				c.disclaimJournals(e)
 			}
 		}
@@ -80,13 +83,15 @@ func (c *Core) disclaimJournals(e *file) {
 // noteOpening runs before a file is opened.
 func (c *Core) noteOpening(h *handle) error {
 	n, e := h.node, c.entryOf(h.node)
+	if n.work != nil && h.access() != os.O_WRONLY {
+		n.work.NoteRead()
+	}
 	if e == nil || !h.writable() {
 		return nil
 	}
 	if h.flags&(os.O_TRUNC|os.O_APPEND) == 0 && n.work != nil && n.work.RefusesEdits() {
 		return syscall.EDQUOT
 	}
-	c.endCopy(e)
 	if h.flags&os.O_TRUNC != 0 || slices.ContainsFunc(n.handles, func(other *handle) bool { return other != h && other.writable() }) {
 		return nil
 	}
@@ -98,6 +103,7 @@ func (c *Core) noteOpening(h *handle) error {
 		return nil
 	}
 	if n.work == nil {
+		c.endCopy(e)
 		if err := c.startDraft(n, false); err != nil {
 			return err
 		}
@@ -136,6 +142,6 @@ func (c *Core) noteFinished(n *node, w *work, version *content.Version, stored *
 	}
 	if e := c.entryOf(n); w.Appended && e != nil {
 		stored.Resumed = true
-		c.notify(c.path(e), "it was unfinished, and was released when another program appended to it. Check it where the two parts meet; `vouch log` marks the revision")
+		c.notify(c.path(e), "it was unfinished, and was released when the same program came back and appended to it. Check it where the two parts meet; `vouch log` marks the revision")
 	}
 }

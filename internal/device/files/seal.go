@@ -24,7 +24,11 @@ func (c *Core) conclude(n *node, accepted bool) error {
 	defer c.unlock()
 	defer c.letGo(n)
 	w := n.work
-	if w == nil || n.orphan != nil || !accepted && (c.writersRemain(n) || !c.judge(n)) {
+	isOver := func() bool { return w != nil && n.work == w && n.orphan == nil && (accepted || !c.writersRemain(n)) }
+	if isOver() && !accepted {
+		c.holdIfCopy(n)
+	}
+	if !isOver() || !accepted && !c.judge(n) {
 		return nil
 	}
 	if accepted && c.journalOf(n, database.Directory.Journal).Needed() {
@@ -61,7 +65,7 @@ func (c *Core) judge(n *node) bool {
 		Doubtful:  w.Held != "" || w.failure == "" && w.ended.Outcome == finished.Doubtful,
 		Vouched:   !spoiled,
 		Truncated: w.Truncated, InPlace: w.InPlace, Synced: w.synced,
-		Journaled: c.hasHotJournal(n),
+		Journaled: c.hasHotJournal(n), Database: w.Recovery == entry.Recovery_JOURNALED || ask(c, e.folder, e.Place, database.Directory.IsDatabase),
 	})
 	if judged == verdict.Edit {
 		return true
@@ -73,7 +77,7 @@ func (c *Core) judge(n *node) bool {
 	}
 	w.Hold(reason)
 	w.failure, w.writers, w.mapped = "", nil, false
-	w.ended = finished.Verdict{}
+	w.ended, w.fsyncs = finished.Verdict{}, finished.Fsyncs{}
 	c.saveWork(n)
 	c.review(func() { c.syncHeld(n, w) })
 	return false

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 )
 
@@ -15,10 +16,11 @@ import (
 type use struct {
 	*finished.Use
 	// committed is one more than the draft's count of changes when a close made it a finished save.
-	committed uint64
-	released  time.Time
-	turn      uint64 // Kept for its save from its release until it is judged.
-	ending    sync.Once
+	committed        uint64
+	outlived         *time.Timer // Takes back the mark of a close that no release follows.
+	closed, released time.Time
+	turn             uint64 // Kept for its save from its release until it is judged.
+	ending           sync.Once
 }
 
 type programs struct {
@@ -41,13 +43,14 @@ func (c *Core) NoteError(p Process, read bool, ago time.Duration) {
 func (c *Core) beginUse(h *handle) {
 	if h.writable() || h.flags&(os.O_TRUNC|os.O_CREATE) != 0 {
 		watch := func(id finished.ID) Watch { return c.cfg.Processes.Watch(Process(id)) }
-		h.use = &use{Use: finished.Open(finished.ID(h.opener), watch, c.cfg.Stopwatch())}
+		h.use = &use{Use: finished.Open(h.node.inode, finished.ID(h.opener), watch, c.cfg.Stopwatch())}
 	}
 }
 
 func (u *use) restart() {
 	if u != nil {
 		u.Restart()
+		u.stopTimer()
 		u.committed = 0
 	}
 }
@@ -66,15 +69,15 @@ func (u *use) end() {
 }
 
 // noteWrite follows each change but one that empties the file. The kernel sends mapped pages through any of the handles.
-func noteWrite(p Process, h *handle, data []byte) {
+func (c *Core) noteWrite(p Process, h *handle, data []byte) {
 	if p != 0 && h.use != nil {
 		h.use.Wrote(finished.ID(p), data)
 		return
 	}
-	for _, other := range h.node.handles {
-		if other.access() == os.O_RDWR {
-			other.use.WroteMapped()
-		}
+	mappable := slices.DeleteFunc(slices.Clone(h.node.handles), func(other *handle) bool { return other.access() != os.O_RDWR })
+	alone := !slices.ContainsFunc(mappable, func(other *handle) bool { return other.opener != mappable[0].opener })
+	for _, other := range mappable {
+		other.use.WroteMapped(alone, c.cfg.Stopwatch())
 	}
 }
 
@@ -84,8 +87,14 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 	if u == nil || w == nil || !h.wrote && (!w.mapped || h.access() != os.O_RDWR) || u.committed == w.changes+1 {
 		return finished.Verdict{}
 	}
-	before := int64(c.savedOf(h.node).GetContent().GetSize())
-	return u.Judge(finished.Save{Size: w.draft.Size(), SizeBefore: before, Synced: w.isSynced(), Waited: waited}, c.cfg.Stopwatch())
+	save := finished.Save{
+		Size: w.draft.Size(), SizeBefore: int64(c.savedOf(h.node).GetContent().GetSize()), Synced: w.endsWithFsync(u),
+		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED, Waited: waited,
+	}
+	if e := c.entryOf(h.node); e != nil {
+		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0
+	}
+	return u.Judge(save, c.cfg.Stopwatch())
 }
 
 // postponeRelease keeps a released handle until its programs can be judged. The core is locked.
@@ -149,6 +158,15 @@ func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 		return
 	}
 	awaited, nodes := maps.Clone(c.awaited), subjects()
+	for _, h := range awaited {
+		if h.node.work != nil && slices.ContainsFunc(nodes, func(n *node) bool {
+			return n != nil && n.work != nil && slices.Contains(c.heldLike(h.node), n.work.draft)
+		}) {
+			nodes = append(nodes, h.node) // It must be compared while its original is there.
+		} else if mover == 0 && h.use.OutlastsRename() {
+			nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == h.node })
+		}
+	}
 	if mover != 0 {
 		parent := sync.OnceValue(func() finished.ID { info, _ := c.cfg.Processes.Describe(mover); return finished.ID(info.Parent) })
 		for _, h := range awaited {

@@ -13,11 +13,19 @@ type history struct {
 	midLine  bool       // The last write did not end a line.
 	mapped   bool
 	released bool
+
+	mayBeOthers  bool // The stores may have come through another open file's mapping.
+	takesErrors  bool // It is a program's standard error.
+	errorsHidden bool // That could not be learnt of one that wrote.
+	stopsReading bool // One of its feeders may end the input of its own accord.
+	sources      []ID // Those that its writers are forks of. They may read what it is made from.
+	misreadAfar  bool // One of those could not.
 }
 
 type program struct {
 	id, parent ID
 	forked     bool
+	command    Command
 
 	firstWrite, lastWrite uint64
 	delegated             bool // A child of it wrote.
@@ -25,15 +33,17 @@ type program struct {
 	failed                bool // The file system gave it an error meanwhile.
 	misread               bool // That was for a read.
 	directs               bool // It is the writer's parent, and still had the pipe open at the close. So that was no end of input.
-	cutInput              bool // It fed the writer, and had failed by the time that one closed the file in mid-line.
+	endedInput            bool // It fed the writer, and had stopped by the time that one closed the file.
+	mergesErrors          bool // It feeds the writer its errors too.
 	movedOn               bool
 	catches               Signals // As it began to write. A handler may remove itself before it closes the file.
 
-	closes   int
-	closed   uint64 // Zero if it has written since.
-	closedAt time.Time
-	atClose  Status
-	status   Status // The latest.
+	closes       int
+	closesBefore int    // Before its first write.
+	closed       uint64 // Zero if it has written since.
+	closedAt     time.Time
+	atClose      Status
+	status       Status // The latest.
 
 	asleepSince time.Time     // Zero if it was last seen busy.
 	rested      time.Duration // From then to the latest look.
@@ -84,7 +94,7 @@ func (h *history) wrote(id ID) (first bool) {
 	h.step++
 	h.written = true
 	if first = p.firstWrite == 0; first {
-		p.firstWrite = h.step
+		p.firstWrite, p.closesBefore = h.step, p.closes
 	}
 	p.lastWrite, p.closed = h.step, 0
 	if len(h.programs) > 1 {
@@ -130,6 +140,20 @@ func (h *history) closed(id ID, status Status, now time.Time) {
 	p.closes++
 	p.closed, p.closedAt, p.atClose, p.status = h.step, now, status, Status{}
 	h.learn(id, status)
+	if len(h.programs) > 1 {
+		h.forget(func(other *program) bool { return h.follows(p, other) })
+	}
+}
+
+// follows reports whether p's close shows that the job went on from a program that wrote nothing, and was not killed.
+func (h *history) follows(p, gone *program) bool {
+	spared := gone.status.failed() || !h.mayHaveBeenCutShort(gone)
+	return gone != p && gone.isIdle() && spared && !slices.Contains(h.ancestors(gone), p)
+}
+
+// isIdle reports a program that has had the file open, and done nothing with it.
+func (p *program) isIdle() bool {
+	return p.closed != 0 && p.firstWrite == 0 && !p.delegated && !p.failed && !p.feeds
 }
 
 // learn takes news of a program.
@@ -149,13 +173,19 @@ func (h *history) learn(id ID, status Status) {
 	if status.Parent != 0 {
 		p.forked = status.Forked
 	}
+	if status.Command != (Command{}) {
+		p.command, p.forked = status.Command, status.Forked
+	}
+	p.mergesErrors = p.mergesErrors || status.MergesErrors
 	switch {
-	case p == h.opener() || p.feeds:
+	case p == h.opener():
+	case p.feeds:
+		h.stopsReading = h.stopsReading || p.command.stopsReading()
 	case p.firstWrite != 0 || p.delegated:
 		if p.parent != 0 {
 			h.findOrAdd(p.parent).delegated = true
 		}
-	case p.closed != 0 && !p.failed && !h.mayHaveBeenCutShort(p):
+	case p.isIdle() && !h.mayHaveBeenCutShort(p) && (p.status.succeeded() || p.status.stoppedBy() != 0): // A failure may be passed on.
 		h.forget(func(other *program) bool { return other == p })
 	}
 }
@@ -172,8 +202,8 @@ func (h *history) findOrAdd(id ID) *program {
 func (h *history) mayHaveBeenCutShort(p *program) bool {
 	signal, opener := p.status.stoppedBy(), h.opener()
 	switch {
-	case p.atClose.State == Running:
-		return false
+	case p.atClose.State == Running: // Many commands close their output before they exit.
+		return !h.written && p.status.failed() && opener.command.IsShell() && !p.atClose.Forked && !p.atClose.Command.IsShell()
 	case !h.written || h.mapped:
 		return signal != 0 || p.status.failed() || p.status.Provisional || p.status.State == Unknown
 	}
@@ -202,7 +232,7 @@ func (h *history) release(now time.Time) {
 		return
 	}
 	h.released = true
-	h.forget(func(p *program) bool { return p.feeds && !p.failed && p.status.State == Running })
+	h.forget(func(p *program) bool { return p.feeds && !p.failed && !p.endedInput && p.status.State == Running })
 	if opener := h.opener(); opener.closed != 0 && !h.mapped && now.Sub(opener.closedAt) > recently {
 		opener.movedOn = true // It left the file to its children.
 	}
@@ -221,5 +251,5 @@ func (h *history) release(now time.Time) {
 func (h *history) Restart() {
 	opener := h.opener()
 	opener.firstWrite, opener.lastWrite, opener.delegated, opener.failed, opener.misread = 0, 0, false, false, false
-	*h = history{programs: h.programs[:1], step: h.step, released: h.released}
+	*h = history{programs: h.programs[:1], step: h.step, released: h.released, takesErrors: h.takesErrors}
 }

@@ -7,7 +7,7 @@ const (
 	// Grace is how long a program must outlive a suspect save.
 	Grace = 250 * time.Millisecond
 	// windDown is the processor time in which one that is being stopped gets from its close to its end.
-	windDown = 50 * time.Millisecond
+	windDown = 250 * time.Millisecond
 	// rest is how long its main thread must be seen asleep. One that is being stopped also sleeps, but only for another thread or a reply.
 	rest = 2 * time.Millisecond
 	// Limit ends every wait.
@@ -34,9 +34,9 @@ type Verdict struct {
 	Reason  string
 }
 
-// Worse returns the verdict that holds.
+// Worse returns the verdict that holds. A failing exit is often only the news of another cause.
 func (v Verdict) Worse(other Verdict) Verdict {
-	if other.Outcome > v.Outcome {
+	if other.Outcome > v.Outcome || v == brokeOff && other.Outcome == Doubtful {
 		return other
 	}
 	return v
@@ -48,8 +48,7 @@ var (
 	partKilled  = Verdict{Doubtful, "one of the programs writing it was killed"}
 	interrupted = Verdict{Doubtful, "the program writing it was interrupted"}
 	unknown     = Verdict{Doubtful, "Vouch could not learn how the program writing it ended"}
-	gaveUp      = Verdict{Doubtful, "the program writing it ended with an error, and left it shorter"}
-	brokeOff    = Verdict{Doubtful, "the program writing it ended with an error, and left it unfinished"}
+	brokeOff    = Verdict{Doubtful, "the program writing it ended with an error"}
 	misled      = Verdict{Doubtful, "the program writing it got an error from another file here"}
 	starved     = Verdict{Doubtful, "the program that was piping it was stopped, or ended with an error"}
 )
@@ -57,17 +56,23 @@ var (
 // Save describes what a use has left.
 type Save struct {
 	Size, SizeBefore int64
-	Synced           bool          // It has not changed since an fsync.
+	Synced           bool // Its program ended it with an fsync.
+	Emptied          bool // It was opened to be replaced, or has been cut to nothing.
+	Journaled        bool // It is part of a database, whose journal says whether it is whole.
+	Name             string
 	Waited           time.Duration // Since the release. Limit asks for a decision now.
 }
 
 func (s Save) shrank() bool { return s.Size < s.SizeBefore }
 
 func (h *history) verdict(save Save) (verdict Verdict) {
+	if h.misreadAfar {
+		verdict = misled
+	}
 	for _, p := range h.programs {
 		switch {
 		case p.feeds:
-			verdict = verdict.Worse(judgeFeeder(p, save))
+			verdict = verdict.Worse(h.judgeFeeder(p, save))
 		case h.isResponsible(p):
 			verdict = verdict.Worse(h.judge(p, save))
 		}
@@ -78,11 +83,11 @@ func (h *history) verdict(save Save) (verdict Verdict) {
 // Commits reports whether the close just noted makes a synced file a finished save, whatever becomes of the program.
 func (h *history) Commits(id ID) bool {
 	closer := h.find(id)
-	if closer == nil || closer.firstWrite == 0 && closer != h.opener() {
+	if closer == nil || h.misreadAfar || closer.firstWrite == 0 && closer != h.opener() {
 		return false
 	}
 	for _, p := range h.programs {
-		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true}).Outcome != Finished
+		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true}).Outcome != Finished
 		if doubtful {
 			return false
 		}
@@ -116,22 +121,10 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return h.judgeStopped(p, signal, save)
 	case !closedIt && p.status.State == Unknown:
 		return h.unlessExcused(p, 0, unknown, save)
-	case p.status.failed() && !p.movedOn && !save.Synced && h.looksBrokenOff(p, save):
+	case h.brokeOff(p, save):
 		return h.unlessExcused(p, 0, brokeOff, save)
-	case p.status.State == Exited && p.status.Code != 0 && p == h.opener() && p.closes <= 1 && !p.movedOn && !save.Synced:
-		// A redirection closes twice, and its program's code is often an answer, as with diff and grep.
-		// So is that of a program that mends files, which keeps most of each.
-		if save.shrank() && (!closedIt || save.Size <= save.SizeBefore/2) {
-			return gaveUp
-		}
 	}
 	return Verdict{}
-}
-
-// looksBrokenOff tells what a failed download leaves from the report of a program that exits with a count: a report ends its last line.
-func (h *history) looksBrokenOff(p *program, save Save) bool {
-	isShellsOwn := p == h.opener() && p.closes > 1 && p.atClose.State == Running // It redirected a command of its own, and went on.
-	return !isShellsOwn && (p.firstWrite != 0 && h.midLine || !h.written && save.shrank())
 }
 
 // wasMisled reports an error that the program did not get over. After that of a read,
@@ -153,18 +146,17 @@ func (p *program) stoppedBy() Signal {
 // mayYetTell reports whether waiting could show that a program did not finish.
 func (h *history) mayYetTell(p *program, save Save) bool {
 	suspect := save.shrank() || p.failed
-	mayHaveQuit := p.catches|p.atClose.Catches != 0 || p.firstWrite != 0 && h.midLine
 	switch {
 	case save.Waited >= Limit || p.movedOn:
 		return false
 	case p.status.Provisional:
-		return suspect || mayHaveQuit || p.atClose.State != Running
+		return true
 	case p.status.State != Running:
 		return false
 	}
 	// One that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
 	mayBeEnding := p.rested < rest && p.status.CPU-p.atClose.CPU < windDown
-	return suspect && save.Waited < Grace || mayHaveQuit && mayBeEnding
+	return suspect && save.Waited < Grace || save.Waited < p.command.lingers() || mayBeEnding
 }
 
 func (h *history) judgeStopped(p *program, signal Signal, save Save) Verdict {
@@ -209,21 +201,21 @@ func (h *history) isSoleWriter(p *program) bool {
 			return false
 		}
 	}
-	return p.firstWrite != 0 || !h.written || h.mapped && p == h.opener()
+	return p.firstWrite != 0 || !h.written || h.mapped && !h.mayBeOthers && p == h.opener()
 }
 
 // fedToTheEnd reports a feeder that can no longer count against the file, or for it.
-func (p *program) fedToTheEnd() bool {
-	return p.feeds && !p.delegated && p.status.isFinal() && judgeFeeder(p, Save{}) == Verdict{}
+func (h *history) fedToTheEnd(p *program) bool {
+	return p.feeds && !p.delegated && p.status.isFinal() && h.judgeFeeder(p, Save{}) == Verdict{}
 }
 
 // judgeFeeder only adds to what the writer's own end says, so one that cannot be seen is no reason to hold.
-func judgeFeeder(p *program, save Save) Verdict {
+func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	switch signal := p.status.stoppedBy(); {
 	case p.directs:
 	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
 		return undecided
-	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), p.cutInput:
+	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p):
 		return starved
 	}
 	return Verdict{}

@@ -49,8 +49,13 @@ type Status struct {
 	// Provisional says that it has ended, and that the system may yet say more of how.
 	Provisional bool
 
-	Parent ID
-	Forked bool // It runs its parent's code, as a worker does.
+	Parent  ID
+	Forked  bool // It runs its parent's code, as a worker does.
+	Command Command
+
+	// Known only of a feeder.
+	MergesErrors bool // Its standard error is its standard output.
+	ClosedOutput bool
 
 	Catches Signals       // The Requests that it has handlers for.
 	Busy    bool          // It is not waiting for anything but a disk.
@@ -65,10 +70,9 @@ func ExitedWith(code int) Status { return Status{State: Exited, Code: code} }
 
 func (s Status) succeeded() bool { return s.State == Exited && s.Code == 0 }
 
-// failed leaves out the codes that are often answers, as those of diff, grep and test runners are, and those that report a signal.
+// failed leaves out the codes that report a signal.
 func (s Status) failed() bool {
-	const lastAnswer = 2
-	return s.State == Exited && s.Code > lastAnswer && s.Code != 128+int(BrokenPipe) && s.stoppedBy() == 0
+	return s.State == Exited && s.Code != 0 && s.Code != 128+int(BrokenPipe) && s.stoppedBy() == 0
 }
 
 func (s Status) hasEnded() bool { return s.State == Exited || s.State == Killed }

@@ -1,7 +1,9 @@
 package finished
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 )
@@ -15,6 +17,12 @@ type Watch interface {
 	AwaitsMount() bool
 	// IsDirected reports whether its parent is one of those, and still has the pipe open.
 	IsDirected() bool
+	// ErrorsGoTo returns the inode of its standard error.
+	ErrorsGoTo() (inode uint64, known bool)
+	// Origins lists the ancestors whose code it runs, as a fork of each, if they may have given it a socket or a pipe for its input.
+	Origins() []ID
+	// EndingForks describes the forks of it that have begun to end.
+	EndingForks() map[ID]Status
 	Close()
 }
 
@@ -32,6 +40,15 @@ func (Steady) AwaitsMount() bool { return false }
 
 // IsDirected implements Watch.
 func (Steady) IsDirected() bool { return false }
+
+// ErrorsGoTo implements Watch.
+func (Steady) ErrorsGoTo() (uint64, bool) { return 0, true }
+
+// Origins implements Watch.
+func (Steady) Origins() []ID { return nil }
+
+// EndingForks implements Watch.
+func (Steady) EndingForks() map[ID]Status { return nil }
 
 // Close implements Watch.
 func (Steady) Close() {}
@@ -71,12 +88,13 @@ type Use struct {
 	watch   func(ID) Watch
 	watches map[ID]Watch
 	opened  time.Time
+	inode   uint64
 }
 
 // Open watches the opener from the start: one that writes through a mapping may be gone before its pages arrive.
 // watch is only asked about a program that is making a call.
-func Open(opener ID, watch func(ID) Watch, now time.Time) *Use {
-	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, opened: now}
+func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
+	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, opened: now, inode: inode}
 	u.watchWriter(opener)
 	return u
 }
@@ -92,12 +110,55 @@ func (u *Use) Wrote(id ID, data []byte) {
 		u.hearNews()
 		writer := u.find(id)
 		writer.catches = writer.status.Catches
+		u.lookInto(writer)
 	}
 }
 
-// WroteMapped notes stores through a mapping, which name no program. The opener may have made them.
-func (u *Use) WroteMapped() {
-	u.written, u.mapped, u.opener().closedAt = true, true, time.Time{}
+// lookInto runs at a program's first write.
+func (u *Use) lookInto(writer *program) {
+	watch := u.watches[writer.id]
+	if watch == nil {
+		return
+	}
+	inode, known := watch.ErrorsGoTo()
+	u.takesErrors, u.errorsHidden = u.takesErrors || known && inode == u.inode, u.errorsHidden || !known
+	if writer.forked && !writer.command.IsShell() {
+		for _, id := range watch.Origins() {
+			if !slices.Contains(u.sources, id) {
+				u.sources = append(u.sources, id)
+			}
+		}
+	}
+}
+
+// Writer names a program that has written. A shell runs anything, so no other has its name.
+func (u *Use) Writer(id ID) string {
+	switch p := u.find(id); {
+	case p == nil:
+		return ""
+	case p.command.IsShell():
+		return fmt.Sprint(p.command.Name, " ", id)
+	default:
+		return p.command.Name
+	}
+}
+
+// OutlastsRename reports whether a new name is no sign that the file was finished.
+func (u *Use) OutlastsRename() bool {
+	return u.opener().command.keepsStumps() && !u.opener().status.hasEnded()
+}
+
+// WroteMapped notes stores through a mapping, which name no program. The opener may have made them, or a fork
+// of it, which sends them as it ends. Unless alone, so may the programs of another open file.
+func (u *Use) WroteMapped(alone bool, now time.Time) {
+	u.written, u.mapped, u.mayBeOthers, u.opener().closedAt = true, true, u.mayBeOthers || !alone, time.Time{}
+	if watch := u.watches[u.opener().id]; watch != nil {
+		for id, status := range watch.EndingForks() {
+			if status.stoppedBy() != 0 && u.find(id) == nil {
+				u.closed(id, status, now)
+			}
+		}
+	}
 	u.hearNews()
 }
 
@@ -108,6 +169,13 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 	}
 	if u.closed(id, status, now); u.needs(id) {
 		u.keep(id, u.watch(id))
+		if !u.written && status.State == Running { // A log may stay empty.
+			inode, known := u.watches[id].ErrorsGoTo()
+			u.takesErrors = u.takesErrors || known && inode == u.inode
+		}
+	}
+	for _, source := range u.sources {
+		u.misreadAfar = u.misreadAfar || isSince(errors[source].misread, u.opened.Add(-lead))
 	}
 	for _, p := range u.programs {
 		p.directs = p.feeds && p.id == status.Parent && u.isDirected(id)
@@ -115,14 +183,14 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		if p.feeds && p.id != u.opener().parent { // A parent chose to start the writer, knowing of its earlier errors.
 			since = since.Add(-lead)
 		}
-		if p.feeds && p.id != id && u.midLine && u.needs(p.id) {
+		if p.feeds && p.id != id && u.needs(p.id) {
 			u.learn(p.id, u.watches[p.id].Status())
 		}
-		p.cutInput = p.cutInput || p.feeds && u.midLine && p.status.failed()
+		p.endedInput = p.endedInput || p.feeds && (p.status.hasEnded() || p.status.ClosedOutput)
 		last := errors[p.id]
 		p.failed, p.misread = p.failed || isSince(last.failed, since), p.misread || isSince(last.misread, since)
 	}
-	u.forget((*program).fedToTheEnd)
+	u.forget(u.fedToTheEnd)
 	const few = 8
 	if len(u.watches) > few {
 		u.hearNews()

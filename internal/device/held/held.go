@@ -1,7 +1,7 @@
 // Package held decides what releases an unfinished draft, and what must be kept of the saves
 // that programs make on it meanwhile.
 //
-// Only two things release one without a person: another program finishes it by appending,
+// Only two things release one without a person: the same program finishes it by appending,
 // as a resumed download does, or SQLite recovers it from the journal that covers it.
 package held
 
@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
 )
 
 // Why a database is held, when no program is to blame.
@@ -18,12 +19,16 @@ const (
 	ForStray   = "it was opened beside a SQLite journal that was made for another database, and may be corrupt"
 )
 
+// Copied is the verdict on a save that has the bytes of a held file.
+var Copied = finished.Verdict{Outcome: finished.Doubtful, Reason: "it is a copy of a file that is held"}
+
 // Record is a draft's description, with what the index need not keep of it.
 type Record struct {
 	*entry.Draft // Nothing else shares it.
 
 	edited  bool // In this run of the client.
 	resumed bool // Held, and since then only appended to, or opened whole by SQLite.
+	read    bool // Since it was held.
 	saves   Span // Where finished saves have written since the last copy.
 	copied  int64
 }
@@ -46,17 +51,19 @@ const (
 type Edit struct {
 	Kind Kind
 	Span
-	Size      int64 // Of the draft until now.
-	ReadWrite bool  // The handle can read too, as SQLite's can.
-	Continues bool  // It has changed this draft before.
-	Alone     bool  // No open handle has.
+	Writer    string // The program's name, if it has one.
+	Size      int64  // Of the draft until now.
+	ReadWrite bool   // The handle can read too, as SQLite's can.
+	Continues bool   // It has changed this draft before.
+	Alone     bool   // No open handle has.
 	// InTransaction is whether an open journal protects the edit. It matters only if MayBeJournaled.
 	InTransaction bool
 }
 
-// Journaled reports whether SQLite could undo or finish an edit. It shrinks a file after it commits.
-func (e Edit) Journaled() bool {
-	return e.ReadWrite && (e.InTransaction || e.Continues && (e.Kind == Resize || e.Kind == Allocate))
+// Journals reports whether SQLite could undo or finish an edit. It shrinks a file after it commits.
+func (r *Record) Journals(e Edit) bool {
+	committed := e.Continues && r.Recovery == entry.Recovery_JOURNALED
+	return e.ReadWrite && (e.InTransaction || committed && (e.Kind == Resize || e.Kind == Allocate))
 }
 
 // MayBeJournaled reports whether a journal has covered each edit so far.
@@ -71,10 +78,10 @@ func (r *Record) NoteEdit(e Edit) bool {
 		appends := e.Kind == Write && e.Start >= e.Size && !r.InPlace
 		forJournal := recovery != entry.Recovery_UNRECOVERABLE || r.Held == ForStray || r.Held == ForJournal
 		recovers := r.recovers(e)
-		r.Appended = appends && !forJournal && !recovers && (r.resumed || e.Alone)
+		r.Appended = appends && !forJournal && !recovers && (r.resumed || e.Alone && (e.Size == 0 || e.Writer == string(r.Writer)))
 		r.resumed = recovers || r.Appended
 	}
-	if r.MayBeJournaled() && e.Journaled() {
+	if r.MayBeJournaled() && r.Journals(e) {
 		r.Recovery = entry.Recovery_JOURNALED
 	} else {
 		r.Recovery = entry.Recovery_UNRECOVERABLE
@@ -82,7 +89,12 @@ func (r *Record) NoteEdit(e Edit) bool {
 	r.saves = r.saved(e)
 	r.BuiltOn = r.BuiltOn || r.Held != "" || !e.Continues && r.edited
 	r.edited = true
-	return recovery != r.Recovery || builtOn != r.BuiltOn || appended != r.Appended
+	// While it is held, only the program that left it so may finish it.
+	renamed := e.Writer != string(r.Writer) && (r.Held == "" || r.resumed)
+	if renamed {
+		r.Writer = []byte(e.Writer)
+	}
+	return renamed || recovery != r.Recovery || builtOn != r.BuiltOn || appended != r.Appended
 }
 
 // recovers reports whether an edit to a held draft is SQLite's, which has found it whole or with its journal.
@@ -132,7 +144,15 @@ func (r *Record) NoteInterrupted(journal database.Journal, synced bool) {
 }
 
 // Hold runs when a draft's writers have gone and left it unfinished.
-func (r *Record) Hold(reason string) { r.Held, r.resumed = reason, false }
+func (r *Record) Hold(reason string) { r.Held, r.resumed, r.Unmarked = reason, false, true }
+
+// NoteRead runs when a program opens the draft and could read it.
+func (r *Record) NoteRead() { r.read = r.read || r.Held != "" }
+
+// MayBeCopiedAs reports whether a save could be a copy of the draft, and not its bytes made afresh.
+func (r *Record) MayBeCopiedAs(size, savedSize int64) bool {
+	return r.read && r.StaysHeld() && size > 0 && size == savedSize
+}
 
 // StaysHeld reports whether the draft was held, and nothing since has made it whole.
 func (r *Record) StaysHeld() bool {

@@ -55,6 +55,8 @@ func TestWhatReleasesAHeldDraft(t *testing.T) {
 		released bool
 	}{
 		"a resumed download":             {[]step{extend, killed, extend}, true},
+		"another program's append":       {[]step{extend, killed, edit(Edit{Span: Span{size, size + 1}, Alone: true, Writer: "other"})}, false},
+		"a touch of a preallocated file": {[]step{shrink, killed, open(database.None)}, false},
 		"one that is killed again":       {[]step{extend, killed, extend, killed}, false},
 		"an append, then a patch":        {[]step{extend, killed, extend, patch}, false},
 		"a patch, then an append":        {[]step{extend, killed, patch, edit(Edit{Span: Span{size, size + 1}})}, false},

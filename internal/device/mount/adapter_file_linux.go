@@ -89,7 +89,7 @@ func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (ui
 	}
 	// The kernel follows a synchronous write with FSYNC only if it went through the cache.
 	if err == nil && in.Flags&unix.O_DSYNC != 0 {
-		err = a.core.Sync(handleOf(in.Fh))
+		err = a.core.SyncWrite(handleOf(in.Fh))
 	}
 	return in.Size, status(err)
 }

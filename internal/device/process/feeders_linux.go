@@ -17,6 +17,10 @@ const (
 	nearSiblings = 8
 	// lowDescriptors is how many of a parent's are searched for the pipe.
 	lowDescriptors = 32
+	// maxClimb is how many subshells and scripts may lie between a pipeline's shell and its writer.
+	maxClimb = 4
+	// firstSubstitution is the descriptor that bash gives to a command's first <(…). The others count down from it.
+	firstSubstitution = 63
 	// maxSearches lets a process be asked at its open, when the shell may not have laid the pipe yet, and at its first write.
 	maxSearches = 2
 )
@@ -24,7 +28,7 @@ const (
 func (w *watch) Feeders() map[finished.ID]finished.Watch {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	if w.feeders == nil && w.searches < maxSearches && w.pidfd >= 0 {
+	if w.searches < maxSearches && w.pidfd >= 0 {
 		w.searches++
 		w.findFeeders()
 	}
@@ -47,28 +51,66 @@ func (w *watch) IsDirected() bool {
 	return w.parentsPipe != "" && writesPipe(w.feeders[0].id, w.parentsPipe)
 }
 
-// findFeeders follows standard input back through the earlier children of the same parent, as a shell starts them.
-// If none writes it, the parent itself may, as tar does for its gzip.
+// findFeeders follows standard input, and the pipes that stand for files, back to the programs that a shell started to write them.
+// If there is none, the parent itself may write it, as tar does for its gzip.
 func (w *watch) findFeeders() {
-	input := pipeOf(w.id, 0)
-	if input == "" {
-		return
-	}
-	stat, _ := w.table.stat(uint32(w.id))
-	var siblings []files.Process
-	for word := range bytes.FieldsSeq(w.table.read(fmt.Sprintf("/proc/%d/task/%[1]d/children", stat.parent))) {
-		id, _ := strconv.ParseUint(string(word), 10, 32)
-		siblings = append(siblings, files.Process(id))
-	}
-	siblings = siblings[:max(0, slices.Index(siblings, w.id))]
-	for _, sibling := range slices.Backward(siblings[max(0, len(siblings)-nearSiblings):]) {
-		if input != "" && pipeOf(sibling, 1) == input {
-			w.feeders, input = append(w.feeders, w.table.watch(sibling)), pipeOf(sibling, 0)
+	if input := pipeOf(w.id, 0); input != "" && !w.followPipe(0, input) && w.feeders == nil {
+		if stat, _ := w.table.stat(uint32(w.id)); writesPipe(stat.parent, input) {
+			w.addFeeder(stat.parent)
+			w.parentsPipe = input
 		}
 	}
-	if w.feeders == nil && writesPipe(stat.parent, input) {
-		w.feeders, w.parentsPipe = []*watch{w.table.watch(stat.parent)}, input
+	for fd := firstSubstitution; fd > lowDescriptors && pipeOf(w.id, fd) != ""; fd-- {
+		w.followPipe(fd, pipeOf(w.id, fd))
 	}
+}
+
+// followPipe looks among a reader's children and earlier siblings, and then those of each ancestor that it has the pipe from.
+func (w *watch) followPipe(fd int, pipe string) (found bool) {
+	for reader, climbed := w.id, 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
+		stat, _ := w.table.stat(uint32(reader))
+		siblings, children, input := w.table.childrenOf(stat.parent), w.table.childrenOf(reader), pipe
+		siblings = siblings[:max(0, slices.Index(siblings, reader))]
+		for _, near := range slices.Backward(slices.Concat(siblings[max(0, len(siblings)-nearSiblings):], children[:min(len(children), nearSiblings)])) {
+			if input != "" && near != w.id && w.table.feeds(near, input) {
+				w.addFeeder(near)
+				found, input = true, pipeOf(near, 0)
+			}
+		}
+		reader = stat.parent
+	}
+	return found
+}
+
+// feeds allows for a shell's fork that has yet to make the pipe its standard output.
+func (t *Table) feeds(p files.Process, pipe string) bool {
+	if pipeOf(p, 1) == pipe {
+		return true
+	}
+	stat, _ := t.stat(uint32(p))
+	return stat.forked && !stat.exiting && (writesPipe(p, pipe) || pipeOf(p, 1) == pipe)
+}
+
+func (w *watch) addFeeder(p files.Process) {
+	feeder := w.table.watch(p)
+	if slices.Contains(w.feeders, feeder) {
+		feeder.release()
+		return
+	}
+	w.feeders = append(w.feeders, feeder)
+	if !feeder.feeds {
+		feeder.feeds = true
+		feeder.identifySoon(firstLook)
+	}
+}
+
+// childrenOf lists those of a process's first thread, oldest first.
+func (t *Table) childrenOf(p files.Process) (children []files.Process) {
+	for word := range bytes.FieldsSeq(t.read(fmt.Sprintf("/proc/%d/task/%[1]d/children", p))) {
+		id, _ := strconv.ParseUint(string(word), 10, 32)
+		children = append(children, files.Process(id))
+	}
+	return children
 }
 
 func writesPipe(p files.Process, pipe string) bool {

@@ -18,6 +18,7 @@ const tick = 10 * time.Millisecond
 
 // threadStat is a line of /proc/PID/stat.
 type threadStat struct {
+	name            string
 	state           byte
 	parent, session files.Process
 	group           files.Process
@@ -75,6 +76,7 @@ func parseStat(line []byte) (threadStat, bool) {
 		ignoresField, catchesField, exitField                            = 33, 34, 52
 		flagExiting, flagForked, flagSignalled                           = 0x4, 0x40, 0x400
 	)
+	nameEnd := max(0, bytes.LastIndexByte(line, ')'))
 	fields := make([][]byte, 0, 64) // On the stack: every close comes here.
 	for field := range bytes.SplitSeq(bytes.TrimSpace(line[bytes.LastIndexByte(line, ')')+1:]), []byte(" ")) {
 		fields = append(fields, field)
@@ -88,7 +90,7 @@ func parseStat(line []byte) (threadStat, bool) {
 	}
 	flags := number(flagsField)
 	return threadStat{
-		state:  fields[0][0],
+		name: string(line[min(bytes.IndexByte(line, '(')+1, nameEnd):nameEnd]), state: fields[0][0],
 		parent: files.Process(number(parentField)), session: files.Process(number(sessionField)), hasTerminal: number(terminalField) != 0,
 		exiting: flags&flagExiting != 0, forked: flags&flagForked != 0, signalled: flags&flagSignalled != 0,
 		cpu:     time.Duration(number(userField)+number(systemField)) * tick,

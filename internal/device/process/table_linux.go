@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,14 +99,15 @@ func (t *Table) Closer(thread uint32) files.Closer {
 	p := t.Owner(thread)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if stat, ok := t.stat(thread); ok && !stat.exiting && files.Process(thread) == p {
-		return files.Closer{Process: p, Status: stat.running()}
-	}
 	w := t.watch(p)
 	defer w.release()
+	if stat, ok := t.stat(thread); ok && !stat.exiting && files.Process(thread) == p {
+		w.identify(stat)
+		return files.Closer{Process: p, Status: w.named(stat.running())}
+	}
 	status := w.status()
 	if stat, ok := t.stat(thread); ok && !stat.exiting && status.State != finished.Running {
-		status = stat.running() // It had asked to close the file before the others began to end.
+		status = w.named(stat.running()) // It had asked to close the file before the others began to end.
 	}
 	return files.Closer{Process: p, Status: status}
 }
@@ -153,13 +152,11 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 		info.Image = xxh3.HashString(arguments) // Forks share this too, though other runs of the command may.
 	}
 	info.IsPlugIn = strings.Contains(executable, "/plug-ins/") || strings.Contains(executable, "/plugins/")
-	info.IsShell = slices.Contains(shells, strings.TrimPrefix(path.Base(strings.TrimSuffix(executable, " (deleted)")), "-")) // As a login names it.
+	info.IsShell = finished.Command{Executable: nameOf(executable)}.IsShell()
 	info.IsVersionControl = isVersionControl(p, executable)
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
 	return info, true
 }
-
-var shells = []string{"sh", "ash", "bash", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
 
 // maxDescribed bounds the work for a server with thousands of descriptors.
 const maxDescribed = 256

@@ -45,7 +45,7 @@ func TestParseStatReadsPastAnyName(t *testing.T) {
 	stat, ok := parseStat([]byte(line))
 	require.True(t, ok)
 	require.Equal(t, threadStat{
-		state: 'R', parent: 1, group: 2, session: 3, hasTerminal: true, exiting: true, forked: true, signalled: true,
+		name: "a) S (b c", state: 'R', parent: 1, group: 2, session: 3, hasTerminal: true, exiting: true, forked: true, signalled: true,
 		cpu: 230 * time.Millisecond, threads: 6, started: 99, catches: 2, ignores: 4096, status: 134,
 	}, stat)
 	require.Equal(t, finished.KilledBy(6), ended(stat.status))
@@ -83,11 +83,12 @@ func TestAWatchFollowsAProcessToItsEnd(t *testing.T) {
 		require.NoError(t, proceed())
 		awaitZombie(t, id)
 		zombie := watch.Status()
-		zombie.Parent = 0
+		zombie.Parent, want.Command = 0, zombie.Command
+		require.True(t, want.Command.IsShell())
 		require.Equal(t, want, zombie)
 		_ = child.Wait()
 		if !KeepsStatus() {
-			want = finished.Status{State: finished.Unknown}
+			want = finished.Status{State: finished.Unknown, Command: want.Command}
 		}
 		require.Equal(t, want, watch.Status())
 		_, alive = table.Describe(id)
@@ -107,7 +108,7 @@ func TestAProcessThatIsJustEndingNeverSeemsToSucceed(t *testing.T) {
 			for status.State == finished.Running {
 				status = watch.Status()
 			}
-			status.Parent = 0
+			status.Parent, status.Command = 0, finished.Command{}
 			require.Equal(t, want, status)
 			_ = child.Wait()
 			watch.Close()

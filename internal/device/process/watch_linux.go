@@ -26,6 +26,8 @@ type watch struct {
 	announced *finished.Status // By the process connector.
 	missed    time.Time        // When it was first found to be gone with no status.
 
+	identity
+
 	feeders     []*watch
 	searches    int
 	parentsPipe string // Its input, if its one feeder is its parent.
@@ -85,14 +87,15 @@ func (w *watch) status() finished.Status {
 	if w.pidfd < 0 {
 		return finished.Status{State: finished.Unknown}
 	}
-	status := w.look()
+	known, status := w.identity, w.look()
 	if !w.isReaped() { // So the id was still its own.
-		return status
+		return w.named(status)
 	}
+	w.identity = known
 	if info := infoOf(w.pidfd); info.Mask&unix.PIDFD_INFO_EXIT != 0 {
-		return ended(unix.WaitStatus(info.Exit_code))
+		return w.named(ended(unix.WaitStatus(info.Exit_code)))
 	}
-	return w.announcedStatus()
+	return w.named(w.announcedStatus())
 }
 
 // look describes a process that its parent has yet to wait for. Only after that does the pidfd tell how it ended.
@@ -101,7 +104,7 @@ func (w *watch) look() finished.Status {
 	if !visible {
 		return w.lookAtHidden()
 	}
-	if !stat.exiting {
+	if w.identify(stat); !stat.exiting {
 		return stat.running()
 	}
 	status := w.ending(stat)

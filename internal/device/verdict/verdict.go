@@ -38,6 +38,8 @@ type Write struct {
 	Synced    bool // Its application called fsync at some point.
 	// Journaled is a database with a hot journal: only the pair makes sense.
 	Journaled bool
+	// Database is a file whose program counts on what it has committed, synced or not, to outlive it.
+	Database bool
 }
 
 // OfWrite judges a draft.
@@ -55,7 +57,7 @@ func OfWrite(w Write) Verdict {
 		return Edit
 	case w.Doubtful:
 		return Held
-	case w.Truncated, w.InPlace && !w.Synced:
+	case w.Truncated, w.InPlace && !w.Synced && !w.Database:
 		return Torn
 	}
 	return Held

@@ -1,0 +1,37 @@
+package files
+
+// A script may build a file in several steps and then rename it. If the last step is unfinished,
+// what the earlier ones saved is only its beginning, which the new name has never shown.
+
+// noteBeginning runs before an entry's inode gets another name.
+func noteBeginning(e *file) {
+	if e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil) {
+		for _, saved := range e.Copies() {
+			saved.Beginning = true
+		}
+	}
+}
+
+// dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.
+func (c *Core) dropBeginning(e *file) {
+	if !e.Saved.GetBeginning() || e.Draft != nil || e.Place == nil {
+		return
+	}
+	if e.Agreed == nil && c.staysHere(e) {
+		e.Saved.Beginning = false // It has no other past.
+		c.save(e)
+		return
+	}
+	c.retireNode(e)
+	for e.Unsent = nil; e.Saved.GetBeginning() && len(e.Earlier) > 0; {
+		last := len(e.Earlier) - 1
+		e.Saved, e.Earlier = e.Earlier[last], e.Earlier[:last]
+		e.Saved.Parent = nil
+	}
+	if e.Saved.Beginning || e.Agreed == nil {
+		c.withdraw(e)
+		return
+	}
+	c.invalidate(e, e.Place)
+	c.save(e)
+}

@@ -1,0 +1,109 @@
+package finished
+
+import (
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Command is what a program runs. It is zero if that is hidden.
+type Command struct {
+	Name       string // As a person knows it: a script's, and not its interpreter's.
+	Executable string // The last part of the path.
+}
+
+var shells = strings.Fields("sh ash bash dash fish ksh ksh93 mksh tcsh zsh")
+
+// IsShell reports a program whose exit code is that of its last command, and says nothing of a redirection that it has closed.
+func (c Command) IsShell() bool { return slices.Contains(shells, c.Executable) }
+
+// IsInterpreter reports a program that only its arguments tell from others.
+func IsInterpreter(name string) bool {
+	return slices.Contains([]string{"python", "pypy", "node", "nodejs", "perl", "ruby", "php"}, strings.TrimRight(name, "0123456789."))
+}
+
+var inlineCode = regexp.MustCompile(`^-[a-zA-Z]*[ceEr]$`)
+
+// ScriptOf names what an interpreter was told to run, or returns nothing for code that is among its arguments.
+func ScriptOf(arguments []string) string {
+	for i, word := range arguments {
+		switch {
+		case i == 0:
+		case word == "-m" && i+1 < len(arguments):
+			return arguments[i+1]
+		case inlineCode.MatchString(word):
+			return ""
+		case word != "" && !strings.HasPrefix(word, "-"):
+			return strings.TrimSuffix(path.Base(word), path.Ext(word))
+		}
+	}
+	return ""
+}
+
+// answers has the exit codes that programs document as the result of work which they took to its end.
+var answers = map[string][]int{}
+
+func init() {
+	upTo := func(last int) (codes []int) {
+		for code := 1; code <= last; code++ {
+			codes = append(codes, code)
+		}
+		return codes
+	}
+	for names, codes := range map[string][]int{
+		// There are differences, conflicts or no matches.
+		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp git patch merge expr":               {1},
+		"grep egrep fgrep zgrep bzgrep xzgrep zstdgrep rg ag ack pgrep":                      {1},
+		"md5sum sha1sum sha224sum sha256sum sha384sum sha512sum b2sum shasum cksum":          {1},
+		"shellcheck flake8 pycodestyle pyflakes pydocstyle ruff mypy pyright black isort":    {1},
+		"bandit eslint prettier biome rubocop golangci-lint staticcheck hadolint clang-tidy": {1},
+		"markdownlint pre-commit rustfmt shfmt tidy pdflatex xelatex lualatex pdftex":        {1},
+		"pytest py.test unittest tox nox jest vitest rspec prove bats phpunit ninja":         {1},
+		"go mvn gradle gradlew meson":    {1},
+		"yamllint luacheck tsc phpcbf":   {1, 2},
+		"stylelint make gmake":           {2},
+		"ctest":                          {8},
+		"codespell":                      {65},
+		"cargo":                          {101},
+		"pylint":                         upTo(31),  // A mask.
+		"mocha robot":                    upTo(127), // A count.
+		"xargs":                          {123},     // One of its commands failed, and is judged by itself.
+		"tar unzip 7z 7za":               {1},       // A warning.
+		"gzip gunzip zcat xz unxz xzcat": {2},       // The same.
+		"rsync":                          {24},      // Some source vanished.
+	} {
+		for name := range strings.FieldsSeq(names) {
+			answers[name] = codes
+		}
+	}
+}
+
+func (c Command) answers(code int) bool { return slices.Contains(answers[c.Name], code) }
+
+// builds reports a program whose output is the log of the commands that it runs.
+func (c Command) builds() bool {
+	return slices.Contains([]string{"make", "gmake", "ninja", "cmake", "ctest", "cargo", "mvn", "gradle", "tox", "nox", "pytest", "prove"}, c.Name)
+}
+
+func (c Command) compiles() bool {
+	return slices.Contains([]string{"cc1", "cc1plus", "clang", "clang++", "rustc"}, c.Name)
+}
+
+// stopsReading reports a program that ends a pipeline early on purpose, which makes the earlier ones fail.
+func (c Command) stopsReading() bool { return c.Name == "head" }
+
+// keepsStumps reports a program that renames half a file into place when it is cut off, to resume from.
+func (c Command) keepsStumps() bool { return c.Name == "rsync" }
+
+// lingers is how long a program that has failed may seem to rest before it ends, since it sleeps or works on other threads.
+func (c Command) lingers() time.Duration {
+	switch {
+	case c.keepsStumps():
+		return Limit / 2
+	case slices.Contains([]string{"java", "node", "nodejs", "deno", "bun", "dotnet", "mono"}, c.Executable):
+		return Grace
+	}
+	return 0
+}

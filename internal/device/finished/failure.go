@@ -1,0 +1,76 @@
+package finished
+
+import (
+	"slices"
+	"strings"
+)
+
+// A failing exit is doubt. This file has the evidence that outweighs it.
+
+// brokeOff reports a writer that failed, with nothing to show that it had finished the file.
+func (h *history) brokeOff(p *program, save Save) bool {
+	switch {
+	case !p.status.failed(), p.movedOn, save.Journaled, h.isLog(p, save), h.answered(p):
+		return false
+	case !h.written && !save.Emptied:
+		return false // It only made sure that the file exists, as for a lock.
+	case p.command.compiles() && strings.HasSuffix(save.Name, ".d"):
+		return false // It lists what a source depends on, whatever errors that has.
+	case h.isShellsOwn(p), p.isSubshell() && !h.midLine:
+		last := h.lastStep(p)
+		return last != nil && last.status.Code == p.status.Code
+	}
+	return true
+}
+
+// isLog reports a file that is meant to end where its program fails. Where a program's standard error
+// cannot be seen, it shows as a second descriptor of the file.
+func (h *history) isLog(p *program, save Save) bool {
+	isBuilds := slices.ContainsFunc(h.ancestors(p), func(job *program) bool { return job.command.builds() })
+	return h.takesErrors || (isBuilds || strings.HasSuffix(save.Name, ".log")) && !h.midLine || h.errorsHidden && !h.mapped && h.closedTwice(p)
+}
+
+func (h *history) closedTwice(p *program) bool {
+	if p.firstWrite != 0 {
+		return p.closes-p.closesBefore > 1
+	}
+	return p.closes > 1 && h.written && p != h.opener() || p.closes > 2
+}
+
+// isShellsOwn reports a shell that redirected a command of its own, and went on.
+func (h *history) isShellsOwn(p *program) bool {
+	return p == h.opener() && p.atClose.State == Running && (p.command.IsShell() || p.command == Command{} && p.closes > 1)
+}
+
+// answered reports an exit code that is the result of finished work: the program's own, or passed on from its last child.
+func (h *history) answered(p *program) bool {
+	code := p.status.Code
+	for range h.programs {
+		if p.command.answers(code) {
+			return true
+		}
+		if p = h.lastStep(p); p == nil || p.status.Code != code && p.status.State != Unknown {
+			break
+		}
+	}
+	return false
+}
+
+// lastStep returns the child that was the last to let go of the file, unless the program wrote afterwards.
+func (h *history) lastStep(p *program) (last *program) {
+	for _, child := range h.programs {
+		if child != p && child.parent == p.id && !child.feeds && child.closed > p.lastWrite && (last == nil || child.closed > last.closed) {
+			last = child
+		}
+	}
+	return last
+}
+
+func (p *program) isSubshell() bool { return p.forked && p.command.IsShell() }
+
+// cutInput reports a feeder whose failure was the end of the writer's input.
+func (h *history) cutInput(p *program) bool {
+	// A subshell's last test may only have been false. A command that ended too soon to be seen looks the same.
+	isFalse := p.status.Code == 1 && p.isSubshell()
+	return p.endedInput && p.status.failed() && !p.mergesErrors && !isFalse && !p.command.answers(p.status.Code) && !h.stopsReading
+}

@@ -1,0 +1,112 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+)
+
+// identity is what a process was last seen to run. It is kept, since nothing tells it once the process has been waited for.
+type identity struct {
+	statName string
+	forked   bool
+	command  finished.Command
+
+	feeds                      bool
+	mergesErrors, closedOutput bool // Asked only of a feeder.
+}
+
+// nameOf drops the dash that a login puts before its shell's name.
+func nameOf(executable string) string {
+	return strings.TrimPrefix(path.Base(strings.TrimSuffix(executable, " (deleted)")), "-")
+}
+
+// identify takes the stat of the process's first thread.
+func (w *watch) identify(stat threadStat) {
+	if w.feeds && !stat.exiting {
+		output, err := os.Readlink(descriptorPath(w.id, 1))
+		if w.closedOutput = errors.Is(err, fs.ErrNotExist); err == nil {
+			w.mergesErrors = w.mergesErrors || output == pipeOf(w.id, 2)
+		}
+	}
+	if stat.name == w.statName && stat.forked == w.forked {
+		return
+	}
+	executable, _ := commandOf(w.id)
+	name, _, _ := strings.Cut(stat.name, " ") // The rest is a title that it gave itself.
+	w.statName, w.forked, w.command = stat.name, stat.forked, finished.Command{Name: name, Executable: nameOf(cmp.Or(executable, name))}
+	if finished.IsInterpreter(name) || name == "MainThread" { // As Node names its first thread.
+		w.command.Name = cmp.Or(finished.ScriptOf(strings.Split(argumentsOf(w.id), "\x00")), w.command.Executable)
+	}
+}
+
+func (w *watch) named(status finished.Status) finished.Status {
+	if w.statName != "" {
+		status.Command, status.Forked, status.MergesErrors, status.ClosedOutput = w.command, w.forked, w.mergesErrors, w.closedOutput
+	}
+	return status
+}
+
+// A feeder makes no call to the mount, and may be found before its shell has started its command. So it is looked at, ever less often.
+const firstLook, lastLook = 200 * time.Microsecond, 200 * time.Millisecond
+
+func (w *watch) identifySoon(pause time.Duration) {
+	if w.status().State != finished.Running || pause > lastLook {
+		return
+	}
+	time.AfterFunc(pause, func() {
+		w.table.mu.Lock()
+		defer w.table.mu.Unlock()
+		if w.references > 0 {
+			w.identifySoon(2 * pause)
+		}
+	})
+}
+
+// ErrorsGoTo asks no file system anything. It needs the right to trace the process.
+func (w *watch) ErrorsGoTo() (inode uint64, known bool) {
+	w.table.mu.Lock()
+	defer w.table.mu.Unlock()
+	inode, err := strconv.ParseUint(statusField(w.table.read(fmt.Sprintf("/proc/%d/fdinfo/2", w.id)), "ino"), 10, 64)
+	return inode, err == nil
+}
+
+func (w *watch) Origins() (origins []finished.ID) {
+	w.table.mu.Lock()
+	defer w.table.mu.Unlock()
+	for stat, _ := w.table.stat(uint32(w.id)); stat.forked && len(origins) < maxClimb; stat, _ = w.table.stat(uint32(stat.parent)) {
+		origins = append(origins, finished.ID(stat.parent))
+	}
+	if len(origins) == 0 {
+		return nil
+	}
+	input, err := os.Readlink(descriptorPath(w.id, 0))
+	inherited, _ := os.Readlink(descriptorPath(files.Process(origins[len(origins)-1]), 0))
+	if isFed := input != inherited && !path.IsAbs(input); err == nil && !isFed {
+		return nil
+	}
+	return origins
+}
+
+func (w *watch) EndingForks() map[finished.ID]finished.Status {
+	w.table.mu.Lock()
+	defer w.table.mu.Unlock()
+	ending := map[finished.ID]finished.Status{}
+	for _, child := range w.table.childrenOf(w.id) {
+		if stat, _ := w.table.stat(uint32(child)); stat.forked && stat.exiting && stat.state != 'Z' {
+			fork := w.table.watch(child)
+			ending[finished.ID(child)] = fork.status()
+			fork.release()
+		}
+	}
+	return ending
+}
