@@ -43,6 +43,7 @@ type rebuilder struct {
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
 
 	pastRules   []*ignore.Rules               // As files/ and the history have them.
+	nestedRules map[string]*ignore.Rules      // As files/ has them, by directory with its slash.
 	plain       []*finding                    // The files under files/ that the index cannot vouch for.
 	lacking     map[entry.ContentKey][]uint64 // The entries that would have to fetch each content.
 	unexplained map[entry.ContentKey][]*mystery

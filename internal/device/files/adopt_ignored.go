@@ -19,13 +19,14 @@ import (
 // keepIgnored takes back the files that the rules kept on this device. The servers
 // cannot name them, so they are hashed before the folder's names count as known.
 func (r *rebuilder) keepIgnored() error {
-	r.loadRules(r.folder)
+	r.loadRules(&r.folder.rulesFile)
 	var err error
 	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) || errors.Is(err, content.ErrUnreadable) {
 		return err
 	}
 	r.recallPlainRules()
 	r.recallPastRules()
+	r.recallNestedRules()
 	var ignored, others []*finding
 	inChunks(r.Core, r.plain, func(found *finding) {
 		if !r.wasIgnored(found.path, false) {
@@ -56,23 +57,44 @@ func (r *rebuilder) keepIgnored() error {
 // recallPlainRules counts the rules under files/ as former ones. The servers may have
 // lost them, or never had them. They are unverified, but can only keep files here.
 func (r *rebuilder) recallPlainRules() {
-	name := path.Join(r.top(), ignore.FileName)
-	if info, err := r.cfg.Disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
+	text := r.readPlainRules(ignore.FileName)
+	if text == nil {
 		return
 	}
-	plain, err := r.cfg.Disk.OpenFile(name, os.O_RDONLY, 0)
-	if err != nil {
-		return
-	}
-	defer plain.Close()
-	text, _ := io.ReadAll(io.NewSectionReader(plain, 0, ignore.MaxBytes+1))
 	rules, err := ignore.Parse(text)
 	r.locked(func() {
 		if f, now := r.folder, r.cfg.Stopwatch(); err == nil && rules.Text() != f.rules.Current.Text() {
 			r.pastRules = append(r.pastRules, rules)
-			r.changeRules(f, f.rules.Then(rules, now).Then(f.rules.Current, now))
+			r.changeRules(&f.rulesFile, f.rules.Then(rules, now).Then(f.rules.Current, now))
 		}
 	})
+}
+
+// recallNestedRules reads the rules of the subdirectories under files/.
+func (r *rebuilder) recallNestedRules() {
+	r.nestedRules = map[string]*ignore.Rules{}
+	for _, found := range r.plain {
+		if directory, name := path.Split(found.path); name == ignore.FileName && directory != "" {
+			if rules, err := ignore.ParseNested(r.readPlainRules(found.path)); err == nil {
+				r.nestedRules[directory] = rules
+			}
+		}
+	}
+}
+
+// readPlainRules returns nil if there is no such file.
+func (r *rebuilder) readPlainRules(within string) []byte {
+	name := path.Join(r.top(), within)
+	if info, err := r.cfg.Disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	plain, err := r.cfg.Disk.OpenFile(name, os.O_RDONLY, 0)
+	if err != nil {
+		return nil
+	}
+	defer plain.Close()
+	text, _ := io.ReadAll(io.NewSectionReader(plain, 0, ignore.MaxBytes+1))
+	return text
 }
 
 const maxPastRules = 8
@@ -107,6 +129,11 @@ func (r *rebuilder) wasIgnored(within string, isDir bool) bool {
 	matches := func(rules *ignore.Rules) bool { return rules.Match(within, isDir) }
 	if r.folder.rules.Match(within, isDir) != sharing.None || slices.ContainsFunc(r.pastRules, matches) {
 		return true
+	}
+	for i := range len(within) {
+		if rules := r.nestedRules[within[:i]]; rules != nil && rules.Match(within[i:], isDir) {
+			return true
+		}
 	}
 	for ; within != "."; within = path.Dir(within) {
 		if e := r.localAt(within); e != nil {

@@ -21,7 +21,7 @@ type folder struct {
 	// vacated holds the names that files have left, by directory, until an op says so.
 	vacated map[uint64]map[string]uint64
 
-	rulesFile
+	ruleFiles
 	folderLocks
 
 	queue *outbox.Queue[*op]
@@ -38,11 +38,11 @@ type folders struct {
 	all []*folder // Only ever appended to.
 	// gate holds the ids of folders that are rebuilding, for use without the core's lock.
 	gate *sync.Map
-	// undecided holds the new files that wait for rules to be read, or to stand.
-	undecided map[key]struct{}
+	// undecided holds the new files that wait for rules to be read, which it names, or to stand.
+	undecided map[key]*rulesFile
 }
 
-func newFolders() folders { return folders{gate: new(sync.Map), undecided: map[key]struct{}{}} }
+func newFolders() folders { return folders{gate: new(sync.Map), undecided: map[key]*rulesFile{}} }
 
 func (f *folder) root() key { return key{f, wire.RootDirectory} }
 
@@ -154,7 +154,8 @@ func (c *Core) addFolder(id uint64, name string) {
 		c.noteRelocated(c.get(old.root()), nil)
 	}
 	f := &folder{Folder: &entry.Folder{Id: id, Name: name, AddedNs: c.now()}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
-	f.Rebuilding, f.rulesMu, f.queue = found || c.inDoubt(), newLongLock(), c.outbox.AddFolder(f.Folder)
+	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
+	c.recallRules(f)
 	c.all = append(c.all, f)
 	root := c.add(f.root(), wire.Kind_DIRECTORY)
 	root.Inode = c.newID()

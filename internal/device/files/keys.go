@@ -13,8 +13,9 @@ type table byte
 
 const (
 	folderTable    table = 'f' // folder → entry.Folder
-	rulesTable     table = 'i' // folder → the bytes of its ignore file
-	formerTable    table = 'j' // folder → earlier rules that may yet come back, each ending in a zero byte
+	rulesTable     table = 'i' // folder, and any subdirectory → the bytes of its ignore file
+	nestedTable    table = 'J' // folder, subdirectory that has rules → a byte, then those that it has carried through moves
+	formerTable    table = 'j' // the same → earlier rules that may yet come back, each ending in a zero byte
 	unsharedTable  table = 'z' // folder, directory, name → whether a file has it: once ignored, in a directory that syncs
 	entryTable     table = 'e' // folder, file → entry.Entry
 	nameTable      table = 'n' // folder, directory, cookie, file

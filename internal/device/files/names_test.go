@@ -153,13 +153,13 @@ func TestEditDoesNotEraseACopyThatMergedIntoTheMovedFile(t *testing.T) {
 	})
 }
 
-func TestRulesBelowTheTopAreSaidToHaveNoEffect(t *testing.T) {
+func TestLockPatternsBelowTheTopAreSaidToHaveNoEffect(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		a.mkdir("d")
-		a.write("d/.vouchignore", "*.o")
+		a.write("d/.vouchlocks", "*.o")
 		require.Contains(t, a.Status().Problems[0].Message, "no effect")
-		a.rename("d/.vouchignore", ".vouchignore")
+		a.rename("d/.vouchlocks", ".vouchlocks")
 		require.Empty(t, a.Status().Problems)
 	})
 }

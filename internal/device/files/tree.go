@@ -46,7 +46,7 @@ func (c *Core) relist(e *file) {
 // oddName says what a person should know about an entry's name, or returns "".
 func (c *Core) oddName(e *file) string {
 	name := string(e.Place.Name)
-	if (name == ignore.FileName || name == ignore.LocksFileName) && e.Place.Directory != wire.RootDirectory {
+	if name == ignore.LocksFileName && e.Place.Directory != wire.RootDirectory {
 		return "it has no effect here. Put its rules in the " + name + " at the top of the folder"
 	}
 	why := plan.Unportable(name)

@@ -36,19 +36,19 @@ func (c *Core) supersede(e *file) {
 	c.setTurn(e, 0)
 }
 
-// waitsForRules reports whether a new file stays only until its folder's ignore file has been read.
+// waitsForRules reports whether a new file stays only until an ignore file has been read.
 func (c *Core) waitsForRules(e *file) bool {
-	_, undecided := c.undecided[e.key]
-	return undecided && c.rulesUnread(e.folder) && e.folder.rulesProblem == nil && !e.folder.Rebuilding
+	r := c.undecided[e.key]
+	return r != nil && c.rulesUnread(r) && r.rulesProblem == nil && !e.folder.Rebuilding
 }
 
 // reviewTurns keeps an ignore file that needs mending from holding up its folder.
-func (c *Core) reviewTurns(f *folder) {
-	if f.rulesProblem == nil {
+func (c *Core) reviewTurns(r *rulesFile) {
+	if r.rulesProblem == nil {
 		return
 	}
-	for k := range c.undecided {
-		if e := c.get(k); e != nil && k.folder == f {
+	for k, awaited := range c.undecided {
+		if e := c.get(k); e != nil && awaited == r {
 			c.setTurn(e, 0)
 		}
 	}

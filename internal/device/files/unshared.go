@@ -25,11 +25,19 @@ func (e *file) onceIgnored() bool {
 }
 
 func (c *Core) match(e *file, place *wire.Place) sharing.Match {
-	return e.folder.rules.At(c.cfg.Stopwatch()).Match(c.pathWithin(e.folder, place, whereabouts), e.isDir())
+	return c.matchAt(e.folder, place, e.isDir())
+}
+
+// matchAt lets a subdirectory's rules add to those above it, but bring nothing back.
+func (c *Core) matchAt(f *folder, place *wire.Place, isDir bool) (match sharing.Match) {
+	for r, path := range c.rulesAbove(f, place) {
+		match = max(match, r.rules.At(c.cfg.Stopwatch()).Match(path, isDir))
+	}
+	return match
 }
 
 func (c *Core) matchAllIn(directory *file) sharing.Match {
-	return directory.folder.rules.At(c.cfg.Stopwatch()).MatchAllIn(c.pathWithin(directory.folder, whereabouts(directory), whereabouts))
+	return c.matchAt(directory.folder, placeIn(directory.id, sharing.AnyName), false)
 }
 
 // judgeSharing takes an entry that has a name, and that the servers lack.
@@ -43,7 +51,7 @@ func (c *Core) judgeSharing(e *file) sharing.Verdict {
 		OnceIgnored: e.onceIgnored() || parent.onceIgnored() && (parent.Ignored || c.matchAllIn(parent) != sharing.Current) ||
 			c.index.Get(unsharedKey(f, e.Place)) != nil || namesake.onceIgnored() && (!namesake.isDir() || sharing.Original(name) != "") ||
 			namesake == nil && c.sources.Explain(born.author, parent.key, name, born.unique),
-		RulesUnread: !isRulesFile(e.Place) && c.rulesUnread(f),
+		RulesUnread: c.unreadAbove(e) != nil,
 	})
 }
 
@@ -75,7 +83,7 @@ func (c *Core) reviewSharing(e *file) {
 		}
 		switch {
 		case judged == sharing.Postpone:
-			c.undecided[e.key] = struct{}{}
+			c.undecided[e.key] = c.unreadAbove(e)
 			c.attend.raise()
 		case judged == sharing.Unshared && !c.cannotLeave(e):
 			c.noteUnshared(e.folder, e.Place, nameTaken)
@@ -107,6 +115,9 @@ func (c *Core) noteUnshared(f *folder, place *wire.Place, value []byte) {
 func (c *Core) leaveName(e *file, place *wire.Place) {
 	if e.isDir() && e.Place == nil {
 		c.deleteAll(unsharedTable.in(e.folder, e.id))
+		c.forgetRules(e.key)
+	} else if e.isDir() && e.Agreed != nil {
+		c.carryRules(e, place)
 	}
 	if !e.Ignored || !e.onceIgnored() {
 		return
@@ -150,10 +161,7 @@ func (c *Core) leavesSync(e *file, to *wire.Place) bool {
 
 // share publishes a once-ignored entry and the directories above it, but nothing else in those.
 func (c *Core) share(e *file) {
-	if e.isRoot() || e.Ignored && c.match(e, e.Place) == sharing.Missing {
-		c.setRules(e.folder, sharing.Rules{Current: e.folder.rules.Current}) // The person knows that they are gone.
-	}
-	if e.isDir() {
+	if c.endRules(e); e.isDir() {
 		c.deleteAll(unsharedTable.in(e.folder, e.id))
 	}
 	for state := entry.Sharing_ACCEPTED; e.Ignored || state == entry.Sharing_ACCEPTED && e.onceIgnored(); e = c.parent(e) {

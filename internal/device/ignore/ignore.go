@@ -14,10 +14,10 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// FileName is the file, at the root of a folder, that holds its rules.
+// FileName is the file that holds the rules for its directory and all beneath it.
 const FileName = ".vouchignore"
 
-// LocksFileName is the file beside it that lists the names which take locks. No rule ignores either.
+// LocksFileName is the file, at the root of a folder, that lists the names which take locks. No rule ignores either.
 const LocksFileName = ".vouchlocks"
 
 // MaxBytes is the size of the largest rules file.
@@ -39,7 +39,7 @@ const defaultRules = `
 Thumbs.db
 `
 
-var defaults = compile("")
+var defaults = compile(defaultRules, "")
 
 // Rules are gitignore rules on top of the defaults. Nil means the defaults alone.
 type Rules struct {
@@ -48,12 +48,17 @@ type Rules struct {
 }
 
 // Parse reads a rules file saved as UTF-8, or as UTF-16 with a byte order mark.
-func Parse(data []byte) (*Rules, error) {
+func Parse(data []byte) (*Rules, error) { return parse(defaultRules, data) }
+
+// ParseNested is Parse for a subdirectory's file, which adds to the rules above it and so has no defaults.
+func ParseNested(data []byte) (*Rules, error) { return parse("", data) }
+
+func parse(first string, data []byte) (*Rules, error) {
 	text, err := Decode(FileName, data)
 	if err != nil {
 		return nil, err
 	}
-	return compile(text), nil
+	return compile(first, text), nil
 }
 
 // Decode returns the text of a file of patterns. The name is for errors.
@@ -103,9 +108,9 @@ func cutAppended(data []byte) (_ []byte, appended string) {
 var plainPattern = regexp.MustCompile(`^[\w*./ -]{8,}$`)
 
 // compile skips a malformed pattern, as git does.
-func compile(text string) *Rules {
+func compile(first, text string) *Rules {
 	matcher, text := gitignore.New(""), strings.ReplaceAll(text, "\r", "\n")
-	matcher.AddPatterns([]byte(defaultRules+text), "")
+	matcher.AddPatterns([]byte(first+text), "")
 	return &Rules{matcher, text}
 }
 

@@ -16,7 +16,7 @@ const (
 	None Match = iota
 	// Replaced ones do, and the save that replaced them may have more steps.
 	Replaced
-	// Missing ones do: their file is absent, empty or cut short.
+	// Missing ones do: their file is absent, empty or cut short, or the directory was moved out of their reach.
 	Missing
 	// Current ones do.
 	Current
@@ -30,11 +30,13 @@ const Settle = 5 * time.Second
 
 const maxFormer = 8
 
-// Rules are a folder's ignore rules, and those that may yet come back. The zero value has none.
+// Rules are a directory's ignore rules, and those that may yet come back. The zero value has none.
 type Rules struct {
 	Current *ignore.Rules
 	Former  []*ignore.Rules // Oldest first.
 	Since   time.Time       // When Current came.
+	// Carried are those that reached into the directory before it was moved, or nil.
+	Carried *ignore.Rules
 }
 
 // Then returns the rules once their file has changed. An absent file is an empty one.
@@ -45,7 +47,7 @@ func (r Rules) Then(next *ignore.Rules, now time.Time) Rules {
 	if len(former) > maxFormer {
 		former = slices.Delete(former, 1, 2) // The oldest are those that had stood.
 	}
-	return Rules{next, former, now}
+	return Rules{next, former, now, r.Carried}
 }
 
 // At returns the rules without the former ones, if the current ones have stood.
@@ -56,11 +58,13 @@ func (r Rules) At(now time.Time) Rules {
 	return r
 }
 
-// Match takes a slash-separated path within the folder.
+// Match takes a slash-separated path within the directory.
 func (r Rules) Match(path string, isDir bool) Match {
 	switch {
 	case r.Current.Match(path, isDir):
 		return Current
+	case r.Carried != nil && r.Carried.Match(path, isDir):
+		return Missing
 	case !slices.ContainsFunc(r.Former, func(old *ignore.Rules) bool { return old.Match(path, isDir) }):
 		return None
 	case r.areMissing():
@@ -69,8 +73,34 @@ func (r Rules) Match(path string, isDir bool) Match {
 	return Replaced
 }
 
-// MatchAllIn is Match for a rule that takes whatever is in a directory, such as private/* or private/**.
-func (r Rules) MatchAllIn(directory string) Match { return r.Match(directory+"/\x01", false) }
+// AnyName is matched only by a rule that takes whatever is in a directory, such as private/* or private/**.
+const AnyName = "\x01"
+
+// Beneath is as in package ignore, for all of them.
+func (r Rules) Beneath(directory string) (rules []string) {
+	for _, some := range append(slices.Clone(r.Former), r.Carried, r.Current) {
+		if some != nil {
+			rules = append(rules, some.Beneath(directory)...)
+		}
+	}
+	return rules
+}
+
+// Lost returns the rules that reached into a directory before a move, and do not after it, or nil.
+func Lost(before, after []string) *ignore.Rules {
+	var lost []string
+	kept := map[string]bool{}
+	for _, rule := range after {
+		kept[rule] = !ignore.IsException(rule)
+	}
+	for _, rule := range slices.Backward(before) { // Of two alike, only the later counts.
+		if !kept[rule] {
+			kept[rule], lost = true, append(lost, rule)
+		}
+	}
+	slices.Reverse(lost)
+	return ignore.Of(lost)
+}
 
 func (r Rules) areMissing() bool {
 	text := r.Current.Text()

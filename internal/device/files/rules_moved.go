@@ -1,0 +1,53 @@
+package files
+
+import (
+	"strings"
+
+	"vouch/internal/device/order"
+	"vouch/internal/device/sharing"
+	"vouch/internal/wire"
+)
+
+// carryRules runs as a directory that syncs is moved, by anyone. It takes along the rules whose reach it leaves.
+func (c *Core) carryRules(e *file, from *wire.Place) {
+	if f := e.folder; len(f.nested)+len(f.rules.Former) == 0 && !f.rules.Current.NamePaths() && c.match(e, from) == sharing.None {
+		return
+	}
+	var before, after []string
+	if string(from.Name) != order.AsideName(e.id) {
+		for r, path := range c.rulesAbove(e.folder, from) {
+			before = append(before, r.rules.At(c.cfg.Stopwatch()).Beneath(path)...)
+		}
+	}
+	own := e.folder.nested[e.id]
+	if own != nil {
+		before = append(strings.Split(own.rules.Carried.Text(), "\n"), before...)
+	}
+	for r, path := range c.rulesAbove(e.folder, e.Place) {
+		after = append(after, r.rules.At(c.cfg.Stopwatch()).Beneath(path)...)
+	}
+	if carried := sharing.Lost(before, after); carried != nil || own != nil {
+		r := c.addRules(e.key)
+		r.rules.Carried = carried
+		c.setRules(r, r.rules)
+	}
+}
+
+// endRules runs as an entry is accepted: the person knows that the rules which kept it are gone.
+func (c *Core) endRules(e *file) {
+	if own := e.folder.rulesIn(e.id); own != nil {
+		c.setRules(own, sharing.Rules{Current: own.rules.Current})
+	}
+	for r, path := range c.rulesAbove(e.folder, e.Place) {
+		rules := r.rules
+		if e.Ignored && (sharing.Rules{Current: rules.Current, Former: rules.Former}).Match(path, e.isDir()) == sharing.Missing {
+			rules.Former = nil
+		}
+		if e.isDir() && rules.Carried != nil {
+			rules.Carried = rules.Carried.Without(path)
+		}
+		if len(rules.Former) != len(r.rules.Former) || rules.Carried != r.rules.Carried {
+			c.setRules(r, rules)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package files
+
+import (
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/outbox"
+	"vouch/internal/device/sharing"
+	"vouch/internal/wire"
+)
+
+// A file that is queued but has never left does not sync yet, so a new rule still stops it.
+
+// queuedAndMatched returns the entries that are yet to be created, and that the rules match by some name that they would have.
+func (c *Core) queuedAndMatched(f *folder) map[uint64]bool {
+	matched := map[uint64]bool{}
+	for _, o := range f.queue.Ops {
+		if ops := c.queued[o.key()]; o.State != outbox.Gone && ops[0].Op.Verb == wire.Op_CREATE && c.matchAt(f, o.Op.Place, o.Op.Kind == wire.Kind_DIRECTORY) == sharing.Current {
+			matched[o.Entry] = true
+		}
+	}
+	return matched
+}
+
+// unqueueMatched takes back those that the rules did not match before. If the servers turn out to have one, rejoin deals with it.
+func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
+	matched := c.queuedAndMatched(f)
+	if len(matched) == 0 || f.Rebuilding {
+		return
+	}
+	named := map[uint64]int{} // A directory stays while other ops name it.
+	for _, o := range f.queue.Ops {
+		if o.State != outbox.Gone {
+			named[o.Op.Place.GetDirectory()]++
+		}
+	}
+	isOut := func(o *op) bool {
+		return o.State == outbox.Sent || o.State == outbox.Answered || o.State == outbox.Failing
+	}
+	for _, kinds := range [][]wire.Kind{{wire.Kind_FILE, wire.Kind_SYMLINK}, {wire.Kind_DIRECTORY}} {
+		for _, first := range slices.Backward(f.queue.Ops) {
+			if !matched[first.Entry] || before[first.Entry] || !slices.Contains(kinds, first.Op.Kind) || named[first.Entry] > 0 {
+				continue
+			}
+			ops, e := slices.Clone(c.queued[first.key()]), c.get(first.key())
+			if len(ops) == 0 || ops[0] != first || slices.ContainsFunc(ops, isOut) || e != nil && e.Remote != nil {
+				continue
+			}
+			for _, o := range ops {
+				named[o.Op.Place.GetDirectory()]--
+				c.drop(o)
+			}
+			if e != nil {
+				c.makeNew(e)
+			}
+		}
+	}
+	f.queue.Compact(len(f.queue.Ops))
+	c.hashIfNext(f)
+}
+
+// makeNew has an entry judged as if it had never been queued.
+func (c *Core) makeNew(e *file) {
+	e.Agreed, e.AttributesUnsent = nil, false
+	for _, earlier := range e.Earlier {
+		earlier.Parent = nil
+	}
+	if e.Saved != nil {
+		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}
+	}
+	c.save(e)
+}
