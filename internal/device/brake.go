@@ -14,9 +14,8 @@ import (
 
 // What commands ask about the brake.
 const (
-	CallApprove local.Call[string, Decision]     = "approve"
-	CallDiscard local.Call[string, Decision]     = "discard held or braked"
-	CallBraked  local.Call[local.None, []string] = "braked"
+	CallApprove local.Call[string, Decision] = "approve"
+	CallDiscard local.Call[string, Decision] = "discard held or braked"
 )
 
 // stopPatience is how long an approval waits for a burst that is under way to be stopped.
@@ -36,7 +35,6 @@ type Decision struct {
 func (d *Device) serveBrake(mux local.Mux) {
 	query(d, mux, CallApprove, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Approve(ctx, path) })
 	query(d, mux, CallDiscard, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Discard(ctx, path) })
-	query(d, mux, CallBraked, func(context.Context, local.None, *local.Stream) ([]string, error) { return d.core.BrakedPaths(), nil })
 }
 
 // Approve has a folder's braked changes sent: all that were made before the call.

@@ -91,13 +91,7 @@ func (d *Device) calls() local.Mux {
 		return d.syncer.Probe(ctx)
 	})
 
-	order(d, mux, CallWait, func(ctx context.Context, _ local.None, _ *local.Stream) error {
-		err := d.syncer.Wait(ctx, d.core.Wait)
-		if err == nil {
-			d.settleLocks(ctx)
-		}
-		return err
-	})
+	order(d, mux, CallWait, func(ctx context.Context, _ local.None, s *local.Stream) error { return d.waitOrStop(ctx, s) })
 	order(d, mux, CallPause, func(_ context.Context, paused bool, _ *local.Stream) error {
 		if paused {
 			d.Pause()

@@ -67,10 +67,10 @@ func scramble(d testbed.Device, under string, from, to int) {
 		noise := make([]byte, 500)
 		rand.Read(noise)
 		if d.Write(filepath.Join(under, nameOf(i)), string(noise)); i%30 == 0 {
-			d.Wait()
+			d.WaitOrBrake()
 		}
 	}
-	d.Wait()
+	d.WaitOrBrake()
 }
 
 func TestScramblingIsStoppedThroughRestartsAndDiscarded(t *testing.T) {
@@ -86,11 +86,11 @@ func TestScramblingIsStoppedThroughRestartsAndDiscarded(t *testing.T) {
 	scramble(sick, "", 60, 150)
 	sick.Write("new/work.txt", "real work")
 	sh(t, sick.Path("."), "rm -r docs/2; mv docs/1 moved; mv docs/0/note0.txt new/")
-	require.Contains(t, sick.Run("wait").Stderr, "shared/docs/0/note147.txt: braked")
+	sick.Run("wait").Fails(1, "shared/docs/0/note147.txt: braked")
 	require.Contains(t, sick.Run("status").OK(), "vouch approve")
 	require.Zero(t, sick.Status().Pending)
 	colleague.Write("news", "it still receives")
-	bed.Sync()
+	bed.SyncOrBrake()
 	require.Equal(t, "it still receives", sick.Read("news"))
 	require.NoError(t, os.Remove(colleague.Path("news")))
 	require.InDelta(t, 70, harmed(before, testbed.Tree(t, colleague.Path("."))), 10)
@@ -98,9 +98,9 @@ func TestScramblingIsStoppedThroughRestartsAndDiscarded(t *testing.T) {
 
 	bed.Kill("dev2")
 	bed.Restart("dev2")
-	sick.Wait()
+	sick.WaitOrBrake()
 	require.Contains(t, sick.Run("discard", sick.Path("docs/2/note149.txt")).Stderr, "Still braked")
-	sick.Wait()
+	sick.WaitOrBrake()
 	require.Contains(t, sick.Read("docs/2/note149.txt"), "note number 149")
 	sick.Run("discard", sick.Path("."), "--undo").OK()
 	require.Equal(t, before, bed.RequireSame())
@@ -135,14 +135,14 @@ func TestUndoingOneDirectoryLeavesTheRestToApprove(t *testing.T) {
 	d.Write("early.txt", "it got through")
 	scramble(d, "t", 10, 100)
 	d.Write("new.txt", "real work")
-	bed.Sync()
+	bed.SyncOrBrake()
 	require.NotZero(t, harmed(before, testbed.Tree(t, colleague.Path("t"))))
 
 	require.Contains(t, d.Run("discard", d.Path("t/docs/0")).Stderr, "vouch rewind '"+d.Path("t/docs/0")+"' --device dev2 --to ")
 	d.Run("pause").OK()
 	d.Run("discard", d.Path("t"), "--undo").Fails(1, "nothing was undone")
 	d.Run("resume").OK()
-	d.Wait()
+	d.WaitOrBrake()
 	d.Run("discard", d.Path("t"), "--undo").OK()
 	require.Equal(t, 1, braked(d))
 	require.Contains(t, d.Run("approve", d.Path(".")).Stderr, "vouch rewind")
@@ -176,7 +176,7 @@ func TestADeletionIsApprovedOnceAndACheckoutNeedsNoApproval(t *testing.T) {
 	require.NotContains(t, bed.RequireSame(), "a")
 
 	sh(t, d.Path("."), "rm -r b")
-	d.Wait()
+	d.WaitOrBrake()
 	require.NotZero(t, braked(d))
 	bed.RunAdmin("device", "approve", "dev1").Fails(1, "has not stopped")
 	bed.RunAdmin("device", "approve", "dev2").OK()
@@ -184,7 +184,7 @@ func TestADeletionIsApprovedOnceAndACheckoutNeedsNoApproval(t *testing.T) {
 	before := bed.RequireSame()
 
 	sh(t, d.Path("."), "rm -r c/docs/0; vouch wait; rm -r c", "VOUCH_STATE="+d.State, "PATH="+filepath.Dir(testbed.Program)+":"+os.Getenv("PATH"))
-	d.Wait()
+	d.WaitOrBrake()
 	d.Run("pause").OK()
 	require.Contains(t, bed.RunAdmin("device", "discard", "dev2", "shared", "--undo").Stderr, "got through")
 	bed.RunAdmin("cluster", "status").Fails(1, "yet to discard")
@@ -212,7 +212,7 @@ func TestHarmAddsUpAcrossFoldersAndAFrozenDeviceKeepsItsWork(t *testing.T) {
 	for _, folder := range folders {
 		scramble(d, folder, 0, 60)
 	}
-	bed.Sync()
+	bed.SyncOrBrake()
 	require.InDelta(t, 70, harmed(before, testbed.Tree(t, colleague.Mount)), 10)
 
 	bed.RunAdmin("device", "freeze", "typo").Fails(1, "no device")
@@ -226,10 +226,10 @@ func TestHarmAddsUpAcrossFoldersAndAFrozenDeviceKeepsItsWork(t *testing.T) {
 	colleague.Write("last", "kept")
 	colleague.Run("wait", "--timeout", "1s").Fails(1, "frozen")
 	bed.RunAdmin("cluster", "status").Fails(1, "dev1 is frozen")
-	d.Wait()
+	d.WaitOrBrake()
 	require.NoFileExists(t, d.Path("last"))
 	bed.RunAdmin("device", "thaw", "dev1").OK()
-	bed.Sync()
+	bed.SyncOrBrake()
 	require.Equal(t, "kept", d.Read("last"))
 	require.Zero(t, colleague.Status().Quarantined)
 }

@@ -145,7 +145,7 @@ func TestBothErrorsOnRealPrograms(t *testing.T) {
 			colleague, d := bed.Device(1), bed.Device(2)
 			run := func(d testbed.Device, script string) {
 				sh(t, d.Path("."), script, "CORPUS="+corpus, "VOUCH_STATE="+d.State, "PATH="+filepath.Dir(testbed.Program)+":"+os.Getenv("PATH"))
-				bed.Sync()
+				bed.SyncOrBrake()
 			}
 			run(colleague, p.theirs)
 			run(d, p.own)

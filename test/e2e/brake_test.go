@@ -21,7 +21,7 @@ func TestAStopIsDiscardedAndUndoneInTheConsole(t *testing.T) {
 	before := bed.RequireSame()
 	for i := range 4 {
 		require.NoError(t, os.RemoveAll(bed.Device(2).Path(fmt.Sprint(i))))
-		bed.Device(2).Wait()
+		bed.Device(2).WaitOrBrake()
 	}
 	counted(t, bed, health.Braked, 1)
 

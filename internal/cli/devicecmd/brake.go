@@ -42,7 +42,7 @@ func discardCommand() *cobra.Command {
 		Use:   "discard PATH...",
 		Short: "Quarantine a held or braked file, or all in a directory, and go back to the last save",
 		Long: `Quarantine a held or braked file, or all in a directory, and go back to the last save.
-A deletion that the brake stopped is taken back too, and so is a save that waits for room on the servers.
+A deletion that the brake stopped is taken back too, and so is a save that waits for room on the servers, or for write access.
 
 This also offers to undo the changes that reached the others before the brake came on: those
 under the path, or all in the folder once nothing there is braked. The brake is then off.`,
@@ -106,13 +106,4 @@ func offerUndo(cmd *cobra.Command, at target, d device.Decision, undo bool) erro
 		}
 	}
 	return applyPlan(cmd, at, plan)
-}
-
-// nameBraked lists the files that a wait did not wait for.
-func nameBraked(cmd *cobra.Command, state string) error {
-	paths, err := ask(cmd, state, device.CallBraked, false)
-	for _, path := range paths {
-		tell(cmd, "%s: braked", cliutil.Text(path))
-	}
-	return err
 }

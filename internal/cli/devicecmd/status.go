@@ -1,6 +1,7 @@
 package devicecmd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -206,9 +207,10 @@ func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait",
 		Short: "Wait until this device is in sync",
-		Long: `Wait until every finished save is acknowledged, held, braked or quarantined, every
+		Long: `Wait until every finished save is acknowledged, held or quarantined, every
 revision acknowledged so far can be read here, and repairs are done.
-Each file that is held or braked, or whose newer revision has to wait, is named on standard error.`,
+Each file that is held, or whose newer revision has to wait, is named on standard error.
+If finished saves cannot leave until a person acts, this names them and exits 1.`,
 		Example: "  cp report.pdf ~/Vouch/shared/ && vouch wait\n  vouch wait --timeout 10m",
 		Args:    cobra.NoArgs,
 	}
@@ -224,15 +226,12 @@ Each file that is held or braked, or whose newer revision has to wait, is named 
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		stop := showTraffic(ctx, cmd, found.state)
-		err = awaitSync(ctx, found.state)
+		stopped, err := awaitSync(ctx, found.state)
 		stop()
-		if err == nil {
-			status, err := readStatus(cmd.Context(), found.state)
-			printProblems(cmd.ErrOrStderr(), status.Unsynced)
-			if status.Braked > 0 {
-				return nameBraked(cmd, found.state)
-			}
-			return err
+		if err == nil || len(stopped) > 0 {
+			status, failure := readStatus(cmd.Context(), found.state)
+			printProblems(cmd.ErrOrStderr(), append(status.Unsynced, stopped...))
+			return cmp.Or(err, failure)
 		} else if !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
@@ -249,14 +248,14 @@ Each file that is held or braked, or whose newer revision has to wait, is named 
 }
 
 // awaitSync also waits for a device that is starting or restarting.
-func awaitSync(ctx context.Context, state string) error {
+func awaitSync(ctx context.Context, state string) ([]report.Problem, error) {
 	for ctx.Err() == nil {
-		if _, err := device.CallWait.Do(ctx, state, false, local.Watcher{}); !errors.Is(err, local.ErrNotRunning) && ctx.Err() == nil {
-			return err
+		if stopped, err := device.WaitAt(ctx, state); !errors.Is(err, local.ErrNotRunning) && ctx.Err() == nil {
+			return stopped, err
 		}
 		clock.Sleep(ctx, 10*time.Millisecond)
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
 func showTraffic(ctx context.Context, cmd *cobra.Command, state string) (stop func()) {

@@ -24,6 +24,7 @@ const (
 	parallelAsides = 32
 	brakedReason   = "discarded: the brake stopped it"
 	noRoomReason   = "discarded: the servers had no room for it"
+	noAccess       = "this device may no longer write there"
 )
 
 var errStillChanging = errors.New("a program is still changing files there: stop it first")
@@ -41,17 +42,6 @@ func (c *Core) braked(f *folder) []*op {
 		return nil
 	}
 	return slices.DeleteFunc(f.unsent(), func(o *op) bool { return c.queued[o.key()][len(c.queued[o.key()])-1] != o })
-}
-
-// BrakedPaths lists the files whose changes the brake has stopped.
-func (c *Core) BrakedPaths() (paths []string) {
-	for _, f := range c.allFolders() {
-		var ops []*op
-		c.locked(func() { ops = c.braked(f) })
-		inChunks(c, ops, func(o *op) { paths = append(paths, c.pathAt(f, o.Op.Place)) })
-	}
-	slices.Sort(paths)
-	return paths
 }
 
 // QueueSettling returns once the changes made so far are queued, and so are covered by an approval.
@@ -76,7 +66,7 @@ type Discarded struct {
 	Files, Left int
 }
 
-// DiscardBraked takes back the changes that are braked, or wait for room, at or under a path, which need not exist any
+// DiscardBraked takes back the changes that are braked, or wait for room or for write access, at or under a path, which need not exist any
 // more. What they saved goes to quarantine first, and their files then follow the servers.
 func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, err error) {
 	var f *folder
@@ -88,6 +78,8 @@ func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, 
 			done.Folder, reason = f.Id, brakedReason
 		case f.queue.Deferral.ShortOfRoom():
 			reason = noRoomReason
+		case !f.Writer && len(f.queue.Ops) > 0:
+			reason = "discarded: " + noAccess
 		}
 	})
 	if reason == "" {
@@ -129,7 +121,7 @@ func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, 
 }
 
 func (c *Core) chooseBraked(f *folder, path string) []*op {
-	if !f.queue.Deferral.Braked() && !f.queue.Deferral.ShortOfRoom() { // It has been approved meanwhile.
+	if f.Writer && !f.queue.Deferral.Braked() && !f.queue.Deferral.ShortOfRoom() { // It has been approved meanwhile.
 		return nil
 	}
 	for _, k := range slices.Collect(maps.Keys(c.due)) {

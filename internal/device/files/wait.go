@@ -81,13 +81,19 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 	}); err != nil {
 		return err
 	}
-	heads, err := c.heads(ctx, in)
-	if err != nil {
-		return err
-	}
+	var heads map[*folder]uint64
 	for {
-		if err := c.until(ctx, func() bool { return c.reached(heads, in) }); err != nil {
+		granted := heads == nil
+		if err := c.until(ctx, func() bool {
+			granted = granted || slices.ContainsFunc(c.all, func(f *folder) bool { _, asked := heads[f]; return f.Member && in.covers(f) && !asked })
+			return granted || c.reached(heads, in)
+		}); err != nil {
 			return err
+		} else if granted {
+			if heads, err = c.heads(ctx, in); err != nil {
+				return err
+			}
+			continue
 		}
 		// So that files/ shows it all, and any damage found on the way is dealt with too.
 		var repaired int

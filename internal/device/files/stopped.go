@@ -1,0 +1,73 @@
+package files
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/device/report"
+)
+
+// stopPatience is what a wait that cannot succeed gives to the work that can still move.
+const stopPatience = 2 * time.Second
+
+// WaitOrStop is Wait for one who relies on it. If finished saves cannot leave until a person acts, it returns those.
+func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, stopPatience) && len(c.stopped()) == 0 {
+		}
+		cancel()
+	}()
+	for {
+		passedOver := false // The person may act before the saves are listed.
+		err := c.wait(ctx, scope{covers: everyFolder.covers, stuck: func(f *folder) bool {
+			passedOver = passedOver || f.waitsForPerson() && len(f.queue.Ops) > 0
+			return f.waitsForPerson()
+		}})
+		if stopped := c.stopped(); len(stopped) > 0 {
+			return stopped, nil
+		} else if err != nil || !passedOver {
+			return nil, err
+		}
+	}
+}
+
+// stopped lists the files whose finished saves wait for a person.
+func (c *Core) stopped() []report.Problem {
+	why := map[string]string{}
+	for _, f := range c.allFolders() {
+		var ops []*op
+		reason := "braked"
+		c.locked(func() {
+			if f.waitsForPerson() {
+				ops = f.unsent()
+			}
+			if !f.Writer {
+				reason = noAccess
+			}
+		})
+		inChunks(c, ops, func(o *op) { why[c.pathAt(f, o.Op.Place)] = reason })
+	}
+	var undecided []key
+	c.locked(func() { undecided = slices.Collect(maps.Keys(c.undecided)) })
+	inChunks(c, undecided, func(k key) {
+		switch e := c.get(k); {
+		case !e.exists():
+		case !k.folder.Writer:
+			why[c.path(e)] = noAccess
+		case k.folder.rulesProblem != nil:
+			why[c.path(e)] = "its folder's ignore rules cannot be read"
+		}
+	})
+	var stopped []report.Problem
+	for path, reason := range why {
+		stopped = append(stopped, report.Problem{Path: path, Message: reason})
+	}
+	slices.SortFunc(stopped, func(a, b report.Problem) int { return strings.Compare(a.Path, b.Path) })
+	return stopped
+}
