@@ -27,6 +27,8 @@ const (
 	unseen = 1 << 20
 )
 
+var errNotLoaded = errors.New("the metadata servers are running without the backup, and take none now. Begin again with 'vouch admin restore init', in new directories")
+
 // Map returns the cluster's map as a backup has it.
 func (a *Archive) Map(ctx context.Context, m *Manifest) (*wire.ClusterMap, error) {
 	clusterMap := &wire.ClusterMap{}
@@ -38,9 +40,10 @@ func (a *Archive) Map(ctx context.Context, m *Manifest) (*wire.ClusterMap, error
 }
 
 // NewRestore numbers a restore. The time and chance keep it apart from other restores of the same backup.
+// Time counts in microseconds, so that it soon passes the margin that an earlier restore added.
 func NewRestore(m *Manifest, lost *wire.ClusterMap, now time.Time) *wire.Restore {
 	return &wire.Restore{
-		Number:     max(lost.Version+unseen, uint64(max(now.Unix(), 0))),
+		Number:     max(lost.Version+unseen, uint64(max(now.UnixMicro(), 0))),
 		Backup:     m.Hash[:],
 		FolderBase: lost.Restore.GetFolderBase() + unseen + rand.Uint32N(16*unseen),
 	}
@@ -70,6 +73,8 @@ func (a *Archive) Load(ctx context.Context, m *Manifest, cluster Cluster, foundi
 		epoch, err := ask(ctx, func(ctx context.Context) (uint64, error) { return cluster.Meta.Epoch(ctx, s.group) })
 		if err != nil {
 			return err
+		} else if epoch < folder.RestoredEpoch(founding.Restore) {
+			return errNotLoaded
 		}
 		r := &reader{store: s}
 		err = eachBatch(ctx, r.blocksSince(m.Groups[s.group], Group{}), func(ctx context.Context, keys []wire.BlockKey) error {

@@ -119,11 +119,9 @@ func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progre
 	if err = errors.Join(err, founding.UnmarshalVT(r.Founding)); err != nil {
 		return 0, err
 	}
-	if lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress); err != nil {
-		return 0, err
-	}
-	r.Loaded = true
-	return lacking, r.save(a.Dir)
+	lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress)
+	r.Loaded = err == nil // An earlier load says nothing of servers that have been emptied since.
+	return lacking, errors.Join(err, r.save(a.Dir))
 }
 
 // CheckRestoreLoaded needs no server.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +57,22 @@ func TestAnOpeningThatWasCutShortIsFinished(t *testing.T) {
 	bed.Restart("gateway1")
 	bed.Device(1).Write("saved", "after the restore")
 	bed.Device(1).Wait()
+}
+
+func TestALoadFailsOnServersThatRunWithoutTheBackup(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	take(bed, archive)
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	for _, server := range bed.Servers[:3] {
+		bed.Kill(server.Name)
+	}
+	for _, server := range bed.Servers[:3] {
+		require.NoError(t, os.RemoveAll(server.Dir))
+		bed.Restart(server.Name)
+	}
+	require.Eventually(t, func() bool { return bed.RunAdmin("cluster", "recover", "--accept-loss").Code == 0 }, testbed.Patience, 100*time.Millisecond)
+	bed.RunAdmin("restore", "load", archive).Fails(1, "running without the backup")
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").Fails(1, "has not finished")
 }

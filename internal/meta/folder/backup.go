@@ -22,7 +22,7 @@ func LogKeys(folder uint64) (lower, upper kv.Key) {
 
 // RestoredEpoch is where a restore begins. It is past every floor and stamp of the cluster that
 // was lost, so no delete that is still on its way can take a block that has been confirmed since.
-func RestoredEpoch(restore *wire.Restore) uint64 { return restore.Number << 24 }
+func RestoredEpoch(restore *wire.Restore) uint64 { return restore.Number << 8 }
 
 // Restored returns a backup's keys as a restored shard is to have them. Run it under kv.Catch.
 func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pages.Entry] {
