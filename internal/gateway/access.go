@@ -32,6 +32,7 @@ var (
 type roster struct {
 	confirmed instant // When the last answered watch was sent.
 	heard     instant // When it was answered.
+	proposals proposals
 
 	mu      sync.Mutex
 	devices map[string][]*device // By name. A revoked key may share one with its successor.
@@ -157,6 +158,9 @@ func (s *Server) watchControl() {
 		reply, err := s.meta.Watch(ctx, request)
 		cancel()
 		if err != nil {
+			if s.roster.checkLease() != nil {
+				s.roster.proposals.withdraw()
+			}
 			clock.Sleep(s.life, retryPause)
 			continue
 		}
@@ -164,6 +168,9 @@ func (s *Server) watchControl() {
 		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion()}
 		moved := s.adoptMap(m)
 		changed := s.roster.invalidate(reply)
+		if reply.EverythingChanged {
+			s.roster.proposals.withdraw()
+		}
 		s.roster.confirmed.set(sent)
 		s.roster.heard.set(time.Now())
 		for _, d := range changed {

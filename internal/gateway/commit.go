@@ -97,12 +97,9 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
 				SentNs: request.SentNs,
 			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
-				if err := s.permits(d, folder, wire.Permission_WRITE); err != nil {
-					return nil, err
-				}
 				proposed := time.Now()
 				defer func() { s.metrics.waited("shard", time.Since(proposed)) }()
-				return s.propose(ctx, d, request.BrakeUsed, commit)
+				return s.proposeChecked(ctx, d, request, commit)
 			})
 		}
 		if !answer.GetReconfirm() {

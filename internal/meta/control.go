@@ -25,7 +25,7 @@ const maxNoteBytes, largeCommandBytes = 4096, 4096
 type controlGroup struct {
 	server  *Server
 	founded atomic.Bool
-	era     atomic.Uint64 // The recoveries up to this one are known to be marked.
+	checked atomic.Pointer[wire.Recovery] // What the state is known to have taken in.
 	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
 	large *semaphore.Weighted
 

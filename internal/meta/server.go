@@ -71,6 +71,9 @@ func Open(cfg Config) (*Server, error) {
 	}
 	s.peers = metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer})
 	s.peers.Learn(cfg.Founding)
+	if cfg.SettingsDir != "" {
+		s.learn(s.savedMap())
+	}
 	return s, nil
 }
 
@@ -105,6 +108,9 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return every(ctx, recountInterval, s.countEarlierFormats()) })
 	tasks.Go(func() error { return every(ctx, uploadsInterval, s.forgetOldUploads) })
 	tasks.Go(func() error { return every(ctx, replicateInterval, s.replicate) })
+	if s.cfg.SettingsDir != "" {
+		tasks.Go(func() error { return s.keepMapSaved(ctx) })
+	}
 	return tasks.Wait()
 }
 

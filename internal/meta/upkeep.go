@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
 
@@ -20,24 +21,23 @@ func (s *Server) replicate(ctx context.Context) {
 	}
 }
 
-// markRecovery tells the control group of a recovery, which only its terms show.
+// markRecovery tells the control group that it has gone back, which only its terms and the maps that servers keep can show.
 func (s *Server) markRecovery(ctx context.Context) error {
-	era := s.host.Era(wire.ControlGroup)
-	if era <= s.control.era.Load() {
+	seen := &wire.Recovery{Era: s.host.Era(wire.ControlGroup), Map: s.host.Map()}
+	if checked := s.control.checked.Load(); seen.Era == checked.GetEra() && seen.Map == checked.GetMap() {
 		return nil
 	}
-	marked, err := confirmedView(ctx, s, wire.ControlGroup, control.Era)
-	if err == nil && marked < era {
-		command := &wire.ControlCommand{Format: s.controlFormat(), TimeNs: s.now().UnixNano(), Actor: s.cfg.Name}
+	back, err := confirmedView(ctx, s, wire.ControlGroup, func(r kv.Reader) (bool, error) { return control.WentBack(r, seen) })
+	if err == nil && back {
+		command := &wire.ControlCommand{Format: s.controlFormat(), TimeNs: s.now().UnixNano(), Actor: s.cfg.Name, Recovery: seen}
 		if command.Format < control.UpkeepFormat {
 			return nil
 		}
-		s.peers.Learn(s.host.Map())
-		command.Recovery = &wire.Recovery{Era: era, Map: s.peers.Map()}
+		s.cfg.Logger.Warn("the control group has gone back to an earlier state, and may have lost changes")
 		_, err = propose[control.Result](ctx, s, wire.ControlGroup, command)
 	}
 	if err == nil {
-		s.control.era.Store(era)
+		s.control.checked.Store(seen)
 	}
 	return err
 }

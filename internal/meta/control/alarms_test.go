@@ -14,7 +14,7 @@ import (
 
 func (g *group) massChange(name string, first time.Time) {
 	g.apply(&wire.ControlCommand{MassChanges: &wire.MassChanges{Devices: []*wire.MassChange{{Device: name, Folders: []*wire.Activity{
-		{Folder: wire.FolderID(1, 1), Changed: 1000, FirstTimeNs: first.UnixNano(), LastTimeNs: first.UnixNano()},
+		{Folder: kv.LastNumber(kv.Get(g, named(folderTag, "art"))), Changed: 1000, FirstTimeNs: first.UnixNano(), LastTimeNs: first.UnixNano()},
 	}}}}})
 }
 

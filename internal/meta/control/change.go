@@ -2,6 +2,7 @@ package control
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,7 @@ type edit struct {
 	folders    map[string]*wire.Folder
 	devices    map[string]*wire.Device // Everyone whose access changes.
 	created    []*wire.Folder
+	drawn      map[uint64]bool // Their ids.
 	writes     []func()
 	actions    []string
 }
@@ -38,7 +40,7 @@ func (m *machine) change(change *wire.Change) error {
 		m.Reply = kv.Decode[wire.ChangeReply](replyKey, done[1:])
 		return nil
 	}
-	e := &edit{machine: m, clusterMap: loadMap(m.tx), folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}}
+	e := &edit{machine: m, clusterMap: loadMap(m.tx), folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, drawn: map[uint64]bool{}}
 	for _, stage := range []func() error{
 		func() error { return each(e, change.PutServers, e.putServer) },
 		func() error { return each(e, change.RemoveServers, e.removeServer) },
@@ -152,12 +154,26 @@ func (e *edit) createFolder(name string) (string, error) {
 	shard := shards[e.state.Totals.Folders%uint64(len(shards))].Id
 	e.state.Totals.Folders++
 	folder := &wire.Folder{Id: wire.FolderID(shard, e.clusterMap.Restore.GetFolderBase()+uint32(e.state.Totals.Folders)), Name: name}
+	if e.command.Format >= 3 {
+		folder.Id = e.drawFolderID(shard, name)
+	}
 	e.folders[name], e.created = folder, append(e.created, folder)
 	e.later(func() {
 		e.tx.Set(named(folderTag, name), number(folder.Id))
 		e.tx.Set(kv.Table(folderNameTag).Number(folder.Id), []byte(name))
 	})
 	return fmt.Sprintf("create folder %q", name), nil
+}
+
+// drawFolderID does not count, since servers that go back would count again, and devices would send a lost folder's files into the new one.
+func (e *edit) drawFolderID(shard uint32, name string) uint64 {
+	for sum := wire.Sum(fmt.Append(nil, e.command.TimeNs, e.command.Change.Id, name)); ; sum = wire.Sum(sum[:]) {
+		id := wire.FolderID(shard, binary.BigEndian.Uint32(sum[:]))
+		if !e.drawn[id] && kv.Get(e.tx, FolderNameKey(id)) == nil {
+			e.drawn[id] = true
+			return id
+		}
+	}
 }
 
 func (e *edit) device(name string) *wire.Device {

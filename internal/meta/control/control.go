@@ -35,7 +35,7 @@ import (
 // by the rules of its own format, so that an old log replays to the same state.
 // Format 2 changed what a device inherits with a name, and added mass changes, sightings, clearing, freezing
 // and the listing of administrators and authorities.
-// Format 3 lets groups gain replicas, and marks a recovery.
+// Format 3 lets groups gain replicas, draws folders' ids, and marks a recovery.
 const Format = 3
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }

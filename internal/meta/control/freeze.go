@@ -38,5 +38,8 @@ func (m *machine) note(note *wire.AuditNote) {
 	if m.command.Format >= 2 && note.Device != "" {
 		changed = []string{note.Device}
 	}
+	if m.command.Format >= UpkeepFormat && note.GoingBack {
+		m.goBack()
+	}
 	m.record(m.command.Actor, []string{note.Action}, changed)
 }

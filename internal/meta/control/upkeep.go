@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"time"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
@@ -31,23 +32,31 @@ func (m *machine) replicate() {
 	m.record(m.command.Actor, []string{fmt.Sprintf("give each group %d replicas", size)}, nil)
 }
 
-// Era returns that of the last recovery that was marked.
-func Era(r kv.Reader) (_ uint64, err error) {
+// WentBack reports that the group has been recovered since it last noted that, or has lost a map that it once committed.
+func WentBack(r kv.Reader, seen *wire.Recovery) (_ bool, err error) {
 	defer kv.Catch(&err)
-	return loadState(r).Era, nil
+	return seen.Era > loadState(r).Era || seen.Map.GetVersion() > loadMap(r).GetVersion(), nil
 }
 
 // markRecovery makes whatever follows newer than all that servers have seen, since they ignore older versions.
-// Every map was once committed, so a later one than the stored is the better to go on from.
-func (m *machine) markRecovery(recovery *wire.Recovery) {
-	if recovery.Era <= m.state.Era {
+// Every map was once committed, and servers use its keys, so a later one than the stored is the one to go on from.
+func (m *machine) markRecovery(seen *wire.Recovery) {
+	stored := loadMap(m.tx)
+	if seen.Map.GetVersion() > stored.Version {
+		stored = seen.Map
+	} else if seen.Era <= m.state.Era {
 		return
 	}
-	if m.Map = loadMap(m.tx); recovery.Map.GetVersion() > m.Map.Version {
-		m.Map = recovery.Map
-	}
-	m.Map.Version += lostMaps
+	stored.Version += lostMaps
+	m.Map, m.state.Era = stored, max(m.state.Era, seen.Era)
 	kv.Save(m.tx, kv.Table(mapTag), m.Map)
-	m.state.Era, m.state.Version = recovery.Era, m.state.Version+lostVersions
-	m.record(m.command.Actor, []string{"go on after a recovery"}, nil)
+	m.goBack()
+	m.record(m.command.Actor, []string{"go on from an earlier state"}, nil)
+}
+
+// goBack has every device welcomed again as after a restore, so that it sends nothing until it knows what was lost.
+// The number follows the clock, since the lost history may have drawn some too.
+func (m *machine) goBack() {
+	m.state.Restored = max(m.state.Restored+1, uint64(max(time.Unix(0, m.command.TimeNs).UnixMilli(), 0))/64)
+	m.state.Version += lostVersions
 }

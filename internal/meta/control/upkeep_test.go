@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,4 +70,13 @@ func TestAfterARecoveryWatchersOfTheLostHistoryHearOfEverything(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, reply.EverythingChanged)
 	require.Len(t, reply.Map.GetServers(), 6)
+}
+
+func TestAFolderNeverTakesTheIDOfOneThatWasLost(t *testing.T) {
+	g := newGroup(t)
+	lost := &group{Memory: g.Clone(), t: t, now: g.now.Add(-time.Second)}
+	create := func(g *group) uint64 {
+		return g.change(&wire.Change{CreateFolders: []string{"art"}}).Reply.Folders[0].Id
+	}
+	require.NotEqual(t, create(lost), create(g))
 }

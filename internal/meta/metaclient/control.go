@@ -79,7 +79,12 @@ func (c *Client) Change(ctx context.Context, change *wire.Change) (*wire.ChangeR
 
 // Note adds an action that is no Change, such as a rewind, to the audit log.
 func (c *Client) Note(ctx context.Context, action string) error {
-	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaNote, &wire.AuditNote{Action: action})
+	return c.Record(ctx, &wire.AuditNote{Action: action})
+}
+
+// Record is Note, for an action that devices are to hear of.
+func (c *Client) Record(ctx context.Context, note *wire.AuditNote) error {
+	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaNote, note)
 	return err
 }
 

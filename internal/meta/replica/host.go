@@ -82,7 +82,7 @@ func (h *Host) Register(mux *rpc.Mux) {
 	})
 	wire.MetaLoad.Handle(mux, h.load)
 	wire.OverrideRestartGate.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.RaftOverride) (*wire.RaftOverrideReply, error) {
-		groups, err := h.Override(request.Servers...)
+		groups, err := h.override(request)
 		return &wire.RaftOverrideReply{Groups: groups}, err
 	})
 }
@@ -271,16 +271,20 @@ func (h *Host) Ready() error {
 // the remaining servers, and lists them. Acknowledged commits that only
 // the others held are lost.
 func (h *Host) Override(remaining ...string) (groups []uint32, err error) {
+	return h.override(&wire.RaftOverride{Servers: remaining})
+}
+
+func (h *Host) override(request *wire.RaftOverride) (groups []uint32, err error) {
 	r := h.run.Load()
 	if r == nil || !r.act(func() {
 		for _, g := range *r.groups.Load() {
-			if g.replica.Override(remaining, time.Now()) {
+			if (request.Groups == nil || slices.Contains(request.Groups, g.id)) && g.replica.Override(request.Servers, time.Now()) {
 				groups = append(groups, g.id)
 			}
 		}
 	}) {
 		return nil, errors.New(*h.outage.Load())
 	}
-	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups, "remaining", remaining)
+	h.cfg.Logger.Warn("an administrator overrode the restart gate", "groups", groups, "remaining", request.Servers)
 	return groups, nil
 }

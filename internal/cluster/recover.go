@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"vouch/internal/clock"
+	"vouch/internal/health"
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/wire"
+)
+
+const (
+	// A gateway has heard of a change to devices' access within this time, or has withdrawn its commits.
+	gatewayLease    = 6 * time.Second
+	recoveryTimeout = 2 * time.Minute
+)
+
+// Recover makes the stopped groups go on with the servers that answer, and tells of its steps. It may be repeated.
+// The control group goes first, so that no shard takes a device's queued work before that device knows to check it.
+func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	statuses, err := a.Meta.Status(ctx)
+	if err != nil {
+		return err
+	}
+	stopped := leaderless(a.Meta.Map(), statuses)
+	if len(stopped) == 0 {
+		return errors.New("no group is waiting for a missing disk; see 'vouch admin cluster status'")
+	}
+	var remaining []string
+	for _, status := range statuses {
+		if len(status.Groups) == 0 && status.Problem != "" {
+			tell(fmt.Sprintf("%s is left out: %s", status.Server, status.Problem))
+		} else {
+			remaining = append(remaining, status.Server)
+		}
+	}
+	if stopped[0] == wire.ControlGroup {
+		if err := a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped[:1]}); err != nil {
+			return err
+		}
+		tell("The control group goes on.")
+		stopped = stopped[1:]
+	}
+	note := &wire.AuditNote{Action: "recover metadata, accepting loss, with " + strings.Join(remaining, ", "), GoingBack: len(stopped) > 0}
+	if err := a.Meta.Record(ctx, note); err != nil || len(stopped) == 0 {
+		return err
+	}
+	clock.Sleep(ctx, gatewayLease)
+	return a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped})
+}
+
+// override fails unless each of the groups has a leader before the request lapses.
+func (a *Admin) override(ctx context.Context, request *wire.RaftOverride) error {
+	const patience, pause = consensus.OverrideTicks*consensus.TickInterval + 3*time.Second, 200 * time.Millisecond
+	for _, name := range request.Servers {
+		server, err := a.Meta.Server(name)
+		if err == nil {
+			_, err = wire.OverrideRestartGate.Do(ctx, server, request)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	for began := time.Now(); ; clock.Sleep(ctx, pause) {
+		late := time.Since(began) > patience
+		statuses, err := a.Meta.Status(ctx)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		stopped := slices.DeleteFunc(leaderless(a.Meta.Map(), statuses), func(id uint32) bool { return !slices.Contains(request.Groups, id) })
+		if len(stopped) == 0 {
+			return nil
+		} else if late {
+			return fmt.Errorf("groups %v are still stopped: each needs a majority of its servers running, and one of those with its disk; see 'vouch admin cluster status'", stopped)
+		}
+	}
+}
+
+func leaderless(m *wire.ClusterMap, statuses []*wire.MetaStatus) (groups []uint32) {
+	for _, group := range m.Groups {
+		if health.LeaderView(group.Id, statuses).Leader == "" {
+			groups = append(groups, group.Id)
+		}
+	}
+	return groups
+}
