@@ -52,8 +52,6 @@ type Admin struct {
 	Meta   *metaclient.Client
 	Blocks *blockclient.Client
 	Survey *survey.Surveyor
-
-	seeds []string
 }
 
 // OpenAdmin reads an administrator's directory. It dials when first needed.
@@ -82,7 +80,7 @@ func OpenAdmin(dir string) (*Admin, error) {
 }
 
 func newAdmin(dir string, credentials *identity.Credentials, seeds []string) *Admin {
-	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir, seeds: seeds}
+	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir}
 	a.Meta = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: a.Dialer})
 	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map})
 	a.Survey = survey.New(a.Meta, a.Dialer)

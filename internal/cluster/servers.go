@@ -129,15 +129,14 @@ func (a *Admin) server(ctx context.Context, name string) (*wire.Server, error) {
 	return nil, fmt.Errorf("the cluster has no server named %q", name)
 }
 
-// changeServers also refreshes this administrator's seeds, which would
-// otherwise all go stale as metadata servers are replaced.
+// changeServers reads the map again, since the change may have taken the last of the seeds.
 func (a *Admin) changeServers(ctx context.Context, change *wire.Change) error {
 	if err := a.Change(ctx, change); err != nil {
 		return err
 	}
-	m, err := a.Meta.FetchMap(ctx)
-	if err == nil && !slices.Equal(a.seeds, m.Addresses(identity.Meta)) {
-		err = saveSeeds(a.Dir, m.Addresses(identity.Meta))
+	_, err := a.Meta.FetchMap(ctx)
+	if err == nil {
+		err = a.refreshSeeds()
 	}
 	if err != nil { // The change stands, so the command has not failed.
 		slog.Warn("cannot bring the metadata servers in "+adminFile+" up to date", "error", err)
