@@ -91,6 +91,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.handOver(e)
 		c.leaveCompanions(e)
 		c.lingerIfLastChance(e)
+		c.noteLink(e, c.seen.LinkLeft)
 		c.retireBytes(e)
 		c.retireContent(e)
 		c.noteSynced(e.folder, e.Place)
@@ -103,9 +104,11 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.handOver(e)
 		c.leaveCompanions(e)
 		if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.ConflictOf == 0 {
-			e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content)) // Whoever wrote it, a colleague has put it there.
+			c.markAsTheirs(e)
 		}
+		c.noteLink(e, c.seen.LinkLeft)
 		c.relocate(e, e.Remote.Place)
+		c.noteLink(e, c.seen.LinkCame)
 	case plan.Replace:
 		return c.replace(e)
 	case plan.GoBack:
@@ -162,7 +165,9 @@ func (c *Core) replace(e *file) bool {
 		stored = c.absent(nil, e.Remote.Content)
 		stored.Coming = !e.folder.Rebuilding && !c.onDemand(e)
 	}
+	c.noteLink(e, c.seen.LinkLeft)
 	c.install(e, stored)
+	c.noteLink(e, c.seen.LinkCame)
 	return true
 }
 

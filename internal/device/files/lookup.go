@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"syscall"
 
 	"vouch/internal/wire"
@@ -17,9 +18,35 @@ func (c *Core) LookupAgain(directory Node, name string) (Attr, error) {
 	return c.lookup(directory, name, true)
 }
 
+// LookupFor is either of those for a program. With isWatched, the core must hear of the next lookup of that name too.
+func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (attr Attr, isWatched bool, err error) {
+	c.mu.Lock()
+	defer c.unlock()
+	attr, err = c.lookupLocked(directory, name, again)
+	parent, _ := c.directory(directory)
+	if parent == nil {
+		return attr, false, err
+	}
+	switch path := c.pathOf(parent.folder, placeIn(parent.id, name)); {
+	case errors.Is(err, syscall.ENOENT):
+		c.seen.Miss(p, path)
+		return attr, true, err
+	case err == nil && attr.Mode.IsRegular() && c.seen.IsMissed(path):
+		if !again {
+			c.seen.Find(p, path)
+		}
+		return attr, c.seen.IsMissed(path), nil
+	}
+	return attr, false, err
+}
+
 func (c *Core) lookup(directory Node, name string, again bool) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
+	return c.lookupLocked(directory, name, again)
+}
+
+func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, error) {
 	if directory == Root {
 		f, err := c.knownFolder(name)
 		if err != nil {

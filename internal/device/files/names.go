@@ -113,6 +113,9 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		c.noteSaveBy(judged.program, e, source.Saved.CloneVT(), c.newOpID(), judged.staleParent, nil)
 	}
+	if n.kind == wire.Kind_FILE && !judged.settled {
+		c.seen.Program(p).Move(c.targetOf(source), c.targetOf(e), false)
+	}
 	c.stampInode(source)
 	c.save(source)
 	return c.lookedUp(e), nil

@@ -21,11 +21,14 @@ func (h Handle) IsWatched() bool { return h&watchedHandle != 0 }
 func (c *Core) noteOpen(number Handle, h *handle) Handle {
 	n, program := h.node, c.seen.Program(h.opener)
 	if lost := n.orphan; lost.where() != nil { // The open lost a race with a revision.
-		t := seen.Target{Path: c.pathsTo(n.folder, lost.place, nil)[0], File: lost.entry, Version: entry.VersionOf(lost.saved)}
+		t := seen.Target{Path: c.pathOf(n.folder, lost.place), File: lost.entry, Version: entry.VersionOf(lost.saved)}
 		copy(t.Revision[:], lost.parent)
 		c.noteRead(program, n, lost.place, t)
 	}
 	for _, e := range c.entriesOf(n) {
+		if c.meet(program, e); h.writable() {
+			program.Create(c.targetOf(e))
+		}
 		t, size := c.targetOf(e), int64(e.Saved.GetContent().GetSize())
 		if n.work != nil && n.work.Parent != nil {
 			t.Version = seen.Version{} // It shows a stale save.

@@ -165,11 +165,12 @@ func TestANameMayBeExchangedWithItsOwnConflictCopyJustAfterAStaleSave(t *testing
 	}
 }
 
-func TestAStaleProgramMayChooseTheConflictCopy(t *testing.T) {
+func TestAProgramThatHasReadTheWinnerMayChooseItsConflictCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b, editor := staleEditor(s)
 		editor.write("doc", "mine")
 		settle(a, b)
+		editor.read("doc")
 		editor.child().rename(strings.TrimPrefix(b.Conflicts()[0].Path, "shared/"), "doc")
 		editor.write("doc", "mine again")
 		require.Equal(t, tree{".vouchignore": "*.ignored\n", "doc": "mine again"}, requireSame(a, b))

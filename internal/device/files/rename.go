@@ -72,14 +72,19 @@ func (c *Core) exchange(p Process, e, other *file) {
 	if e.ConflictOf == other.id || !settle.IsTemporary(string(e.Place.Name)) && (other.Agreed == nil || settle.IsTemporary(string(other.Place.Name))) {
 		e, other = other, e
 	}
-	for _, side := range []*file{e, other} {
-		if side.Agreed != nil && !settle.IsTemporary(string(side.Place.Name)) {
-			c.births.Remove(side.inode()) // A swap is no save, unless it puts a temporary file in place.
-		}
-	}
+	c.noteMoved(e) // A swap is no save, unless it puts a temporary file in place.
+	c.noteMoved(other)
 	origin, place, aside := e.Place, other.Place, placeIn(e.Place.Directory, order.AsideName(e.id))
+	mover := c.seen.Program(p)
+	c.meet(mover, e)
+	from, carried := c.targetOf(e), c.carryKnowledge(p, e, aside)
 	e.Place = aside
 	c.save(e)
+	parked := c.targetOf(e)
+	if carried(); e.Kind == wire.Kind_FILE {
+		mover.Move(from, parked, false)
+		defer mover.Forget(parked)
+	}
 	c.move(p, other, origin)
 	c.move(p, c.at(e.folder, aside), place)
 	if e.Agreed.GetPlace().EqualVT(aside) {
@@ -89,7 +94,9 @@ func (c *Core) exchange(p Process, e, other *file) {
 
 // move puts e's inode at a place, in the stead of whatever is there.
 func (c *Core) move(p Process, e *file, place *wire.Place) {
-	mover, from, fromName := c.seen.Program(p), c.targetOf(e), string(e.Place.Name)
+	mover := c.seen.Program(p)
+	c.meet(mover, e)
+	from, fromName, carried := c.targetOf(e), string(e.Place.Name), c.carryKnowledge(p, e, place)
 	backsUp, evidence := settle.IsBackup(e.Place, place), settle.Evidence{Step: settle.OfMove(e.Place, place), Knew: mover.Knows(from)}
 	e = c.guardBackup(p, e, place)
 	if occupant := c.at(e.folder, place); occupant != nil {
@@ -132,8 +139,8 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.save(e)
 		c.transfer(e, heir, judged)
 	} else {
-		if born.unique {
-			c.births.Add(e.inode(), birth{born.tick, born.author, false})
+		if c.noteMoved(e); born.unique {
+			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author})
 		}
 		if replacesEqual && !e.isDir() {
 			e = c.split(e)
@@ -142,9 +149,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.placeSave(e, judged)
 		c.save(e)
 	}
-	if e.Kind == wire.Kind_FILE {
+	if carried(); e.Kind == wire.Kind_FILE {
 		to := c.targetOf(cmp.Or(heir, e))
-		if mover.Move(from, to, judged.program != nil && !wasStale); backsUp {
+		if mover.Move(from, to, judged.settled && !wasStale); backsUp {
 			mover.Take(to)
 		}
 	}

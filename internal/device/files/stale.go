@@ -24,11 +24,19 @@ type birth struct {
 	tick   int64
 	author *seen.Program
 	unique bool // It was made as mkstemp does, and still has that name.
+	moved  bool // It has synced under an ordinary name, and was then moved. Wherever it waits, it is no temporary file.
 }
 
 func (c *Core) noteBirth(n *node, p Process, flags int, mode fs.FileMode) {
 	likeMkstemp := flags&(os.O_RDWR|os.O_EXCL) == os.O_RDWR|os.O_EXCL && mode.Perm() == 0o600
-	c.births.Add(n.inode, birth{c.tick(), c.seen.Program(p), likeMkstemp})
+	c.births.Add(n.inode, birth{tick: c.tick(), author: c.seen.Program(p), unique: likeMkstemp})
+}
+
+// noteMoved runs before a program gives a file another name.
+func (c *Core) noteMoved(e *file) {
+	if born, _ := c.births.Peek(e.inode()); e.Kind == wire.Kind_FILE && e.Agreed != nil && !born.unique && !settle.IsTemporary(string(e.Place.Name)) {
+		c.births.Add(e.inode(), birth{moved: true})
+	}
 }
 
 // judgeEdit runs with each edit, once the draft is there. It reports whether the draft's parent changed.
@@ -49,8 +57,13 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 	w, program, parent := n.work, c.seen.Program(p), n.work.Parent
 	if e := c.entryOf(n); e != nil && e.Saved == nil {
-		parent = c.continuation(e.folder, program, c.rivalOf(e, cmp.Or(e.Intended, e.Place)), harm, parent)
+		t := c.rivalOf(e, cmp.Or(e.Intended, e.Place))
+		program.Fill(t.Path)
+		parent = c.continuation(e.folder, program, t, harm, parent)
 	} else if e != nil {
+		if c.meet(program, e); harm != seen.Append {
+			program.Create(c.targetOf(e))
+		}
 		if t := program.AsKnown(c.targetOf(e), c.formerPathsTo(n, e.Place, program)); program.Stale(t, harm) {
 			parent = c.continuation(e.folder, program, t, harm, noRevision)
 		} else if harm != seen.Append {
@@ -61,8 +74,11 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 	if h.harm, w.lastWriter, w.Parent = harm, p, parent; changed || w.author == nil {
 		w.author = program
 	}
-	if born, ok := c.births.Peek(n.inode); ok && born.author != program { // What it has read is what goes into the file.
-		c.births.Add(n.inode, birth{born.tick, program, born.unique})
+	if born, ok := c.births.Peek(n.inode); born.moved {
+		c.births.Remove(n.inode)
+	} else if ok && born.author != program { // What it has read is what goes into the file.
+		born.author = program
+		c.births.Add(n.inode, born)
 	}
 	return changed
 }
@@ -98,7 +114,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 
 // guardDeletion runs before a program takes a file away. It reports whether the file will come back.
 func (c *Core) guardDeletion(p Process, e *file) bool {
-	if e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
+	if c.meet(c.seen.Program(p), e); e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
 		return false
 	}
 	e.Agreed = &entry.Agreed{Parent: noRevision, Place: e.Agreed.Place}
@@ -131,6 +147,7 @@ func markAsCopy(e *file) *file {
 type placing struct {
 	program     *seen.Program // Whose save that is. Nil if it is none.
 	staleParent []byte
+	settled     bool // What the program knows at the new name follows from this, and not from what it knew at the old.
 }
 
 // judgePlacing judges putting source at a place, in the stead of what heir holds, if anything.
@@ -138,22 +155,35 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 	mover := c.seen.Program(p)
 	born, isSave := c.temporary(mover, source)
 	replaces := heir != nil && heir.Saved != nil
-	if source.Kind != wire.Kind_FILE || !replaces && !isSave {
+	if source.Kind != wire.Kind_FILE {
 		return placing{}
 	} else if !isSave {
 		born = birth{}
 	}
-	t := c.rivalOf(source, place)
-	if replaces {
-		t = c.targetOf(heir)
+	author, t := cmp.Or(born.author, mover), c.rivalOf(source, place)
+	for _, program := range []*seen.Program{author, mover} {
+		if replaces {
+			c.meet(program, heir)
+			t = c.targetOf(heir)
+		}
+		program.Create(t)
 	}
-	author := cmp.Or(born.author, mover)
-	judged := placing{program: seen.Responsible(author, mover, t)}
+	placed := c.targetOf(source)
+	isKnown := born.author != nil || source.Saved == nil || source.Draft != nil || mover.Known(placed).Content == placed.Content
+	if !isKnown && mover.PutBack(t) {
+		c.markAsTheirs(source)
+		if replaces {
+			return placing{staleParent: noRevision, settled: true}
+		}
+		return placing{settled: true}
+	} else if !replaces && (!isSave || !isKnown) {
+		return placing{}
+	}
+	judged := placing{program: seen.Responsible(author, mover, t), settled: isKnown}
 	switch {
 	case !replaces:
 		judged.staleParent = c.continuation(source.folder, judged.program, t, seen.Replace, nil)
-	case source.ConflictOf == heir.id && c.followsRemote(heir): // A person has chosen the conflict copy.
-	case source.ConflictOf == heir.id: // What the name shows may be on its way into that very copy.
+	case source.ConflictOf == heir.id && !c.followsRemote(heir): // What the name shows may be on its way into that very copy.
 		judged.staleParent = noRevision
 	case !seen.StaleMove(author, mover, t, born.tick):
 	case isSave:
@@ -201,5 +231,5 @@ func (c *Core) temporary(mover *seen.Program, e *file) (birth, bool) {
 		isOwn := e.Kind == wire.Kind_FILE && e.ConflictOf == 0 && entry.VersionOf(e.Saved).Theirs == 0
 		return birth{tick: e.Saved.GetArrivedNs()}, isOwn && (looksTemporary || e.Saved.GetArrivedNs() != 0 && mover.HasOnlySaved(c.targetOf(e)))
 	}
-	return born, e.ConflictOf == 0 && (born.author == mover || looksTemporary)
+	return born, e.ConflictOf == 0 && !born.moved && (born.author == mover || looksTemporary)
 }

@@ -16,7 +16,7 @@ import (
 
 // targetOf describes an entry's last save, under the name by which its writer knows it.
 func (c *Core) targetOf(e *file) seen.Target {
-	t := seen.Target{Path: c.pathsTo(e.folder, cmp.Or(e.Intended, whereabouts(e)), nil)[0], File: e.id, Version: entry.VersionOf(e.Saved)}
+	t := seen.Target{Path: c.pathOf(e.folder, cmp.Or(e.Intended, whereabouts(e))), File: e.id, Version: entry.VersionOf(e.Saved)}
 	if copy(t.Revision[:], e.Agreed.GetParent()); e.Unsent != nil {
 		copy(t.Revision[:], e.Unsent.Op)
 	}
@@ -31,7 +31,7 @@ func (c *Core) rivalOf(e *file, place *wire.Place) seen.Target {
 	if rival := c.at(e.folder, place); rival != nil && rival != e {
 		return c.targetOf(rival)
 	}
-	return seen.Target{Path: c.pathsTo(e.folder, place, nil)[0]}
+	return seen.Target{Path: c.pathOf(e.folder, place)}
 }
 
 // setOrigin says whose content sync brings to an entry.
@@ -68,7 +68,7 @@ type formerPath struct {
 
 // noteFormerPath runs once the kernel has been told that a node has left a place.
 func (c *Core) noteFormerPath(n *node, place *wire.Place) {
-	hash := c.pathsTo(n.folder, place, nil)[0]
+	hash := c.pathOf(n.folder, place)
 	n.formerPaths = slices.DeleteFunc(n.formerPaths, func(former formerPath) bool { return former.hash == hash })
 	n.formerPaths = append(n.formerPaths, formerPath{hash, c.cfg.Kernel.Fence()})
 }

@@ -112,15 +112,12 @@ func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 	if a.notices.isExpected(in.NodeId) {
 		defer uncached(out)
 	}
-	lookup := a.core.Lookup
-	if _, again := a.retrying.Load(in.Pid); again {
-		lookup = a.core.LookupAgain
-	}
-	attr, err := lookup(files.Node(in.NodeId), name)
-	if errors.Is(err, unix.ENOENT) {
+	_, again := a.retrying.Load(in.Pid)
+	attr, isWatched, err := a.core.LookupFor(a.processes.Owner(in.Pid), files.Node(in.NodeId), name, again)
+	if errors.Is(err, unix.ENOENT) { // The kernel may not remember an absence, since the core must hear who finds it.
 		a.retrying.Delete(in.Pid)
-		out.SetEntryTimeout(a.names.absent) // Node zero: the kernel may remember the absence.
-		return fuse.OK
+	} else if isWatched {
+		defer out.SetEntryTimeout(0)
 	}
 	return a.entry(out, attr, err)
 }

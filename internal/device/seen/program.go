@@ -4,13 +4,6 @@ import (
 	"math"
 )
 
-// MaxRecords is how many paths a program is remembered to know. An editor has far fewer open.
-// Past that, only what it is stale on is recorded, and past maxStaleRecords nothing.
-const (
-	MaxRecords      = 16384
-	maxStaleRecords = 4 * MaxRecords
-)
-
 // Gaps are the times since which a program's reads and saves may have gone unrecorded. Zero is never.
 // It is taken to have known every file that has arrived since.
 type Gaps struct{ Reads, Saves int64 }
@@ -27,9 +20,11 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
+	hasSearched bool // See Table.searcher.
+
 	gaps   Gaps
-	byPath map[uint64]*Record
-	byFile map[uint64]*Record
+	byPath map[uint64]*dated
+	byFile map[uint64]*dated
 }
 
 // IsVersionControl is as in ProcessInfo, and false for nil.
@@ -42,7 +37,7 @@ func (p *Program) own(t Target) (Record, bool) {
 	}
 	there := p.byPath[t.Path]
 	if latest := p.byFile[t.File]; latest != nil && (there == nil || there.File == t.File) {
-		r := *latest
+		r := latest.Record
 		if there != nil && there.Source == ByReading { // A later save by another path does not undo a reading.
 			r.Source = ByReading
 		}
@@ -51,7 +46,7 @@ func (p *Program) own(t Target) (Record, bool) {
 	if there == nil {
 		return Record{}, false
 	}
-	return *there, true
+	return there.Record, true
 }
 
 func (p *Program) mayHaveKnown(t Target, bySaving bool) bool {
@@ -89,7 +84,7 @@ func (p *Program) Follows(t Target) (revision ID, file uint64, isOther bool) {
 		return ID{}, 0, false
 	}
 	if latest := informant.byFile[r.RevisionOf]; r.Revision != (ID{}) && latest != nil && latest.RevisionOf == r.RevisionOf && latest.Theirs == r.Theirs {
-		r = *latest
+		r = latest.Record
 	}
 	return r.Revision, r.RevisionOf, r.RevisionOf != t.File
 }
@@ -170,6 +165,18 @@ func (p *Program) Take(t Target) {
 	}
 }
 
+// PutBack runs when p puts bytes at the target that it has neither read nor written, as when it gives up a save and
+// brings its backup back. It reports whether p is behind there. If so, that is no save of its own, and p stays behind.
+func (p *Program) PutBack(t Target) bool {
+	informant, r := p.informant(t)
+	if !p.Stale(t, Replace) && (t.Content != 0 || r.Deleted == 0) {
+		return false
+	}
+	r.Deleted = 0
+	informant.put(t, r)
+	return true
+}
+
 // HasOnlySaved reports whether p knows the target from its own save alone.
 func (p *Program) HasOnlySaved(t Target) bool {
 	r, knows := p.own(t)
@@ -179,71 +186,29 @@ func (p *Program) HasOnlySaved(t Target) bool {
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
 	informant, r := p.informant(from)
-	if informant == nil {
+	if informant == nil { // What it knew of the path does not make it stale on a file that it brought there itself.
+		if informant, r = p.informant(to); informant != nil && !saved && p.Stale(to, Replace) {
+			informant.put(to, Record{Version: Version{Theirs: to.Theirs}, Source: r.Source})
+		}
 		return
 	}
 	if !p.Stale(from, Replace) { // If its last save became a conflict copy, that goes with the file.
-		r = Record{Version: to.Version, Source: r.Source}
+		content := to.Content
+		if r.Content != from.Content { // Moving it is not reading it.
+			content = r.Content
+		}
+		r = Record{Version: Version{content, to.Theirs}, Source: r.Source}
 		if left := informant.byPath[from.Path]; left != nil && from.File == to.File {
 			left.Revision = ID{}
-			p.table.log(informant.recordEntry(*left))
+			p.table.log(informant.recordEntry(left))
 			if latest := informant.byFile[left.File]; latest != nil && latest != left { // A file's latest record is the one logged last.
-				p.table.log(informant.recordEntry(*latest))
+				p.table.log(informant.recordEntry(latest))
 			}
 		}
 	}
 	if r.Deleted = 0; !saved {
 		informant.put(to, r)
 	}
-}
-
-// Forget drops what p knows of a temporary file that has been put in place.
-func (p *Program) Forget(t Target) {
-	if p != nil {
-		p.unlist(t.Path)
-	}
-}
-
-func (p *Program) put(t Target, r Record) {
-	r.Path, r.File = t.Path, t.File
-	if count := len(p.byPath); p.byPath[t.Path] != nil || count < MaxRecords || count < maxStaleRecords && p.Stale(t, Replace) {
-		p.store(r)
-		return
-	}
-	gaps, gap := p.gaps, &p.gaps.Saves
-	if r.Source == ByReading {
-		gap = &p.gaps.Reads
-	}
-	if *gap == 0 {
-		*gap = p.table.now()
-	}
-	if p.gaps != gaps {
-		p.table.log(p.gapsEntry())
-	}
-}
-
-func (p *Program) store(r Record) {
-	if old := p.byPath[r.Path]; old != nil && *old == r && (r.File == 0 || p.byFile[r.File] == old) {
-		return
-	}
-	p.list(r)
-	p.table.log(p.recordEntry(r))
-}
-
-func (p *Program) list(r Record) {
-	if p.unlist(r.Path); p.byPath == nil {
-		p.byPath, p.byFile = map[uint64]*Record{}, map[uint64]*Record{}
-	}
-	if p.byPath[r.Path] = &r; r.File != 0 {
-		p.byFile[r.File] = &r
-	}
-}
-
-func (p *Program) unlist(path uint64) {
-	if old := p.byPath[path]; old != nil && p.byFile[old.File] == old {
-		delete(p.byFile, old.File)
-	}
-	delete(p.byPath, path)
 }
 
 // Started is as in ProcessInfo.

@@ -58,7 +58,9 @@ func (p *Program) listeners() []listener {
 		case pipe == "" && q.parent.info.IsShell && q.info.Group != 0 && q.info.Group == q.parent.info.Group:
 			// A terminal's shell gives other commands a group of their own.
 			p.heardBy = append(p.heardBy, listener{Program: q.parent})
-		case !strings.HasPrefix(pipe, "pipe:"):
+		case strings.HasPrefix(pipe, "socket:") && mayHoldPeer(q.parent.descriptors(), pipe):
+			p.heardBy = append(p.heardBy, listener{Program: q.parent})
+		case !strings.HasPrefix(pipe, "pipe:") && !strings.HasPrefix(pipe, "socket:"):
 			return p.heardBy
 		case holdsOtherEnd(q.parent.descriptors(), pipe):
 			p.heardBy = append(p.heardBy, listener{q.parent, q.parent.isShell()})
@@ -72,6 +74,17 @@ func holdsOtherEnd(held map[int]string, pipe string) bool {
 	const output, firstOwn = 1, 3
 	for number, open := range held {
 		if open == pipe && number >= firstOwn && held[output] != pipe {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHoldPeer is holdsOtherEnd for a socket, as Node gives its children. Its two ends have different names, so any other may be the second.
+func mayHoldPeer(held map[int]string, socket string) bool {
+	const output, firstOwn = 1, 3
+	for number, open := range held {
+		if strings.HasPrefix(open, "socket:") && open != socket && number >= firstOwn && held[output] != socket {
 			return true
 		}
 	}

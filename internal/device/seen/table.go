@@ -50,16 +50,27 @@ type Table struct {
 	programs map[Process]*Program
 	pruneAt  int
 	ownSaves *simplelru.LRU[uint64, Version] // By file.
+	ways     *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
+	misses   *simplelru.LRU[uint64, []*miss] // By path.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
 func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log func(Entry)) *Table {
 	ownSaves, _ := simplelru.NewLRU[uint64, Version](maxOwnSaves, nil) // It only fails for a bad size.
-	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves}
+	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
+	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
+	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses}
 }
 
 // Program returns the program that a process is, or is a plug-in of.
 func (t *Table) Program(process Process) *Program {
+	if p := t.programs[process]; p != nil && p.hasSearched {
+		p.hasSearched, p.checked = false, t.now()-reuseTime
+	}
+	return t.program(process)
+}
+
+func (t *Table) program(process Process) *Program {
 	if len(t.programs) >= t.pruneAt {
 		t.Prune()
 	}
@@ -139,6 +150,13 @@ func (t *Table) Arriving(file uint64, content Sum) Version {
 	return Version{content, content}
 }
 
+// Disown has content count as a colleague's when it comes back to a file, as it does after a stale save.
+func (t *Table) Disown(file uint64, content Sum) {
+	if saved, _ := t.ownSaves.Peek(file); saved.Content == content {
+		t.Sent(file, Version{})
+	}
+}
+
 // noteShown forgets a save once a program is shown something else. An old index may be
 // showing what came before it, and the save is then as new to that program as a colleague's.
 func (t *Table) noteShown(target Target) {
@@ -147,7 +165,8 @@ func (t *Table) noteShown(target Target) {
 	}
 }
 
-// Entry is one fact of a Table. It is about a record if Path is set, else about a process's gaps, and with no process, about a save.
+// Entry is one fact of a Table. With a process, it is about a record if Path is set, and else about that process's gaps.
+// With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way.
 type Entry struct {
 	Process Process
 	Stamp   uint64
@@ -159,8 +178,12 @@ func (p *Program) gapsEntry() Entry {
 	return Entry{Process: p.process, Stamp: p.info.Stamp, Gaps: p.gaps}
 }
 
-func (p *Program) recordEntry(r Record) Entry {
-	return Entry{Process: p.process, Stamp: p.info.Stamp, Record: r}
+func (p *Program) recordEntry(d *dated) Entry {
+	return Entry{Process: p.process, Stamp: p.info.Stamp, Gaps: Gaps{Reads: d.since}, Record: d.Record}
+}
+
+func wayEntry(to uint64, way Way) Entry {
+	return Entry{Gaps: Gaps{Reads: way.Until}, Record: Record{Path: to, File: way.Path}}
 }
 
 func saveEntry(file uint64, saved Version) Entry {
@@ -170,14 +193,17 @@ func saveEntry(file uint64, saved Version) Entry {
 // Load takes in the entries of an earlier run, in order, and leaves out those of processes that have ended.
 func (t *Table) Load(entries []Entry) {
 	for _, e := range entries {
-		if e.Process == 0 {
+		if e.Process == 0 && e.Path != 0 {
+			t.setWay(e.Path, Way{e.File, e.Gaps.Reads})
+			continue
+		} else if e.Process == 0 {
 			t.ownSaves.Add(e.File, e.Version)
 			continue
 		}
 		switch p := t.find(e.Process, maxAncestors); {
 		case !p.is(ProcessInfo{Stamp: e.Stamp}, p.info.Stamp != gone):
 		case e.Path != 0:
-			p.list(e.Record)
+			p.list(&dated{e.Record, min(e.Gaps.Reads, t.now())}) // The clock may have been set back.
 		default:
 			p.gaps = e.Gaps
 		}
@@ -195,9 +221,18 @@ func (t *Table) Entries() (entries []Entry) {
 		for _, isLatest := range []bool{false, true} { // The latest record of a file must be loaded last.
 			for _, path := range paths {
 				if r := p.byPath[path]; (p.byFile[r.File] == r) == isLatest {
-					entries = append(entries, p.recordEntry(*r))
+					entries = append(entries, p.recordEntry(r))
 				}
 			}
+		}
+		for _, r := range p.pathless() {
+			entries = append(entries, p.recordEntry(r))
+		}
+	}
+	for _, to := range t.ways.Keys() {
+		ways, _ := t.ways.Peek(to)
+		for _, way := range ways {
+			entries = append(entries, wayEntry(to, way))
 		}
 	}
 	for _, file := range t.ownSaves.Keys() {

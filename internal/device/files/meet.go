@@ -1,0 +1,143 @@
+package files
+
+import (
+	"iter"
+	"math"
+	"path"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/seen"
+	"vouch/internal/wire"
+)
+
+// A path can come to lead to another file while neither changes. These keep what a program knows in step with that.
+
+// meet runs before a program's call on a file is judged. If a colleague has put the file behind
+// a path by which the program knows another, its content is the colleague's, as if they had moved the file itself.
+func (c *Core) meet(program *seen.Program, e *file) {
+	if e.Kind != wire.Kind_FILE || e.Saved == nil || !program.KnowsAnything() {
+		return
+	}
+	t, ways := c.targetOf(e), c.waysTo(e.folder, whereabouts(e))
+	if ways[0].Until = t.Arrived; t.Arrived == e.Saved.ArrivedNs { // No directory has brought it here.
+		ways = ways[1:]
+	}
+	if program.Mistakes(t, ways) {
+		c.markAsTheirs(e)
+	}
+}
+
+// markAsTheirs has a file's content count as a colleague's, whoever wrote it.
+func (c *Core) markAsTheirs(e *file) {
+	e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content))
+	c.seen.Disown(e.id, entry.SumOf(e.Saved.Content))
+	c.saveQuietly(e)
+}
+
+// waysTo returns a place's path, and then those that have come to lead there by a colleague's change of a link.
+func (c *Core) waysTo(f *folder, place *wire.Place) []seen.Way {
+	if place == nil {
+		return c.seen.Widen([]seen.Way{{Path: f.Id, Until: math.MaxInt64}})
+	}
+	var above *wire.Place
+	if directory := c.get(key{f, place.Directory}); directory != nil {
+		above = directory.Place
+	}
+	ways := c.waysTo(f, above)
+	for i := range ways {
+		ways[i].Path = xxh3.HashSeed(place.Name, ways[i].Path)
+	}
+	return c.seen.Widen(ways)
+}
+
+// noteLink tells of an entry that sync is about to take from its place, or has just put there, if it is a link to within the mount.
+func (c *Core) noteLink(e *file, note func(path, target uint64)) {
+	target := string(e.Saved.GetContent().GetLinkTarget())
+	if target == "" || e.Place == nil {
+		return
+	}
+	names := strings.Split(path.Join(path.Dir(c.path(e)), target), "/")
+	if path.IsAbs(target) { // Where the mount is is not known here, so any name in it may be the folder's.
+		names = strings.Split(path.Clean(target), "/")
+		for len(names) > 1 && c.folderNamed(names[0]) == nil {
+			names = names[1:]
+		}
+	}
+	if f := c.folderNamed(names[0]); f != nil {
+		hash := f.Id
+		for _, name := range names[1:] {
+			hash = xxh3.HashStringSeed(name, hash)
+		}
+		note(c.pathOf(e.folder, e.Place), hash)
+	}
+}
+
+func (c *Core) pathOf(f *folder, place *wire.Place) uint64 { return c.pathsTo(f, place, nil)[0] }
+
+// carryKnowledge runs before a program moves a directory, and returns what to run after. The program is then stale on just
+// the files that it was stale on before. One that leaves sync is deleted for everyone else, and is judged as that.
+func (c *Core) carryKnowledge(p Process, directory *file, place *wire.Place) (moved func()) {
+	mover := c.seen.Program(p)
+	if !directory.isDir() || !mover.KnowsAnything() {
+		return func() {}
+	}
+	deletes, limit := directory.Agreed != nil && c.leavesSync(directory, place), seen.MaxRecords
+	if deletes { // Otherwise the rest are known by their ids alone, so that a move takes bounded time.
+		limit = MaxNames
+	}
+	var carries []func()
+	for e, place := range c.namesBeneath(directory, limit) {
+		target := func() seen.Target {
+			t := c.targetOf(e)
+			t.Path = c.pathOf(e.folder, place)
+			return t
+		}
+		c.meet(mover, e)
+		from := target()
+		stale := mover.Stale(from, seen.Replace)
+		if from.Theirs == 0 || !mover.Knows(from) || stale && deletes && place == e.Place && c.guardDeletion(p, e) {
+			continue
+		}
+		carries = append(carries, func() {
+			if to := target(); mover.Stale(to, seen.Replace) != stale {
+				mover.Move(from, to, false)
+			}
+		})
+	}
+	return func() {
+		for _, carry := range carries {
+			carry()
+		}
+	}
+}
+
+// namesBeneath lists the files among a tree's first names, with their places. A name that has just been left counts, since a save may fill it again.
+func (c *Core) namesBeneath(top *file, limit int) iter.Seq2[*file, *wire.Place] {
+	return func(yield func(*file, *wire.Place) bool) {
+		f := top.folder
+		for level := []uint64{top.id}; len(level) > 0; level = level[1:] {
+			var ids []uint64
+			for k := range c.index.From(nameTable.in(f, level[0]), nameTable.in(f, level[0])) {
+				if limit--; limit < 0 {
+					break
+				}
+				ids = append(ids, lastPart(k))
+			}
+			for _, id := range ids {
+				if e := c.get(key{f, id}); e.isDir() {
+					level = append(level, id)
+				} else if !yield(e, e.Place) {
+					return
+				}
+			}
+			for _, id := range f.vacated[level[0]] {
+				if e := c.get(key{f, id}); !yield(e, e.Agreed.Place) {
+					return
+				}
+			}
+		}
+	}
+}

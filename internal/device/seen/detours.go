@@ -1,0 +1,76 @@
+package seen
+
+import "slices"
+
+// A colleague can put another file behind a program's path without touching either file: by moving a
+// directory, or by changing a symbolic link. The kernel resolves paths, so the program's record is then of
+// another file, or of another path. Such a file counts as the colleague's, whoever wrote it.
+
+const (
+	// maxLinkedPaths is how many paths are remembered to be reached in another way, and maxWays in how many each.
+	maxLinkedPaths = 16384
+	maxWays        = 16
+)
+
+// Way is a path by which a program may have known what is now at another, if it knew it before a time.
+type Way struct {
+	Path  uint64
+	Until int64
+}
+
+// LinkCame hears that sync has put a symbolic link at a path. What led there now leads to its target.
+func (t *Table) LinkCame(path, target uint64) { t.noteWay(target, Way{path, t.now()}) }
+
+// LinkLeft hears that sync has taken one away. What led to its target now leads to whatever comes to its path.
+func (t *Table) LinkLeft(path, target uint64) {
+	t.noteWay(target, Way{Path: path})
+	t.noteWay(path, Way{target, t.now()})
+}
+
+func (t *Table) noteWay(to uint64, way Way) {
+	t.setWay(to, way)
+	t.log(wayEntry(to, way))
+}
+
+// setWay drops a way that has no time.
+func (t *Table) setWay(to uint64, way Way) {
+	ways, _ := t.ways.Peek(to)
+	if ways = slices.DeleteFunc(ways, func(old Way) bool { return old.Path == way.Path }); way.Until != 0 {
+		ways = append(ways[max(0, len(ways)+1-maxWays):], way)
+	}
+	if t.ways.Remove(to); len(ways) > 0 {
+		t.ways.Add(to, ways)
+	}
+}
+
+// Widen adds the ways that lead to any of these, or to those in turn.
+func (t *Table) Widen(ways []Way) []Way {
+	for i := 0; i < len(ways) && len(ways) < maxWays*maxWays; i++ {
+		before, _ := t.ways.Peek(ways[i].Path)
+		for _, way := range before {
+			if !slices.ContainsFunc(ways, func(have Way) bool { return have.Path == way.Path }) {
+				ways = append(ways, Way{way.Path, min(way.Until, ways[i].Until)})
+			}
+		}
+	}
+	return ways
+}
+
+// Mistakes reports whether p takes the target for another file, which it knew by one of these ways. If so,
+// what it knew of that one holds for the target from now on.
+func (p *Program) Mistakes(t Target, ways []Way) bool {
+	for _, way := range ways {
+		if way.Path != t.Path && p.Knows(t) {
+			continue
+		}
+		informant, _ := p.informant(Target{Path: way.Path})
+		if informant == nil {
+			continue
+		}
+		if d := informant.byPath[way.Path]; d != nil && d.since < way.Until && d.File != t.File && d.Content != t.Content {
+			informant.put(t, d.Record)
+			return true
+		}
+	}
+	return false
+}
