@@ -130,10 +130,16 @@ func (d *Device) Restore(ctx context.Context, path, id string) error {
 		Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: newest.File, Parent: newest.Id, Kind: revision.Kind,
 		Place: newest.Place, Attributes: attributes, Content: revision.Content,
 	}
-	if rand.Read(op.Id); newest.Id == nil {
-		op.Verb, op.File = wire.Op_CREATE, binary.BigEndian.Uint64(op.Id)|2
+	ops := []*wire.Op{op}
+	if rand.Read(op.Id); newest.Id == nil || newest.Kind != revision.Kind { // A file cannot become a link, so a new one takes the name.
+		op.Verb, op.File, op.Parent = wire.Op_CREATE, binary.BigEndian.Uint64(op.Id)|2, nil
 	}
-	report, err := d.Rewind(ctx, Plan{at.folder, rewind.Plan{{Ops: []*wire.Op{op}}}}, nil)
+	if op.Verb == wire.Op_CREATE && newest.Id != nil && !newest.Deleted {
+		deletion := &wire.Op{Id: make([]byte, wire.IDSize), Verb: wire.Op_DELETE, File: newest.File, Parent: newest.Id, Kind: newest.Kind, Place: newest.Place}
+		rand.Read(deletion.Id)
+		ops = []*wire.Op{deletion, op}
+	}
+	report, err := d.Rewind(ctx, Plan{at.folder, rewind.Plan{{Ops: ops}}}, nil)
 	if err == nil && len(report.Setbacks) > 0 {
 		err = fmt.Errorf("%s %s", path, report.Setbacks[0].Why)
 	}

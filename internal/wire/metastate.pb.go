@@ -509,6 +509,7 @@ type TreeNode struct {
 	// If set, every write from this position on has merged into the content with the id equal_to.
 	EqualSince    uint64 `protobuf:"varint,8,opt,name=equal_since,json=equalSince,proto3" json:"equal_since,omitempty"`
 	EqualTo       []byte `protobuf:"bytes,9,opt,name=equal_to,json=equalTo,proto3" json:"equal_to,omitempty"`
+	Moves         *Moves `protobuf:"bytes,10,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +607,74 @@ func (x *TreeNode) GetEqualTo() []byte {
 	return nil
 }
 
+func (x *TreeNode) GetMoves() *Moves {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Moves says where in the log a file last changed places.
+type Moves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Others        uint64                 `protobuf:"varint,3,opt,name=others,proto3" json:"others,omitempty"` // The last by any other device than that.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moves) Reset() {
+	*x = Moves{}
+	mi := &file_metastate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moves) ProtoMessage() {}
+
+func (x *Moves) ProtoReflect() protoreflect.Message {
+	mi := &file_metastate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moves.ProtoReflect.Descriptor instead.
+func (*Moves) Descriptor() ([]byte, []int) {
+	return file_metastate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Moves) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Moves) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Moves) GetOthers() uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return 0
+}
+
 // Memo remembers an op or a revision by its id.
 type Memo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -615,16 +684,17 @@ type Memo struct {
 	Reason string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The revision that stands for the op. Empty if that is the memo's own id,
 	// or if the op was dropped or refused.
-	Revision      []byte `protobuf:"bytes,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	Basis         []byte `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`       // The content that the op's author had; empty if the memo's own id.
-	Dropped       bool   `protobuf:"varint,40,opt,name=dropped,proto3" json:"dropped,omitempty"` // An administrator has dropped its revision.
+	Revision      []byte      `protobuf:"bytes,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Basis         []byte      `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`       // The content that the op's author had; empty if the memo's own id.
+	Had           *Attributes `protobuf:"bytes,7,opt,name=had,proto3" json:"had,omitempty"`           // The attributes that the op's author had after it, if its revision has others.
+	Dropped       bool        `protobuf:"varint,40,opt,name=dropped,proto3" json:"dropped,omitempty"` // An administrator has dropped its revision.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +706,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +719,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{6}
+	return file_metastate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Memo) GetResult() Outcome_Result {
@@ -694,6 +764,13 @@ func (x *Memo) GetBasis() []byte {
 	return nil
 }
 
+func (x *Memo) GetHad() *Attributes {
+	if x != nil {
+		return x.Had
+	}
+	return nil
+}
+
 func (x *Memo) GetDropped() bool {
 	if x != nil {
 		return x.Dropped
@@ -724,7 +801,7 @@ type ControlCommand struct {
 
 func (x *ControlCommand) Reset() {
 	*x = ControlCommand{}
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +813,7 @@ func (x *ControlCommand) String() string {
 func (*ControlCommand) ProtoMessage() {}
 
 func (x *ControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +826,7 @@ func (x *ControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCommand.ProtoReflect.Descriptor instead.
 func (*ControlCommand) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{7}
+	return file_metastate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlCommand) GetFormat() uint32 {
@@ -861,7 +938,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +950,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +963,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{8}
+	return file_metastate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -916,7 +993,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1005,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1018,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{9}
+	return file_metastate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControlState) GetFormat() uint32 {
@@ -989,7 +1066,7 @@ type Scouting_Found struct {
 
 func (x *Scouting_Found) Reset() {
 	*x = Scouting_Found{}
-	mi := &file_metastate_proto_msgTypes[10]
+	mi := &file_metastate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1078,7 @@ func (x *Scouting_Found) String() string {
 func (*Scouting_Found) ProtoMessage() {}
 
 func (x *Scouting_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[10]
+	mi := &file_metastate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1161,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x1c\n" +
 	"\tcontinues\x18\x04 \x01(\bR\tcontinues\x12\x12\n" +
 	"\x04look\x18\x0e \x01(\x06R\x04look\x12\x16\n" +
-	"\x06writer\x18\x0f \x01(\tR\x06writer\"\x83\x02\n" +
+	"\x06writer\x18\x0f \x01(\tR\x06writer\"\xa7\x02\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\x12!\n" +
@@ -1095,14 +1172,21 @@ const file_metastate_proto_rawDesc = "" +
 	"\tmerged_by\x18\a \x01(\tR\bmergedBy\x12\x1f\n" +
 	"\vequal_since\x18\b \x01(\x04R\n" +
 	"equalSince\x12\x19\n" +
-	"\bequal_to\x18\t \x01(\fR\aequalTo\"\xbf\x01\n" +
+	"\bequal_to\x18\t \x01(\fR\aequalTo\x12\"\n" +
+	"\x05moves\x18\n" +
+	" \x01(\v2\f.vouch.MovesR\x05moves\"C\n" +
+	"\x05Moves\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
+	"\x06others\x18\x03 \x01(\x04R\x06others\"\xe4\x01\n" +
 	"\x04Memo\x12-\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x15.vouch.Outcome.ResultR\x06result\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
-	"\x05basis\x18\x06 \x01(\fR\x05basis\x12\x18\n" +
+	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
+	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
 	"\adropped\x18( \x01(\bR\adropped\"\xbb\x04\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
@@ -1142,7 +1226,7 @@ func file_metastate_proto_rawDescGZIP() []byte {
 	return file_metastate_proto_rawDescData
 }
 
-var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_metastate_proto_goTypes = []any{
 	(*ShardCommand)(nil),       // 0: vouch.ShardCommand
 	(*Scouting)(nil),           // 1: vouch.Scouting
@@ -1150,63 +1234,67 @@ var file_metastate_proto_goTypes = []any{
 	(*FolderState)(nil),        // 3: vouch.FolderState
 	(*LogEntry)(nil),           // 4: vouch.LogEntry
 	(*TreeNode)(nil),           // 5: vouch.TreeNode
-	(*Memo)(nil),               // 6: vouch.Memo
-	(*ControlCommand)(nil),     // 7: vouch.ControlCommand
-	(*Recovery)(nil),           // 8: vouch.Recovery
-	(*ControlState)(nil),       // 9: vouch.ControlState
-	(*Scouting_Found)(nil),     // 10: vouch.Scouting.Found
-	(*ShardCommit)(nil),        // 11: vouch.ShardCommit
-	(*UsageCommand)(nil),       // 12: vouch.UsageCommand
-	(*LockRequest)(nil),        // 13: vouch.LockRequest
-	(*BrakeRequest)(nil),       // 14: vouch.BrakeRequest
-	(*Cursor)(nil),             // 15: vouch.Cursor
-	(*Usage)(nil),              // 16: vouch.Usage
-	(*FolderLocks)(nil),        // 17: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 18: vouch.FolderBrakes
-	(*Revision)(nil),           // 19: vouch.Revision
-	(Outcome_Result)(0),        // 20: vouch.Outcome.Result
-	(*ClusterMap)(nil),         // 21: vouch.ClusterMap
-	(*Change)(nil),             // 22: vouch.Change
-	(*CertificateRequest)(nil), // 23: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 24: vouch.IncidentReport
-	(*AuditNote)(nil),          // 25: vouch.AuditNote
-	(*MassChanges)(nil),        // 26: vouch.MassChanges
-	(*Sightings)(nil),          // 27: vouch.Sightings
-	(*TrustChange)(nil),        // 28: vouch.TrustChange
-	(*Subject)(nil),            // 29: vouch.Subject
-	(*Totals)(nil),             // 30: vouch.Totals
+	(*Moves)(nil),              // 6: vouch.Moves
+	(*Memo)(nil),               // 7: vouch.Memo
+	(*ControlCommand)(nil),     // 8: vouch.ControlCommand
+	(*Recovery)(nil),           // 9: vouch.Recovery
+	(*ControlState)(nil),       // 10: vouch.ControlState
+	(*Scouting_Found)(nil),     // 11: vouch.Scouting.Found
+	(*ShardCommit)(nil),        // 12: vouch.ShardCommit
+	(*UsageCommand)(nil),       // 13: vouch.UsageCommand
+	(*LockRequest)(nil),        // 14: vouch.LockRequest
+	(*BrakeRequest)(nil),       // 15: vouch.BrakeRequest
+	(*Cursor)(nil),             // 16: vouch.Cursor
+	(*Usage)(nil),              // 17: vouch.Usage
+	(*FolderLocks)(nil),        // 18: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 19: vouch.FolderBrakes
+	(*Revision)(nil),           // 20: vouch.Revision
+	(Outcome_Result)(0),        // 21: vouch.Outcome.Result
+	(*Attributes)(nil),         // 22: vouch.Attributes
+	(*ClusterMap)(nil),         // 23: vouch.ClusterMap
+	(*Change)(nil),             // 24: vouch.Change
+	(*CertificateRequest)(nil), // 25: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 26: vouch.IncidentReport
+	(*AuditNote)(nil),          // 27: vouch.AuditNote
+	(*MassChanges)(nil),        // 28: vouch.MassChanges
+	(*Sightings)(nil),          // 29: vouch.Sightings
+	(*TrustChange)(nil),        // 30: vouch.TrustChange
+	(*Subject)(nil),            // 31: vouch.Subject
+	(*Totals)(nil),             // 32: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
-	11, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
+	12, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
 	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
-	12, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
-	13, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
-	14, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	10, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	15, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
-	15, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
-	16, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
-	17, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	18, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	19, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
-	20, // 12: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	21, // 13: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	22, // 14: vouch.ControlCommand.change:type_name -> vouch.Change
-	23, // 15: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	24, // 16: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	25, // 17: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	26, // 18: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	27, // 19: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	8,  // 20: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	28, // 21: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	29, // 22: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	21, // 23: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	30, // 24: vouch.ControlState.totals:type_name -> vouch.Totals
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
+	14, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
+	15, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
+	11, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	16, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
+	16, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
+	17, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
+	18, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	19, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	20, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
+	6,  // 12: vouch.TreeNode.moves:type_name -> vouch.Moves
+	21, // 13: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	22, // 14: vouch.Memo.had:type_name -> vouch.Attributes
+	23, // 15: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	24, // 16: vouch.ControlCommand.change:type_name -> vouch.Change
+	25, // 17: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	26, // 18: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	27, // 19: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	28, // 20: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	29, // 21: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	9,  // 22: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	30, // 23: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	31, // 24: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	23, // 25: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	32, // 26: vouch.ControlState.totals:type_name -> vouch.Totals
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1221,14 +1309,14 @@ func file_metastate_proto_init() {
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
-	file_metastate_proto_msgTypes[10].OneofWrappers = []any{}
+	file_metastate_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metastate_proto_rawDesc), len(file_metastate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,11 +86,12 @@ const (
 	// since the parent, this becomes a conflict copy, unless it is equal.
 	Op_WRITE Op_Verb = 1
 	// A new place. A taken name yields a conflict name; a cycle is dropped.
-	// To replace a file, delete it earlier in the same commit.
+	// To replace a file, delete it earlier in the same commit. Another device's deletion is undone.
 	Op_MOVE Op_Verb = 2
 	// New attributes. Never a conflict.
 	Op_SET_ATTRIBUTES Op_Verb = 3
-	// Dropped if a file was written or moved since the parent, or children remain.
+	// Dropped if a file was written since the parent, if children remain, or if
+	// another device has moved it or a directory above it since saved_after.
 	Op_DELETE Op_Verb = 4
 )
 
@@ -682,7 +683,7 @@ type Op struct {
 	Attributes     *Attributes            `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Content        *Content               `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
 	SavedNs        int64                  `protobuf:"fixed64,20,opt,name=saved_ns,json=savedNs,proto3" json:"saved_ns,omitempty"`                     // By the device's clock. Only its distance from the commit's sent_ns counts.
-	SavedAfter     uint64                 `protobuf:"varint,21,opt,name=saved_after,json=savedAfter,proto3" json:"saved_after,omitempty"`             // How much of the folder's log the device had by then.
+	SavedAfter     uint64                 `protobuf:"varint,21,opt,name=saved_after,json=savedAfter,proto3" json:"saved_after,omitempty"`             // How much of the folder's log the device showed of the file by then.
 	Origin         *Origin                `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`                                        // Set by a rewind.
 	ContactNs      int64                  `protobuf:"fixed64,23,opt,name=contact_ns,json=contactNs,proto3" json:"contact_ns,omitempty"`               // When the device had last been connected, by a gateway's clock, if it knew.
 	Resumed        bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                                     // The content is an unfinished write that another program appended to.

@@ -27,3 +27,6 @@ func DeferralIn(err error) *Deferral {
 	}
 	return &Deferral{Reason: rpc.AsError(err).Reason, Message: err.Error()}
 }
+
+// WasDeleted is the reason in the Outcome of a change to a file that is gone. Devices act on it, so its words are fixed.
+const WasDeleted = "the file was deleted"

@@ -28,7 +28,7 @@ func ClaimOf(e *Entry) *wire.Place {
 
 // IsConflict reports a conflict copy that has not been given a name of its own.
 func IsConflict(e *Entry) bool {
-	return e.ConflictOf != 0 && bytes.Contains(e.Place.GetName(), []byte("conflict"))
+	return e.ConflictOf != 0 && bytes.Contains(e.Place.GetName(), []byte(" (conflict from "))
 }
 
 // StoredBytes is the size of the revision that an entry has whole on this disk.

@@ -61,21 +61,38 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 	if e == nil {
 		e = c.add(k, revision.Kind)
 	}
-	if e.Kind != revision.Kind {
+	if e.isDir() != (revision.Kind == wire.Kind_DIRECTORY) {
 		c.notify(c.path(e), "the servers changed what kind of file this is, so that revision was skipped")
 		return
+	} else if e.Kind != revision.Kind {
+		c.changeKind(e, revision.Kind)
 	}
 	c.noteWork(e, revision)
-	e.Remote = revision.CloneVT()
-	if revision.ConflictOf != 0 {
-		e.ConflictOf = revision.ConflictOf
-	}
+	c.weighAgainstMoves(e, revision)
+	e.Remote, e.ConflictOf = revision.CloneVT(), revision.ConflictOf
 	if own := slices.IndexFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }); own >= 0 {
 		c.ownSaves.note(f, revision.Seq, c.queued[k][own].saved)
 	} else if _, behind := c.incoming[k]; !behind {
 		c.incoming[k] = arrival{seq: revision.Seq, since: time.Now()}
 	}
 	c.save(e)
+}
+
+// changeKind empties an entry whose file has become a link, or the reverse, as shards allowed before format 5.
+// What is only here goes on as a new file.
+func (c *Core) changeKind(e *file, kind wire.Kind) {
+	if ops := c.queued[e.key]; len(ops) > 0 {
+		c.reassign(ops, key{e.folder, c.newID()})
+	}
+	if e.Place != nil && (e.Draft != nil || e.Unsent != nil) {
+		c.split(e)
+	} else if e.Place != nil {
+		c.retireContent(e)
+		c.noteSynced(e.folder, e.Place)
+	}
+	c.supersede(e)
+	c.withdraw(e)
+	e.Kind, e.Earlier, e.Unsent, e.AttributesUnsent = kind, nil, nil, false
 }
 
 // snapshotPages fetches the page that a token names, or the first.

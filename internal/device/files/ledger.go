@@ -104,6 +104,7 @@ func (c *Core) add(k key, kind wire.Kind) *file {
 func (c *Core) save(e *file) {
 	c.tellWatchers(e)
 	if !e.listed.EqualVT(e.Place) {
+		c.noteDeparture(e)
 		c.relist(e)
 	}
 	var vacated *wire.Place

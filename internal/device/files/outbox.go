@@ -23,6 +23,7 @@ type op struct {
 
 	failures     int
 	troubleSince time.Time     // When the disk first refused to read its bytes.
+	logged       bool          // The log has shown it, though its answer may not have come.
 	hurried      bool          // See hashIfNext.
 	rotten       bool          // Only an earlier op of its file can mend it, so it waits for those.
 	replaces     *wire.Content // What its parent holds, if a stale index knew.
@@ -36,6 +37,7 @@ type outgoing struct {
 	outbox          *outbox.Outbox[*op]
 	due             map[key]settling
 	queued          map[key][]*op
+	deletedAfter    map[key]uint64 // See noteDeparture.
 	borrowers       map[uint64][]*op
 	lastPosition    uint64
 	vacancies       uint64 // How often the index left a state that must not come back: see outliveVacancies.
@@ -47,7 +49,7 @@ func newOutgoing() outgoing {
 	return outgoing{
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
-		outbox: outbox.New[*op](),
+		outbox: outbox.New[*op](), deletedAfter: map[key]uint64{},
 	}
 }
 
@@ -73,7 +75,7 @@ func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 }
 
 func (c *Core) stampOp(o *op) {
-	o.Op.SavedNs, o.Op.SavedAfter, o.Op.ContactNs = c.now(), o.folder.Cursor.GetSeq(), c.cfg.Contact()
+	o.Op.SavedNs, o.Op.SavedAfter, o.Op.ContactNs = c.now(), c.seenBy(o), c.cfg.Contact()
 }
 
 // admit takes in an op that the index has.

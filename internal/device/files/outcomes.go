@@ -25,6 +25,9 @@ func (c *Core) finishAnswered(f *folder) {
 			continue
 		}
 		c.noteLockedOut(o)
+		if o.Op.Verb == wire.Op_MOVE && o.Outcome.Reason == wire.WasDeleted {
+			c.notify(c.pathAt(f, o.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
+		}
 		e := c.get(o.key())
 		switch {
 		case o.Outcome.Result == wire.Outcome_REFUSED:

@@ -18,11 +18,11 @@ func (o *orphan) where() *wire.Place {
 // replaced it. The servers make its save a conflict copy, under a name of theirs.
 func (c *Core) adoptOrphan(n *node) {
 	place := n.orphan.place
-	if !c.get(key{n.folder, place.Directory}).exists() {
+	if !c.get(key{n.folder, place.Directory}).exists() { // It waits at the top until its save has brought the directory back.
 		place = placeIn(wire.RootDirectory, string(place.Name))
 	}
 	e := c.add(key{n.folder, c.newID()}, n.kind)
-	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), place, n.inode
+	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), n.orphan.place, n.inode
 	c.noteFormerPath(n, n.orphan.place)
 	e.Lineage = c.newID() // The old one stays with the name.
 	n.orphan, n.names, n.lineage = nil, []uint64{e.id}, Lineage(e.Lineage)

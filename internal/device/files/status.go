@@ -94,7 +94,7 @@ func (c *Core) reportFolder(s *report.Status, f *folder) {
 		}
 	}
 	s.Pending += unsent
-	s.Conflicts += len(c.lastParts(conflictTable.in(f)))
+	s.Conflicts += len(c.conflictCopies(f))
 	switch {
 	case !f.Member:
 		s.Add(f.Name, "this device is no longer a member. Its files stay here, read-only, with %d changes that were never sent; copy out what you need", unsent)
@@ -208,14 +208,23 @@ func (c *Core) Inspect(path string) (report.FileInfo, error) {
 	return info, nil
 }
 
+// conflictCopies leaves out what earlier releases listed for the word in its name.
+func (c *Core) conflictCopies(f *folder) (copies []*file) {
+	for _, id := range c.lastParts(conflictTable.in(f)) {
+		if e := c.get(key{f, id}); e != nil && entry.IsConflict(e.Entry) {
+			copies = append(copies, e)
+		}
+	}
+	return copies
+}
+
 // Conflicts lists the conflict copies. One stops being listed when it is deleted or given a name of its own.
 func (c *Core) Conflicts() []report.Conflict {
 	c.mu.Lock()
 	defer c.unlock()
 	conflicts := []report.Conflict{}
 	for _, f := range c.all {
-		for _, id := range c.lastParts(conflictTable.in(f)) {
-			e := c.get(key{f, id})
+		for _, e := range c.conflictCopies(f) {
 			conflict := report.Conflict{Path: c.path(e)}
 			if original := c.get(key{f, e.ConflictOf}); original.exists() {
 				conflict.Original = c.path(original)

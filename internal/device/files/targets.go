@@ -78,11 +78,11 @@ func (c *Core) pathsTo(f *folder, place *wire.Place, program *seen.Program) []ui
 	if place == nil {
 		return []uint64{f.Id}
 	}
-	directory, above := key{f, place.Directory}, (*wire.Place)(nil)
-	if e := c.get(directory); e != nil {
-		above = e.Place
+	directory, paths := key{f, place.Directory}, []uint64{place.Directory} // One that is gone must not pass for the top.
+	if e := c.get(directory); e.exists() {
+		paths = c.pathsTo(f, e.Place, program)
 	}
-	paths := append(c.pathsTo(f, above, program), c.byEntry[directory].pathsBefore(program)...)
+	paths = append(paths, c.byEntry[directory].pathsBefore(program)...)
 	for i, parent := range paths {
 		paths[i] = xxh3.HashSeed(place.Name, parent)
 	}

@@ -18,12 +18,12 @@ type miss struct {
 	found   bool // It has found the file once since. That may be the first step of the call that overwrites it.
 }
 
-// searcher is Program for a lookup. That may be the process's search for the program that it is about to become,
-// so its next other call has it described again.
+// searcher is Program for a lookup. That may be a launcher's search for the program that it is about to become,
+// so whoever is described for it is described again at their next other call.
 func (t *Table) searcher(process Process) *Program {
-	p := t.program(process)
-	t.programs[process].hasSearched = true
-	return p
+	t.searching = true
+	defer func() { t.searching = false }()
+	return t.Program(process)
 }
 
 // Miss records that a process found no file at a path.
@@ -40,7 +40,7 @@ func (t *Table) Miss(process Process, path uint64) {
 }
 
 func (m *miss) hasEnded() bool {
-	return m.program.info.Stamp == gone || m.program.table.find(m.program.process, maxAncestors) != m.program
+	return m.program.info.Stamp == gone || m.program.table.searcher(m.program.process) != m.program
 }
 
 // IsMissed reports whether a program may still take a path to have no file.

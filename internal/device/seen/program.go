@@ -20,7 +20,7 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
-	hasSearched bool // See Table.searcher.
+	isSketch bool // It was described for a lookup.
 
 	gaps   Gaps
 	byPath map[uint64]*dated

@@ -47,11 +47,12 @@ type Table struct {
 	now      func() int64
 	log      func(Entry)
 
-	programs map[Process]*Program
-	pruneAt  int
-	ownSaves *simplelru.LRU[uint64, Version] // By file.
-	ways     *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
-	misses   *simplelru.LRU[uint64, []*miss] // By path.
+	programs  map[Process]*Program
+	pruneAt   int
+	searching bool                            // See searcher.
+	ownSaves  *simplelru.LRU[uint64, Version] // By file.
+	ways      *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
+	misses    *simplelru.LRU[uint64, []*miss] // By path.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -64,13 +65,6 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 
 // Program returns the program that a process is, or is a plug-in of.
 func (t *Table) Program(process Process) *Program {
-	if p := t.programs[process]; p != nil && p.hasSearched {
-		p.hasSearched, p.checked = false, t.now()-reuseTime
-	}
-	return t.program(process)
-}
-
-func (t *Table) program(process Process) *Program {
 	if len(t.programs) >= t.pruneAt {
 		t.Prune()
 	}
@@ -84,14 +78,14 @@ func (t *Table) program(process Process) *Program {
 // find learns a process's parent when it first meets it, since an orphan still works for the program that started it.
 func (t *Table) find(process Process, ancestors int) *Program {
 	p, now := t.programs[process], t.now()
-	if p != nil && p.info.Stamp != 0 && now-p.checked < reuseTime {
+	if p != nil && p.info.Stamp != 0 && now-p.checked < reuseTime && (t.searching || !p.isSketch) {
 		return p
 	}
 	info, alive := t.describe(process)
 	if p == nil || !p.is(info, alive) {
 		p = &Program{table: t, process: process}
 	}
-	if p.checked = now; p.info.Stamp == 0 {
+	if p.checked, p.isSketch = now, t.searching; p.info.Stamp == 0 {
 		if p.info = info; !alive {
 			p.info.Stamp = gone
 		} else if info.Parent != 0 && ancestors > 0 {

@@ -159,7 +159,7 @@ func (w *writer) run(op *wire.Op) *wire.Outcome {
 }
 
 func (w *writer) remember(id []byte, memo *wire.Memo) {
-	stored := &wire.Memo{Result: memo.Result, File: memo.File, Seq: memo.Seq, Reason: memo.Reason}
+	stored := &wire.Memo{Result: memo.Result, File: memo.File, Seq: memo.Seq, Reason: memo.Reason, Had: memo.Had}
 	if !bytes.Equal(memo.Revision, id) {
 		stored.Revision = memo.Revision
 	}
@@ -191,7 +191,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if previous != nil {
 		w.tx.Set(w.chainKey(next.File).Number(previous.Seq), present)
 		_, old := w.node(next.File)
-		node.Height, node.MergedBy = old.Height, old.MergedBy
+		node.Height, node.MergedBy, node.Moves = old.Height, old.MergedBy, w.movesAfter(old.Moves, previous, next)
 		if bytes.Equal(next.ContentId, previous.ContentId) {
 			node.EqualSince, node.EqualTo = old.EqualSince, old.EqualTo
 		}

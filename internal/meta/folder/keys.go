@@ -35,6 +35,7 @@ import (
 // Format 4 lets a revision carry more of its op: when it was saved, its origin, and whether it was resumed.
 // It also keeps each folder's usage, applies the brake, and enforces locks.
 // Format 5 puts its revision's time in a cursor, and counts content that is put back as written, even over equal bytes.
+// It lets no deletion beat a move that it had not seen, merges extended attributes by name, and keeps a file from becoming a link.
 const Format = 5
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }

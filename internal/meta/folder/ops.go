@@ -3,7 +3,6 @@ package folder
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
@@ -56,16 +55,18 @@ func (w *writer) decide(op *wire.Op) *wire.Memo {
 	switch lock := w.barrier(op, s); {
 	case s.head != nil && isDirectory(s.head) != (op.Kind == wire.Kind_DIRECTORY):
 		err = errors.New("a file cannot become a directory, nor a directory a file")
+	case w.format >= 5 && op.Verb == wire.Op_WRITE && s.head != nil && s.head.Kind != op.Kind && (!s.alive() || !s.stale()):
+		err = errors.New("a file cannot become a link, nor a link a file")
 	case lock != nil:
 		memo = w.turnAway(op, s, lock)
 	case op.Verb == wire.Op_CREATE || op.Verb == wire.Op_WRITE:
 		memo, err = w.write(op, s)
 	case op.Verb == wire.Op_DELETE:
 		memo = w.delete(op, s)
-	case !s.alive():
-		memo = w.unchanged(s, wire.Outcome_DROPPED, "the file was deleted")
 	case op.Verb == wire.Op_MOVE:
 		memo, err = w.move(op, s)
+	case !s.alive():
+		memo = w.unchanged(s, wire.Outcome_DROPPED, wire.WasDeleted)
 	default:
 		memo = w.setAttributes(op, s)
 	}
@@ -117,7 +118,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	if putsBack := w.format >= 5 && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
-	return w.add(s.head, next), nil
+	return w.noteHad(w.add(s.head, next), op.Attributes, next.Attributes), nil
 }
 
 // create gives content a place, for a file that is new or was deleted.
@@ -176,6 +177,12 @@ func (w *writer) unusedFile(op *wire.Op) uint64 {
 }
 
 func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
+	var next *wire.Revision
+	if s.alive() {
+		next = successor(s.head)
+	} else if next = w.undeleted(op, s); next == nil {
+		return w.unchanged(s, wire.Outcome_DROPPED, wire.WasDeleted), nil
+	}
 	way, err := w.wayTo(op.Place.Directory)
 	if err != nil {
 		return nil, err
@@ -186,10 +193,9 @@ func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
 	if !w.fits(s.file, wire.MaxDepth-way.depth()-1) {
 		return nil, errTooDeep
 	}
-	next := successor(s.head)
 	next.Place = &wire.Place{Directory: w.open(op, way), Name: op.Place.Name}
 	switch rival := w.rival(next.Place); {
-	case rival.GetFile() == s.file && !rival.Deleted:
+	case rival != nil && !rival.Deleted && (rival.File == s.file || !s.alive() && standsIn(rival, s.head, next)):
 		return w.unchanged(s, wire.Outcome_MERGED, ""), nil
 	case rival == nil:
 		if !bytes.Equal(next.Place.Name, s.head.Place.Name) {
@@ -212,13 +218,17 @@ func (w *writer) setAttributes(op *wire.Op, s subject) *wire.Memo {
 // never saw that content, the op and the revision need separate ids: an edit
 // on top of the op conflicts, while one on top of the revision does not.
 func (w *writer) carry(op *wire.Op, s subject, next *wire.Revision) *wire.Memo {
+	had := op.Attributes
+	if op.Verb == wire.Op_MOVE {
+		had, _ = w.attributesHad(op, s)
+	}
 	if !s.stale() || !w.tracksContent(next) {
 		next.Id = op.Id
-		return w.add(s.head, next)
+		return w.noteHad(w.add(s.head, next), had, next.Attributes)
 	}
 	memo := w.addDerived(op, s.head, next)
 	memo.Basis = s.basis
-	return memo
+	return w.noteHad(memo, had, next.Attributes)
 }
 
 func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
@@ -229,8 +239,7 @@ func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
 		return w.unchanged(s, wire.Outcome_DROPPED, "the directory is not empty")
 	case w.tracksContent(s.head) && s.stale():
 		return w.unchanged(s, wire.Outcome_DROPPED, "the file was edited")
-	case !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place):
-		// Whoever moved it meant to keep it, and it may now stand for a copy of itself that was merged.
+	case w.missedMove(op, s):
 		return w.unchanged(s, wire.Outcome_DROPPED, "the file was moved")
 	}
 	next := successor(s.head)
@@ -244,28 +253,4 @@ func successor(r *wire.Revision) *wire.Revision {
 		File: r.File, Kind: r.Kind, Place: r.Place, Attributes: r.Attributes,
 		Content: r.Content, ContentId: r.ContentId, ConflictOf: r.ConflictOf,
 	}
-}
-
-// mergeAttributes keeps what others changed since the op's parent, wherever the
-// op itself changed nothing.
-func (w *writer) mergeAttributes(op *wire.Op, s subject) *wire.Attributes {
-	if s.seq == 0 || s.seq == s.head.Seq {
-		return op.Attributes
-	}
-	ours, base, theirs := op.Attributes, w.entry(s.seq).Revision.Attributes, s.head.Attributes
-	merged := &wire.Attributes{Mode: ours.GetMode(), MtimeNs: ours.GetMtimeNs(), Xattrs: ours.GetXattrs()}
-	if ours.GetMode() == base.GetMode() {
-		merged.Mode = theirs.GetMode()
-	}
-	if ours.GetMtimeNs() == base.GetMtimeNs() {
-		merged.MtimeNs = theirs.GetMtimeNs()
-	}
-	if sameXattrs(ours, base) {
-		merged.Xattrs = theirs.GetXattrs()
-	}
-	return merged
-}
-
-func sameXattrs(a, b *wire.Attributes) bool {
-	return slices.EqualFunc(a.GetXattrs(), b.GetXattrs(), (*wire.Xattr).EqualVT)
 }

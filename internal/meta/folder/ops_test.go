@@ -143,7 +143,8 @@ func TestLosingMovesAndDeletes(t *testing.T) {
 	require.Equal(t, map[string]string{"b": "/", "b/a": "/", "b" + copyOfDev2: "0"}, w.tree())
 	w.do("dev2", w.on(f, wire.Op_DELETE), wire.Outcome_APPLIED)
 	w.do("dev3", w.on(f, wire.Op_DELETE), wire.Outcome_MERGED)
-	w.do("dev3", w.move(f, w.place("g")), wire.Outcome_DROPPED)
+	w.do("dev3", w.move(f, w.place("g")), wire.Outcome_APPLIED)
+	require.Equal(t, "0", w.tree()["g"])
 }
 
 func TestDepthLimit(t *testing.T) {

@@ -198,11 +198,14 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 		for range 200 {
 			s.step()
 		}
-		kept := map[uint64]*wire.Content{}
+		kept, deleted := map[uint64]*wire.Content{}, map[uint64]bool{}
 		for _, r := range s.log {
 			if head := s.heads[r.File]; r.Device != "dev0" && !isDirectory(r) && !head.Deleted && slices.Equal(head.ContentId, r.Id) {
 				kept[r.File] = head.Content
+			} else if r.Device == "dev0" && deleted[r.File] && !r.Deleted { // Another's deletion stands once dev0's move is undone.
+				delete(kept, r.File)
 			}
+			deleted[r.File] = r.Deleted
 		}
 		touched := map[uint64]bool{}
 		for _, r := range s.log {

@@ -154,7 +154,7 @@ func (e *expiry) advance(v view, state *wire.FolderState, due func(*wire.LogEntr
 
 func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
 	e.tx.Delete(v.logKey(old.Seq))
-	e.dropMemo(v, old.Id)
+	e.dropMemo(v, old)
 	e.tx.Delete(v.chainKey(old.File).Number(old.Seq))
 	for _, hash := range subtract(old.Content.GetHashes(), next.GetContent().GetHashes()) {
 		e.budget--
@@ -175,11 +175,13 @@ func (e *expiry) drop(v view, usage *wire.Usage, old, next *wire.Revision) {
 }
 
 // dropMemo keeps for the usual time the memo of a revision that goes early, since its op may still be sent again.
-func (e *expiry) dropMemo(v view, id []byte) {
-	if !e.early {
+func (e *expiry) dropMemo(v view, old *wire.Revision) {
+	if id := old.Id; !e.early {
 		e.tx.Delete(v.memoKey(id))
 	} else if memo := kv.Load[wire.Memo](v, v.memoKey(id)); memo != nil {
-		memo.Dropped = true
+		if memo.Dropped = true; e.format >= 5 && memo.Had == nil {
+			memo.Had = old.Attributes
+		}
 		kv.Save(e.tx, v.memoKey(id), memo)
 		e.tx.Set(kv.Table(queueTag).Number(e.State.Period).Number(v.id).Raw(id), present)
 	}

@@ -1,0 +1,79 @@
+package files
+
+import (
+	"bytes"
+	"slices"
+
+	"vouch/internal/wire"
+)
+
+// A deletion never beats a move that it had not seen, of the file or of a directory above it. The servers
+// have that rule. A device tells them what its deletions had seen, and what its moves of directories carried.
+
+// noteDeparture runs when an entry's name changes. A deletion is queued later, and has not seen what arrives meanwhile.
+func (c *Core) noteDeparture(e *file) {
+	if delete(c.deletedAfter, e.key); e.Place == nil && e.Agreed != nil {
+		c.deletedAfter[e.key] = c.movesShownUpTo(e)
+	}
+}
+
+// movesShownUpTo returns a position in the log up to which the moves of an entry, and of the directories above it, show here.
+func (c *Core) movesShownUpTo(e *file) uint64 {
+	upTo := e.folder.position()
+	for depth := 0; e != nil && e.Agreed != nil && depth <= wire.MaxDepth; depth++ {
+		if behind, is := c.incoming[e.key]; is && behind.seq > 0 && e.Alive() && !e.Remote.Place.EqualVT(e.Agreed.Place) {
+			upTo = min(upTo, behind.seq-1)
+		}
+		e = c.get(key{e.folder, e.Agreed.Place.Directory})
+	}
+	return upTo
+}
+
+// position is how much of the log the device has. In the midst of a snapshot it is sure of hardly any.
+func (f *folder) position() uint64 {
+	if f.Cursor == nil {
+		return 1
+	}
+	return f.Cursor.Seq
+}
+
+// seenBy returns how much of the log an op's author had before them, as far as that bears on the op.
+func (c *Core) seenBy(o *op) uint64 {
+	upTo := o.folder.position()
+	if o.Op.Verb == wire.Op_DELETE {
+		defer delete(c.deletedAfter, o.key())
+		if at, noted := c.deletedAfter[o.key()]; noted {
+			return at
+		}
+	}
+	if behind, is := c.incoming[o.key()]; is && behind.seq > 0 {
+		return min(upTo, behind.seq-1)
+	}
+	return upTo
+}
+
+// weighAgainstMoves runs before a revision is learnt. If it deletes what a directory's move is carrying, that is moved too, which brings it back.
+func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
+	f := e.folder
+	if revision.Device == c.cfg.Device {
+		for _, o := range c.queued[e.key] {
+			// A snapshot does not say which came first.
+			o.logged = o.logged || (f.Cursor != nil || f.Rebuilding) && (bytes.Equal(o.Op.Id, revision.Id) || o.Op.Place.EqualVT(revision.Place))
+		}
+		return
+	}
+	if !revision.Deleted || len(c.queued) == 0 || f.RolledBack || !e.Alive() || e.Agreed == nil || e.Vacated() || e.Unsent != nil || c.isMoving(e) {
+		return
+	}
+	for above := c.parent(e); above != nil; above = c.parent(above) {
+		if c.isMoving(above) {
+			c.enqueue(e, wire.Op_MOVE)
+			return
+		}
+	}
+}
+
+// isMoving reports whether an entry has a move that comes after all that is known of the log.
+func (c *Core) isMoving(e *file) bool {
+	return slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_MOVE && !o.logged && !o.IsInLog() })
+}

@@ -1,0 +1,165 @@
+package files_test
+
+import (
+	"os"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/wire"
+)
+
+func TestADeletionNeverBeatsAMoveThatItHadNotSeen(t *testing.T) {
+	for name, c := range map[string]struct {
+		move, deletion string
+		kept           []string
+	}{
+		"of the file":           {"mv in/d/f keep/f", "rm in", []string{"keep/f"}},
+		"that it edited first":  {"mv in/d/f keep/f", "p in/d/f;s;rm in/d/f", []string{"keep/f"}},
+		"of its directory":      {"mv in/d keep/d", "rm in", []string{"keep/d/f", "keep/d/empty", "keep/d/link"}},
+		"of one further above":  {"mv in keep/in", "rm in/d", []string{"keep/in/d/f", "keep/in/d/empty", "keep/in/d/link"}},
+		"of an empty directory": {"mv in/d/empty keep/empty", "rm in", []string{"keep/empty"}},
+	} {
+		for _, first := range []string{"move", "deletion"} {
+			t.Run(name+", "+first+" first", func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					mover, deleter := s.join("a"), s.join("b")
+					mover.play("md keep;md in;md in/d;md in/d/empty;w in/d/f;sl f in/d/link")
+					settle(mover, deleter)
+					late := map[string]*member{"move": deleter, "deletion": mover}[first]
+					late.disconnect()
+					mover.play(c.move + ";s")
+					deleter.play(c.deletion + ";s")
+					late.connect()
+					got := requireSame(mover, deleter, s.join("c"))
+					for _, name := range c.kept {
+						require.Contains(t, got, name)
+					}
+					require.Empty(t, mover.Conflicts())
+					deleter.remove("keep")
+					require.NotContains(t, requireSame(deleter, mover), "keep", "one that has seen it stands")
+				})
+			})
+		}
+	}
+}
+
+func TestADeletionHasNotSeenAMoveThatArrivesWhileItSettles(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.play("md d;w d/f")
+		settle(a, b)
+		b.as(newEditor()).remove("d/f")
+		a.rename("d", "kept")
+		time.Sleep(time.Minute)
+		require.Contains(t, requireSame(a, b), "kept/f")
+	})
+}
+
+func TestADeletionThatFollowsAMoveStandsThoughTheMoverHearsOfBothAtOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.play("md d;w d/f")
+		settle(a, b)
+		a.disconnect()
+		a.rename("d", "e")
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		s.commit("a", request)
+		a.FinishCommit(request, nil)
+		b.wait()
+		b.remove("e/f")
+		b.wait()
+		a.connect()
+		require.Equal(t, tree{"e": "/"}, requireSame(a, b))
+	})
+}
+
+func TestAnOpenFileComesBackWithItsDirectories(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.play("md jobs;md jobs/acme;w jobs/acme/notes")
+		a.write("notes", "other")
+		settle(a, b)
+		open := a.as(newEditor()).open("jobs/acme/notes", os.O_RDWR)
+		b.remove("jobs")
+		settle(b, a)
+		open.write("a whole day of work").close()
+		require.Equal(t, tree{"notes": "other", "jobs": "/", "jobs/acme": "/", "jobs/acme/notes": "a whole day of work"}, requireSame(a, b))
+	})
+}
+
+func TestARenamedConflictCopyIsNoLongerOne(t *testing.T) {
+	for _, name := range []string{"conflict-of-interest", "kept (conflict from b)"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.disconnect()
+			a.play("w f;s")
+			b.play("w f")
+			b.connect()
+			settle(b, a)
+			b.rename(path.Base(b.Conflicts()[0].Path), name)
+			require.Len(t, requireSame(a, b), 2)
+			require.Empty(t, append(a.Conflicts(), b.Conflicts()...), name)
+		})
+	}
+}
+
+func TestRacingChangesOfDifferentExtendedAttributesAreAllKept(t *testing.T) {
+	for name, then := range map[string]string{"alone": "", "and an edit": "s;p f", "and a move and an edit": "s;mv f g;s;p g;s;mv g f"} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				node := func(m *member) files.Node {
+					attr, err := m.Resolve("shared/f")
+					require.NoError(t, err)
+					return attr.Node
+				}
+				requireNames := func(want ...string) {
+					requireSame(a, b)
+					names, err := a.ListXattr(node(a))
+					require.NoError(t, err)
+					require.Equal(t, want, names)
+				}
+				a.write("f", "text")
+				require.NoError(t, a.SetXattr(node(a), "user.old", []byte("0"), 0))
+				settle(a, b)
+				b.disconnect()
+				require.NoError(t, a.SetXattr(node(a), "user.comment", []byte("1"), 0))
+				require.NoError(t, b.SetXattr(node(b), "user.tags", []byte("2"), 0))
+				require.NoError(t, b.RemoveXattr(node(b), "user.old"))
+				b.play(then + ";s")
+				b.connect()
+				requireNames("user.comment", "user.tags")
+				require.NoError(t, b.RemoveXattr(node(b), "user.comment"))
+				requireNames("user.tags")
+			})
+		})
+	}
+}
+
+func TestAFileThatAnOlderShardMadeALinkIsShownAsOne(t *testing.T) {
+	for steps, want := range map[string]int{"": 1, "w f": 2} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			s.meta.Format = 4
+			a, b := s.join("a"), s.join("b")
+			a.write("f", "text")
+			settle(a, b)
+			info, err := a.Inspect("shared/f")
+			require.NoError(t, err)
+			b.disconnect()
+			b.play(steps)
+			s.commit("c", &wire.CommitRequest{Folder: info.Folder, Ops: []*wire.Op{{
+				Id: []byte("sixteen bytes id"), Verb: wire.Op_WRITE, File: info.File, Parent: info.Shown.Id, Kind: wire.Kind_SYMLINK,
+				Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("f")}, Content: &wire.Content{LinkTarget: []byte("g")},
+			}}})
+			b.connect()
+			got := requireSame(a, b)
+			require.Equal(t, "->g", got["f"])
+			require.Len(t, got, want)
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package folder
+
+import (
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// Whoever moves a file, or a directory above it, means to keep it. So a deletion never beats a move that it had not seen.
+// One that comes second is dropped. One that came first is undone by the move: a device that moves a directory
+// also moves, to where it already is, each thing in it that it then learns to have been deleted.
+
+// movesAfter returns what a node says of its moves once a revision follows previous.
+func (w *writer) movesAfter(old *wire.Moves, previous, next *wire.Revision) *wire.Moves {
+	if w.format < 5 || next.Deleted || previous.Place.EqualVT(next.Place) {
+		return old
+	}
+	return &wire.Moves{Last: next.Seq, By: w.device, Others: lastMoveNotBy(old, w.device)}
+}
+
+func lastMoveNotBy(moves *wire.Moves, device string) uint64 {
+	if moves.GetBy() == device {
+		return moves.GetOthers()
+	}
+	return moves.GetLast()
+}
+
+// missedMove reports whether another device has moved an op's file, or a directory above it, unseen by the op's author.
+func (w *writer) missedMove(op *wire.Op, s subject) bool {
+	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
+		return true // This needs neither a node of format 5 nor an op that says what its author had.
+	}
+	if w.format < 5 || op.SavedAfter == 0 || op.SavedAfter >= w.folder.Head.Seq {
+		return false
+	}
+	for file := s.file; file != wire.RootDirectory; {
+		_, node := w.node(file)
+		if lastMoveNotBy(node.Moves, w.device) > op.SavedAfter {
+			return true
+		}
+		file = node.Directory
+	}
+	return false
+}
+
+// undeleted returns the revision by which a move brings a deleted file back, but for its place, or nil if it cannot.
+func (w *writer) undeleted(op *wire.Op, s subject) *wire.Revision {
+	if w.format < 5 || op.Verb != wire.Op_MOVE || op.Origin != nil || s.head == nil || s.head.Device == w.device {
+		return nil
+	}
+	next := successor(s.head)
+	if isDirectory(next) {
+		return next
+	}
+	last := kv.Load[wire.LogEntry](w, w.logKey(w.entry(s.head.Seq).Replaces))
+	if last == nil { // Its content is no longer kept.
+		return nil
+	}
+	next.Content = last.Revision.Content
+	return next
+}
+
+// standsIn reports whether the rival for a name makes it needless to bring a deleted file back there.
+func standsIn(rival, deleted, next *wire.Revision) bool {
+	if isDirectory(next) { // What comes back in it goes to the rival, which is right only if it was not moved.
+		return isDirectory(rival) && deleted.Place.EqualVT(next.Place)
+	}
+	return holds(rival, &wire.Op{Kind: next.Kind, Content: next.Content})
+}

@@ -1,0 +1,10 @@
+# A deletion erased what a colleague had moved to safety
+
+- **Who found it:** models testing names, everyday use, and the operator's tools.
+- **How it showed:** an offline `rm -r` erased a directory that had been moved away. So did a deletion after the deleter's own edit or rename, or after `drop-history`. If the deletion reached the servers first, the move was dropped.
+- **Cause:** the shard compared only the file's own place with its parent revision's, and only while it had that revision.
+- **Fix:** each node keeps the position of its last move, and of the last by another device. A deletion says how much of the log its author showed when the name went, and is dropped if the file or a directory above it was moved since.
+  A move of a deleted file or directory brings it back. A device that learns of a deletion beneath a directory that it is moving moves that entry too.
+- **What was rejected:** having the shard revive a moved directory's contents. That is one command whose work grows with the tree or the log.
+- **Cost:** shard format 5. Renaming a directory now undoes any deletion in it that races the rename. What a directory's move brings back follows in a later commit, from an upgraded mover. A file whose history was dropped cannot come back, and `status` says so.
+- **Tests:** `TestADeletionNeverBeatsAMoveThatItHadNotSeen`, `TestADeletionHasNotSeenAMoveThatArrivesWhileItSettles`, `TestADeletionIsDroppedIfItMissedAMoveAbove`, `TestAMoveUndoesADeletionThatCameFirst`, `TestAnOpWhoseParentHasExpiredUndoesNoMoveOrAttribute`.
