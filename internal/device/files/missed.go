@@ -19,7 +19,7 @@ func (c *Core) noteDeparture(e *file) {
 
 // movesShownUpTo returns a position in the log up to which the moves of an entry, and of the directories above it, show here.
 func (c *Core) movesShownUpTo(e *file) uint64 {
-	upTo := e.folder.position()
+	upTo := max(e.folder.Cursor.GetSeq(), 1) // In the midst of a snapshot it is sure of no move. Zero would turn the rule off.
 	for depth := 0; e != nil && e.Agreed != nil && depth <= wire.MaxDepth; depth++ {
 		if behind, is := c.incoming[e.key]; is && behind.seq > 0 && e.Alive() && !e.Remote.Place.EqualVT(e.Agreed.Place) {
 			upTo = min(upTo, behind.seq-1)
@@ -29,17 +29,9 @@ func (c *Core) movesShownUpTo(e *file) uint64 {
 	return upTo
 }
 
-// position is how much of the log the device has. In the midst of a snapshot it is sure of hardly any.
-func (f *folder) position() uint64 {
-	if f.Cursor == nil {
-		return 1
-	}
-	return f.Cursor.Seq
-}
-
 // seenBy returns how much of the log an op's author had before them, as far as that bears on the op.
 func (c *Core) seenBy(o *op) uint64 {
-	upTo := o.folder.position()
+	upTo := o.folder.Cursor.GetSeq()
 	if o.Op.Verb == wire.Op_DELETE {
 		defer delete(c.deletedAfter, o.key())
 		if at, noted := c.deletedAfter[o.key()]; noted {
