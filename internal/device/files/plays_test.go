@@ -52,7 +52,7 @@ func (m *member) step(step, text string) (string, error) {
 	verb, names := words[0], words[1:]
 	for i, name := range names {
 		if verb != "sl" || i > 0 {
-			names[i] = m.resolve(name, strings.Contains("w u r p", verb))
+			names[i] = m.resolve(name, slices.Contains([]string{"w", "u", "r", "p"}, verb))
 			_ = m.look(names[i])
 		}
 	}
