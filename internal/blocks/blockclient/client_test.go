@@ -28,9 +28,12 @@ type stub struct {
 	calls      atomic.Int64
 	in         sync.RWMutex // While it is held, the server reads nothing.
 	out        sync.RWMutex // And sends nothing.
+	trickles   atomic.Bool  // It sends a trickle ten times a second.
 	serves     atomic.Pointer[[]byte]
 	release    chan struct{}
 }
+
+const trickle = 8 << 10
 
 type gatedListener struct {
 	net.Listener
@@ -59,7 +62,15 @@ func (c gatedConn) Read(b []byte) (int, error) {
 
 func (c gatedConn) Write(b []byte) (int, error) {
 	pass(&c.stub.out)
-	return c.Conn.Write(b)
+	sent := 0
+	for ; c.stub.trickles.Load() && len(b)-sent > trickle; sent += trickle {
+		if _, err := c.Conn.Write(b[sent : sent+trickle]); err != nil {
+			return sent, err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	n, err := c.Conn.Write(b[sent:])
+	return sent + n, err
 }
 
 func connectAll(t *testing.T, client *Client) {

@@ -19,6 +19,9 @@ const (
 	// after, when a lost packet may be the cause.
 	firstSilence = 25 * time.Millisecond
 	longSilence  = time.Second
+	// A read that has been arriving for longRead is raced against the next server. The loser is asked last for slowFor.
+	longRead = 1500 * time.Millisecond
+	slowFor  = 30 * time.Second
 )
 
 // Get returns a block's bytes, checked against its hash. If no server has them
@@ -32,6 +35,9 @@ func (c *Client) Get(ctx context.Context, folder uint64, hash wire.Hash) ([]byte
 //
 // It asks a second server only if the first sends nothing in all the time that the second takes to
 // answer an empty question. If the queue is on this machine's own link, that answer waits in it too.
+//
+// Nothing tells a server whose link is slow from a full link here, except trying another. So one
+// long read of each server is raced at a time, which costs a full link little, and all those of a server that has lost.
 func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (Block, error) {
 	peers := c.sources(hash)
 	if len(peers) == 0 {
@@ -45,6 +51,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 	var newest *read
 	var watch watch
 	var witness chan struct{} // Set while the next server is being asked an empty question.
+	var raced *read           // One that was slow, while the next is tried.
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
 	askNext := func() {
 		if asked < len(peers) {
@@ -54,10 +61,15 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 			check.Reset(firstSilence)
 		}
 	}
+	endRace := func() {}
+	defer func() { endRace() }()
 	for askNext(); failed < len(peers); {
 		select {
 		case r := <-results:
 			if r.err == nil {
+				if raced != nil && raced != r {
+					raced.from.slowAt.Store(new(time.Now()))
+				}
 				return r.block, nil
 			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
@@ -67,7 +79,13 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 			}
 		case now := <-check.C:
 			if !watch.suspects(newest.progress(), now) {
-				witness = nil
+				if witness = nil; raced == nil && asked < min(len(peers), placement.Copies) && now.Sub(newest.began) > longRead {
+					if end := race(newest.from, peers[asked]); end != nil {
+						endRace, raced = end, newest
+						c.hedges.Inc()
+						askNext()
+					}
+				}
 			} else if witness == nil && asked < len(peers) {
 				witness = c.witness(ctx, peers[asked])
 			}
@@ -84,6 +102,19 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 	return Block{}, fmt.Errorf("block %s: %w", hash, verdict)
 }
 
+// race returns nil unless a slow read may be tried on another server too.
+func race(slow, next *peer) (end func()) {
+	switch {
+	case next.slow():
+		return nil
+	case slow.slow():
+		return func() {}
+	case slow.racing.CompareAndSwap(false, true):
+		return func() { slow.racing.Store(false) }
+	}
+	return nil
+}
+
 // sources lists the servers to read from: first the homes, by how far behind they are.
 func (c *Client) sources(hash wire.Hash) []*peer {
 	order := c.Layout().Order(placement.PartitionOf(hash))
@@ -92,6 +123,9 @@ func (c *Client) sources(hash wire.Hash) []*peer {
 	for ; homes < min(placement.Copies, len(peers)) && slices.ContainsFunc(order[:min(placement.Copies, len(order))], peers[homes].is); homes++ {
 		p := peers[homes]
 		behind[p] = max(p.stragglers.age(), p.reads.age()).Truncate(firstSilence)
+		if p.slow() {
+			behind[p] += longRead
+		}
 	}
 	slices.SortStableFunc(peers[:homes], func(a, b *peer) int { return cmp.Compare(behind[a], behind[b]) })
 	return peers
@@ -138,6 +172,7 @@ func (w *watch) suspects(p progress, now time.Time) bool {
 // read is one request for a block to one server.
 type read struct {
 	from  *peer
+	began time.Time
 	link  atomic.Pointer[link]
 	block Block
 	err   error
@@ -167,7 +202,7 @@ func hasNoGoodCopy(err error) bool {
 
 // startRead lets a request outlast its caller, so that a silent server is seen to be behind.
 func (c *Client) startRead(wanted context.Context, p *peer, key wire.BlockKey, results chan<- *read) *read {
-	r := &read{from: p}
+	r := &read{from: p, began: time.Now()}
 	r.link.Store(p.reading)
 	request := func(over *link, smallOnly bool) (*wire.ReadBlockReply, error) {
 		var answered atomic.Bool

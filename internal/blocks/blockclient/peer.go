@@ -36,6 +36,8 @@ type peer struct {
 	stragglers arrears
 	reads      arrears
 	failedAt   atomic.Pointer[time.Time]
+	slowAt     atomic.Pointer[time.Time] // When another last overtook one of its reads.
+	racing     atomic.Bool
 	reach      reach
 }
 
@@ -73,6 +75,11 @@ func (p *peer) largeLink() *link {
 func (p *peer) fail() { p.failedAt.Store(new(time.Now())) }
 
 func (p *peer) lagging() bool { return p.stragglers.age() > lagLimit }
+
+func (p *peer) slow() bool {
+	at := p.slowAt.Load()
+	return at != nil && time.Since(*at) < slowFor
+}
 
 func (p *peer) down() bool {
 	failed := p.failedAt.Load()
