@@ -141,9 +141,14 @@ func (k *Keeper) take(ctx context.Context, f File, automatic bool) (*wire.LockRe
 		ctx, cancel = context.WithTimeoutCause(ctx, askPatience, errSilent)
 		defer cancel()
 	}
-	reply, err := k.servers.Lock(ctx, &wire.LockRequest{Folder: f.Folder, File: f.ID, Automatic: automatic})
-	if err != nil {
-		return nil, err
+	var known uint64
+	k.inspect(f.Folder, func(t *Table) { known = t.version })
+	var reply *wire.LockReply
+	for ; reply == nil || reply.Outdated; known = reply.News.GetSummary().GetVersion() {
+		var err error
+		if reply, err = k.servers.Lock(ctx, &wire.LockRequest{Folder: f.Folder, File: f.ID, Automatic: automatic, After: new(known)}); err != nil {
+			return nil, err
+		}
 	}
 	if k.Hear(f.Folder, reply.News); reply.Lock == nil {
 		return nil, errors.New("the servers named no lock")

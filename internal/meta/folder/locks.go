@@ -54,6 +54,9 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	s.Lock = &wire.LockReply{}
 	switch request.Verb {
 	case wire.LockRequest_TAKE:
+		if s.Lock.Outdated = s.format >= releasesFormat && w.mayPrecedeRelease(request); s.Lock.Outdated {
+			break
+		}
 		s.Lock.Lock, s.Lock.Seq, s.Refusal = w.take(request.File, request.Automatic)
 	case wire.LockRequest_RELEASE:
 		if lock := w.lockAt(request.Place); lock != nil && lock.Id == request.Id && lock.Device == w.device {
@@ -67,6 +70,9 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	if s.Lock.News = w.lockNews(); s.Lock.News == nil {
 		s.Lock.News = &wire.LockNews{Summary: w.folder.Locks.GetSummary()}
 		return
+	}
+	if request.Verb != wire.LockRequest_TAKE && s.format >= releasesFormat {
+		w.noteRelease()
 	}
 	kv.Save(w.tx, w.table(folderTag), w.folder)
 	s.Commits = append(s.Commits, &wire.FolderCommit{Folder: w.id, Locks: s.Lock.News})
