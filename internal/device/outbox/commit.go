@@ -64,6 +64,11 @@ func (q *Queue[O]) ready(waiting order.Waiting) []O {
 		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waiting.Blocks(p.Position), InlineBytes: p.inlineBytes()}
 	}
 	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
+	if q.fewer > 0 && q.fewer < len(ops) {
+		if first := order.Commit(ops[:q.fewer], maxCommitBytes, describe); len(first) > 0 {
+			ops = first
+		}
+	}
 	if q.series.ordered {
 		return order.Shorten(ops, shortCommitBytes, describe)
 	}
@@ -163,7 +168,7 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 	q.series.hear(reply, c.bytesOut)
 	if q.series.failed = q.series.failed || len(reply.GetOutcomes()) != len(c.Ops); !q.series.failed {
 		q.Deferral.Accepted()
-		q.unlimited = reply.Unlimited
+		q.unlimited, q.fewer = reply.Unlimited, 0
 		if len(q.large) > 0 {
 			b.Uploadable.Raise()
 		}
@@ -172,6 +177,9 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 			p.State, p.Outcome = Answered, reply.Outcomes[i]
 		}
 		return true
+	}
+	if reply == nil && c.request.Number == 0 {
+		q.tryFewer(c.Ops)
 	}
 	missing := map[wire.Hash]bool{}
 	for _, hash := range wire.SplitHashes(reply.GetMissing()) {

@@ -85,6 +85,7 @@ type origin struct {
 	folder    *entry.Folder
 	series    series
 	unlimited bool // Its last commit met no quota.
+	fewer     int  // If not zero, the most ops in a commit: more did not fit.
 	uploading int
 	reading   bool   // A commit is between Take and Send.
 	barrier   uint64 // The position or turn of the last change that does more than set attributes.

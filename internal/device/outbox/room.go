@@ -28,3 +28,18 @@ func (b *Outbox[O]) passTurn(from *origin) {
 		from.Deferral.Drained()
 	}
 }
+
+// tryFewer follows a commit that failed. The servers take all of one or none, so if that was for room, its
+// first half is tried at once. It is cut only before a save, as it would be if that had to be uploaded.
+func (q *Queue[O]) tryFewer(refused []O) {
+	var saves []int
+	for i, o := range refused {
+		if i > 0 && len(o.pending().Blocks) > 0 {
+			saves = append(saves, i)
+		}
+	}
+	if q.Deferral.ShortOfRoom() && q.Deferral.Resting() && len(saves) > 0 && saves[len(saves)/2] != q.fewer {
+		q.fewer = saves[len(saves)/2]
+		q.Deferral.Retry()
+	}
+}

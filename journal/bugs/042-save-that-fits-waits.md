@@ -1,0 +1,13 @@
+# A change that fitted waited behind a later one over quota
+
+**Who found it.** A model testing the operator's tools.
+
+**How it showed.** A deletion and a 20-byte note, made offline before a save that did not fit, waited for ever. `status` said to discard the note.
+
+**Cause.** They shared a commit, the shard takes all of one or none, and each retry built the same commit.
+
+**Fix.** After a refusal for room the device at once tries the first half, until a commit is taken or its first save is alone. That is the one that `status` then names.
+
+**Cost.** Up to a few dozen small commits when a folder fills.
+
+**Tests.** `TestWhatFitsGoesWithoutALaterSaveThatDoesNot` (`device/outbox`).
