@@ -22,8 +22,11 @@ import (
 // vouched for them. It outlasts an election, and bounds a revocation's delay.
 const lease = 4500 * time.Millisecond
 
+// unservedAfter is when devices are told that the lease has run out. It outlasts an election, or a move to another gateway.
+const unservedAfter = 8 * time.Second
+
 var (
-	errNoLease = overloaded(retryPause, "this gateway cannot reach the metadata servers' control group")
+	errNoLease = leaderless("this gateway cannot reach the metadata servers' control group")
 	errFrozen  = (&wire.Deferral{Reason: wire.Frozen, Message: "an administrator has frozen this device, and has yet to thaw it"}).Err()
 	errChanged = rpc.Errorf(rpc.Unavailable, "the device's permissions have just changed")
 )
@@ -152,6 +155,7 @@ func judge(peer identity.Peer, reply *wire.AccessReply, changes uint64) *access 
 // their cached access first, so the lease never covers anything out of date.
 func (s *Server) watchControl() {
 	request := &wire.WatchRequest{}
+	var unserved bool // The devices have been told so.
 	for s.life.Err() == nil {
 		sent := time.Now()
 		ctx, cancel := context.WithTimeout(s.life, lease)
@@ -160,6 +164,12 @@ func (s *Server) watchControl() {
 		if err != nil {
 			if s.roster.checkLease() != nil {
 				s.roster.proposals.withdraw()
+			}
+			if !unserved && s.roster.confirmed.age() > unservedAfter {
+				unserved = true
+				for _, c := range s.roster.sessions() {
+					wire.DeviceMove.Insist(c.conn, &wire.MoveAdvice{Unserved: errNoLease.Error()})
+				}
 			}
 			clock.Sleep(s.life, retryPause)
 			continue
@@ -176,7 +186,8 @@ func (s *Server) watchControl() {
 		for _, d := range changed {
 			go s.refresh(d)
 		}
-		if moved {
+		if moved || unserved {
+			unserved = false
 			for _, c := range s.roster.sessions() {
 				c.welcome()
 			}

@@ -65,6 +65,13 @@ func overloaded(retryAfter time.Duration, format string, args ...any) error {
 	return err
 }
 
+// leaderless has a device try again without leaving, since other gateways may do no better. Unlike an overload, it may last.
+func leaderless(format string, args ...any) error {
+	err := rpc.Errorf(rpc.Overloaded, format, args...)
+	err.RetryAfter, err.Reason = retryPause, wire.Leaderless
+	return err
+}
+
 // admit decides on a request before its bytes are read.
 func (s *Server) admit(conn *rpc.Conn, method rpc.Method, bytes int) (func(), error) {
 	c, limited := conn.Session.Load().(*session)

@@ -47,7 +47,7 @@ func (s *Server) shardHeardWithin(folder uint64, limit time.Duration) (*shard, e
 	sh := s.shardOf(folder)
 	if sh == nil || sh.heard.age() > limit {
 		s.metrics.refused("stale_shard")
-		return nil, overloaded(retryPause, "metadata shard %d has no leader that this gateway can reach", wire.ShardOf(folder))
+		return nil, leaderless("metadata shard %d has no leader that this gateway can reach", wire.ShardOf(folder))
 	}
 	return sh, nil
 }

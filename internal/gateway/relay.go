@@ -17,13 +17,17 @@ import (
 // Two commits can each hold what the other needs, so it is little more than a proposal takes.
 const sharedHold = 100 * time.Millisecond
 
+// carryPatience is many times what a healthy path takes over all that its window lets in.
+const carryPatience = 3 * time.Second
+
 // reach is a connection that carries content to another gateway, at that one's pace.
 type reach struct {
 	conn    *rpc.Conn
 	sending *window.Window[uint64] // By folder.
+	late    atomic.Int32           // Content that has been on its way for over carryPatience. Nothing follows it.
 
 	mu     sync.Mutex
-	heard  context.Context // Ends when the gateway falls silent.
+	heard  context.Context // Ends when the gateway falls silent, or its content is late.
 	giveUp context.CancelFunc
 }
 
@@ -36,19 +40,24 @@ func newReach(conn *rpc.Conn) *reach {
 
 func giveUpCalls(conn *rpc.Conn) {
 	if r, ok := conn.Session.Load().(*reach); ok {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.giveUp()
-		r.heard, r.giveUp = context.WithCancel(conn.Context())
+		r.passOver()
 	}
 }
 
-// listening returns the way to each other gateway that has subscribers for a folder, and is not silent.
+// passOver lets go all the commits that are waiting for the gateway.
+func (r *reach) passOver() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.giveUp()
+	r.heard, r.giveUp = context.WithCancel(r.conn.Context())
+}
+
+// listening returns the way to each other gateway that has subscribers for a folder, and is neither silent nor late.
 func (r *relay) listening(folder uint64) (reaches []*reach) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, conn := range r.listeners[folder] {
-		if to := r.reached[conn.Peer().Name]; to != nil && !to.conn.Silent() && !slices.Contains(reaches, to) {
+		if to := r.reached[conn.Peer().Name]; to != nil && !to.conn.Silent() && to.late.Load() == 0 && !slices.Contains(reaches, to) {
 			reaches = append(reaches, to)
 		}
 	}
@@ -57,7 +66,7 @@ func (r *relay) listening(folder uint64) (reaches []*reach) {
 
 // relaying gives every gateway with subscribers a request's small blocks, and has it reserve room for the commit.
 // Content then never comes after its update, so it crosses each link once.
-// A gateway that fails is passed over: its devices fetch from the block servers.
+// A gateway that fails, or whose path is slow, is passed over: its devices fetch from the block servers.
 type relaying struct {
 	server  *Server
 	request *wire.Carry
@@ -121,10 +130,25 @@ func (r *reach) carry(ctx context.Context, request *wire.Carry) {
 	if err != nil {
 		return
 	}
-	reply, _ := wire.GatewayCarry.Do(ctx, r.conn, request)
-	place.Deliver(bytes)
-	if reply.GetFull() {
-		_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Last: request.Last, Wait: true})
+	full := make(chan bool, 1)
+	patience := time.AfterFunc(carryPatience, func() {
+		r.late.Add(1)
+		r.passOver()
+	})
+	// The call outlives a commit that gives up on it, since its bytes are in the path either way.
+	wire.GatewayCarry.Start(r.conn, request, func(reply *wire.CarryReply, _ error) {
+		if !patience.Stop() {
+			r.late.Add(-1)
+		}
+		place.Deliver(bytes)
+		full <- reply.GetFull()
+	})
+	select {
+	case isFull := <-full:
+		if isFull {
+			_, _ = wire.GatewayCarry.Do(ctx, r.conn, &wire.Carry{Folder: request.Folder, BytesEach: request.BytesEach, Op: request.Op, Last: request.Last, Wait: true})
+		}
+	case <-ctx.Done():
 	}
 }
 

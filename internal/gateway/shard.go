@@ -25,7 +25,8 @@ type shard struct {
 	server *Server
 	id     uint32
 	epoch  atomic.Uint64
-	heard  instant
+	heard  instant // When its last event was sent, as far as that is known.
+	queue  queueing
 	failed atomic.Bool   // Stale here, and another gateway would do better.
 	wake   chan struct{} // Holds a token while doubtful is not empty.
 
@@ -37,6 +38,7 @@ type shard struct {
 func (s *Server) followShard(id uint32) *shard {
 	sh := &shard{server: s, id: id, wake: make(chan struct{}, 1), feeds: map[uint64]*feed{}, doubtful: map[*feed]struct{}{}}
 	s.workers.Go(sh.mend)
+	s.workers.Go(sh.timeQueue)
 	s.workers.Go(func() {
 		for {
 			err := s.meta.Follow(s.life, id, sh.folders, sh.receive)
@@ -61,7 +63,10 @@ func (sh *shard) receive(event *wire.ShardEvent) {
 		return
 	}
 	sh.raiseEpoch(event.Epoch)
-	sh.heard.set(time.Now())
+	if event.Started {
+		sh.queue.forget()
+	}
+	sh.heard.set(time.Now().Add(-sh.queue.excess()))
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if event.Started {

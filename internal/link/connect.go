@@ -43,10 +43,11 @@ type connection struct {
 	greeting    sync.Mutex // Keeps later hellos in order.
 
 	// Guarded by client.mu.
-	welcome *wire.Welcome // Until it is applied.
-	terms   terms
-	others  []string          // The device's other gateways, as this one was last told.
-	advice  map[uint64]string // Each folder's home.
+	welcome  *wire.Welcome // Until it is applied.
+	terms    terms
+	unserved error             // Why the gateway serves nobody, until its next welcome.
+	others   []string          // The device's other gateways, as this one was last told.
+	advice   map[uint64]string // Each folder's home.
 }
 
 // Run keeps the client connected until ctx ends. It may then be called again,
@@ -98,6 +99,7 @@ func (c *Client) replaceMain(n, old *connection) {
 		close(c.connected)
 		c.connected = nil
 	}
+	c.narrowMain()
 	c.postStatus()
 	c.applyWelcome()
 	c.arrange()

@@ -119,6 +119,9 @@ func (c *Client) status() Status {
 	if c.current == nil {
 		return Status{Err: c.problem}
 	}
+	if c.current.unserved != nil {
+		return Status{Err: c.current.unserved}
+	}
 	return Status{Connected: true, Gateway: c.current.address}
 }
 
@@ -139,9 +142,7 @@ func init() {
 	wire.DeviceHomes.Handle(mux, routed((*connection).toldHomes))
 	wire.DeviceSilent.Handle(mux, routed((*connection).toldSilent))
 	wire.DeviceIncoming.Handle(mux, routed((*connection).announced))
-	wire.DeviceMove.Handle(mux, routed(func(n *connection, advice *wire.MoveAdvice) {
-		n.consider(reason{address: advice.Address, failing: advice.Address == ""})
-	}))
+	wire.DeviceMove.Handle(mux, routed((*connection).advised))
 	wire.DeviceSupply.Handle(mux, supply)
 	wire.DeviceAwait.Handle(mux, await)
 	wire.DeviceEcho.Handle(mux, echo)

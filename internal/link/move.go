@@ -2,10 +2,12 @@ package link
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/wire"
 )
 
 const (
@@ -81,6 +83,25 @@ type reason struct {
 	address string // A gateway that may do better, or "" for any.
 	failing bool   // This one says that it cannot serve the device.
 	clogged bool   // Only a new connection will do, to this gateway if to no other.
+}
+
+// advised stays with a gateway that serves nobody. That would have sent the device away by now if another did better.
+func (n *connection) advised(advice *wire.MoveAdvice) {
+	if advice.Unserved == "" {
+		n.consider(reason{address: advice.Address, failing: advice.Address == ""})
+		return
+	}
+	n.client.mu.Lock()
+	defer n.client.mu.Unlock()
+	n.setUnserved(errors.New(advice.Unserved))
+}
+
+// setUnserved needs client.mu.
+func (n *connection) setUnserved(why error) {
+	changed := (why == nil) != (n.unserved == nil)
+	if n.unserved = why; changed && n == n.client.current {
+		n.client.postStatus()
+	}
 }
 
 func (n *connection) doubt() { n.consider(reason{}) }

@@ -23,10 +23,30 @@ const (
 // Nobody knows until it clogs, and what is queued by then can be dropped only with the connection.
 type narrowness struct {
 	on     atomic.Bool
+	kept   atomic.Bool // By a limit that the device has set itself.
 	slowAt atomic.Pointer[time.Time]
 }
 
 func (w *narrowness) noteSlow() { w.slowAt.Store(new(time.Now())) }
+
+// KeepNarrow has content travel apart from updates, however fast the link is, until it is called with false.
+func (c *Client) KeepNarrow(keep bool) {
+	if c.narrowness.kept.Store(keep); keep {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.narrowness.noteSlow()
+		c.narrowness.on.Store(true)
+		c.narrowMain()
+		c.arrange()
+	}
+}
+
+// narrowMain tells the gateway, if the connection was opened before the link was kept narrow. The caller holds c.mu.
+func (c *Client) narrowMain() {
+	if n := c.current; n != nil && c.narrowness.kept.Load() && !n.narrow.Swap(true) {
+		go n.helloUntilHeard()
+	}
+}
 
 // stuck reports whether a gateway that is not silent takes over clogTime to answer an empty request.
 func (n *connection) stuck() bool {
@@ -74,7 +94,7 @@ func transferApart[Request, Reply any](ctx context.Context, n *connection, load 
 	idle := n.bulk.release(taken)
 	if time.Since(began) > slowFetch {
 		w.noteSlow()
-	} else if idle && time.Since(*w.slowAt.Load()) > narrowMemory && n.narrow.Swap(false) {
+	} else if idle && !w.kept.Load() && time.Since(*w.slowAt.Load()) > narrowMemory && n.narrow.Swap(false) {
 		w.on.Store(false)
 		go func() { _ = n.hello(n.Context()) }() // If this fails, content only goes on being fetched.
 	}

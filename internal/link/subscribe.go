@@ -117,6 +117,7 @@ func (n *connection) welcomed(welcome *wire.Welcome) {
 		c.harm.forget()
 	}
 	n.terms = termsOf(welcome)
+	n.setUnserved(nil)
 	if n.extra.Load() {
 		n.noteRotation(welcome)
 		c.renew(n)

@@ -34,7 +34,7 @@ type Error struct {
 	Message    string        `json:"message"`
 	RetryAfter time.Duration `json:"retry_after_ns,omitempty"`
 	Leader     string        `json:"leader,omitempty"` // A server's name, if one is known.
-	Reason     string        `json:"reason,omitempty"` // For programs: why it is Deferred.
+	Reason     string        `json:"reason,omitempty"` // For programs: why it is Deferred or Overloaded.
 	// Removal is set when a removed server is refused, and when that server refuses a device.
 	Removal *identity.Removal `json:"removal,omitempty"`
 }

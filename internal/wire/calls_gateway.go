@@ -10,6 +10,9 @@ import (
 // DeviceBeat is the longest that a gateway leaves a device without a sign of life.
 const DeviceBeat = 1100 * time.Millisecond
 
+// Leaderless is the reason of an Overloaded error that comes from no load: the gateway hears from no leader of a metadata group.
+const Leaderless = "leaderless"
+
 // What a device asks of its gateway.
 var (
 	GatewayHello     = rpc.NewCall[HelloRequest, Empty](100, "hello", identity.Device)

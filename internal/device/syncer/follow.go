@@ -117,10 +117,9 @@ func (s *Syncer) onUpdate(update *wire.Update) {
 	s.inSession(func(ctx context.Context) {
 		var err error
 		if !update.NeedsSnapshot {
-			if s.down.pass(ctx, wire.DataBytes(update.Blocks...), true) != nil {
-				return
-			}
-			if err = s.core.Learn(update); err == nil {
+			bytes := wire.DataBytes(update.Blocks...)
+			err = s.core.Learn(update)
+			if s.down.charge(ctx, bytes); err == nil {
 				s.problems.set(task{update.Folder, learning}, failure{})
 				return
 			}

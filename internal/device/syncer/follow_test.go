@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,5 +43,33 @@ func TestAFoldersSnapshotsNeverOverlap(t *testing.T) {
 		core.applied <- struct{}{}
 		synctest.Wait()
 		require.EqualValues(t, 2, core.begun.Load())
+	})
+}
+
+type learner struct {
+	Core
+	learnt time.Time
+}
+
+func (*learner) SetConnected(bool) {}
+
+func (l *learner) Learn(*wire.Update) error {
+	l.learnt = time.Now()
+	return nil
+}
+
+func TestADownloadLimitHoldsUpNoNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core, s := new(learner), New(Config{})
+		s.core, s.live = core, &session{ctx: t.Context()}
+		s.SetLimits(0, 64<<10)
+		began := time.Now()
+		for range 2 {
+			s.onUpdate(&wire.Update{Blocks: []*wire.Block{{Data: make([]byte, 1<<20)}}})
+		}
+		s.onUpdate(&wire.Update{})
+		require.LessOrEqual(t, core.learnt.Sub(began), 2*time.Second)
+		require.NoError(t, s.down.pass(t.Context(), 1<<20, false))
+		require.InDelta(t, 3<<20/(64<<10), time.Since(began).Seconds(), 1, "downloads make up for it")
 	})
 }

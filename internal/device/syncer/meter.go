@@ -6,15 +6,24 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"vouch/internal/clock"
 )
 
-// slice is how many bytes wait at a time, so that transfers take turns.
-const slice = 64 << 10
+const (
+	// slice is how many bytes wait at a time, so that transfers take turns.
+	slice = 64 << 10
+	// longestRest is what one update's content may delay the news behind it.
+	longestRest = time.Second
+	// narrowLimit is the least rate at which all the content that a gateway sends unasked takes about a second.
+	narrowLimit = 4 << 20
+)
 
 // meter counts the content that moves one way, and paces it.
 type meter struct {
-	total atomic.Int64
-	limit atomic.Pointer[limit] // Nil if there is none.
+	total   atomic.Int64
+	limit   atomic.Pointer[limit] // Nil if there is none.
+	folders lines[uint64]
 }
 
 // limit queues small saves apart from large transfers, which make up for what the small ones used.
@@ -31,6 +40,28 @@ func (m *meter) setLimit(bytesPerSecond uint64) {
 	if previous := m.limit.Swap(next); previous != nil {
 		close(previous.replaced)
 	}
+}
+
+// passInTurn is pass for a large block. Each folder has one waiting at a time, so folders get equal shares.
+func (m *meter) passInTurn(ctx context.Context, folder uint64, bytes int) error {
+	if m.limit.Load() != nil {
+		defer m.folders.join(folder)()
+	}
+	return m.pass(ctx, bytes, false)
+}
+
+// charge counts bytes that came unasked, and has transfers make up for them. It rests
+// for their own time at most, which is what keeps a gateway from sending more.
+func (m *meter) charge(ctx context.Context, bytes int) {
+	m.total.Add(int64(bytes))
+	l := m.limit.Load()
+	if l == nil || bytes == 0 {
+		return
+	}
+	for left := bytes; left > 0; left -= slice {
+		l.large.ReserveN(time.Now(), min(left, slice))
+	}
+	clock.Sleep(ctx, min(time.Duration(float64(bytes)/float64(l.large.Limit())*float64(time.Second)), longestRest))
 }
 
 // pass returns once the limit has room for this many bytes.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/link"
 	"vouch/internal/rpc"
+	"vouch/internal/wire"
 )
 
 // outageGrace is long enough to move to another gateway, so that an
@@ -99,18 +101,29 @@ func (r *reach) doubt() {
 	r.grace = grace
 }
 
+// patience runs from a call's first failure: its time on a slow link before that is none, and nor is a wait in line.
+type patience struct{ since atomic.Pointer[time.Time] }
+
+func (p *patience) endsWith(refusal *rpc.Error) bool {
+	if refusal.Code == rpc.Overloaded && refusal.Reason != wire.Leaderless {
+		return false
+	}
+	p.since.CompareAndSwap(nil, new(time.Now()))
+	return time.Since(*p.since.Load()) > longestRefusal
+}
+
 // whileOnline makes a call that gives up once the device is offline or paused,
 // or the servers behind its gateway have been failing for long.
 func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
 	r.mu.Lock()
 	online := r.online
 	r.mu.Unlock()
-	start := time.Now()
+	var p patience
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	defer context.AfterFunc(online, func() { giveUp(context.Cause(online)) })()
 	reply, err := call(link.WatchRefusals(ctx, func(err error) {
-		if rpc.CodeOf(err) != rpc.Overloaded && time.Since(start) > longestRefusal {
+		if p.endsWith(rpc.AsError(err)) {
 			giveUp(fmt.Errorf("%w: %s", errOffline, err.Error()))
 		}
 	}))

@@ -5,19 +5,25 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
-func TestBlocksInFlightAreBoundedAndNoFileHasThemAll(t *testing.T) {
+func TestBlocksInFlightAreBoundedAndNoFolderHasThemAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, answered := newSlots(), make(chan struct{})
 		var puts sync.WaitGroup
 		var begun atomic.Int32
-		flyingWith := func(file uint64) int {
-			for range 100 {
+		flyingWith := func(folder uint64) int {
+			for range 100 { // The link is fast.
+				s.take(folder, 1, wire.BlockSize)()
+			}
+			for file := range uint64(100) {
 				puts.Go(func() {
-					defer s.take(file)()
+					defer s.take(folder, file%2, wire.BlockSize)()
 					begun.Add(1)
 					<-answered
 				})
@@ -28,8 +34,33 @@ func TestBlocksInFlightAreBoundedAndNoFileHasThemAll(t *testing.T) {
 		long, both := flyingWith(1), flyingWith(2)
 		close(answered)
 		puts.Wait()
-		require.Equal(t, []int{fileSlots, allSlots}, []int{long, both})
+		require.Equal(t, []int{folderSlots, allSlots}, []int{long, both})
 		require.Greater(t, both, long)
-		require.Empty(t, s.files)
+		require.Empty(t, s.files.last)
+	})
+}
+
+func TestLargeUploadsLeaveAnotherFolderItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m := newSlots(), new(meter)
+		m.setLimit(1 << 20)
+		var puts sync.WaitGroup
+		put := func(folder, file uint64, bytes int) {
+			defer s.take(folder, file, bytes)()
+			_ = m.passInTurn(t.Context(), folder, bytes)
+		}
+		for block := range uint64(60) {
+			puts.Go(func() { put(1, block%2, wire.BlockSize) })
+		}
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		put(2, 1, 2<<20)
+		took := time.Since(began)
+		began = time.Now()
+		put(1, 3, wire.BlockSize)
+		sameFolder := time.Since(began)
+		puts.Wait()
+		require.InDelta(t, 4, took.Seconds(), 0.5)
+		require.Less(t, sameFolder, 40*time.Second, "a short file waits for a few blocks, not for the long files")
 	})
 }

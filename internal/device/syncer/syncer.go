@@ -140,6 +140,7 @@ func (s *Syncer) Pause() {
 func (s *Syncer) SetLimits(upload, download uint64) {
 	s.sender.up.setLimit(upload)
 	s.down.setLimit(download)
+	s.link.KeepNarrow(download > 0 && download < narrowLimit)
 }
 
 func (s *Syncer) onStatus(status link.Status) {

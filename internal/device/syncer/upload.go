@@ -119,7 +119,7 @@ func (s *Sender) putMissing(ctx context.Context, upload *outbox.Upload, blocks [
 			finish(block, !failed)
 			continue
 		}
-		giveBack := s.slots.take(upload.ID)
+		giveBack := s.slots.take(upload.Folder, upload.ID, block.Size)
 		puts.Go(func() error {
 			defer giveBack()
 			err := s.put(putCtx, upload, block)
@@ -158,7 +158,7 @@ func (s *Sender) put(ctx context.Context, upload *outbox.Upload, part outbox.Blo
 		return fmt.Errorf("%w %d: %w", errUnreadable, part.Index, err)
 	}
 	block := blockcodec.Encode(part.Hash, plain)
-	if err := s.up.pass(ctx, wire.DataBytes(block), false); err != nil {
+	if err := s.up.passInTurn(ctx, upload.Folder, wire.DataBytes(block)); err != nil {
 		return err
 	}
 	err = s.gateway.Put(ctx, &wire.PutBlockRequest{

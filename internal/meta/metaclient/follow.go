@@ -53,8 +53,8 @@ func (c *Client) Follow(ctx context.Context, shard uint32, folders func() []uint
 }
 
 // Select changes which folders' commits are reported. Once it returns nil, either
-// that holds for every later commit, or another run will start. Calls for one shard
-// must not overlap. It waits for as long as the run lasts, so that none overtakes another.
+// that holds for every later commit, or another run will start. Calls that change one
+// shard must not overlap. It waits for as long as the run lasts, so that none overtakes another.
 func (c *Client) Select(shard uint32, added, removed []uint64) error {
 	f := c.group(shard).follower.Load()
 	if f == nil {
