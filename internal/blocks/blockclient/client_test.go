@@ -28,12 +28,12 @@ type stub struct {
 	calls      atomic.Int64
 	in         sync.RWMutex // While it is held, the server reads nothing.
 	out        sync.RWMutex // And sends nothing.
-	trickles   atomic.Bool  // It sends a trickle ten times a second.
+	trickles   atomic.Bool  // It sends a trickle twice a second.
 	serves     atomic.Pointer[[]byte]
 	release    chan struct{}
 }
 
-const trickle = 8 << 10
+const trickle = 40 << 10
 
 type gatedListener struct {
 	net.Listener
@@ -67,7 +67,7 @@ func (c gatedConn) Write(b []byte) (int, error) {
 		if _, err := c.Conn.Write(b[sent : sent+trickle]); err != nil {
 			return sent, err
 		}
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 	}
 	n, err := c.Conn.Write(b[sent:])
 	return sent + n, err

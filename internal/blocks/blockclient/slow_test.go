@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,12 @@ func TestAReadThatTricklesIsOvertakenAndItsServerAskedLast(t *testing.T) {
 		s.serves.Store(&block.Data)
 	}
 	first := client.Layout().Homes(placement.PartitionOf(block.Hash))[0]
+	for _, s := range stubs { // No witness answers before the block has begun to arrive.
+		if s != stubs[first.Name] {
+			s.out.Lock()
+			time.AfterFunc(time.Second, s.out.Unlock)
+		}
+	}
 	stubs[first.Name].trickles.Store(true)
 	defer stubs[first.Name].trickles.Store(false)
 	_, err := client.Get(t.Context(), 1, block.Hash)
