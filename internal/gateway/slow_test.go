@@ -18,9 +18,9 @@ func TestAGatewayBehindASlowPathIsPassedOver(t *testing.T) {
 	author.save(random(10))
 	reader.hears(1)
 	c.gateways[0].upstream.slowTo.Store(&c.gateways[1].address)
-	c.gateways[0].upstream.speed.Store(rate.NewLimiter(16<<10, packetBytes))
+	c.gateways[0].upstream.speed.Store(rate.NewLimiter(128<<10, packetBytes))
 	// Each crosses too soon for the gateway to fall silent, and together they would take longer than the test may.
-	const writers, saves, size = 100, 4, 8 << 10
+	const writers, saves, size = 100, 12, 16 << 10
 	require.NoError(t, saveMany(saves, size, slices.Repeat([]*device{author}, writers)...).Wait())
 	require.Len(t, reader.download(reader.hears(1 + writers*saves)[writers*saves]), size)
 }
