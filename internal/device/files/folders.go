@@ -156,7 +156,9 @@ func (c *Core) addFolder(id uint64, name string) {
 	f := &folder{Folder: &entry.Folder{Id: id, Name: name, AddedNs: c.now()}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
 	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
 	c.recallRules(f)
-	c.all = append(c.all, f)
+	if c.all = append(c.all, f); found {
+		c.index.Put(doubtTable.key(), present)
+	}
 	root := c.add(f.root(), wire.Kind_DIRECTORY)
 	root.Inode = c.newID()
 	root.Saved = &entry.Stored{Attributes: &wire.Attributes{Mode: 0o755, MtimeNs: c.now()}}
