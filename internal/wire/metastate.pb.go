@@ -36,6 +36,7 @@ type ShardCommand struct {
 	Expire         bool                   `protobuf:"varint,7,opt,name=expire,proto3" json:"expire,omitempty"`                           // A majority says that it is time_ns or later.
 	ForgetReleased uint64                 `protobuf:"varint,8,opt,name=forget_released,json=forgetReleased,proto3" json:"forget_released,omitempty"`
 	Scouting       *Scouting              `protobuf:"bytes,9,opt,name=scouting,proto3" json:"scouting,omitempty"`
+	RunningNs      int64                  `protobuf:"varint,10,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"` // Moves the shard's running clock on to this.
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
@@ -136,6 +137,13 @@ func (x *ShardCommand) GetScouting() *Scouting {
 	return nil
 }
 
+func (x *ShardCommand) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
+	}
+	return 0
+}
+
 func (x *ShardCommand) GetUsage() *UsageCommand {
 	if x != nil {
 		return x.Usage
@@ -230,6 +238,7 @@ type ShardState struct {
 	ExpiryPosition []byte                 `protobuf:"bytes,6,opt,name=expiry_position,json=expiryPosition,proto3" json:"expiry_position,omitempty"` // Spares expiry a walk over the keys that it deleted.
 	Released       uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`                                  // The last position in the queue of released blocks.
 	Forgotten      uint64                 `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	RunningNs      int64                  `protobuf:"varint,9,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"` // A clock that was set once, and moves only as fast as servers run.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -316,6 +325,13 @@ func (x *ShardState) GetReleased() uint64 {
 func (x *ShardState) GetForgotten() uint64 {
 	if x != nil {
 		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *ShardState) GetRunningNs() int64 {
+	if x != nil {
+		return x.RunningNs
 	}
 	return 0
 }
@@ -1112,7 +1128,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xba\x03\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xd9\x03\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1125,7 +1141,10 @@ const file_metastate_proto_rawDesc = "" +
 	"datePeriod\x12\x16\n" +
 	"\x06expire\x18\a \x01(\bR\x06expire\x12'\n" +
 	"\x0fforget_released\x18\b \x01(\x04R\x0eforgetReleased\x12+\n" +
-	"\bscouting\x18\t \x01(\v2\x0f.vouch.ScoutingR\bscouting\x12)\n" +
+	"\bscouting\x18\t \x01(\v2\x0f.vouch.ScoutingR\bscouting\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\n" +
+	" \x01(\x03R\trunningNs\x12)\n" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\"\xa5\x01\n" +
@@ -1136,7 +1155,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\xf2\x01\n" +
+	"\x06_value\"\x91\x02\n" +
 	"\n" +
 	"ShardState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -1146,7 +1165,9 @@ const file_metastate_proto_rawDesc = "" +
 	"\ahorizon\x18\x05 \x01(\x04R\ahorizon\x12'\n" +
 	"\x0fexpiry_position\x18\x06 \x01(\fR\x0eexpiryPosition\x12\x1a\n" +
 	"\breleased\x18\a \x01(\x04R\breleased\x12\x1c\n" +
-	"\tforgotten\x18\b \x01(\x04R\tforgotten\"\x94\x02\n" +
+	"\tforgotten\x18\b \x01(\x04R\tforgotten\x12\x1d\n" +
+	"\n" +
+	"running_ns\x18\t \x01(\x03R\trunningNs\"\x94\x02\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +

@@ -34,6 +34,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Expire = m.Expire
 	r.ForgetReleased = m.ForgetReleased
 	r.Scouting = m.Scouting.CloneVT()
+	r.RunningNs = m.RunningNs
 	r.Usage = m.Usage.CloneVT()
 	r.Lock = m.Lock.CloneVT()
 	r.Brake = m.Brake.CloneVT()
@@ -122,6 +123,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Horizon = m.Horizon
 	r.Released = m.Released
 	r.Forgotten = m.Forgotten
+	r.RunningNs = m.RunningNs
 	if rhs := m.ExpiryPosition; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -380,6 +382,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 	if !this.Scouting.EqualVT(that.Scouting) {
 		return false
 	}
+	if this.RunningNs != that.RunningNs {
+		return false
+	}
 	if !this.Usage.EqualVT(that.Usage) {
 		return false
 	}
@@ -488,6 +493,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if this.Forgotten != that.Forgotten {
+		return false
+	}
+	if this.RunningNs != that.RunningNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -859,6 +867,11 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RunningNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningNs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Scouting != nil {
 		size, err := m.Scouting.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1067,6 +1080,11 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunningNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningNs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Forgotten != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forgotten))
@@ -1848,6 +1866,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 		l = m.Scouting.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RunningNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningNs))
+	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1935,6 +1956,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.Forgotten != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Forgotten))
+	}
+	if m.RunningNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2448,6 +2472,25 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningNs", wireType)
+			}
+			m.RunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
@@ -3027,6 +3070,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forgotten |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningNs", wireType)
+			}
+			m.RunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5160,6 +5222,25 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningNs", wireType)
+			}
+			m.RunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
@@ -5727,6 +5808,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forgotten |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningNs", wireType)
+			}
+			m.RunningNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
