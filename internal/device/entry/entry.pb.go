@@ -1075,11 +1075,12 @@ func (x *Folder) GetAddedNs() int64 {
 	return 0
 }
 
-// Aside is a draft on its way to quarantine.
+// Aside is a draft, or a finished save, on its way to quarantine.
 type Aside struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Saved         *Stored                `protobuf:"bytes,3,opt,name=saved,proto3" json:"saved,omitempty"` // Unless it is a draft. It keeps its version and its body from being freed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1127,13 @@ func (x *Aside) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Aside) GetSaved() *Stored {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
 }
 
 var File_entry_proto protoreflect.FileDescriptor
@@ -1233,10 +1241,11 @@ const file_entry_proto_rawDesc = "" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
-	"\badded_ns\x18( \x01(\x10R\aaddedNs\"3\n" +
+	"\badded_ns\x18( \x01(\x10R\aaddedNs\"^\n" +
 	"\x05Aside\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason*<\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
+	"\x05saved\x18\x03 \x01(\v2\x13.vouch.entry.StoredR\x05saved*<\n" +
 	"\x04Keep\x12\v\n" +
 	"\aINHERIT\x10\x00\x12\n" +
 	"\n" +
@@ -1310,11 +1319,12 @@ var file_entry_proto_depIdxs = []int32{
 	4,  // 18: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
 	17, // 19: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
 	17, // 20: vouch.entry.Folder.taking:type_name -> vouch.Cursor
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 21: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

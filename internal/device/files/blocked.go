@@ -62,11 +62,7 @@ func (c *Core) block(e *file, blocker uint64, byName bool) {
 	behind := c.incoming[e.key]
 	behind.blocker, behind.byName = blocker, byName
 	c.incoming[e.key] = behind
-	waitsFor := key{e.folder, blocker}
-	if c.blocked[waitsFor] == nil {
-		c.blocked[waitsFor] = map[uint64]struct{}{}
-	}
-	c.blocked[waitsFor][e.id] = struct{}{}
+	c.wakeOnChange(e, key{e.folder, blocker})
 	if len(c.blocked[e.key]) == 0 {
 		return // No circle, and a long chain is spared a search for each of its files.
 	}
@@ -88,6 +84,13 @@ func (c *Core) block(e *file, blocker uint64, byName bool) {
 		}
 		behind = c.incoming[key{e.folder, behind.blocker}]
 	}
+}
+
+func (c *Core) wakeOnChange(e *file, of key) {
+	if c.blocked[of] == nil {
+		c.blocked[of] = map[uint64]struct{}{}
+	}
+	c.blocked[of][e.id] = struct{}{}
 }
 
 func (c *Core) wakeBlocked(k key) {

@@ -55,7 +55,7 @@ func (c *Core) checkpoint(n *node) error {
 	err := change.Apply(c.ctx, w.draft)
 	if err != nil {
 		c.locked(func() {
-			c.noteFailure(n, nil, w, err)
+			c.noteFailure(n, nil, w, edit{}, err)
 			w.NoteLeft(database.Own)
 		})
 	}

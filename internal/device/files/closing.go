@@ -170,7 +170,7 @@ func (c *Core) noteClose(h *handle, closer Closer) bool {
 	othersWrite := slices.ContainsFunc(n.handles, func(other *handle) bool {
 		return other != h && (other.wrote && !other.closed || w.mapped && other.writable())
 	})
-	unspoiled := w.failure == "" && w.ended.Outcome == finished.Finished && !w.StaysHeld()
+	unspoiled := w.failure == "" && len(w.refused) == 0 && w.ended.Outcome == finished.Finished && !w.StaysHeld()
 	return wrote && w.isSynced() && unspoiled && h.use.Commits(finished.ID(closer.Process)) &&
 		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && len(c.heldLike(n)) == 0
 }
@@ -183,7 +183,9 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	}
 	w.ended = w.ended.Worse(verdict)
 	w.turn = h.use.keptTurn()
-	c.noteLeaving(h, verdict)
+	if c.noteLeaving(h, verdict); !n.beingWritten() {
+		w.endRefused()
+	}
 	return !c.writersRemain(n)
 }
 

@@ -26,8 +26,9 @@ type work struct {
 	lastWriter Process
 
 	writers []Process
-	mapped  bool             // Any writable handle may have written.
-	failure string           // Why this device cannot have a finished save in it.
+	mapped  bool   // Any writable handle may have written.
+	failure string // Why this device cannot have a finished save in it.
+	refused []refusedWrite
 	ended   finished.Verdict // On the handles that have been released.
 
 	turn uint64 // That of the last handle to end, if its programs' fate was awaited.
@@ -82,7 +83,7 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 		return change.apply(ctx, w.draft)
 	})
 	if err != nil {
-		c.locked(func() { c.noteFailure(n, h, w, err) })
+		c.locked(func() { c.noteFailure(n, h, w, change, err) })
 	}
 	return content.AsErrno(err)
 }
@@ -100,11 +101,11 @@ func (c *Core) withRoom(try func() error) error {
 }
 
 // noteFailure spoils the save that an edit belonged to. w is nil if no draft could be started.
-func (c *Core) noteFailure(n *node, h *handle, w *work, err error) {
-	if w == nil {
-		h.failed = cmp.Or(h.failed, "a write failed: "+err.Error())
-	} else {
-		w.failure = cmp.Or(w.failure, "a write failed: "+err.Error())
+func (c *Core) noteFailure(n *node, h *handle, w *work, change edit, err error) {
+	if reason := "a write failed: " + err.Error(); w == nil {
+		h.failed = cmp.Or(h.failed, reason)
+	} else if !w.noteRefused(change, reason) {
+		w.failure = cmp.Or(w.failure, reason)
 	}
 	c.cfg.Kernel.InvalidateNode(n.id) // The kernel put the bytes in its cache before it asked.
 }
@@ -143,6 +144,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	record = c.noteEdit(p, h, change) || record
 	w.failure = cmp.Or(w.failure, h.failed)
 	record = c.judgeEdit(n, p, h, change) || record
+	w.noteRepeated(change)
 	w.noteWriter(p, h)
 	c.noteChange(w)
 	if record {

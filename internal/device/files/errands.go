@@ -14,7 +14,7 @@ import (
 // errand is a draft, an open version or a bare body on its way to quarantine.
 type errand struct {
 	*entry.Aside
-	id        uint64 // Of a draft or a bare body.
+	id        uint64 // Of a draft or a bare body. A saved version that is remembered draws one.
 	draft     *content.Draft
 	version   *content.Version
 	ifDamaged bool   // The version is kept only if it fails a check.
@@ -36,10 +36,52 @@ func (c *Core) rememberErrand(job *errand) {
 	c.addErrand(job)
 }
 
+// quarantineSaved keeps a save that is about to leave the folder. Its bytes are not freed until they are copied.
 func (c *Core) quarantineSaved(e *file, aside *entry.Aside) {
-	if version := c.openWhole(e); version != nil {
-		c.addErrand(&errand{Aside: aside, version: version})
+	version := c.openWhole(e)
+	if version == nil {
+		return
 	}
+	job := &errand{Aside: aside.CloneVT(), id: c.newID(), version: version}
+	job.Saved = e.LastWhole().CloneVT()
+	if t := c.tracked[job.Saved.Version]; t == nil || t.retired {
+		job.Saved.Version = 0
+	}
+	c.joinBody(job.Saved.Body)
+	c.useBodies(nil, []uint64{job.Saved.Body})
+	c.holdSaved(job)
+	c.rememberErrand(job)
+}
+
+func (c *Core) holdSaved(job *errand) {
+	t := c.tracked[job.Saved.Version]
+	if t != nil {
+		t.ops++
+	}
+	job.then = func() {
+		if t != nil {
+			t.ops--
+			c.reviewVersion(t)
+		}
+		c.useBodies([]uint64{job.Saved.Body}, nil)
+		c.unsettled.raise()
+	}
+}
+
+// resumeSaved takes up such an errand after a restart.
+func (c *Core) resumeSaved(r *recovery, job *errand) {
+	name, saved := content.Name{Path: job.Path}, job.Saved
+	if c.reclaimVersion(r, name, saved.Version, saved.Content); c.claimVersion(r, saved.Version, saved.Content) {
+		job.version = c.tracked[saved.Version].version.Retain()
+		job.version.Rename(name)
+	} else if _, err := c.cfg.Disk.Lstat(content.Path(content.ID(saved.Body))); !disk.IsAbsence(err) {
+		job.version, _ = c.store.Open(name, content.Manifest{Content: saved.Content, Body: content.ID(saved.Body), Record: saved.Record})
+	}
+	if job.version == nil && !r.stale {
+		c.notify(job.Path, "a save was lost on its way to quarantine")
+	}
+	c.holdSaved(job)
+	c.addErrand(job)
 }
 
 // runErrands copies to quarantine. What fails, as on a full disk, stays on the list.
@@ -80,7 +122,7 @@ func (c *Core) runErrand(job *errand) (err error) {
 	case job.draft != nil:
 		job.draft.Rename(content.Name{Path: job.Path})
 		_, err = job.draft.SetAside(job.Reason)
-	case job.id != 0:
+	case job.id != 0 && job.Saved == nil:
 		if _, err = c.quarantine.Move(job.Path, job.Reason, content.Path(content.ID(job.id))); disk.IsAbsence(err) {
 			return nil // An earlier try moved it.
 		}

@@ -131,6 +131,11 @@ func (c *Core) Audit() (err error) {
 	}
 	check(maps.Equal(claims, c.claims), "the claims are %v, not %v", c.claims, claims)
 	check(stored == c.storedBytes, "%d bytes are stored, not %d", stored, c.storedBytes)
+	for _, job := range c.errands {
+		if job.Saved != nil {
+			uses[job.Saved.Body]++
+		}
+	}
 	for body, count := range uses {
 		check(max(1, decodeCount(c.index.Get(sharedTable.key(body)))) == count, "body %x has %d users", body, count)
 		check(c.index.Get(garbageTable.key(body)) == nil, "body %x is in use, and garbage", body)

@@ -28,7 +28,8 @@ const (
 	mirrorTable    table = 'm' // folder, directory, name: a place where files/ may be out of date
 	sharedTable    table = 's' // body → how many use it, if more than one
 	garbageTable   table = 'g' // body: nothing uses it
-	asideTable     table = 'a' // draft → entry.Aside
+	asideTable     table = 'a' // draft, or any other id → entry.Aside
+	owedTable      table = 'Q' // folder, body, file: it is ignored, and only the servers have its bytes
 	storedTable    table = 't' // → bytes of content on this disk
 	scrubTable     table = 'p' // → when the last background scrub ended; folder → the last file that this one checked
 	cachedTable    table = 'r' // folder, file: kept on demand, and reads may have fetched parts of it

@@ -41,6 +41,10 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 		delete(c.due, e.key)
 		return false
 	}
+	if verbs[0] == wire.Op_DELETE && !force && c.keptForBytes(e) {
+		delete(c.due, e.key)
+		return false
+	}
 	moves := verbs[0] == wire.Op_MOVE
 	if e.Place != nil && (e.Agreed == nil || moves) {
 		c.publish(c.parent(e), true)
@@ -82,6 +86,7 @@ func (c *Core) detach(e *file) {
 	children := c.children(e.key)
 	twin := c.split(e)
 	twin.Ignored = true
+	c.reviewOwed(twin)
 	for _, child := range children {
 		child.Place = placeIn(twin.id, string(child.Place.Name))
 		c.save(child)
@@ -89,7 +94,7 @@ func (c *Core) detach(e *file) {
 	for _, child := range children { // Only now: publishing one may publish another, which must not lead back to e.
 		c.publish(child, true)
 	}
-	c.publish(e, true)
+	c.publish(e, !c.keptForBytes(e))
 }
 
 // rejoin deals with an ignored entry that the servers turn out to have, as when a power

@@ -96,6 +96,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.locked(func() {
 		for _, f := range c.all {
 			c.resumeRules(f)
+			c.resumeOwed(f)
 		}
 		c.review(func() { inChunks(c, coming, func(k key) { c.revisit(c.get(k)) }) })
 	})
@@ -218,6 +219,8 @@ func (c *Core) recoverAsides(r *recovery) {
 		aside := new(entry.Aside)
 		_ = aside.UnmarshalVT(c.index.Get(asideTable.key(id)))
 		switch found := r.found[id]; {
+		case aside.Saved != nil:
+			c.resumeSaved(r, &errand{Aside: aside, id: id})
 		case found == nil:
 			c.addErrand(&errand{Aside: aside, id: id})
 		case found.Draft != nil:

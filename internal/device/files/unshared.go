@@ -99,6 +99,9 @@ func (c *Core) reviewSharing(e *file) {
 		e.Ignored, e.Sharing = ignored, state
 		c.save(e)
 	}
+	if ignored {
+		c.reviewOwed(e)
+	}
 }
 
 func (c *Core) noteUnshared(f *folder, place *wire.Place, value []byte) {
@@ -180,6 +183,7 @@ func (c *Core) share(e *file) {
 const maxUnshared = 50
 
 func (c *Core) reportUnshared(s *report.Status, f *folder) {
+	c.reportOwed(s, f)
 	var tops []*file
 	count, prefix := 0, unsharedTable.in(f)
 	for k, value := range c.index.From(prefix, prefix) {

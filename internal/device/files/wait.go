@@ -60,7 +60,7 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 		if slices.ContainsFunc(sealing, func(w *work) bool { return w.ending }) {
 			return false
 		}
-		return c.reviews == 0 && c.welcomed && !c.awaitsRules()
+		return c.reviews == 0 && c.welcomed && !c.awaitsRules() && !c.fetchesOwed()
 	}); err != nil {
 		return err
 	}
@@ -226,7 +226,7 @@ func (c *Core) beyondRepair(k key) bool {
 // filling reports whether a transfer is for bytes that a file should have here, and that there is room for.
 func (c *Core) filling(k key) bool {
 	_, behind := c.incoming[k]
-	return !behind && k.folder.Member && c.damaged[k] == nil && !errors.Is(c.stalled[k], syscall.ENOSPC)
+	return !behind && k.folder.Member && c.damaged[k] == nil && !errors.Is(c.stalled[k], syscall.ENOSPC) && !c.isGone(k)
 }
 
 // excused reports whether an entry that is behind waits, in the end, for a person.
