@@ -11,6 +11,7 @@ import (
 	"vouch/internal/device/local"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/report"
+	"vouch/internal/wire"
 )
 
 // The calls about locks that hold across devices.
@@ -48,8 +49,29 @@ func (d *Device) folderIDs() (ids []uint64) {
 	return ids
 }
 
-// Lock takes a file's lock, and returns once its newest revision can be read here.
+// Lock takes the lock of the file that has a path on the servers, and returns once its newest revision can be read here.
 func (d *Device) Lock(ctx context.Context, path string) error {
+	for {
+		subject, isNew, err := d.lockShown(ctx, path)
+		if err != nil {
+			return err
+		}
+		// Taking it has brought the device up to date, which may have given the path to another file.
+		if now, _ := d.core.LockSubject(path); now.Folder == subject.Folder && now.ID == subject.ID {
+			return nil
+		} else if isNew {
+			if _, err := d.locks.Release(ctx, subject); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// lockShown locks the file that has a path on this device, and reports whether it had no lock before.
+func (d *Device) lockShown(ctx context.Context, path string) (_ locks.File, isNew bool, _ error) {
+	if info, _ := d.core.Inspect(path); info.Shown.GetKind() == wire.Kind_SYMLINK {
+		return locks.File{}, false, errors.New("it is a symbolic link, whose lock would keep nobody out of its target: lock that")
+	}
 	subject, err := d.core.LockSubject(path)
 	if err == nil && !d.core.Standing(subject).Known { // It may be new.
 		if err = d.locks.AwaitSent(ctx, subject); err == nil {
@@ -59,7 +81,7 @@ func (d *Device) Lock(ctx context.Context, path string) error {
 	if err == nil {
 		switch s := d.core.Standing(subject); {
 		case s.Known:
-			err = d.locks.Take(ctx, subject)
+			isNew, err = s.Lock.GetDevice() != d.Name(), d.locks.Take(ctx, subject)
 		case s.Exists:
 			err = errors.New("it is only on this device, so it needs no lock")
 		case s.Lock == nil:
@@ -68,7 +90,7 @@ func (d *Device) Lock(ctx context.Context, path string) error {
 			err = &locks.TakenError{Lock: s.Lock}
 		}
 	}
-	return err
+	return subject, isNew, err
 }
 
 // Unlock releases a lock once the file's saves are acknowledged, and reports whether there was one.

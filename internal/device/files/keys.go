@@ -45,6 +45,7 @@ const (
 	restoreTable   table = 'R' // folder → the number of the last restore that it has caught up with
 	incidentTable  table = 'I' // time, id → wire.Incident that the servers have yet to hear of
 	lockTable      table = 'L' // folder, directory, name → wire.Lock, as last heard of
+	patternsTable  table = 'P' // folder → the last good bytes of its list of files that lock
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
 

@@ -105,6 +105,9 @@ func (c *Core) readPatterns(f *folder) {
 			current = true
 		default:
 			current, f.unlisted, f.patterns, f.patternsRead, f.patternsProblem = true, true, nil, nil, nil
+			if c.index.Get(patternsTable.in(f)) != nil {
+				c.index.Delete(patternsTable.in(f))
+			}
 		}
 	})
 	if current {
@@ -118,6 +121,9 @@ func (c *Core) readPatterns(f *folder) {
 		}
 		if f.patternsProblem == nil {
 			f.patterns = patterns
+			c.index.Put(patternsTable.in(f), append([]byte{}, text...))
+		} else if f.patterns == nil {
+			f.patterns, _ = locks.Parse(c.index.Get(patternsTable.in(f))) // It was good when it was stored.
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/device/database"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/report"
@@ -54,7 +55,7 @@ func (c *Core) standing(subject locks.File) (s locks.Standing) {
 		n := c.byEntry[e.key]
 		_, behind := c.incoming[e.key]
 		s.Open = s.Open || n != nil && n.openForWriting()
-		s.Drafted = s.Drafted || e.Draft != nil
+		s.Drafted = s.Drafted || e.Draft != nil || c.isHeldDatabase(e) || s.Open && ask(c, f, e.Place, database.Directory.LiveJournal).Hot()
 		s.Unsent = s.Unsent || len(c.queued[e.key]) > 0 || !e.Ignored && e.Refused == "" && (e.Unsent != nil || e.AttributesUnsent || e.Vacated())
 		s.Behind = s.Behind || behind && !e.ShowsRemote()
 	}
@@ -67,11 +68,23 @@ func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole boo
 		_, err := c.AwaitShown(ctx, head)
 		return err
 	}
-	return c.until(ctx, func() bool {
+	var keptBack error
+	err := c.until(ctx, func() bool {
 		k := key{c.folderWithID(head.Folder), head.File}
-		_, behind := c.incoming[k]
-		return k.folder.Cursor.GetSeq() >= head.Seq && (!behind || c.excused(k) || c.get(k).ShowsRemote())
+		if _, behind := c.incoming[k]; k.folder.Cursor.GetSeq() < head.Seq {
+			return false
+		} else if !behind || c.get(k) != nil && c.get(k).ShowsRemote() {
+			return true
+		} else if !c.excused(k) {
+			return false
+		}
+		// Work that is here already may go on, and is bound for a conflict copy. None may begin on the old revision.
+		if s := c.standing(locks.File{Folder: head.Folder, ID: head.File}); !s.Open && !s.Drafted && !s.Unsent {
+			keptBack = locks.ErrNotShown
+		}
+		return true
 	})
+	return cmp.Or(err, keptBack)
 }
 
 // Locks lists every folder's locks as this device last heard of them, and what a person should know about those.
@@ -81,7 +94,7 @@ func (c *Core) Locks() (list []report.Lock, problems []report.Problem) {
 		var all []*wire.Lock
 		c.locked(func() {
 			if f.patternsProblem != nil {
-				problems = append(problems, report.Problem{Path: f.Name + "/" + ignore.LocksFileName, Message: f.patternsProblem.Error() + ". It has no effect until it is mended"})
+				problems = append(problems, report.Problem{Path: f.Name + "/" + ignore.LocksFileName, Message: f.patternsProblem.Error() + ". The previous list, if there was one, applies until it is mended"})
 			}
 			if f.Member {
 				all = slices.Collect(f.locks.All())

@@ -119,14 +119,17 @@ func (w *writer) lockFor(previous, next *wire.Revision) *wire.Lock {
 	if lock := w.lockAt(next.Place); lock != nil {
 		return lock
 	}
-	moves := &w.folder.Locks.Moves
+	moves, madeNs := &w.folder.Locks.Moves, w.timeNs
+	if w.format >= 5 { // Changes that were made offline, far apart, are committed together.
+		madeNs = w.savedNs
+	}
 	if brought != nil {
-		move := &wire.LockMove{Id: brought.Id, From: previous.Place, To: next.Place, TimeNs: w.timeNs}
+		move := &wire.LockMove{Id: brought.Id, From: previous.Place, To: next.Place, TimeNs: madeNs}
 		*moves = append((*moves)[max(0, len(*moves)+1-rememberedMoves):], move)
 		return brought
 	}
 	for _, move := range slices.Backward(*moves) {
-		if move.From.EqualVT(next.Place) && time.Duration(w.timeNs-move.TimeNs) < saveGap {
+		if move.From.EqualVT(next.Place) && time.Duration(madeNs-move.TimeNs) < saveGap {
 			if lock := w.lockAt(move.To); lock.GetId() == move.Id && lock.Device == w.device {
 				return lock
 			}

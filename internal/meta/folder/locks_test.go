@@ -130,6 +130,11 @@ func TestALockFollowsItsHoldersChanges(t *testing.T) {
 			w.now = w.now.Add(time.Hour)
 			w.put("d/e/a", "new")
 		}, "c"},
+		"the old name is used much later, offline": {func(w *world) {
+			w.now = w.now.Add(3 * time.Hour)
+			w.apply(savedEarlier(w.move(w.at("d/e/a"), w.place("c")), 2*time.Hour, 1))
+			w.apply(savedEarlier(w.create(w.place("d/e/a"), "new"), time.Hour, 1))
+		}, "c"},
 		"another device uses the old name": {func(w *world) {
 			rename(w, "d/e/a", "c")
 			w.do("dev2", w.create(w.place("d/e/a"), "new"), wire.Outcome_APPLIED)
