@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"vouch/internal/blockcodec"
 	"vouch/internal/identity"
@@ -36,6 +37,7 @@ type inbox struct {
 type letter struct {
 	bytes   int
 	deliver func()
+	posted  time.Time
 }
 
 // Subscribe delivers a folder's revisions after a cursor, across connections,
@@ -302,9 +304,19 @@ func echo(ctx context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.Empty, erro
 	return &wire.Empty{}, ctx.Err()
 }
 
+// Backlog returns how long the oldest news has waited for the callbacks, and whether the link is narrow.
+func (c *Client) Backlog() (waited time.Duration, narrow bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.inbox.letters) > 0 {
+		waited = time.Since(c.inbox.letters[0].posted)
+	}
+	return waited, c.narrowness.on.Load()
+}
+
 // post queues a callback. The caller holds c.mu.
 func (c *Client) post(size int, deliver func()) {
-	c.inbox.letters = append(c.inbox.letters, letter{size, deliver})
+	c.inbox.letters = append(c.inbox.letters, letter{size, deliver, time.Now()})
 	c.inbox.bytes += size
 	if !c.inbox.draining {
 		c.inbox.draining = true

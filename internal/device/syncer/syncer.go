@@ -197,7 +197,10 @@ func (s *Syncer) Received() int64 { return s.down.total.Load() }
 
 // Status reports on the connection, and on work that keeps failing.
 func (s *Syncer) Status() (Connection, []report.Problem) {
-	connection, folders := s.link.Status(), s.core.Subscriptions()
+	connection, problems := s.link.Status(), s.problems.list(s.core.Subscriptions())
+	if excuse := s.backlog().excuse(); connection.Connected && excuse != "" {
+		problems = append(problems, report.Problem{Path: ".", Message: excuse})
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Connection{
@@ -207,5 +210,5 @@ func (s *Syncer) Status() (Connection, []report.Problem) {
 	if connection.Err != nil {
 		status.Offline = connection.Err.Error()
 	}
-	return status, s.problems.list(folders)
+	return status, problems
 }
