@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/warmup"
@@ -72,7 +70,7 @@ type Client struct {
 	inbox         inbox
 	pace          pace
 
-	fetches    fetchWindow
+	fetches    *fetchWindow
 	narrowness narrowness
 	commits    commitRoutes
 	harm       harm
@@ -99,7 +97,7 @@ func New(cfg Config) *Client {
 			go n.checkClog()
 		}
 	}
-	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}, fetches: fetchWindow{room: semaphore.NewWeighted(windowBytes)}}
+	return &Client{cfg: cfg, gateways: cfg.Gateways, pace: pace{quickest: greetTimeout}, subscriptions: map[uint64]*subscription{}, fetches: newFetchWindow()}
 }
 
 // Status reports on the connection.

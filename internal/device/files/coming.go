@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/order"
 	"vouch/internal/wire"
 )
@@ -106,7 +107,7 @@ func (c *Core) awaitDownload(n *node) {
 		}
 		if t == nil && !hurried {
 			hurried = true
-			c.spawn(func() { c.download(c.ctx, k, nil) })
+			c.spawn(func() { c.download(fetch.Awaited(c.ctx), k, nil) })
 		}
 		changed := c.nextChange()
 		c.unlock()

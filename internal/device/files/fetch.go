@@ -60,6 +60,7 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 		request.Base = fetch.LikelyBase(s.have, s.want, hash)
 	} else {
 		c.noteStreamed(size)
+		ctx = fetch.Awaited(ctx)
 	}
 	return fetch.Block(ctx, c.search.Block, request, func(base wire.Hash) []byte {
 		data, _ := readBlock(c.ctx, s.base, base)

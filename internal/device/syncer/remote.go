@@ -7,13 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/device/fetch"
 	"vouch/internal/device/report"
+	"vouch/internal/link"
 	"vouch/internal/wire"
 )
 
 // Block implements files.Remote.
 func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	size := cmp.Or(int(request.Size), wire.BlockSize)
+	if fetch.IsAwaited(ctx) {
+		ctx = link.Hurry(ctx)
+	}
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
 		block, err := s.link.Get(ctx, request, size)
 		if err != nil {
