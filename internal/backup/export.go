@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"vouch/internal/blocks/pack"
+	"vouch/internal/identity"
 	"vouch/internal/meta/pages"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -21,7 +23,7 @@ func (r *run) export(ctx context.Context, s store, unchanged Group) (state Group
 			return err
 		}
 		var failure error
-		for _, server := range m.Groups[s.group].Servers {
+		for _, server := range mayLead(m, s.group) {
 			if state, err = r.exportFrom(ctx, s, m, server, unchanged); err == nil {
 				return nil
 			} else if !mayPass(err) {
@@ -33,6 +35,17 @@ func (r *run) export(ctx context.Context, s store, unchanged Group) (state Group
 		return failure
 	})
 	return state, err
+}
+
+// mayLead lists the metadata servers, beginning with those where the map wants a group. It may have yet to move there.
+func mayLead(m *wire.ClusterMap, group uint32) []string {
+	servers := slices.Clone(m.Groups[group].Servers)
+	for _, server := range m.Servers {
+		if server.Role == string(identity.Meta) && !slices.Contains(servers, server.Name) {
+			servers = append(servers, server.Name)
+		}
+	}
+	return servers
 }
 
 func (r *run) exportFrom(ctx context.Context, s store, m *wire.ClusterMap, server string, unchanged Group) (Group, error) {

@@ -156,6 +156,8 @@ func (s store) loadBlocks(ctx context.Context, cluster Cluster, keys []wire.Bloc
 			blocks, size = nil, 0
 		}
 	}
-	progress.Blocks.Add(uint64(len(keys)) - lacking)
-	return lacking, nil
+	if progress.Blocks.Add(uint64(len(keys)) - lacking); lacking > 0 {
+		return lacking, s.doubt()
+	}
+	return 0, nil
 }

@@ -76,3 +76,31 @@ func TestALoadFailsOnServersThatRunWithoutTheBackup(t *testing.T) {
 	bed.RunAdmin("restore", "load", archive).Fails(1, "running without the backup")
 	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").Fails(1, "has not finished")
 }
+
+func TestDamageThatALoadMeetsIsMendedByTheNextBackup(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	bed.Device(1).Write("f", "about to rot")
+	bed.Sync()
+	take(bed, archive)
+	require.Equal(t, 1, flip(t, packPaths(t, archive), "about to rot"))
+	beginRestore(t, bed, archive)
+	require.Equal(t, 1, bed.RunAdmin("restore", "load", archive).Code)
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	bed.Restart("gateway1")
+	bed.Sync()
+	bed.RunAdmin("fsck", "--repair").OK()
+	take(bed, archive)
+	backups(t, "verify", archive).OK()
+}
+
+func TestABackupIsTakenWhileAddedServersHaveYetToStart(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	addresses, err := cluster.FreeAddresses(6)
+	require.NoError(t, err)
+	for i, name := range []string{"meta4", "meta5", "meta6"} {
+		bed.RunAdmin("server", "add", name, filepath.Join(t.TempDir(), name), "--role", "meta", "--address", addresses[i], "--http", addresses[3+i]).OK()
+	}
+	take(bed, t.TempDir())
+}

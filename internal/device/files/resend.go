@@ -179,8 +179,8 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 	}
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
-			saved := c.get(key{f, file.ID}).Saved
-			file.HasBytes = saved != nil && !saved.Partial && entry.SameContent(saved.Content, file.Last.Content)
+			e := c.get(key{f, file.ID})
+			file.HasBytes = e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) && c.storesChanges(e, file.Base())
 		}
 		c.index.Delete(workTable.in(f, file.ID)) // A snapshot that is taken again must not queue it again.
 	}
@@ -191,6 +191,22 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 		}
 	}
 	return resend.Make(files, tree)
+}
+
+// storesChanges reports whether the blocks in which a file differs from a base are on this disk.
+func (c *Core) storesChanges(e *file, base *wire.Content) bool {
+	if !e.Saved.Partial {
+		return true
+	}
+	version, err := c.openSaved(e)
+	if err != nil {
+		return false
+	}
+	defer version.Close()
+	return !slices.ContainsFunc(entry.ChangedBlocks(base, e.Saved.Content), func(block uint32) bool {
+		_, err := version.ReadAt(withoutFetch(c.ctx), make([]byte, 1), int64(block)*wire.BlockSize)
+		return err != nil
+	})
 }
 
 // queueFirst puts lost work ahead of what was done on top of it.

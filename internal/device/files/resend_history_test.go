@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -195,5 +196,22 @@ func TestWorkOnAColleaguesLostWorkDoesNotOverwriteWhatOnlyANewerBackupHas(t *tes
 			fault = fmt.Errorf("ben's save was replaced with %s", shown)
 		}
 		known.Fails(t, "replaced with ana's", fault)
+	})
+}
+
+func TestAnEditOfAFileOnDemandIsSentAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ben.write("large", largeBefore)
+		strike := s.disaster(ana, ben)
+		ben.disconnect()
+		_, err := ana.Evict(ana.full("large"), nil)
+		require.NoError(t, err)
+		ana.open("large", os.O_WRONLY).write("patch").close()
+		ana.wait()
+		require.False(t, ana.isWhole("large"))
+		strike()
+		connectInTurn(ana, ben)
+		require.Equal(t, brief(tree{"large": "patch" + largeBefore[5:]}), brief(ben.tree()))
 	})
 }

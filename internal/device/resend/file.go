@@ -13,7 +13,7 @@ type File struct {
 	Work   Work
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
-	HasBytes bool // The device has all of Last's content.
+	HasBytes bool // The device has what Last's content does not share with Base.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	kept       bool           // The servers have the work.
@@ -28,6 +28,9 @@ func (f *File) See(r *wire.Revision) {
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
 }
+
+// Base returns the content that the servers have of what the work was built on, or nil.
+func (f *File) Base() *wire.Content { return f.base.GetContent() }
 
 // SeeOnly takes the servers' newest revision alone, if that says enough. If not, call See for all of them.
 func (f *File) SeeOnly(head *wire.Revision) bool {

@@ -197,7 +197,7 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		Id: opID(c.Work.Revision[:], step), Verb: verb, File: c.ID, Parent: p.parent(c), Kind: cmp.Or(c.Last, c.head).Kind, Place: place,
 		VersionControl: c.Work.VersionControl,
 	}
-	s := Step{Op: op, Base: c.base.GetContent()}
+	s := Step{Op: op, Base: c.Base()}
 	switch verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
 		if op.Attributes, op.Content = c.Last.Attributes, c.Last.Content; verb == wire.Op_CREATE {
