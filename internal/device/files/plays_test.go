@@ -305,3 +305,37 @@ func TestRandomPlaysWithoutAColleagueEndAsOnADisk(t *testing.T) {
 		requireUndisturbed(t, s, "r e/A;"+drawSteps(random))
 	})
 }
+
+func TestAStaleProgramsMovesReplaceNoneOfItsOwnFiles(t *testing.T) {
+	for name, steps := range map[string]string{
+		"one older file after another": "w d/C;w e/C;s;mv d/C d/A;s;mv d/A d/tmp;mv e/C d/A",
+		"a save that it moved to keep": "w d/A;s;mv d/A d/C;w d/A",
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, _ := stage(s, "u d/A|"+steps)
+				require.Subset(t, contents(requireSame(a, b)), []string{unread, "step 0 of a"})
+			})
+		})
+	}
+}
+
+func TestASaveThatRendersForSecondsAfterMovingItsFileAwayShowsNoGap(t *testing.T) {
+	for _, backup := range []string{"doc.bak", "doc~", "doc.ignored.tmp"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write(".vouchignore", "*.ignored.tmp\n")
+			editor := a.as(newEditor())
+			editor.write("doc", "first")
+			settle(a, b)
+			editor.rename("doc", backup)
+			time.Sleep(4 * time.Second)
+			require.Equal(t, "first", b.read("doc"), backup)
+			editor.write("doc", "second")
+			editor.remove(backup)
+			settle(a, b)
+			require.Equal(t, []string{"doc=first", "doc=second"}, slices.DeleteFunc(s.story(), func(told string) bool { return !strings.HasPrefix(told, "doc=") }))
+			require.NotContains(t, s.story(), "-doc")
+		})
+	}
+}

@@ -153,12 +153,14 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		to := c.targetOf(cmp.Or(heir, e))
 		if mover.Move(from, to, judged.settled && !wasStale); backsUp {
 			mover.Take(to)
+		} else if wasStale && evidence.Step == settle.Move {
+			mover.KeepCopy(from, to)
 		}
 	}
 	if isSave && (born.unique || settle.IsTemporary(fromName)) {
 		born.author.Forget(from)
 	}
-	if e.Vacated() && (heir != nil || !c.leavesSync(e, place)) {
+	if e.Vacated() && (heir != nil || evidence.Step == settle.Backup || !c.leavesSync(e, place)) {
 		c.noteStep(e, mover, evidence)
 	}
 	if heir == nil {

@@ -13,7 +13,13 @@ import (
 	"vouch/internal/wire"
 )
 
-// writingRoom is programs on three devices that save one file in every way. It knows what each save was built on.
+const roomDoc = "doc.bin"
+
+func isSpare(name string) bool {
+	return strings.Contains(name, ".tmp") || strings.Contains(name, ".bak")
+}
+
+// writingRoom is programs on two devices that save one file in every way. It knows what each save was built on.
 type writingRoom struct {
 	t       *testing.T
 	random  *rand.Rand
@@ -30,7 +36,7 @@ type roomWriter struct {
 
 func (r *writingRoom) open(m *member) *roomWriter {
 	w := &roomWriter{m: m, process: newEditor()}
-	w.holds, _ = m.as(w.process).tryRead("doc")
+	w.holds, _ = m.as(w.process).tryRead(roomDoc)
 	r.t.Log(m.name, w.process, "reads", w.holds)
 	return w
 }
@@ -49,16 +55,17 @@ func (r *writingRoom) save(w *roomWriter) {
 	var saved bool
 	switch way {
 	case 0:
-		saved = m.tryWrite("doc", text)
+		saved = m.tryWrite(roomDoc, text)
 	case 1:
-		saved = m.tryWrite(spare, text) && m.tryMove(spare, "doc", files.Replace)
+		saved = m.tryWrite(spare, text) && m.tryMove(spare, roomDoc, files.Replace)
 	case 2:
-		saved = m.tryWrite(spare, text) && m.tryMove(spare, "doc", files.Exchange)
+		saved = m.tryWrite(spare, text) && m.tryMove(spare, roomDoc, files.Exchange)
 		_ = m.tryRemoveAll(spare)
 	default:
-		if saved = m.tryMove("doc", spare, files.Replace); saved {
-			time.Sleep(time.Duration(r.random.IntN(2)) * 50 * time.Millisecond)
-			saved = m.tryWrite("doc", text)
+		spare = []string{"doc.bak", roomDoc + ".bak"}[r.random.IntN(2)] + text
+		if saved = m.tryMove(roomDoc, spare, files.Replace); saved {
+			time.Sleep(time.Duration(r.random.IntN(4)/2*r.random.IntN(12)) * 50 * time.Millisecond)
+			saved = m.tryWrite(roomDoc, text)
 			_ = m.tryRemoveAll(spare)
 		}
 	}
@@ -69,15 +76,21 @@ func (r *writingRoom) save(w *roomWriter) {
 
 func (r *writingRoom) step() {
 	m := r.members[r.random.IntN(len(r.members))]
-	switch roll := r.random.IntN(12); {
+	switch roll := r.random.IntN(13); {
 	case roll < 6:
 		r.save(r.writers[r.random.IntN(len(r.writers))])
 	case roll < 9:
 		r.save(r.open(m))
 	case roll == 9:
 		r.t.Log(m.name, "restarts")
-		m.kill()
+		if m.kill(); r.random.IntN(2) == 0 {
+			r.t.Log("with no index")
+			require.NoError(r.t, m.disk.Destroy("index"))
+		}
 		m.comeBack()
+	case roll == 10:
+		r.t.Log(m.name, "touches it")
+		_ = m.setAttr(roomDoc, files.Change{Mtime: new(time.Now())})
 	case m.online.Load():
 		r.t.Log(m.name, "disconnects")
 		m.disconnect()
@@ -91,10 +104,10 @@ func (r *writingRoom) step() {
 func TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced(t *testing.T) {
 	eachOfSeeds(t, 100, func(t *testing.T, s *servers, random *rand.Rand) {
 		r := &writingRoom{t: t, random: random, members: []*member{s.join("a"), s.join("b")}, baseOf: map[string]string{}}
-		r.members[1].write("doc", "first")
+		r.members[1].write(roomDoc, "first")
 		settle(r.members...)
 		r.writers = []*roomWriter{r.open(r.members[0]), r.open(r.members[0]), r.open(r.members[1])}
-		for range 2 + random.IntN(10) {
+		for range 2 + random.IntN(16) {
 			r.step()
 		}
 		for _, m := range r.members {
@@ -106,7 +119,7 @@ func TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced(t *testing.T) {
 		heads, current := map[uint64]*wire.Revision{}, map[string]bool{}
 		for _, revision := range s.revisions() {
 			text, name, before := s.text(revision.Content), string(revision.Place.Name), heads[revision.File]
-			if heads[revision.File] = revision; strings.Contains(name, ".tmp") && (before == nil || before.Place.EqualVT(revision.Place)) {
+			if heads[revision.File] = revision; isSpare(name) && (before == nil || before.Place.EqualVT(revision.Place)) {
 				continue
 			}
 			if before != nil {
@@ -114,7 +127,7 @@ func TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced(t *testing.T) {
 			} else if revision.ConflictOf != 0 {
 				require.False(t, current[r.baseOf[text]], "%s follows %s, which nothing had replaced: %q", text, r.baseOf[text], s.story())
 			}
-			current[text] = !revision.Deleted && !strings.Contains(name, ".tmp")
+			current[text] = !revision.Deleted && !isSpare(name)
 		}
 	})
 }

@@ -34,9 +34,15 @@ func (c *Core) noteBirth(n *node, p Process, flags int, mode fs.FileMode) {
 
 // noteMoved runs before a program gives a file another name.
 func (c *Core) noteMoved(e *file) {
-	if born, _ := c.births.Peek(e.inode()); e.Kind == wire.Kind_FILE && e.Agreed != nil && !born.unique && !settle.IsTemporary(string(e.Place.Name)) {
+	if c.isOrdinary(e) {
 		c.births.Add(e.inode(), birth{moved: true})
 	}
+}
+
+// isOrdinary reports whether a file has synced under a name that does not look temporary.
+func (c *Core) isOrdinary(e *file) bool {
+	born, _ := c.births.Peek(e.inode())
+	return e.Kind == wire.Kind_FILE && e.Agreed != nil && !born.unique && !settle.IsTemporary(string(e.Place.Name))
 }
 
 // judgeEdit runs with each edit, once the draft is there. It reports whether the draft's parent changed.
@@ -180,13 +186,16 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 		return placing{}
 	}
 	judged := placing{program: seen.Responsible(author, mover, t), settled: isKnown}
+	// A file that is older than the program's last save here is no later version of that, so it may not replace it.
+	continues := isSave && (!c.isOrdinary(source) || judged.program.KnewBefore(t, born.tick))
 	switch {
+	case !replaces && !continues:
 	case !replaces:
 		judged.staleParent = c.continuation(source.folder, judged.program, t, seen.Replace, nil)
 	case source.ConflictOf == heir.id && !c.followsRemote(heir): // What the name shows may be on its way into that very copy.
 		judged.staleParent = noRevision
 	case !seen.StaleMove(author, mover, t, born.tick):
-	case isSave:
+	case continues:
 		judged.staleParent = c.continuation(source.folder, judged.program, t, seen.Replace, noRevision)
 	default: // It may be the conflict copy, under another name.
 		judged.staleParent = noRevision

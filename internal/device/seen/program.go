@@ -198,17 +198,38 @@ func (p *Program) Move(from, to Target, saved bool) {
 			content = r.Content
 		}
 		r = Record{Version: Version{content, to.Theirs}, Source: r.Source}
-		if left := informant.byPath[from.Path]; left != nil && from.File == to.File {
-			left.Revision = ID{}
-			p.table.log(informant.recordEntry(left))
-			if latest := informant.byFile[left.File]; latest != nil && latest != left { // A file's latest record is the one logged last.
-				p.table.log(informant.recordEntry(latest))
-			}
+		if from.File == to.File {
+			informant.endCopy(from.Path)
 		}
 	}
 	if r.Deleted = 0; !saved {
 		informant.put(to, r)
 	}
+}
+
+// KeepCopy records that p has moved a file to keep it. If that was its own last save, which has become a conflict
+// copy, it counts on that to stay, so its next save starts another.
+func (p *Program) KeepCopy(from, to Target) {
+	if informant, _ := p.informant(to); informant != nil {
+		informant.endCopy(from.Path)
+		informant.endCopy(to.Path)
+	}
+}
+
+func (p *Program) endCopy(path uint64) {
+	if left := p.byPath[path]; left != nil {
+		left.Revision = ID{}
+		p.table.log(p.recordEntry(left))
+		if latest := p.byFile[left.File]; latest != nil && latest != left { // A file's latest record is the one logged last.
+			p.table.log(p.recordEntry(latest))
+		}
+	}
+}
+
+// KnewBefore reports whether what p knows of the target's path dates from before a time.
+func (p *Program) KnewBefore(t Target, tick int64) bool {
+	informant, _ := p.informant(t)
+	return informant == nil || informant.byPath[t.Path] == nil || informant.byPath[t.Path].since < tick
 }
 
 // Started is as in ProcessInfo.

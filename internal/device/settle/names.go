@@ -10,7 +10,7 @@ import (
 
 var (
 	temporary = regexp.MustCompile(`(?i)^[.~#]|(^|[^a-z])(tmp|temp[^a-z])|[.](temp|new|lock|part|partial|crdownload)$|[~@]$|^sed[a-z0-9]{6}$`)
-	former    = regexp.MustCompile(`(?i)(^|[^a-z])(bak|backup|old|orig|prev|previous)([^a-z]|$)`)
+	former    = regexp.MustCompile(`(?i)(^|[^a-z])(bak|backup|old|orig|prev|previous)([^a-z]|$)|[.]bak`)
 )
 
 // IsTemporary guesses whether a new file is about to be renamed. A wrong guess
@@ -24,7 +24,11 @@ func IsBackup(from, to *wire.Place) bool {
 
 // OfMove takes more names for backups than IsBackup does, since a wrong guess here only costs time.
 func OfMove(from, to *wire.Place) Step {
-	if IsBackup(from, to) || path.Ext(string(from.Name)) != path.Ext(string(to.Name)) || former.Match(to.Name) {
+	stem := bytes.TrimSuffix(from.Name, []byte(path.Ext(string(from.Name))))
+	switch {
+	case !IsTemporary(string(from.Name)) && bytes.Contains(to.Name, stem) && (IsTemporary(string(to.Name)) || former.Match(to.Name)):
+		return Backup
+	case IsBackup(from, to) || path.Ext(string(from.Name)) != path.Ext(string(to.Name)) || former.Match(to.Name):
 		return Aside
 	}
 	return Move

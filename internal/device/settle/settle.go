@@ -15,6 +15,11 @@ import (
 const (
 	// Long covers a script that runs a slow command between two steps.
 	Long = 400 * time.Millisecond
+	// Rendering covers a program that has put its document's file aside as a backup, and works out the new one.
+	// A colleague's revision of that file waits as long, and must still show within 10 s.
+	Rendering = 5 * time.Second
+	// Scripted is the same for a job that has not read the file.
+	Scripted = 2 * time.Second
 	// Temporary is for a new file that looks as if it is about to be renamed.
 	Temporary = 200 * time.Millisecond
 	// Short covers a program that is handed its next step by another, and sleeps until then.
@@ -30,8 +35,10 @@ const (
 type Step uint8
 
 const (
-	// Aside leaves a file under a name that is made for the midst of a save.
+	// Aside leaves a file under a name that may be made for the midst of a save.
 	Aside Step = iota
+	// Backup leaves it under one that says so.
+	Backup
 	// Clear deletes a file, or leaves it empty.
 	Clear
 	// Move gives a file another ordinary name.
@@ -47,19 +54,24 @@ type Evidence struct {
 
 // Wait returns how long the change waits in all.
 func (e Evidence) Wait() time.Duration {
-	if e.Job == seen.Over && e.Step != Aside || e.Job == seen.Resting && e.Step == Move && !e.Knew {
+	switch {
+	case e.Step == Backup && e.Knew && e.Job != seen.Over:
+		return Rendering
+	case e.Step == Backup && e.Job == seen.Working:
+		return Scripted
+	case e.Job == seen.Over && (e.Step == Clear || e.Step == Move), e.Job == seen.Resting && e.Step == Move && !e.Knew:
 		return Short
 	}
 	return Long
 }
 
 // Left returns how much longer a change waits before its job is looked at again, or zero if it has settled.
-// Each look doubles the wait, so that a change costs five looks at most.
+// Each look doubles the wait, so that a change costs five looks, or nine for a backup.
 func (e Evidence) Left(waited time.Duration) time.Duration {
 	if waited >= e.Wait() {
 		return 0
 	}
-	return min(max(waited, Short), Long-waited)
+	return min(max(waited, Short), e.Wait()-waited)
 }
 
 // NameKept is Left for a save that has lost a race. Its program may open the name again, and must find its own work there.

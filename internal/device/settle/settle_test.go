@@ -26,6 +26,10 @@ func TestWait(t *testing.T) {
 		"a file manager's rename":             {Evidence{Move, false, seen.Resting}, Short},
 		"an editor's rename":                  {Evidence{Move, true, seen.Resting}, Long},
 		"a move to a backup, at rest":         {Evidence{Aside, false, seen.Resting}, Long},
+		"an editor's backup":                  {Evidence{Backup, true, seen.Resting}, Rendering},
+		"a script's":                          {Evidence{Backup, false, seen.Working}, Scripted},
+		"a file manager's":                    {Evidence{Backup, false, seen.Resting}, Long},
+		"that of a job that is over":          {Evidence{Backup, true, seen.Over}, Long},
 		"a move to a backup at a prompt":      {Evidence{Aside, false, seen.Over}, Long},
 	} {
 		if got := c.Wait(); got != c.want {
@@ -50,8 +54,9 @@ func TestLooksDoubleUpToTheLongWait(t *testing.T) {
 
 func TestOfMove(t *testing.T) {
 	for want, names := range map[Step][]string{
-		Aside: {"plan.dwg~", "plan.dwg.1", "plan.dwg1", "plan.bak", "plan_old.dwg", "Backup of plan.dwg", ".plan.dwg", "~WRL0001.tmp", "5F3A9C00"},
-		Move:  {"floor.dwg", "plan-2.dwg", "golden plan.dwg"},
+		Backup: {"plan.dwg~", "plan.bak", "plan.bakup", "plan_old.dwg", "Backup of plan.dwg", ".plan.dwg"},
+		Aside:  {"plan.dwg.1", "plan.dwg1", "~WRL0001.tmp", "5F3A9C00"},
+		Move:   {"floor.dwg", "plan-2.dwg", "golden plan.dwg"},
 	} {
 		for _, name := range names {
 			if got := OfMove(&wire.Place{Name: []byte("plan.dwg")}, &wire.Place{Name: []byte(name)}); got != want {

@@ -1,0 +1,9 @@
+# A slow move-away save showed its gap, and split the history
+
+- **Who found it:** the developers, who had admitted it in the manual.
+- **How it showed:** an editor moved its file to `NAME.bak`, rendered for 1.5 s and wrote the new one. Colleagues saw no file meanwhile, and the history went with the backup.
+- **Cause:** every move settled for 400 ms at most, whatever was known of it.
+- **Fix:** a move to a backup's name waits while its job goes on: 5 s if the program knows the file, and 2 s if not.
+- **What is left:** a save that takes longer still shows its gap. A colleague's revision of the file waits as long as the move does, and must show within 10 s.
+- **Cost:** if no new file follows such a move, it and the folder's later changes leave up to 5 s late.
+- **Test:** `TestASaveThatRendersForSecondsAfterMovingItsFileAwayShowsNoGap`.
