@@ -12,6 +12,9 @@ import (
 	"vouch/internal/sim/faultdisk"
 )
 
+// slowly is longer than a move to a backup waits.
+const slowly = 6 * time.Second
+
 // staleEditor has read "5" from doc, which b has since replaced with "6".
 func staleEditor(s *servers) (a, b, editor *member) {
 	a, b = s.join("a"), s.join("b")
@@ -263,7 +266,7 @@ func TestARevisionThatArrivesInTheMidstOfASlowSaveSurvivesIt(t *testing.T) {
 						settle(a, b)
 						meanwhile, editor := start(a, b), a.as(newEditor())
 						pause := func(which int) {
-							if time.Sleep(time.Second); which == when {
+							if time.Sleep(slowly); which == when {
 								meanwhile()
 							}
 							time.Sleep(time.Minute)
@@ -332,7 +335,7 @@ func TestLaterSavesDoNotBuryAnEditThatFollowedTheBackup(t *testing.T) {
 		b.wait()
 		for _, text := range []string{"mine", "mine again", "my last"} {
 			editor.rename("doc", "doc~")
-			time.Sleep(time.Second)
+			time.Sleep(slowly)
 			editor.write("doc", text)
 			time.Sleep(time.Minute)
 			editor.remove("doc~")
