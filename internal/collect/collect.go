@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"vouch/internal/blocks/placement"
@@ -108,6 +109,7 @@ type round struct {
 	only   uint64 // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
 	floors map[uint32]uint64
 	failed map[string]error // Servers are given up for the rest of the round.
+	slow   sync.Map         // The names of those that have run out of time in a check.
 	report Report
 }
 

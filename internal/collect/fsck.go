@@ -3,6 +3,7 @@ package collect
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// fsckBatch keeps a call short even if every block in it is a full one.
-	fsckBatch = 64
+	// fsckBatch keeps a fast disk busy. A server that cannot read so many in time is asked about slowBatch at once from then on.
+	fsckBatch, slowBatch = 64, 2
 	// fsckCalls is how many are in flight to each server, to keep its disk busy.
 	fsckCalls = 8
 	// thirdCopyTime is allowed for a copy that was still in flight.
@@ -170,10 +171,7 @@ func keysOf(findings []*finding) []wire.BlockKey {
 
 // ask calls every server at once, each about the blocks that wanted picks for
 // it, and records the answers.
-func (r *round) ask(ctx context.Context, findings []*finding,
-	call func(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error),
-	stamp uint64, wanted func(f *finding, server string) bool,
-) {
+func (r *round) ask(ctx context.Context, findings []*finding, call prober, stamp uint64, wanted func(f *finding, server string) bool) {
 	questions := map[*wire.Server][]*finding{}
 	for _, server := range r.layout.Servers {
 		for _, f := range findings {
@@ -194,13 +192,11 @@ func (r *round) ask(ctx context.Context, findings []*finding,
 		for range fsckCalls {
 			calls.Go(func() {
 				for some := range batches {
-					reply, err := call(ctx, server, &wire.ProbeRequest{
-						Keys: wire.JoinKeys(keysOf(some)), Stamps: slices.Repeat([]uint64{stamp}, len(some)), Depth: wire.ProbeRequest_MEDIUM,
-					})
+					states, err := r.probe(ctx, call, server, keysOf(some), stamp)
 					mu.Lock()
 					if r.note(server, err); err == nil {
 						for i, f := range some {
-							f.copies[server.Name] = reply.States[i]
+							f.copies[server.Name] = states[i]
 						}
 					}
 					mu.Unlock()
@@ -211,4 +207,28 @@ func (r *round) ask(ctx context.Context, findings []*finding,
 			})
 		}
 	}
+}
+
+type prober func(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
+
+// probe does not take a slow disk for a dead server, whose good copies would count as missing.
+func (r *round) probe(ctx context.Context, call prober, server *wire.Server, keys []wire.BlockKey, stamp uint64) (states []wire.CopyState, _ error) {
+	for len(keys) > 0 {
+		n := len(keys)
+		if _, slow := r.slow.Load(server.Name); slow {
+			n = min(n, slowBatch)
+		}
+		reply, err := call(ctx, server, &wire.ProbeRequest{
+			Keys: wire.JoinKeys(keys[:n]), Stamps: slices.Repeat([]uint64{stamp}, n), Depth: wire.ProbeRequest_MEDIUM,
+		})
+		switch {
+		case err == nil:
+			states, keys = append(states, reply.States...), keys[n:]
+		case n > slowBatch && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+			r.slow.Store(server.Name, nil)
+		default:
+			return nil, err
+		}
+	}
+	return states, nil
 }

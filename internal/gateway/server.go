@@ -160,7 +160,7 @@ func (s *Server) Run(ctx context.Context) error {
 	return nil
 }
 
-// Ready returns nil while the gateway hears from the control group and every shard.
+// Ready returns nil while the gateway hears from the control group, every shard and two block servers.
 func (s *Server) Ready() error {
 	if err := s.roster.checkLease(); err != nil {
 		return err
@@ -168,7 +168,7 @@ func (s *Server) Ready() error {
 	if _, stale := s.freshness(); len(stale) > 0 {
 		return fmt.Errorf("no word from the leaders of metadata groups %v", stale)
 	}
-	return nil
+	return s.blocks.CheckEnough()
 }
 
 // adoptMap follows new shards and gateways, and reports whether devices should hear of it.

@@ -126,15 +126,19 @@ func (s *Server) expire(ctx context.Context, shard uint32) error {
 	}
 	// A date that only a wrong clock supports would be safe, but might keep
 	// the period for years. It can wait for the missing server.
+	running, unsaved := s.runningNs(shard, clocks)
 	if period != 0 && clocks.close() {
-		if _, err := s.command(ctx, shard, &wire.ShardCommand{DatePeriod: period, TimeNs: clocks.atMost}); err != nil {
-			return err
-		}
+		_, err = s.command(ctx, shard, &wire.ShardCommand{DatePeriod: period, TimeNs: clocks.atMost, RunningNs: running})
+	} else if unsaved {
+		_, err = s.command(ctx, shard, &wire.ShardCommand{RunningNs: running})
+	}
+	if err != nil {
+		return err
 	}
 	chores, err = view(s, shard, func(r kv.Reader) (folder.Chores, error) { return folder.Due(r, time.Unix(0, clocks.atLeast)) })
 	for more := chores.Expire; more && err == nil; {
 		var result *folder.Result
-		result, err = s.command(ctx, shard, &wire.ShardCommand{Expire: true, TimeNs: clocks.atLeast})
+		result, err = s.command(ctx, shard, &wire.ShardCommand{Expire: true, TimeNs: clocks.atLeast, RunningNs: running})
 		more = err == nil && result.More
 	}
 	return err

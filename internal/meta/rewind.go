@@ -35,16 +35,26 @@ type rewindPlan struct {
 	pages  [][]byte // Encoded, which is a third of the size.
 }
 
-func (s *Server) rewind(ctx context.Context, _ *rpc.Conn, request *wire.RewindRequest) (*wire.RewindReply, error) {
+func (s *Server) rewind(ctx context.Context, _ *rpc.Conn, request *wire.RewindRequest) (page *wire.RewindReply, err error) {
 	if len(request.Page) != 0 {
-		return s.rewinds.page(request.Folder, request.Page)
+		page, err = s.rewinds.page(request.Folder, request.Page)
+	} else {
+		page, err = s.planRewind(ctx, request)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return view(s, wire.ShardOf(request.Folder), func(r kv.Reader) (*wire.RewindReply, error) { return folder.Expand(r, request.Folder, page) })
+}
+
+// planRewind returns the first page, and keeps the others.
+func (s *Server) planRewind(ctx context.Context, request *wire.RewindRequest) (*wire.RewindReply, error) {
 	s.rewinds.planning.Lock()
 	defer s.rewinds.planning.Unlock()
 	plan := &rewindPlan{folder: request.Folder}
 	_, _ = rand.Read(plan.id[:]) // It never fails.
 	whole, err := readShard(ctx, s, wire.ShardOf(request.Folder), func(r kv.Reader) (*wire.RewindReply, error) {
-		return folder.Rewind(r, request, plan.id)
+		return folder.Rewind(folder.Digested(r), request, plan.id)
 	})
 	if err != nil {
 		return nil, err
@@ -70,7 +80,7 @@ func (s *Server) rewind(ctx context.Context, _ *rpc.Conn, request *wire.RewindRe
 func (p *rewindPlan) cut(steps []*wire.RewindStep, next int) (page *wire.RewindReply, rest []*wire.RewindStep) {
 	n := 0
 	for size := 0; n < len(steps) && size < rewindPageBytes; n++ {
-		size += steps[n].SizeVT()
+		size += folder.ExpandedSize(steps[n])
 	}
 	page = &wire.RewindReply{Steps: steps[:n]}
 	if n < len(steps) {

@@ -248,5 +248,5 @@ func viewInTurn[Reply any](ctx context.Context, s *Server, group uint32, read fu
 	release := sync.OnceFunc(func() { s.readers.Release(1) })
 	defer release()
 	defer time.AfterFunc(longRead, release).Stop()
-	return view(s, group, read)
+	return view(s, group, func(r kv.Reader) (Reply, error) { return read(kv.Until(ctx, r)) })
 }

@@ -20,8 +20,9 @@ type shardMachine struct {
 
 	mu        sync.Mutex
 	epoch     uint64
-	format    uint32             // The newest that has been applied.
-	applied   uint64             // A position in the log that every view shows.
+	format    uint32 // The newest that has been applied.
+	applied   uint64 // A position in the log that every view shows.
+	running   runningClock
 	resign    context.CancelFunc // Set while this server leads.
 	followers map[*rpc.Conn]*follower
 	uncounted []*wire.FolderCommit
@@ -35,6 +36,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 		return nil, err
 	}
 	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}}
+	m.running.follow(state.RunningNs, s.cfg.Clock)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m
@@ -79,6 +81,7 @@ func (m *shardMachine) Applied(results []any) {
 	for _, applied := range results {
 		result := applied.(*folder.Result)
 		m.epoch, m.format, m.applied = result.State.Epoch, result.State.Format, result.Index
+		m.running.follow(result.State.RunningNs, m.server.cfg.Clock)
 		if result.Abridged() { // They will read it from the log, a page at a time.
 			for conn := range m.followers {
 				m.drop(conn, rpc.Errorf(rpc.Overloaded, "shard %d has more news than it can push", m.id))

@@ -18,8 +18,9 @@ import (
 	"vouch/internal/quiet/quiethttp"
 )
 
-// monitor serves health, readiness, metrics and profiles until ctx ends.
-func monitor(ctx context.Context, listener net.Listener, ready func() error, metrics *prometheus.Registry) error {
+// monitor serves health, readiness, metrics and profiles until ctx ends. Profiles and the
+// private metrics go only to this server's own user and to root. Others get the public ones instead.
+func monitor(ctx context.Context, listener net.Listener, ready func() error, metrics, private, public *prometheus.Registry) error {
 	metrics.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
@@ -31,9 +32,15 @@ func monitor(ctx context.Context, listener net.Listener, ready func() error, met
 		}),
 	)
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		shown := prometheus.Gatherers{metrics, public}
+		if some, _ := private.Gather(); len(some) > 0 && fromOwner(r) { // Asking is dear on a gateway, which has none.
+			shown[1] = private
+		}
+		promhttp.HandlerFor(shown, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET /debug/pprof/", ownerOnly(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", ownerOnly(pprof.Profile))
 	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {

@@ -76,6 +76,7 @@ func Run(ctx context.Context, path string, seams Seams) error {
 	}
 
 	dialer, metrics := rpc.Dialer{Credentials: credentials, Network: seams.Dial}, prometheus.NewRegistry()
+	private, public := prometheus.NewRegistry(), prometheus.NewRegistry()
 	server, err := open(dir, settings, dialer, seams.Clock, metrics)
 	if err != nil {
 		return err
@@ -98,7 +99,7 @@ func Run(ctx context.Context, path string, seams Seams) error {
 				return identity.RemovedError(self)
 			}
 			return server.Ready()
-		}, metrics)
+		}, metrics, private, public)
 	})
 	group.Go(func() error {
 		credentials.KeepSaved(ctx, dir)
@@ -114,7 +115,7 @@ func Run(ctx context.Context, path string, seams Seams) error {
 		group.Go(func() error {
 			client := metaclient.New(metaclient.Config{Seeds: settings.Meta, Dialer: dialer})
 			defer client.Close()
-			survey.Export(ctx, client, dialer, metrics)
+			survey.Export(ctx, client, dialer, private, public)
 			return nil
 		})
 	}

@@ -14,8 +14,10 @@
 - A large record is decoded into copies, so that keeping its id does not keep its hashes.
 - The largest command is 24 MiB, since an edit of a 1 TiB file names each block twice.
 
+**The same mistake elsewhere.** A rewind's plan held every revision's hashes: it now plans with digests, and each page gets its lists as it leaves. A page of a search is bounded by bytes. A long read ends when its caller has gone. The console's rewind has blocks reread 64 at a time, and `fsck` asks a server that runs out of time about two at a time, where it called it unreachable.
+
 **Rejected.** Cutting a commit at a budget needs a new format, so it cannot apply an old entry, and it gives up the commit's atomicity. Revisions that point to their content would save the disk too, but every reader and expiry would have to follow the pointer, and an old entry would still need this fix.
 
 **Cost.** No format or protocol. Reading a record of over 4 KiB copies it once more. Such a commit still takes its shard's time and disk in proportion to what it writes.
 
-**Tests.** `TestAChangeLargerThanMemoryIsCommittedWhole`, `TestABacklogIsAppliedInSmallTransactions`, `TestAResultKeepsOnlySoMuchOfWhatItsCommandWrote`.
+**Tests.** `TestAChangeLargerThanMemoryIsCommittedWhole`, `TestABacklogIsAppliedInSmallTransactions`, `TestAResultKeepsOnlySoMuchOfWhatItsCommandWrote`, `TestARewindPlansWithoutListsOfBlocks`, `TestASlowDiskIsAskedLessAtOnceAndNotGivenUp`.

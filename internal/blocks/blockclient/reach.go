@@ -2,7 +2,9 @@ package blockclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,4 +66,29 @@ func (c *Client) Unreached() (doubted, lost []string) {
 		}
 	}
 	return doubted, lost
+}
+
+// CheckEnough asks every server, and says so unless the two answer that a save needs.
+func (c *Client) CheckEnough() error {
+	const needed = 2
+	ctx, cancel := context.WithTimeout(c.life, reachTimeout/2)
+	servers := c.Layout().Servers
+	answers := make(chan error, len(servers))
+	var asking sync.WaitGroup
+	for _, server := range servers {
+		asking.Go(func() {
+			_, err := wire.ProbeBlocks.Do(ctx, c.peer(server).reach.link, &wire.ProbeRequest{})
+			answers <- err
+		})
+	}
+	go func() { asking.Wait(); cancel() }()
+	answered := 0
+	for range servers {
+		if <-answers == nil {
+			if answered++; answered == needed {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%d of the %d block servers answer, and a save needs %d", answered, len(servers), needed)
 }

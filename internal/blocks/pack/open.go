@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -142,6 +143,12 @@ func (s *Store) listPacks() (map[uint32]packFile, error) {
 		}
 		info, err := s.fs.Lstat(id.path())
 		if err != nil {
+			return nil, err
+		}
+		// As after a run by another user. The store would look whole, and serve nothing.
+		if file, err := s.fs.OpenFile(id.path(), os.O_RDONLY, 0); err == nil {
+			_ = file.Close()
+		} else if errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
 		// An old disk copied over a newer one can bring a second pack of one number.

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,11 +27,12 @@ var (
 )
 
 // Export keeps the report in a metadata server's metrics until ctx ends. Only the control
-// group's servers survey, so the work grows no faster than the cluster.
-func Export(ctx context.Context, meta *metaclient.Client, dialer rpc.Dialer, metrics prometheus.Registerer) {
-	s, e := New(meta, dialer), &exporter{}
+// group's servers survey, so the work grows no faster than the cluster. The public metrics number the folders instead of naming them.
+func Export(ctx context.Context, meta *metaclient.Client, dialer rpc.Dialer, private, public prometheus.Registerer) {
+	s, latest := New(meta, dialer), new(atomic.Pointer[health.Report])
 	defer s.Close()
-	metrics.MustRegister(e)
+	private.MustRegister(&exporter{latest, true})
+	public.MustRegister(&exporter{latest, false})
 	for clock.Sleep(ctx, exportEvery) {
 		var report *health.Report
 		if groups := meta.Map().GetGroups(); len(groups) == 0 || slices.Contains(groups[0].Servers, dialer.Credentials.Peer().Name) {
@@ -38,11 +40,14 @@ func Export(ctx context.Context, meta *metaclient.Client, dialer rpc.Dialer, met
 		} else {
 			_, _ = briefly(ctx, meta.FetchMap) // The next round tries again.
 		}
-		e.latest.Store(report)
+		latest.Store(report)
 	}
 }
 
-type exporter struct{ latest atomic.Pointer[health.Report] }
+type exporter struct {
+	latest *atomic.Pointer[health.Report]
+	names  bool
+}
 
 func (e *exporter) Describe(to chan<- *prometheus.Desc) {
 	for _, desc := range []*prometheus.Desc{problems, allStored, folderStored, folderQuota} {
@@ -58,10 +63,14 @@ func (e *exporter) Collect(to chan<- prometheus.Metric) {
 	if report.StoredBytes.Exact {
 		to <- prometheus.MustNewConstMetric(allStored, prometheus.GaugeValue, float64(report.StoredBytes.N))
 	}
-	for _, folder := range report.Folders {
-		to <- prometheus.MustNewConstMetric(folderStored, prometheus.GaugeValue, float64(folder.StoredBytes), folder.Name)
+	for i, folder := range report.Folders {
+		label := fmt.Sprint("#", i+1)
+		if e.names {
+			label = folder.Name
+		}
+		to <- prometheus.MustNewConstMetric(folderStored, prometheus.GaugeValue, float64(folder.StoredBytes), label)
 		if folder.QuotaBytes != 0 {
-			to <- prometheus.MustNewConstMetric(folderQuota, prometheus.GaugeValue, float64(folder.QuotaBytes), folder.Name)
+			to <- prometheus.MustNewConstMetric(folderQuota, prometheus.GaugeValue, float64(folder.QuotaBytes), label)
 		}
 	}
 	for kind, count := range report.Counts {

@@ -35,6 +35,7 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		return nil, fmt.Errorf("a shard command has format %d, and this build reads formats 1 to %d", command.Format, Format)
 	}
 	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
+	s.State.RunningNs = max(s.State.RunningNs, command.RunningNs)
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}
@@ -55,7 +56,7 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.changeUsage(command.Usage, command.TimeNs)
 	case command.Brake != nil:
 		s.decideBrake(command.Brake, command.TimeNs)
-	case s.State.Format >= command.Format: // Commits leave it as it is.
+	case s.State.Format >= command.Format && command.RunningNs == 0: // Commits leave it as it is.
 		return s.Result, nil
 	}
 	s.State.Format = max(s.State.Format, command.Format)

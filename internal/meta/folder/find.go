@@ -30,8 +30,9 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 	}
 	text := bytes.ToLower(cleanPath([]byte(request.Text)))
 	last, table, names, searched := text[bytes.LastIndexByte(text, '/')+1:], v.table(tag), newPaths(v.head), 0
+	var p page
 	kv.Scan(v, v.table(tag).Raw(from), table.End(), func(key, value []byte) bool {
-		if searched++; searched > searchedNames || len(reply.Paths) == foundFiles {
+		if searched++; searched > searchedNames || len(reply.Paths) == foundFiles || p.full() {
 			reply.NextPage = append([]byte{tag}, key[len(table):]...)
 			return false
 		}
@@ -44,7 +45,8 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 		}
 		if head := v.head(kv.LastNumber(file)); head != nil {
 			if path := names.of(head); bytes.Contains(bytes.ToLower(path), text) {
-				reply.Revisions, reply.Paths = append(reply.Revisions, head), append(reply.Paths, path)
+				p.add(head)
+				reply.Revisions, reply.Paths = p.revisions, append(reply.Paths, path)
 			}
 		}
 		return true

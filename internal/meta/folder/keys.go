@@ -20,7 +20,7 @@
 //	L folder dir name          Lock
 //	H folder device            LockHolder
 //	q period folder [id]       a log, or a memo, that expiry has to visit
-//	d time                     a period known to have begun before that time
+//	d time                     a period known to have begun before that time, and the running clock then
 //	r position                 blocks whose last reference expired
 package folder
 

@@ -44,6 +44,9 @@ func (m *Memory) Apply(command *wire.ShardCommand) *Result {
 	if command.TimeNs == 0 {
 		command.TimeNs = m.Clock().UnixNano()
 	}
+	if m.Format >= RunningFormat && (command.Expire || command.DatePeriod != 0) {
+		command.RunningNs = command.TimeNs // Its servers never stop.
+	}
 	result, err := Apply(m.keys, command)
 	if err != nil {
 		panic(err) // Memory cannot fail, so this is a bug.

@@ -33,3 +33,17 @@ func TestAResultKeepsOnlySoMuchOfWhatItsCommandWrote(t *testing.T) {
 		require.True(t, file.Content.EqualVT(view{w.View(), testFolder}.entry(seq+1).Revision.Content))
 	}
 }
+
+func TestARewindPlansWithoutListsOfBlocks(t *testing.T) {
+	w := newWorld(t)
+	file := w.hugeFile("disk.img")
+	w.remove("disk.img")
+	plan, err := Rewind(Digested(w.View()), &wire.RewindRequest{Folder: testFolder}, wire.ID(w.id()))
+	require.NoError(t, err)
+	require.Less(t, plan.SizeVT(), 1000)
+	_, err = Expand(NewMemory().View(), testFolder, plan)
+	require.ErrorContains(t, err, "has expired")
+	plan, err = Expand(w.View(), testFolder, plan)
+	require.NoError(t, err)
+	require.True(t, file.Content.EqualVT(plan.Steps[0].Ops[0].Content))
+}

@@ -16,6 +16,12 @@ import (
 // dates the new one. Whatever was replaced in an earlier period was certainly
 // replaced before that date, however long anyone was paused in between.
 
+// A majority's clocks can be wrong together, so a period also has a date by the shard's running
+// clock, which no change of the time moves. Ninety days must have passed by both.
+
+// RunningFormat is the first with a running clock.
+const RunningFormat = 5
+
 // Retention is how long a revision is kept once it has been replaced.
 const Retention = 90 * 24 * time.Hour
 
@@ -29,8 +35,21 @@ func dateKey(timeNs int64) kv.Key { return kv.Table(dateTag).Number(uint64(max(t
 func (s shard) datePeriod(period uint64, timeNs int64) {
 	if period <= s.State.Period && period >= s.State.DatedPeriod {
 		s.State.DatedPeriod = period
-		s.tx.Set(dateKey(timeNs), number(period))
+		if s.format >= RunningFormat && s.State.RunningNs != 0 {
+			s.tx.Set(dateKey(timeNs), kv.Key(number(uint64(s.State.RunningNs))).Number(period))
+		} else {
+			s.tx.Set(dateKey(timeNs), number(period))
+		}
 	}
+}
+
+// ripeByRunning takes a date from before the running clock as it stands, since that clock was set by the time.
+func (s shard) ripeByRunning(key kv.Key, value []byte) bool {
+	dated := kv.LastNumber(key)
+	if len(value) > 8 {
+		dated = binary.BigEndian.Uint64(value)
+	}
+	return s.format < RunningFormat || int64(dated) < s.State.RunningNs-int64(Retention)
 }
 
 // Chores says which of a leader's retention commands would do something.
@@ -75,7 +94,11 @@ type expiry struct {
 func (s shard) expire(nowNs int64) {
 	e := &expiry{shard: s, budget: expiryBudget}
 	for _, key := range e.keys(kv.Table(dateTag), ripeDates(nowNs)) {
-		s.State.Horizon = max(s.State.Horizon, kv.LastNumber(kv.Get(s.tx, key)))
+		value := kv.Get(s.tx, key)
+		if !s.ripeByRunning(key, value) {
+			break
+		}
+		s.State.Horizon = max(s.State.Horizon, kv.LastNumber(value))
 		s.tx.Delete(key)
 		e.budget--
 	}
