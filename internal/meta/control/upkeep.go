@@ -57,6 +57,6 @@ func (m *machine) markRecovery(seen *wire.Recovery) {
 // goBack has every device welcomed again as after a restore, so that it sends nothing until it knows what was lost.
 // The number follows the clock, since the lost history may have drawn some too.
 func (m *machine) goBack() {
-	m.state.Restored = max(m.state.Restored+1, uint64(max(time.Unix(0, m.command.TimeNs).UnixMilli(), 0))/64)
+	m.state.Restored = max(m.state.Restored+1, uint64(max(m.command.TimeNs, 0)/int64(time.Microsecond)))
 	m.state.Version += lostVersions
 }

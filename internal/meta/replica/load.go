@@ -7,7 +7,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
+	"vouch/internal/identity"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/meta/replica/store"
 	"vouch/internal/rpc"
@@ -18,6 +20,9 @@ import (
 
 // loadedAt is the position of those states. It is past Genesis, so a founder that later loses its disk is sent a snapshot.
 var loadedAt = consensus.Position{Term: consensus.Genesis.Term, Index: consensus.Genesis.Index + 1}
+
+// errOpened ends the wait of settings that were copied before the load. A restored cluster gets its gateways only afterwards.
+var errOpened = errors.New("the cluster has been loaded without this disk")
 
 // loading is a fresh store that awaits its groups.
 type loading struct {
@@ -52,12 +57,17 @@ func (h *Host) awaitLoads(ctx context.Context, st *store.Store, groups map[uint3
 	}
 	h.outage.Store(new("waiting for 'vouch admin restore load'"))
 	h.loading.Store(l)
-	select {
-	case <-l.done:
-	case <-st.Failed():
-	case <-ctx.Done():
+	for len(h.Map().Addresses(identity.Gateway)) == 0 {
+		select {
+		case <-time.After(consensus.TickInterval):
+			continue
+		case <-l.done:
+		case <-st.Failed():
+		case <-ctx.Done():
+		}
+		return errors.Join(ctx.Err(), st.Err())
 	}
-	return errors.Join(ctx.Err(), st.Err())
+	return errOpened
 }
 
 // load is harmless to repeat, and never touches a store that has been founded.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/meta/replica"
+	"vouch/internal/wire"
 )
 
 func (c *cluster) wipe(indexes ...int) {
@@ -137,4 +138,16 @@ func TestAGroupMovesOnlyToAServerThatReadsItsFormat(t *testing.T) {
 	c.servers[3].cfg.ControlFormat = 2
 	c.start(3)
 	c.awaitVoters(3, "m0", "m1", "m3")
+}
+
+func TestARestoredServersSpareSettingsStopWaitingOnceTheClusterIsOpen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	c.layout.Restore = &wire.Restore{Number: 1}
+	c.start(0)
+	c.awaitProblem(0, "restore load")
+	opened := c.layout.CloneVT()
+	opened.Version, opened.Servers = 2, append(opened.Servers, &wire.Server{Name: "g", Role: "gateway", Address: "g"})
+	c.host(0).SetMap(opened)
+	c.awaitProblem(0, "until it hears from m1 and m2")
 }

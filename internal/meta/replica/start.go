@@ -56,14 +56,11 @@ func (h *Host) found(ctx context.Context, st *store.Store) error {
 		cluster = binary.BigEndian.AppendUint64(slices.Clip(cluster), number)
 	}
 	if st.Fresh() {
-		groups := map[uint32]consensus.Stored{}
-		for _, group := range h.cfg.Founding.GetGroups() {
-			if slices.Contains(group.Servers, h.cfg.Name) {
-				groups[group.Id] = consensus.Founded(group.Servers, startedBefore)
-			}
-		}
+		groups := h.foundingGroups(startedBefore)
 		if restore != nil && !startedBefore {
-			if err := h.awaitLoads(ctx, st, groups); err != nil {
+			if err := h.awaitLoads(ctx, st, groups); errors.Is(err, errOpened) {
+				groups = h.foundingGroups(true)
+			} else if err != nil {
 				return err
 			}
 		}
@@ -81,4 +78,14 @@ func (h *Host) found(ctx context.Context, st *store.Store) error {
 	}
 	h.started = true
 	return nil
+}
+
+func (h *Host) foundingGroups(lost bool) map[uint32]consensus.Stored {
+	groups := map[uint32]consensus.Stored{}
+	for _, group := range h.cfg.Founding.GetGroups() {
+		if slices.Contains(group.Servers, h.cfg.Name) {
+			groups[group.Id] = consensus.Founded(group.Servers, lost)
+		}
+	}
+	return groups
 }
