@@ -63,7 +63,7 @@ STEPS: dict[str, Callable[[str], object]] = {
     "edit": open_as(os.O_RDWR),
     "say": say,
     "store": store,
-    "unmap": lambda _: mapping.close(),
+    "unmap": lambda _: mapping.close(),  # noqa: F821
     "fsync": lambda _: os.fsync(out),
     "close": lambda _: os.close(out),
     "sleep": lambda seconds: time.sleep(float(seconds)),
@@ -75,7 +75,7 @@ STEPS: dict[str, Callable[[str], object]] = {
     "pool": pool,
     "pipe": pipe_to,
     "size": await_size,
-    "wait": lambda _: consumer.communicate(),
+    "wait": lambda _: consumer.communicate(),  # noqa: F821
     "thread": in_thread,
 }
 
