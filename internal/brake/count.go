@@ -24,6 +24,10 @@ const (
 	drainTime = 24 * time.Hour
 	// runPause ends a run of harm, which is what undoing goes back over.
 	runPause = 15 * time.Minute
+	// pausePerFile ends a run of few files sooner: a deletion by hand is no part of a burst some minutes later.
+	pausePerFile = 3 * time.Minute
+	// journey is what a commit may take to reach its shard.
+	journey = time.Second
 	// noisePause is how long a new file of noise may come before the deletion that it stands for.
 	noisePause = time.Minute
 	// undatedPause ends an approval for a client that does not say when it saved.
@@ -50,7 +54,8 @@ type Commit struct {
 	Events    []Event
 	NowNs     int64
 	Threshold uint32
-	Elsewhere int64 // What the device has used in other folders.
+	Elsewhere int64  // What the device has used in other folders.
+	Format    uint32 // The shard command's.
 }
 
 // Used returns how much of its threshold a device has used at a time.
@@ -62,9 +67,9 @@ func Used(b *wire.Brake, nowNs int64) int64 {
 func Count(before *wire.Brake, c Commit) *wire.Brake {
 	b := before.CloneVT()
 	if b.Used = Used(b, c.NowNs); b.Used == 0 {
-		b.Recent, b.FirstNs = nil, 0
+		b.Recent, b.FirstNs, b.EarlierDestroyed, b.EarlierScrambled = nil, 0, 0, 0
 	}
-	if b.Used == 0 || time.Duration(c.NowNs-b.LastNs) > runPause {
+	if b.Used == 0 || (c.Format < 5 || b.LatestNs == 0) && time.Duration(c.NowNs-b.LastNs) > runPause {
 		b.Destroyed, b.Scrambled, b.BeganNs = 0, 0, 0
 	}
 	if time.Duration(c.NowNs-b.NoiseNs) > noisePause {
@@ -82,9 +87,26 @@ func Count(before *wire.Brake, c Commit) *wire.Brake {
 		b.LastNs = c.NowNs
 		return b
 	}
+	if c.Format >= 5 && b.BeganNs > refused.LatestNs && refused.LatestNs != 0 {
+		endRun(refused)
+	}
 	refused.State, refused.StateNs, refused.LastNs, refused.Cleared = wire.Brake_STOPPED, c.NowNs, c.NowNs, false
 	refused.ForScrambling, refused.BeganNs, refused.FirstNs = b.Scrambled*uint32(Scrambled) > b.Destroyed, b.BeganNs, b.FirstNs
 	return refused
+}
+
+func endRun(b *wire.Brake) {
+	b.EarlierDestroyed, b.EarlierScrambled = b.EarlierDestroyed+b.Destroyed, b.EarlierScrambled+b.Scrambled
+	b.Destroyed, b.Scrambled, b.BeganNs = 0, 0, 0
+}
+
+// extendRun goes by when harm was saved, since what was done offline all arrives at once.
+func extendRun(b *wire.Brake, savedNs int64) {
+	files := min(int64(b.Destroyed)+int64(Scrambled)*int64(b.Scrambled), int64(runPause/pausePerFile))
+	if b.LatestNs != 0 && savedNs-b.LatestNs > files*int64(pausePerFile) {
+		endRun(b)
+	}
+	b.LatestNs = max(b.LatestNs, savedNs)
 }
 
 func approved(b *wire.Brake, e Event, nowNs int64) bool {
@@ -110,6 +132,9 @@ func add(b *wire.Brake, e Event, c Commit) bool {
 	mark := uint32(e.File^e.File>>32) + uint32(e.Harm)
 	if e.Harm == None || slices.Contains(b.Recent, mark) {
 		return false
+	}
+	if c.Format >= 5 {
+		extendRun(b, e.SavedNs)
 	}
 	b.Recent = append(b.Recent[max(0, len(b.Recent)-remembered+1):], mark)
 	if b.Used += int64(e.Harm) * (Whole / int64(c.Threshold)); e.Harm == Scrambled {
@@ -147,7 +172,16 @@ func Decide(b *wire.Brake, verb wire.BrakeRequest_Verb, nowNs int64) *wire.Brake
 	return b
 }
 
-// Resume returns the brake as a commit finds it. latestNs is the device's clock, and
+// Horizon returns how far an approval goes, on the clock that says sentNs now. One
+// that did not say, as an administrator's cannot, goes as far as the moment at which it was given.
+func Horizon(b *wire.Brake, nowNs, sentNs int64) int64 {
+	if b.ApprovedNs != nil {
+		return *b.ApprovedNs
+	}
+	return sentNs - max(0, nowNs-b.StateNs-int64(journey))
+}
+
+// Resume returns the brake as a commit finds it. latestNs is how far an approval goes, and
 // oldestNs is when the commit's first op was saved, by the shard's, or zero if that is unknown.
 func Resume(b *wire.Brake, nowNs, latestNs, oldestNs int64) *wire.Brake {
 	switch {

@@ -17,6 +17,11 @@ func Deed(b *wire.Brake) string {
 // Through returns how many of the run's changes reached the others.
 func Through(b *wire.Brake) uint32 { return b.GetDestroyed() + b.GetScrambled() }
 
+// Earlier returns how many changes reached the others in earlier runs, and whether that is more than a person's tidying.
+func Earlier(b *wire.Brake) (through uint32, grave bool) {
+	return b.GetEarlierDestroyed() + b.GetEarlierScrambled(), b.GetEarlierScrambled() > 0 || b.GetEarlierDestroyed() >= DefaultThreshold/10
+}
+
 // Deferral answers a stopped device's commit. A released client shows nothing but its message.
 func Deferral(b *wire.Brake) *wire.Deferral {
 	if b.State == wire.Brake_DISCARDING {

@@ -137,6 +137,11 @@ func (a *Admin) invite(ctx context.Context, change *wire.Change, names []string,
 		change.AddDevices = append(change.AddDevices, &wire.Device{Name: name, TokenKey: identity.PublicKey(keys[i])})
 		request.Subjects = append(request.Subjects, &wire.Subject{Role: string(identity.Enrolling), Name: name, PublicKey: identity.PublicKey(keys[i])})
 	}
+	if change.Keep != wire.Change_ALL { // First, since a name that is no longer revoked could not be told from any other.
+		if err := a.forgetBrakes(ctx, names); err != nil {
+			return nil, fmt.Errorf("no device was added, since what the brake holds against a name that is used again cannot be erased: %w", err)
+		}
+	}
 	if err := a.Change(ctx, change); err != nil {
 		return nil, err
 	}

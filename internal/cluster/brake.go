@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/internal/brake"
+	"vouch/internal/meta/metaclient"
 	"vouch/internal/rewind"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -58,7 +60,7 @@ func (a *Admin) Discard(ctx context.Context, stop *wire.Brake) error {
 
 func (a *Admin) decide(ctx context.Context, stop *wire.Brake, verb wire.BrakeRequest_Verb, word string) error {
 	return a.auditedAbout(ctx, stop.Device, fmt.Sprintf("%s the braked changes of %s in %q", word, stop.Device, stop.FolderName), func() (string, error) {
-		_, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: verb})
+		_, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: verb, StopNs: stop.LastNs})
 		return "", err
 	})
 }
@@ -95,6 +97,54 @@ func (a *Admin) clearStops(ctx context.Context, devices []string) error {
 		}
 	}
 	return nil
+}
+
+// forgetBrakes ends the stops and the counts of those among some names whose devices are revoked.
+func (a *Admin) forgetBrakes(ctx context.Context, names []string) error {
+	revoked, err := a.revokedAmong(ctx, names)
+	if err != nil || len(revoked) == 0 {
+		return err
+	}
+	for _, shard := range metaclient.Shards(a.Meta.Map()) {
+		list, err := a.Meta.Stops(ctx, shard, revoked...)
+		if err != nil {
+			return err
+		}
+		for _, b := range list.Stops {
+			if slices.Contains(revoked, b.Device) { // An older server lists every stop.
+				if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: b.Folder, Device: b.Device, Verb: wire.BrakeRequest_DISCARDED, Forget: true}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Admin) revokedAmong(ctx context.Context, names []string) (revoked []string, _ error) {
+	names = slices.Sorted(slices.Values(names))
+	for request, more := (&wire.ListRequest{Prefix: commonPrefix(names)}), len(names) > 0; more; more = len(request.Page) > 0 {
+		list, err := a.Meta.Devices(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, device := range list.Devices {
+			if _, named := slices.BinarySearch(names, device.Name); named && device.Revoked {
+				revoked = append(revoked, device.Name)
+			}
+		}
+		request = &wire.ListRequest{Prefix: request.Prefix, Page: list.NextPage}
+	}
+	return revoked, nil
+}
+
+func commonPrefix(sorted []string) (prefix string) {
+	if len(sorted) > 0 {
+		for prefix = sorted[0]; !strings.HasPrefix(sorted[len(sorted)-1], prefix); {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return prefix
 }
 
 // Freeze stops devices' commits in every folder, or lets them go on.

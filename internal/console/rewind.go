@@ -32,6 +32,16 @@ type preview struct {
 	err           error
 }
 
+// Started reports whether the rewind has been applied, or is being.
+func (p *preview) Started() bool {
+	select {
+	case <-p.started:
+		return true
+	default:
+		return false
+	}
+}
+
 // total is how many of a rewind's changes are of one sort.
 type total struct {
 	What  string
@@ -131,9 +141,7 @@ func (c *console) rewound(ctx context.Context, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case <-p.started:
-	default:
+	if !p.Started() {
 		return nil, rpc.Errorf(rpc.NotFound, "That rewind has only been previewed.")
 	}
 	select {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"vouch/internal/brake"
+	"vouch/internal/clock"
 	"vouch/internal/device/files"
 	"vouch/internal/device/local"
+	"vouch/internal/link"
 	"vouch/internal/wire"
 )
 
@@ -16,10 +18,16 @@ import (
 const (
 	CallApprove local.Call[string, Decision] = "approve"
 	CallDiscard local.Call[string, Decision] = "discard held or braked"
+	// These say whether a path that does not exist has changes to discard, or a history.
+	CallHasUnsent  local.Call[string, bool] = "has unsent"
+	CallHasHistory local.Call[string, bool] = "has history"
 )
 
-// stopPatience is how long an approval waits for a burst that is under way to be stopped.
-const stopPatience = 10 * time.Second
+const (
+	// stopPatience is how long a decision waits for a burst that is under way to be stopped.
+	stopPatience  = 10 * time.Second
+	withdrawAgain = time.Second
+)
 
 // Decision is what came of approving or discarding.
 type Decision struct {
@@ -29,12 +37,36 @@ type Decision struct {
 	// Through is how many harmful changes reached the others, from Began on. Slower ones may go back to First.
 	Through      uint32
 	Began, First time.Time
-	Device       string
+	// Earlier is how many did before Began, and EarlierIsGrave that those can hardly have been meant.
+	Earlier        uint32
+	EarlierIsGrave bool
+	Device         string
+	WasHeld        bool // Some held file was discarded.
 }
 
 func (d *Device) serveBrake(mux local.Mux) {
 	query(d, mux, CallApprove, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Approve(ctx, path) })
 	query(d, mux, CallDiscard, func(ctx context.Context, path string, _ *local.Stream) (Decision, error) { return d.Discard(ctx, path) })
+	query(d, mux, CallHasUnsent, func(ctx context.Context, path string, _ *local.Stream) (bool, error) {
+		unsent, err := d.core.Unsent(ctx, path)
+		return unsent > 0, err
+	})
+	query(d, mux, CallHasHistory, func(ctx context.Context, path string, _ *local.Stream) (bool, error) { return d.hasHistory(ctx, path) })
+}
+
+func (d *Device) hasHistory(ctx context.Context, path string) (bool, error) {
+	at, err := d.locate(path)
+	if err != nil {
+		return false, err
+	}
+	if unsent, err := d.core.Unsent(ctx, path); unsent > 0 || err != nil {
+		return unsent > 0, err
+	}
+	_, err = d.syncer.History(ctx, &wire.HistoryRequest{Folder: at.folder, Path: at.rest, AfterSeq: at.learned})
+	if link.IsNotFound(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Approve has a folder's braked changes sent: all that were made before the call.
@@ -45,54 +77,118 @@ func (d *Device) Approve(ctx context.Context, path string) (Decision, error) {
 	} else if len(at.rest) > 0 {
 		return Decision{}, fmt.Errorf("changes are approved for a whole folder, since each may depend on the last: name %s itself", at.folderName)
 	}
-	if _, err := d.syncer.Brake(ctx, at.folder, wire.BrakeRequest_ASK); err != nil {
+	if _, err := d.stopIn(ctx, at.folder); err != nil {
 		return Decision{}, err
 	}
-	brief, cancel := context.WithTimeout(ctx, stopPatience)
+	approvedNs, err := d.core.SavedSoFar(ctx, at.folder)
+	if err != nil {
+		return Decision{}, err
+	}
+	d.awaitStop(ctx, at.folder)
+	return d.release(ctx, &wire.BrakeRequest{Folder: at.folder, Verb: wire.BrakeRequest_APPROVE, ApprovedNs: &approvedNs})
+}
+
+// awaitStop lets a burst that is under way be stopped. If it gives up, the queue is moving.
+func (d *Device) awaitStop(ctx context.Context, folder uint64) {
+	ctx, cancel := context.WithTimeout(ctx, stopPatience)
 	defer cancel()
-	_ = d.Wait(brief) // If it gives up, the queue is moving.
-	if err := d.core.QueueSettling(ctx); err != nil {
-		return Decision{}, err
-	}
-	return d.release(ctx, at.folder, wire.BrakeRequest_APPROVE)
+	_ = d.waitIn(ctx, folder)
 }
 
 // Discard takes back what is held or braked at or under a path. The brake is off once nothing is left.
 func (d *Device) Discard(ctx context.Context, path string) (decision Decision, _ error) {
+	held := d.core.Status().Held
 	heldErr := d.core.Discard(path)
+	wasHeld := d.core.Status().Held < held
 	braked, err := d.core.DiscardBraked(ctx, path)
-	if braked.Files > 0 && files.IsNotHeld(heldErr) {
+	if err == nil && braked == (files.Discarded{}) && !wasHeld && (heldErr == nil || files.IsNotHeld(heldErr)) {
+		braked, err = d.discardOnceStopped(ctx, path)
+	}
+	if (braked.Files > 0 || err != nil) && files.IsNotHeld(heldErr) {
 		heldErr = nil
 	}
 	if err == nil && braked.Folder != 0 && braked.Left == 0 {
-		if decision, err = d.release(ctx, braked.Folder, wire.BrakeRequest_DISCARDED); err != nil {
+		if decision, err = d.release(ctx, &wire.BrakeRequest{Folder: braked.Folder, Verb: wire.BrakeRequest_DISCARDED}); err != nil {
 			err = fmt.Errorf("the changes are discarded, but the brake is still on. Run this again when connected: %w", err)
 		}
+	} else if at, unknown := d.locate(path); err == nil && unknown == nil && braked != (files.Discarded{}) {
+		stop, _ := d.stopIn(ctx, at.folder) // Some can be discarded offline.
+		decision = d.decisionOn(stop)
 	}
-	if err == nil && braked.Folder != 0 && braked.Left > 0 {
-		reply, _ := d.syncer.Brake(ctx, braked.Folder, wire.BrakeRequest_ASK) // Some can be discarded offline.
-		decision = d.decisionOn(reply.GetStop())
-	}
-	decision.Discarded, decision.Left = braked.Files, braked.Left
+	decision.Discarded, decision.Left, decision.WasHeld = braked.Files, braked.Left, wasHeld
 	return decision, errors.Join(heldErr, err)
 }
 
-func (d *Device) release(ctx context.Context, folder uint64, verb wire.BrakeRequest_Verb) (Decision, error) {
-	reply, err := d.syncer.Brake(ctx, folder, verb)
+// discardOnceStopped is for changes that the servers have yet to judge. A discard that leaves those must not pass for done.
+func (d *Device) discardOnceStopped(ctx context.Context, path string) (files.Discarded, error) {
+	at, unknown := d.locate(path)
+	if unsent, err := d.core.Unsent(ctx, path); unsent == 0 || unknown != nil {
+		return files.Discarded{}, err
+	}
+	if _, err := d.stopIn(ctx, at.folder); err == nil {
+		d.awaitStop(ctx, at.folder)
+	}
+	braked, err := d.core.DiscardBraked(ctx, path)
+	if err != nil || braked != (files.Discarded{}) {
+		return braked, err
+	}
+	unsent, err := d.core.Unsent(ctx, path)
+	if unsent > 0 {
+		err = fmt.Errorf("nothing was discarded: the changes to %d files in %s are not held, and the brake has not stopped them yet. They will be sent", unsent, path)
+	}
+	return braked, err
+}
+
+// stopIn returns the device's stop in a folder, or nil. By then the servers know of all that it has discarded there.
+func (d *Device) stopIn(ctx context.Context, folder uint64) (*wire.Brake, error) {
+	for {
+		ids := d.core.Withdrawn(folder)
+		reply, err := d.syncer.Brake(ctx, &wire.BrakeRequest{Folder: folder, Withdrawn: ids})
+		if err != nil {
+			return nil, err
+		}
+		if d.core.HeardWithdrawn(folder, ids); len(ids) < wire.MaxWithdrawn*wire.IDSize {
+			return reply.Stop, nil
+		}
+	}
+}
+
+// withdrawDiscarded tells the servers of what was discarded offline.
+func (d *Device) withdrawDiscarded(ctx context.Context) {
+	for {
+		folders, err := d.core.AwaitWithdrawn(ctx)
+		for _, folder := range folders {
+			_, _ = d.stopIn(ctx, folder) // What it could not tell is still there next time.
+		}
+		if err != nil || !clock.Sleep(ctx, withdrawAgain) {
+			return
+		}
+	}
+}
+
+// release names the stop that it ends, so that a late copy of the request cannot end a later one.
+func (d *Device) release(ctx context.Context, request *wire.BrakeRequest) (Decision, error) {
+	stop, err := d.stopIn(ctx, request.Folder)
+	if stop != nil {
+		request.StopNs = stop.LastNs
+		_, err = d.syncer.Brake(ctx, request)
+	}
 	if err != nil {
 		return Decision{}, err
 	}
-	d.core.Released(folder)
-	decision := d.decisionOn(reply.Stop)
+	d.core.Released(request.Folder)
+	decision := d.decisionOn(stop)
 	decision.Released = decision.Stopped
 	return decision, nil
 }
 
 func (d *Device) decisionOn(stop *wire.Brake) Decision {
-	return Decision{
+	decision := Decision{
 		Stopped: stop != nil, Through: brake.Through(stop), Device: d.Name(),
 		Began: time.Unix(0, stop.GetBeganNs()), First: time.Unix(0, stop.GetFirstNs()),
 	}
+	decision.Earlier, decision.EarlierIsGrave = brake.Earlier(stop)
+	return decision
 }
 
 // listening is the core, as a source of work that passes on administrators' orders to discard.
@@ -129,12 +225,12 @@ func (d *Device) obeyDiscards(ctx context.Context) {
 
 // obeyDiscard asks whether the order stands, since it may have been waiting while it was carried out.
 func (d *Device) obeyDiscard(ctx context.Context, folder files.Subscription) {
-	if reply, _ := d.syncer.Brake(ctx, folder.Folder, wire.BrakeRequest_ASK); reply.GetStop().GetState() != wire.Brake_DISCARDING {
+	if stop, _ := d.stopIn(ctx, folder.Folder); stop.GetState() != wire.Brake_DISCARDING {
 		return
 	}
 	braked, err := d.core.DiscardBraked(ctx, folder.Name)
 	if err == nil && braked.Folder != 0 {
-		_, err = d.release(ctx, folder.Folder, wire.BrakeRequest_DISCARDED)
+		_, err = d.release(ctx, &wire.BrakeRequest{Folder: folder.Folder, Verb: wire.BrakeRequest_DISCARDED})
 	}
 	d.log.Warn("an administrator has had braked changes discarded", "folder", folder.Name, "files", braked.Files, "error", err)
 }

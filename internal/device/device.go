@@ -215,6 +215,7 @@ func (d *Device) startServing() error {
 		}
 	})
 	workers.Go(func() { d.obeyDiscards(ctx) })
+	workers.Go(func() { d.withdrawDiscarded(ctx) })
 	workers.Go(func() { d.renewCertificate(ctx) })
 	workers.Go(func() { d.credentials.KeepSaved(ctx, d.state) })
 	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); return nil })

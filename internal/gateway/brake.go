@@ -155,7 +155,14 @@ func (s *Server) decideBrake(ctx context.Context, c *session, request *wire.Brak
 			return nil, err
 		}
 	}
-	reply, err := s.meta.Brake(ctx, &wire.BrakeRequest{Folder: request.Folder, Verb: request.Verb, Device: d.peer.Name})
+	if len(request.Withdrawn) > 0 {
+		if err := s.permits(d, request.Folder, wire.Permission_READ); err != nil {
+			return nil, err
+		}
+	}
+	reply, err := s.meta.Brake(ctx, &wire.BrakeRequest{
+		Folder: request.Folder, Verb: request.Verb, Device: d.peer.Name, StopNs: request.StopNs, ApprovedNs: request.ApprovedNs, Withdrawn: request.Withdrawn,
+	})
 	if deed != "" && reply.GetStop() != nil {
 		d.brakes.note(request.Folder, 0, 0)
 		s.audit(ctx, fmt.Sprintf("device %s %s its braked changes in %q", d.peer.Name, deed, d.folderName(request.Folder)))

@@ -17,9 +17,13 @@ func (s *Server) registerBrakeCalls(mux *rpc.Mux) {
 func (s *Server) decideBrake(ctx context.Context, conn *rpc.Conn, request *wire.BrakeRequest) (*wire.BrakeReply, error) {
 	reply, err := folderRead(s, folder.Brake)(ctx, conn, request)
 	shard, setting := wire.ShardOf(request.Folder), request.Verb == wire.BrakeRequest_SET_THRESHOLD
+	decides := request.Verb != wire.BrakeRequest_ASK && reply.GetStop() != nil
+	erases := (request.Forget || len(request.Withdrawn) > 0) && s.commandFormat(shard) >= 5
 	switch {
-	case err != nil, request.Verb == wire.BrakeRequest_ASK, !setting && reply.Stop == nil:
+	case err != nil, !setting && !decides && !erases:
 		return reply, err
+	case len(request.Withdrawn) > wire.MaxWithdrawn*wire.IDSize:
+		return nil, rpc.Errorf(rpc.Invalid, "at most %d ops can be withdrawn at once", wire.MaxWithdrawn)
 	case request.Threshold > brake.MaxThreshold:
 		return nil, rpc.Errorf(rpc.Invalid, "a threshold of %d is over the limit of %d", request.Threshold, brake.MaxThreshold)
 	case s.commandFormat(shard) < 4:

@@ -22,9 +22,15 @@ func (p Plan) Left() Plan {
 	return slices.DeleteFunc(slices.Clone(p), func(s *wire.RewindStep) bool { return s.Left == "" })
 }
 
+// Tainted returns the steps whose files may keep bytes that were to be undone.
+func (p Plan) Tainted() Plan {
+	return slices.DeleteFunc(slices.Clone(p), func(s *wire.RewindStep) bool { return !s.Tainted })
+}
+
 // Report says how far a rewind got.
 type Report struct {
 	Planned, Made int
+	Already       int // Someone else had made these since the plan.
 	Setbacks      []Setback
 }
 
@@ -82,5 +88,9 @@ func (r *Report) add(step *wire.RewindStep, outcomes []*wire.Outcome) {
 			return
 		}
 	}
-	r.Made++
+	if slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return o.Reason != wire.AlreadySo }) {
+		r.Made++
+	} else {
+		r.Already++
+	}
 }

@@ -27,7 +27,7 @@ func TestAReportCountsOnlyWhatWasMade(t *testing.T) {
 		return outcomes, nil
 	}, nil)
 	require.ErrorIs(t, err, down)
-	require.Equal(t, Report{1024, 511, []Setback{{[]byte{3}, setbacks[wire.Outcome_DROPPED]}}}, report)
+	require.Equal(t, Report{Planned: 1024, Made: 511, Setbacks: []Setback{{[]byte{3}, setbacks[wire.Outcome_DROPPED]}}}, report)
 }
 
 func TestAPlanThatOnlyLeavesFilesCommitsNothing(t *testing.T) {

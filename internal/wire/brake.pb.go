@@ -154,9 +154,13 @@ type Brake struct {
 	ForScrambling bool   `protobuf:"varint,14,opt,name=for_scrambling,json=forScrambling,proto3" json:"for_scrambling,omitempty"` // That is most of what stopped it.
 	Cleared       bool   `protobuf:"varint,15,opt,name=cleared,proto3" json:"cleared,omitempty"`                                  // An administrator has seen the stop, so it is no alarm.
 	ApprovedNs    *int64 `protobuf:"fixed64,16,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"`   // What the device had saved by then, on its own clock, does not count.
-	FolderName    string `protobuf:"bytes,17,opt,name=folder_name,json=folderName,proto3" json:"folder_name,omitempty"`           // Only in reports.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestNs      int64  `protobuf:"varint,18,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`                // When the latest run's last harm was saved.
+	// What got through in the earlier runs that have not drained away.
+	EarlierDestroyed uint32 `protobuf:"varint,19,opt,name=earlier_destroyed,json=earlierDestroyed,proto3" json:"earlier_destroyed,omitempty"`
+	EarlierScrambled uint32 `protobuf:"varint,20,opt,name=earlier_scrambled,json=earlierScrambled,proto3" json:"earlier_scrambled,omitempty"`
+	FolderName       string `protobuf:"bytes,17,opt,name=folder_name,json=folderName,proto3" json:"folder_name,omitempty"` // Only in reports.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Brake) Reset() {
@@ -301,6 +305,27 @@ func (x *Brake) GetApprovedNs() int64 {
 	return 0
 }
 
+func (x *Brake) GetLatestNs() int64 {
+	if x != nil {
+		return x.LatestNs
+	}
+	return 0
+}
+
+func (x *Brake) GetEarlierDestroyed() uint32 {
+	if x != nil {
+		return x.EarlierDestroyed
+	}
+	return 0
+}
+
+func (x *Brake) GetEarlierScrambled() uint32 {
+	if x != nil {
+		return x.EarlierScrambled
+	}
+	return 0
+}
+
 func (x *Brake) GetFolderName() string {
 	if x != nil {
 		return x.FolderName
@@ -362,11 +387,16 @@ func (x *FolderBrakes) GetDevices() []string {
 }
 
 type BrakeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Verb          BrakeRequest_Verb      `protobuf:"varint,2,opt,name=verb,proto3,enum=vouch.BrakeRequest_Verb" json:"verb,omitempty"`
-	Device        string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`        // A gateway fills this in.
-	Threshold     uint32                 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"` // Zero is the default.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Folder     uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Verb       BrakeRequest_Verb      `protobuf:"varint,2,opt,name=verb,proto3,enum=vouch.BrakeRequest_Verb" json:"verb,omitempty"`
+	Device     string                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`                                   // A gateway fills this in.
+	Threshold  uint32                 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`                            // Zero is the default.
+	StopNs     int64                  `protobuf:"varint,5,opt,name=stop_ns,json=stopNs,proto3" json:"stop_ns,omitempty"`                    // If set, the verb is only for the stop with this last_ns.
+	ApprovedNs *int64                 `protobuf:"fixed64,6,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"` // With APPROVE: how far that goes, on the device's clock.
+	// Ids of ops that the device has discarded, joined. A copy of one that is still on its way will be dropped.
+	Withdrawn     []byte `protobuf:"bytes,7,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Forget        bool   `protobuf:"varint,8,opt,name=forget,proto3" json:"forget,omitempty"` // With DISCARDED: the name goes to another device, so its count goes too, stopped or not.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +459,34 @@ func (x *BrakeRequest) GetThreshold() uint32 {
 	return 0
 }
 
+func (x *BrakeRequest) GetStopNs() int64 {
+	if x != nil {
+		return x.StopNs
+	}
+	return 0
+}
+
+func (x *BrakeRequest) GetApprovedNs() int64 {
+	if x != nil && x.ApprovedNs != nil {
+		return *x.ApprovedNs
+	}
+	return 0
+}
+
+func (x *BrakeRequest) GetWithdrawn() []byte {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *BrakeRequest) GetForget() bool {
+	if x != nil {
+		return x.Forget
+	}
+	return false
+}
+
 type BrakeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stop          *Brake                 `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"` // As it was before the request. Unset unless the device was stopped.
@@ -481,6 +539,58 @@ func (x *BrakeReply) GetThreshold() uint32 {
 	return 0
 }
 
+type StopsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Devices       []string               `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"` // If set, list the brakes of these instead, stopped or not.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopsRequest) Reset() {
+	*x = StopsRequest{}
+	mi := &file_brake_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopsRequest) ProtoMessage() {}
+
+func (x *StopsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_brake_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopsRequest.ProtoReflect.Descriptor instead.
+func (*StopsRequest) Descriptor() ([]byte, []int) {
+	return file_brake_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StopsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *StopsRequest) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
 // Stops lists a shard's stopped devices.
 type Stops struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -491,7 +601,7 @@ type Stops struct {
 
 func (x *Stops) Reset() {
 	*x = Stops{}
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +613,7 @@ func (x *Stops) String() string {
 func (*Stops) ProtoMessage() {}
 
 func (x *Stops) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +626,7 @@ func (x *Stops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stops.ProtoReflect.Descriptor instead.
 func (*Stops) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{4}
+	return file_brake_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stops) GetStops() []*Brake {
@@ -530,7 +640,7 @@ var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
 	"\n" +
-	"\vbrake.proto\x12\x05vouch\"\xbe\x04\n" +
+	"\vbrake.proto\x12\x05vouch\"\xb5\x05\n" +
 	"\x05Brake\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12(\n" +
@@ -549,7 +659,10 @@ const file_brake_proto_rawDesc = "" +
 	"\x0efor_scrambling\x18\x0e \x01(\bR\rforScrambling\x12\x18\n" +
 	"\acleared\x18\x0f \x01(\bR\acleared\x12$\n" +
 	"\vapproved_ns\x18\x10 \x01(\x10H\x00R\n" +
-	"approvedNs\x88\x01\x01\x12\x1f\n" +
+	"approvedNs\x88\x01\x01\x12\x1b\n" +
+	"\tlatest_ns\x18\x12 \x01(\x03R\blatestNs\x12+\n" +
+	"\x11earlier_destroyed\x18\x13 \x01(\rR\x10earlierDestroyed\x12+\n" +
+	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12\x1f\n" +
 	"\vfolder_name\x18\x11 \x01(\tR\n" +
 	"folderName\"@\n" +
 	"\x05State\x12\f\n" +
@@ -561,23 +674,32 @@ const file_brake_proto_rawDesc = "" +
 	"\f_approved_ns\"F\n" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
-	"\adevices\x18\x02 \x03(\tR\adevices\"\xe2\x01\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\"\xe7\x02\n" +
 	"\fBrakeRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12,\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x18.vouch.BrakeRequest.VerbR\x04verb\x12\x16\n" +
 	"\x06device\x18\x03 \x01(\tR\x06device\x12\x1c\n" +
-	"\tthreshold\x18\x04 \x01(\rR\tthreshold\"V\n" +
+	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12\x17\n" +
+	"\astop_ns\x18\x05 \x01(\x03R\x06stopNs\x12$\n" +
+	"\vapproved_ns\x18\x06 \x01(\x10H\x00R\n" +
+	"approvedNs\x88\x01\x01\x12\x1c\n" +
+	"\twithdrawn\x18\a \x01(\fR\twithdrawn\x12\x16\n" +
+	"\x06forget\x18\b \x01(\bR\x06forget\"V\n" +
 	"\x04Verb\x12\a\n" +
 	"\x03ASK\x10\x00\x12\v\n" +
 	"\aAPPROVE\x10\x01\x12\v\n" +
 	"\aDISCARD\x10\x02\x12\r\n" +
 	"\tDISCARDED\x10\x03\x12\t\n" +
 	"\x05CLEAR\x10\x04\x12\x11\n" +
-	"\rSET_THRESHOLD\x10\x05\"L\n" +
+	"\rSET_THRESHOLD\x10\x05B\x0e\n" +
+	"\f_approved_ns\"L\n" +
 	"\n" +
 	"BrakeReply\x12 \n" +
 	"\x04stop\x18\x01 \x01(\v2\f.vouch.BrakeR\x04stop\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\rR\tthreshold\"+\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\">\n" +
+	"\fStopsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\"+\n" +
 	"\x05Stops\x12\"\n" +
 	"\x05stops\x18\x01 \x03(\v2\f.vouch.BrakeR\x05stopsB\x15Z\x13vouch/internal/wireb\x06proto3"
 
@@ -594,7 +716,7 @@ func file_brake_proto_rawDescGZIP() []byte {
 }
 
 var file_brake_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_brake_proto_goTypes = []any{
 	(Brake_State)(0),       // 0: vouch.Brake.State
 	(BrakeRequest_Verb)(0), // 1: vouch.BrakeRequest.Verb
@@ -602,7 +724,8 @@ var file_brake_proto_goTypes = []any{
 	(*FolderBrakes)(nil),   // 3: vouch.FolderBrakes
 	(*BrakeRequest)(nil),   // 4: vouch.BrakeRequest
 	(*BrakeReply)(nil),     // 5: vouch.BrakeReply
-	(*Stops)(nil),          // 6: vouch.Stops
+	(*StopsRequest)(nil),   // 6: vouch.StopsRequest
+	(*Stops)(nil),          // 7: vouch.Stops
 }
 var file_brake_proto_depIdxs = []int32{
 	0, // 0: vouch.Brake.state:type_name -> vouch.Brake.State
@@ -622,13 +745,14 @@ func file_brake_proto_init() {
 		return
 	}
 	file_brake_proto_msgTypes[0].OneofWrappers = []any{}
+	file_brake_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_brake_proto_rawDesc), len(file_brake_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

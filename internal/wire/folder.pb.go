@@ -531,7 +531,8 @@ type RewindStep struct {
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Summary       string                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"` // For people: "restore", "delete", "move back from a/b".
 	Ops           []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
-	Left          string                 `protobuf:"bytes,4,opt,name=left,proto3" json:"left,omitempty"` // For people: why the file will not be, or not wholly, as it was.
+	Left          string                 `protobuf:"bytes,4,opt,name=left,proto3" json:"left,omitempty"`        // For people: why the file will not be, or not wholly, as it was.
+	Tainted       bool                   `protobuf:"varint,5,opt,name=tainted,proto3" json:"tainted,omitempty"` // It is left with a colleague's save that may hold bytes that were to be undone.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +593,13 @@ func (x *RewindStep) GetLeft() string {
 		return x.Left
 	}
 	return ""
+}
+
+func (x *RewindStep) GetTainted() bool {
+	if x != nil {
+		return x.Tainted
+	}
+	return false
 }
 
 // FindRequest searches the names of a folder's living and deleted files, ignoring case.
@@ -760,13 +768,14 @@ const file_folder_proto_rawDesc = "" +
 	"\x05steps\x18\x01 \x03(\v2\x11.vouch.RewindStepR\x05steps\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1f\n" +
 	"\vdevice_seen\x18\x03 \x01(\bR\n" +
-	"deviceSeen\"k\n" +
+	"deviceSeen\"\x85\x01\n" +
 	"\n" +
 	"RewindStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
 	"\x03ops\x18\x03 \x03(\v2\t.vouch.OpR\x03ops\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\tR\x04left\"M\n" +
+	"\x04left\x18\x04 \x01(\tR\x04left\x12\x18\n" +
+	"\atainted\x18\x05 \x01(\bR\atainted\"M\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x12\n" +

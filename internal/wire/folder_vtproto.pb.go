@@ -252,6 +252,7 @@ func (m *RewindStep) CloneVT() *RewindStep {
 	r := new(RewindStep)
 	r.Summary = m.Summary
 	r.Left = m.Left
+	r.Tainted = m.Tainted
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -656,6 +657,9 @@ func (this *RewindStep) EqualVT(that *RewindStep) bool {
 		}
 	}
 	if this.Left != that.Left {
+		return false
+	}
+	if this.Tainted != that.Tainted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1267,6 +1271,16 @@ func (m *RewindStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tainted {
+		i--
+		if m.Tainted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Left) > 0 {
 		i -= len(m.Left)
 		copy(dAtA[i:], m.Left)
@@ -1636,6 +1650,9 @@ func (m *RewindStep) SizeVT() (n int) {
 	l = len(m.Left)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Tainted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3119,6 +3136,26 @@ func (m *RewindStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Left = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tainted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tainted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4850,6 +4887,26 @@ func (m *RewindStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Left = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tainted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tainted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

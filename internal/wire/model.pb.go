@@ -689,8 +689,11 @@ type Op struct {
 	Resumed        bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                                     // The content is an unfinished write that another program appended to.
 	Sum            uint32                 `protobuf:"fixed32,70,opt,name=sum,proto3" json:"sum,omitempty"`                                            // Op.Checksum when it was queued, or zero. A gateway refuses a commit in which one is wrong.
 	VersionControl bool                   `protobuf:"varint,15,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // Made by a program such as git, which keeps what it replaces.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a rewind's plan: a sum of the paths of the file's directory and of `place`'s. The op is
+	// dropped unless those are still so, and `parent` is still the file's newest revision.
+	Surroundings  uint64 `protobuf:"fixed64,24,opt,name=surroundings,proto3" json:"surroundings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
@@ -826,6 +829,13 @@ func (x *Op) GetVersionControl() bool {
 		return x.VersionControl
 	}
 	return false
+}
+
+func (x *Op) GetSurroundings() uint64 {
+	if x != nil {
+		return x.Surroundings
+	}
+	return 0
 }
 
 // Outcome is what became of an op. A replay gets the original outcome.
@@ -1243,7 +1253,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xa6\x04\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xca\x04\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1263,7 +1273,8 @@ const file_model_proto_rawDesc = "" +
 	"contact_ns\x18\x17 \x01(\x10R\tcontactNs\x12\x18\n" +
 	"\aresumed\x182 \x01(\bR\aresumed\x12\x10\n" +
 	"\x03sum\x18F \x01(\aR\x03sum\x12'\n" +
-	"\x0fversion_control\x18\x0f \x01(\bR\x0eversionControl\"G\n" +
+	"\x0fversion_control\x18\x0f \x01(\bR\x0eversionControl\x12\"\n" +
+	"\fsurroundings\x18\x18 \x01(\x06R\fsurroundings\"G\n" +
 	"\x04Verb\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\t\n" +

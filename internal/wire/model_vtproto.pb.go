@@ -204,6 +204,7 @@ func (m *Op) CloneVT() *Op {
 	r.Resumed = m.Resumed
 	r.Sum = m.Sum
 	r.VersionControl = m.VersionControl
+	r.Surroundings = m.Surroundings
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -615,6 +616,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.ContactNs != that.ContactNs {
+		return false
+	}
+	if this.Surroundings != that.Surroundings {
 		return false
 	}
 	if this.Resumed != that.Resumed {
@@ -1265,6 +1269,14 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Surroundings != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Surroundings))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.ContactNs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContactNs))
@@ -1912,6 +1924,9 @@ func (m *Op) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ContactNs != 0 {
+		n += 10
+	}
+	if m.Surroundings != 0 {
 		n += 10
 	}
 	if m.Resumed {
@@ -3473,6 +3488,16 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ContactNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surroundings", wireType)
+			}
+			m.Surroundings = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Surroundings = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 0 {
@@ -5690,6 +5715,16 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ContactNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Surroundings", wireType)
+			}
+			m.Surroundings = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Surroundings = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 50:
 			if wireType != 0 {

@@ -30,3 +30,6 @@ func DeferralIn(err error) *Deferral {
 
 // WasDeleted is the reason in the Outcome of a change to a file that is gone. Devices act on it, so its words are fixed.
 const WasDeleted = "the file was deleted"
+
+// AlreadySo is the reason why a rewind's op is merged when someone else has made its change.
+const AlreadySo = "it is already so"

@@ -30,7 +30,8 @@ func TestRewindNamesWhatAColleagueBuiltOn(t *testing.T) {
 	sh(t, a, "echo more >> built-on")
 	for range 2 {
 		result := undoDev2(a, before, "--yes")
-		require.Regexp(t, `leave \(dev1 saved it .*shared/built-on`, result.OK())
+		result.Fails(1, "1 file may still hold what was to be undone")
+		require.Regexp(t, `leave \(dev1 saved it .*shared/built-on`, result.Stdout)
 		require.NotContains(t, result.Stderr, "Nothing to undo")
 		require.Equal(t, map[string]string{"plain": "good\n", "built-on": "junk\nmore\n"}, contents(t, a))
 	}

@@ -2,6 +2,7 @@ package admincmd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -53,31 +54,52 @@ func discardCommand() *cobra.Command {
 		}); err != nil {
 			return err
 		}
+		var left error
 		for _, stop := range stops {
-			if err := offerUndo(ctx, cmd, admin, stop, *undo); err != nil { // First, while the device can add nothing to it.
+			files, err := offerUndo(ctx, cmd, admin, stop, *undo) // First, while the device can add nothing to it.
+			if err != nil {
 				return err
+			} else if files > 0 {
+				left = errors.Join(left, fmt.Errorf("%d files in %q are not as they were", files, stop.FolderName))
 			}
+			left = errors.Join(left, tellEarlier(cmd, stop, *undo))
 			if err := promptly(ctx, func(ctx context.Context) error { return admin.Discard(ctx, stop) }); err != nil {
 				return err
 			}
 		}
-		return nil
+		return left
 	})
 }
 
-func offerUndo(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, stop *wire.Brake, undo bool) error {
-	if brake.Through(stop) == 0 {
-		return nil
+func justBefore(timeNs int64) string { return time.Unix(0, timeNs-1).UTC().Format(time.RFC3339Nano) }
+
+// tellEarlier leaves harm from before a pause to the administrator, since undoing it takes back the work in between too.
+func tellEarlier(cmd *cobra.Command, stop *wire.Brake, undo bool) error {
+	earlier, grave := brake.Earlier(stop)
+	if earlier > 0 {
+		cmd.PrintErrf("%s: it also destroyed some files earlier. To look at all since then: vouch rewind FOLDER --device %s --to %s\n",
+			cliutil.Text(stop.FolderName), stop.Device, justBefore(stop.FirstNs))
 	}
-	before := time.Unix(0, stop.BeganNs-1).UTC().Format(time.RFC3339Nano)
+	if undo && grave {
+		return fmt.Errorf("%d harmful changes from before a pause got through in %q too, and were not undone", earlier, stop.FolderName)
+	}
+	return nil
+}
+
+// offerUndo returns how many files a rewind could not put back.
+func offerUndo(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, stop *wire.Brake, undo bool) (int, error) {
+	if brake.Through(stop) == 0 {
+		return 0, nil
+	}
+	before := justBefore(stop.BeganNs)
 	cmd.PrintErrf("%s: %d harmful changes got through, after %s.\n", cliutil.Text(stop.FolderName), brake.Through(stop), before)
 	if !undo && !cliutil.Offer(cmd, "Undo all that the device has done there since then?") {
 		cmd.PrintErrf("To undo them, rewind in the console, or on any writer: vouch rewind FOLDER --device %s --to %s\n", stop.Device, before)
-		return nil
+		return 0, nil
 	}
 	report, left, err := admin.Undo(ctx, stop)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, step := range left {
 		cmd.PrintErrf("%s: left, because %s\n", cliutil.Text(string(step.Path)), cliutil.Text(step.Left))
@@ -86,7 +108,7 @@ func offerUndo(ctx context.Context, cmd *cobra.Command, admin *cluster.Admin, st
 		cmd.PrintErrf("%s: %s\n", cliutil.Text(string(setback.Path)), cliutil.Text(setback.Why))
 	}
 	cmd.PrintErrf("Made %d of %d changes as planned.\n", report.Made, report.Planned)
-	return nil
+	return len(left.Tainted()) + len(report.Setbacks), nil
 }
 
 func thresholdCommand() *cobra.Command {

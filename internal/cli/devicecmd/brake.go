@@ -28,7 +28,7 @@ Later changes count towards the brake afresh.`,
 			} else if err == nil {
 				tell(cmd, "%s: nothing is braked.", cliutil.Text(at.path))
 			}
-			if decision.Through > 0 {
+			if decision.Through+decision.Earlier > 0 {
 				tell(cmd, "What reached the others before the brake came on stays, unless you have undone it. If some was not meant, narrow this to its path:\n%s",
 					rewindLine(at, decision, decision.First))
 			}
@@ -56,16 +56,23 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 		if decision.Discarded > 0 {
 			tell(cmd, "Discarded the waiting changes to %s. What they saved is in quarantine.", count(decision.Discarded, "file"))
 		}
+		if err == nil && decision.Discarded == 0 && !decision.WasHeld {
+			tell(cmd, "%s: nothing there is held or braked.", cliutil.Text(at.path))
+		}
 		if decision.Left > 0 {
 			tell(cmd, "Still braked: %s.", count(decision.Left, "file"))
 		}
 		if stopped = stopped || decision.Stopped; *undo && err == nil && decision.Left > 0 && !decision.Stopped {
 			return errors.New("nothing was undone, since the servers did not say what got through: run this again when connected")
 		}
-		if err != nil || decision.Through == 0 {
+		if err != nil {
 			return err
 		}
-		return offerUndo(cmd, at, decision, *undo)
+		// While other changes are braked, an undo keeps to the path, since those may build on what got through elsewhere.
+		if decision.Released {
+			at.path, _, _ = strings.Cut(at.path, "/")
+		}
+		return errors.Join(offerUndo(cmd, at, decision, *undo), tellEarlier(cmd, at, decision, *undo))
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := discard(cmd, args); err != nil || stopped || !*undo {
@@ -82,23 +89,31 @@ func rewindLine(at target, d device.Decision, from time.Time) string {
 	return fmt.Sprintf("  vouch rewind %s --device %s --to %s", path, d.Device, from.Add(-1).UTC().Format(time.RFC3339Nano))
 }
 
-// offerUndo keeps to the path while other changes are braked, since those may build on what got through elsewhere.
+// tellEarlier leaves harm from before a pause to the person, since undoing it takes back the work in between too.
+func tellEarlier(cmd *cobra.Command, at target, d device.Decision, undo bool) error {
+	if d.Earlier == 0 && (d.Through == 0 || !d.First.Before(d.Began)) {
+		return nil
+	}
+	tell(cmd, "This device also destroyed some files earlier. To look at all since then:\n%s", rewindLine(at, d, d.First))
+	if undo && d.EarlierIsGrave {
+		return fmt.Errorf("%s from before a pause reached the others too, and were not undone", count(int(d.Earlier), "harmful change"))
+	}
+	return nil
+}
+
 func offerUndo(cmd *cobra.Command, at target, d device.Decision, undo bool) error {
-	if d.Released {
-		at.path, _, _ = strings.Cut(at.path, "/")
+	if d.Through == 0 {
+		return nil
 	}
-	rewind := func(from time.Time) string { return rewindLine(at, d, from) }
+	rewind := rewindLine(at, d, d.Began)
 	tell(cmd, "%s in the folder reached the others before the brake came on, beginning at %s.", count(int(d.Through), "harmful change"), formatTime(d.Began))
-	if d.First.Before(d.Began) {
-		defer tell(cmd, "It also destroyed some files earlier. To look at all since then:\n%s", rewind(d.First))
-	}
 	if !undo && !cliutil.Offer(cmd, fmt.Sprintf("Undo all that this device has done in %s since then?", cliutil.Text(at.path))) {
-		tell(cmd, "To undo those in %s:\n%s", cliutil.Text(at.path), rewind(d.Began))
+		tell(cmd, "To undo those in %s:\n%s", cliutil.Text(at.path), rewind)
 		return nil
 	}
 	plan, err := ask(cmd, at.state, device.CallPlanRewind, device.RewindRequest{Path: at.path, To: d.Began.Add(-1), Device: d.Device})
 	if err != nil {
-		return fmt.Errorf("%w\nTo undo them later:\n%s", err, rewind(d.Began))
+		return fmt.Errorf("%w\nTo undo them later:\n%s", err, rewind)
 	}
 	if left := plan.Steps.Left(); len(left) > 0 {
 		if err := printPlan(cmd, false, left); err != nil {

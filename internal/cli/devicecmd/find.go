@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -56,9 +57,8 @@ func findDevice(cmd *cobra.Command, paths ...string) (target, error) {
 	if !cmd.Flag(stateFlag).Changed {
 		points, _ := mount.List()
 		for _, path := range append(paths, ".") {
-			path = resolve(path)
 			for _, point := range points {
-				if _, inside := relativeTo(point.Dir, path); inside {
+				if _, inside := placeIn(point.Dir, path); inside {
 					return target{state: point.State, mount: point.Dir}, nil
 				}
 			}
@@ -85,27 +85,43 @@ func findPath(cmd *cobra.Command, arg string) (target, error) {
 		return found, err
 	}
 	root := resolveAll(found.mount)
-	for _, path := range []string{resolve(arg), resolveAll(arg)} {
-		if rest, inside := relativeTo(root, path); inside {
-			found.path = printedForm(root, rest, arg)
-			return found, nil
+	first, _, _ := strings.Cut(arg, "/")
+	printed := filepath.IsLocal(arg) && filepath.Clean(arg) != "."
+	rest, inside := placeIn(root, arg)
+	if inside && printed && !exists(first) && exists(filepath.Join(root, first)) {
+		// A path pasted from a listing works from any directory of the mount, unless it names something of that directory.
+		if inside, err = wasThere(cmd, found.state, rest); err != nil {
+			return found, err
 		}
 	}
-	if !filepath.IsLocal(arg) || filepath.Clean(arg) == "." {
+	switch {
+	case inside:
+		found.path = rest
+	case printed:
+		found.path = filepath.Clean(arg)
+	default:
 		return found, fmt.Errorf("%s is not inside the mount %s", arg, found.mount)
 	}
-	found.path = filepath.Clean(arg)
 	return found, nil
 }
 
-// printedForm lets a path pasted from a listing work from any directory of the
-// mount, when that is the only reading under which its first name exists.
-func printedForm(root, rest, arg string) string {
-	first, _, _ := strings.Cut(arg, "/")
-	if filepath.IsLocal(arg) && !exists(first) && exists(filepath.Join(root, first)) {
-		return filepath.Clean(arg)
+// wasThere reports whether a path that does not exist is still something for the command to act on.
+func wasThere(cmd *cobra.Command, state, path string) (bool, error) {
+	switch cmd.Name() {
+	case "log", "cat", "restore", "rewind":
+		return ask(cmd, state, device.CallHasHistory, path)
+	case "discard":
+		return ask(cmd, state, device.CallHasUnsent, path)
 	}
-	return rest
+	return false, nil
+}
+
+// placeIn returns where a path is below root. A link in the mount stands for itself, since it has a history of its own.
+func placeIn(root, path string) (rest string, inside bool) {
+	if rest, inside = relativeTo(root, resolve(path)); inside {
+		return rest, true
+	}
+	return relativeTo(root, resolveAll(path))
 }
 
 func exists(path string) bool {
@@ -113,21 +129,36 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// resolve follows links on the way to a path, but not the path itself, which
-// may be a link with a history of its own.
+// maxLinks is how many the kernel follows in one path.
+const maxLinks = 40
+
+// resolve reads a path as the kernel does, though it need not exist: from the real working directory, and with each
+// link followed before the next name is read. The last name is followed only if a slash comes after it.
 func resolve(path string) string {
-	path, _ = filepath.Abs(path)
-	return filepath.Join(resolveAll(filepath.Dir(path)), filepath.Base(path))
+	at := "/"
+	if !filepath.IsAbs(path) {
+		var err error
+		if at, err = syscall.Getwd(); err != nil { // It has been deleted.
+			at, path = "/", os.Getenv("PWD")+"/"+path
+		}
+	}
+	for links, more := 0, true; more; {
+		var name string
+		name, path, more = strings.Cut(path, "/")
+		next := filepath.Join(at, name)
+		if to, err := os.Readlink(next); err == nil && more && links < maxLinks {
+			if links, path = links+1, to+"/"+path; filepath.IsAbs(to) {
+				at = "/"
+			}
+		} else {
+			at = next
+		}
+	}
+	return at
 }
 
-// resolveAll follows links as far as the path exists.
-func resolveAll(path string) string {
-	path, _ = filepath.Abs(path)
-	if resolved, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
-		return cmp.Or(resolved, path)
-	}
-	return resolve(path)
-}
+// resolveAll follows the last name too.
+func resolveAll(path string) string { return resolve(path + "/") }
 
 func relativeTo(root, path string) (rest string, inside bool) {
 	rest, inside = strings.CutPrefix(path+"/", root+"/")

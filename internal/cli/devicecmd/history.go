@@ -199,9 +199,12 @@ TIME is RFC 3339, a local "2027-01-05 14:30" or "2027-01-05", or an age such as 
 		case len(plan.Steps) == 0:
 			tell(cmd, "Nothing to undo since %s.", formatTime(when))
 			return nil
-		case changes == 0 || *dryRun:
+		case *dryRun:
 			tellLeft(cmd, plan.Steps)
 			return nil
+		case changes == 0:
+			tellLeft(cmd, plan.Steps)
+			return errTainted(plan.Steps)
 		}
 		if !*yes && !cliutil.Confirm(cmd, fmt.Sprintf("Make %s, going back to %s?", count(changes, "change"), formatTime(when))) {
 			return errors.New("nothing was changed: answer y, or pass --yes")
@@ -240,6 +243,13 @@ func tellLeft(cmd *cobra.Command, plan rewind.Plan) {
 	}
 }
 
+func errTainted(plan rewind.Plan) error {
+	if tainted := len(plan.Tainted()); tainted > 0 {
+		return fmt.Errorf("%s may still hold what was to be undone, under a colleague's save", count(tainted, "file"))
+	}
+	return nil
+}
+
 func applyPlan(cmd *cobra.Command, at target, plan device.Plan) error {
 	report, err := askInto(cmd, io.Discard, at.state, device.CallRewind, plan, humanize.Comma)
 	if err != nil {
@@ -249,11 +259,14 @@ func applyPlan(cmd *cobra.Command, at target, plan device.Plan) error {
 		tell(cmd, "%s: %s", cliutil.Text(string(setback.Path)), cliutil.Text(setback.Why))
 	}
 	tell(cmd, "Made %s.", count(report.Made, "change"))
+	if report.Already > 0 {
+		tell(cmd, "Someone else had made %s since the list.", count(report.Already, "change"))
+	}
 	tellLeft(cmd, plan.Steps)
 	if len(report.Setbacks) > 0 {
 		return fmt.Errorf("%s could not be made as planned", count(len(report.Setbacks), "change"))
 	}
-	return nil
+	return errTainted(plan.Steps)
 }
 
 var timeLayouts = []string{

@@ -1,5 +1,5 @@
 // Package deferral decides when a folder whose work the servers refuse for now may ask
-// again. Nothing of it is stored: after a restart the folder asks, and is told anew.
+// again. After a restart it asks at once, but the last refusal holds until it is answered.
 package deferral
 
 import "vouch/internal/wire"
@@ -10,6 +10,17 @@ type State struct {
 	resting bool
 	inTurn  bool // Room has been short, and uploads are still waiting.
 	told    bool // To retry, since it last asked. An answer that was on its way by then is out of date.
+}
+
+// Restarted returns the state of a folder that had been refused so.
+func Restarted(last *wire.Deferral) State { return State{last: last} }
+
+// Lasting returns the refusal that a restart must not forget, since a person may answer it with a discard, or nil.
+func (s *State) Lasting() *wire.Deferral {
+	if s.Braked() || s.ShortOfRoom() {
+		return s.last
+	}
+	return nil
 }
 
 // Last returns the servers' latest word, or nil if they have since accepted a commit.

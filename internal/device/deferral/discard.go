@@ -5,9 +5,9 @@ import (
 	"vouch/internal/wire"
 )
 
-// Discarded returns the entries whose queued ops must all go, if those at the chosen places do.
+// Discarded returns the entries whose queued ops must all go, if the chosen ones do.
 // A file that comes back needs its directory back, and a directory that goes takes along what was put in it.
-func Discarded(queue []*entry.Queued, chosen func(*wire.Place) bool) map[uint64]bool {
+func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool) map[uint64]bool {
 	created, deleted := map[uint64]bool{}, map[uint64]bool{}
 	ops, inside := map[uint64][]*entry.Queued{}, map[uint64][]uint64{}
 	var todo []uint64
@@ -16,7 +16,7 @@ func Discarded(queue []*entry.Queued, chosen func(*wire.Place) bool) map[uint64]
 		created[q.Entry] = created[q.Entry] || q.Op.Verb == wire.Op_CREATE
 		deleted[q.Entry] = deleted[q.Entry] || q.Op.Verb == wire.Op_DELETE
 		inside[q.Op.Place.Directory] = append(inside[q.Op.Place.Directory], q.Entry)
-		if chosen(q.Op.Place) || q.From != nil && chosen(q.From) {
+		if chosen(q) {
 			todo = append(todo, q.Entry)
 		}
 	}

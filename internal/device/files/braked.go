@@ -44,8 +44,69 @@ func (c *Core) braked(f *folder) []*op {
 	return slices.DeleteFunc(f.unsent(), func(o *op) bool { return c.queued[o.key()][len(c.queued[o.key()])-1] != o })
 }
 
-// QueueSettling returns once the changes made so far are queued, and so are covered by an approval.
-func (c *Core) QueueSettling(ctx context.Context) error {
+// pathOfOp names an op by its file, if its own place is in a directory that has since been forgotten.
+func (c *Core) pathOfOp(o *op) string {
+	if e := c.get(o.key()); e != nil && !c.reachesRoot(o.folder, o.Op.Place) {
+		return c.path(e)
+	}
+	return c.pathAt(o.folder, o.Op.Place)
+}
+
+func (c *Core) reachesRoot(f *folder, place *wire.Place) bool {
+	for depth := 0; place != nil && depth <= wire.MaxDepth; depth++ {
+		directory := c.get(key{f, place.Directory})
+		if directory == nil || directory.isRoot() {
+			return directory != nil
+		}
+		place = whereabouts(directory)
+	}
+	return false
+}
+
+// concerns reports whether an op's file is, was or would be at or under a path.
+func (c *Core) concerns(f *folder, q *entry.Queued, path string) bool {
+	places := []*wire.Place{q.Op.Place, q.From}
+	if e := c.get(key{f, q.Entry}); e != nil {
+		places = append(places, whereabouts(e), e.Remote.GetPlace())
+	}
+	return path == f.Name || slices.ContainsFunc(places, func(place *wire.Place) bool {
+		return c.reachesRoot(f, place) && strings.HasPrefix(c.pathAt(f, place)+"/", path+"/")
+	})
+}
+
+// Unsent counts the files at or under a path whose changes have yet to be committed.
+func (c *Core) Unsent(ctx context.Context, path string) (int, error) {
+	if err := c.queueSettling(ctx); err != nil {
+		return 0, err
+	}
+	var ops []*op
+	c.locked(func() {
+		if f := c.folderNamed(strings.SplitN(path, "/", 2)[0]); f != nil {
+			ops = f.unsent()
+		}
+	})
+	files := map[key]bool{}
+	inChunks(c, ops, func(o *op) {
+		if c.concerns(o.folder, o.Queued, path) {
+			files[o.key()] = true
+		}
+	})
+	return len(files), nil
+}
+
+// SavedSoFar queues the changes made so far, and returns a time that none in a folder is dated after.
+func (c *Core) SavedSoFar(ctx context.Context, folder uint64) (latestNs int64, _ error) {
+	err := c.queueSettling(ctx)
+	c.locked(func() {
+		latestNs = c.now()
+		for _, o := range c.folderWithID(folder).queue.Ops {
+			latestNs = max(latestNs, o.Op.SavedNs)
+		}
+	})
+	return latestNs, err
+}
+
+func (c *Core) queueSettling(ctx context.Context) error {
 	if err := c.AwaitWriters(ctx); err != nil {
 		return err
 	}
@@ -55,7 +116,9 @@ func (c *Core) QueueSettling(ctx context.Context) error {
 // Released takes the servers' word that a folder's brake is off.
 func (c *Core) Released(folder uint64) {
 	c.locked(func() {
-		c.folderWithID(folder).queue.Deferral.Released()
+		f := c.folderWithID(folder)
+		f.queue.Deferral.Released()
+		c.saveDeferral(f)
 		c.outbox.RetryDeferred()
 	})
 }
@@ -87,7 +150,7 @@ func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, 
 	}
 	kept := map[*op]bool{}
 	for range discardRounds {
-		if err := c.QueueSettling(ctx); err != nil {
+		if err := c.queueSettling(ctx); err != nil {
 			return done, err
 		}
 		if err := c.await(ctx, func() bool {
@@ -107,7 +170,8 @@ func (c *Core) DiscardBraked(ctx context.Context, path string) (done Discarded, 
 				c.outbox.RetryDeferred() // What was behind it may fit.
 			}
 			c.unlock()
-			return done, nil
+			defer c.withdrawals.Raise()
+			return done, c.index.Sync() // Or a power cut could bring them back once the brake is off.
 		}
 		c.unlock()
 		if err := c.keepBraked(ctx, fresh, reason); err != nil {
@@ -134,9 +198,7 @@ func (c *Core) chooseBraked(f *folder, path string) []*op {
 	for i, o := range ops {
 		queue[i] = o.Queued
 	}
-	chosen := deferral.Discarded(queue, func(place *wire.Place) bool {
-		return path == f.Name || strings.HasPrefix(c.pathAt(f, place)+"/", path+"/")
-	})
+	chosen := deferral.Discarded(queue, func(q *entry.Queued) bool { return c.concerns(f, q, path) })
 	return slices.DeleteFunc(ops, func(o *op) bool { return !chosen[o.Entry] })
 }
 
@@ -156,7 +218,7 @@ func (c *Core) keepSave(ctx context.Context, o *op, reason string) (err error) {
 	var version *content.Version
 	var path, target string
 	c.locked(func() {
-		version, path, target = c.bytesOf(o), c.pathAt(o.folder, o.Op.Place), string(o.Op.Content.LinkTarget)
+		version, path, target = c.bytesOf(o), c.pathOfOp(o), string(o.Op.Content.LinkTarget)
 	})
 	if version != nil {
 		defer version.Close()
@@ -174,6 +236,11 @@ func (c *Core) takeBack(f *folder, ops []*op) int {
 	for _, o := range ops {
 		files[o.key()] = true
 		c.drop(o)
+	}
+	for _, o := range f.queue.Front() {
+		if o.State == outbox.Gone {
+			c.index.Put(withdrawnKey(f, o.Op.Id), present)
+		}
 	}
 	f.queue.Compact(len(f.queue.Ops))
 	c.hashIfNext(f)

@@ -92,6 +92,8 @@ func (c *Core) FinishCommit(request *wire.CommitRequest, reply *wire.CommitReply
 	defer c.unlock()
 	c.announceChange() // Some wait for the queue to be asked, though the index may have no change for them.
 	if c.outbox.Finish(request, reply) {
-		c.finishAnswered(c.folderWithID(request.Folder))
+		f := c.folderWithID(request.Folder)
+		c.saveDeferral(f)
+		c.finishAnswered(f)
 	}
 }

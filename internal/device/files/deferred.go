@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"vouch/internal/device/deferral"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
 	"vouch/internal/wire"
@@ -19,8 +20,30 @@ func (c *Core) Defer(folder uint64, deferral *wire.Deferral) {
 			c.cfg.Logger.Warn("the servers refuse changes for now", "folder", f.Name, "why", deferral.Message)
 		}
 		f.queue.Deferral.Deferred(deferral)
+		c.saveDeferral(f)
 		c.announceChange()
 	})
+}
+
+func (c *Core) saveDeferral(f *folder) {
+	last := f.queue.Deferral.Lasting()
+	if last.EqualVT(f.savedDeferral) {
+		return
+	}
+	if f.savedDeferral = last; last == nil {
+		c.index.Delete(deferralTable.in(f))
+	} else {
+		value, _ := last.MarshalVT()
+		c.index.Put(deferralTable.in(f), value)
+	}
+}
+
+func (c *Core) recallDeferral(f *folder) {
+	if value := c.index.Get(deferralTable.in(f)); value != nil {
+		f.savedDeferral = new(wire.Deferral)
+		_ = f.savedDeferral.UnmarshalVT(value) // It passed the index's checksum.
+		f.queue.Deferral = deferral.Restarted(f.savedDeferral)
+	}
 }
 
 // RetryDeferred has every resting folder ask again.
@@ -35,7 +58,7 @@ func (c *Core) CheckNotDeferred(folder uint64, path string) error {
 		return nil
 	}
 	for _, o := range f.unsent() {
-		if waiting := c.pathAt(f, o.Op.Place); strings.HasPrefix(waiting+"/", path+"/") {
+		if waiting := c.pathOfOp(o); strings.HasPrefix(waiting+"/", path+"/") {
 			return fmt.Errorf("a change to %q waits on this device, because %s", waiting, f.queue.Deferral.Last().Message)
 		}
 	}
@@ -55,13 +78,13 @@ func (c *Core) reportDeferral(s *report.Status, f *folder, unsent int) {
 	if len(braked) == 0 {
 		s.Add(f.Name, "%d changes wait on this device, because %s", unsent, last.Message)
 		if i := slices.IndexFunc(f.queue.Ops, func(o *op) bool { return o.State != outbox.Answered && len(o.Blocks) > 0 }); i >= 0 && last.LacksRoom() {
-			s.Add(c.pathAt(f, f.queue.Ops[i].Op.Place), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
+			s.Add(c.pathOfOp(f.queue.Ops[i]), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
 		}
 		return
 	}
 	s.Braked, s.Pending = s.Braked+len(braked), s.Pending-unsent
 	s.AddUnsynced(f.Name, "the changes to %d files stay on this device, because %s", len(braked), last.Message)
 	for _, o := range braked[:min(len(braked), shownBraked)] {
-		s.Add(c.pathAt(f, o.Op.Place), "braked")
+		s.Add(c.pathOfOp(o), "braked")
 	}
 }

@@ -24,7 +24,8 @@ type folder struct {
 	ruleFiles
 	folderLocks
 
-	queue *outbox.Queue[*op]
+	queue         *outbox.Queue[*op]
+	savedDeferral *wire.Deferral // As in deferralTable.
 
 	restored uint64 // As in its grant.
 	resent   uint64 // The last position in the queue once lost work had been put first.
@@ -110,6 +111,7 @@ func (c *Core) loadFolders() {
 		c.recallLocks(f)
 		f.names = decodeCount(c.index.Get(countTable.in(f)))
 		f.queue = c.outbox.AddFolder(f.Folder)
+		c.recallDeferral(f)
 		c.all = append(c.all, f)
 	}
 }

@@ -43,13 +43,14 @@ type outgoing struct {
 	vacancies       uint64 // How often the index left a state that must not come back: see outliveVacancies.
 	syncedVacancies atomic.Uint64
 	ownSaves        ownSaves
+	withdrawals     outbox.Signal // Raised when withdrawnTable grows.
 }
 
 func newOutgoing() outgoing {
 	return outgoing{
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
-		outbox: outbox.New[*op](), deletedAfter: map[key]uint64{},
+		outbox: outbox.New[*op](), withdrawals: outbox.NewSignal(), deletedAfter: map[key]uint64{},
 	}
 }
 
@@ -155,7 +156,7 @@ func (c *Core) bytesOf(o *op) *content.Version {
 		}
 		stored = e.Applied()
 	}
-	name := content.Name{Folder: o.folder.Id, File: o.Entry, Path: c.pathAt(o.folder, o.Op.Place)}
+	name := content.Name{Folder: o.folder.Id, File: o.Entry, Path: c.pathOfOp(o)}
 	version, _ := c.store.Open(name, content.Manifest{Content: o.Op.Content, Body: content.ID(stored.Body), Partial: stored.Partial})
 	return version
 }

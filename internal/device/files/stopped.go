@@ -51,7 +51,7 @@ func (c *Core) stopped() []report.Problem {
 				reason = noAccess
 			}
 		})
-		inChunks(c, ops, func(o *op) { why[c.pathAt(f, o.Op.Place)] = reason })
+		inChunks(c, ops, func(o *op) { why[c.pathOfOp(o)] = reason })
 	}
 	var undecided []key
 	c.locked(func() { undecided = slices.Collect(maps.Keys(c.undecided)) })

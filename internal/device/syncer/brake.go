@@ -7,8 +7,8 @@ import (
 )
 
 // Brake asks about this device's brake in a folder, or releases it.
-func (s *Syncer) Brake(ctx context.Context, folder uint64, verb wire.BrakeRequest_Verb) (*wire.BrakeReply, error) {
+func (s *Syncer) Brake(ctx context.Context, request *wire.BrakeRequest) (*wire.BrakeReply, error) {
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.BrakeReply, error) {
-		return s.link.Brake(ctx, &wire.BrakeRequest{Folder: folder, Verb: verb})
+		return s.link.Brake(ctx, request)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"vouch/internal/brake"
 	"vouch/internal/meta/kv"
@@ -29,15 +30,11 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 	var before, b *wire.Brake
 	if slices.Contains(w.folder.Brakes.GetDevices(), w.device) {
 		before = w.brake(w.device)
-		latest := commit.SentNs
-		for _, op := range commit.Ops {
-			latest = max(latest, op.GetSavedNs())
-		}
 		var oldest int64
 		if first := commit.Ops[0]; first.GetSavedNs() != 0 {
 			oldest = w.saveTime(first)
 		}
-		b = brake.Resume(before, w.timeNs, latest, oldest)
+		b = brake.Resume(before, w.timeNs, w.horizon(before, commit), oldest)
 	}
 	if !brake.Stopped(b) {
 		if events := w.events(commit); len(events) > 0 {
@@ -45,7 +42,7 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 				before = w.brake(w.device)
 			}
 			b = brake.Count(cmp.Or(b, before), brake.Commit{
-				Events: events, NowNs: w.timeNs, Threshold: brake.Threshold(w.folder.Brakes.GetThreshold()), Elsewhere: commit.BrakeUsed,
+				Events: events, NowNs: w.timeNs, Threshold: brake.Threshold(w.folder.Brakes.GetThreshold()), Elsewhere: commit.BrakeUsed, Format: w.format,
 			})
 		}
 	}
@@ -58,6 +55,18 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 	}
 }
 
+// horizon returns how far an approval goes, on the device's clock. An op that is dated after its commit is from before the clock was set back.
+func (w *writer) horizon(b *wire.Brake, commit *wire.ShardCommit) int64 {
+	latest := commit.SentNs
+	for _, op := range commit.Ops {
+		latest = max(latest, op.GetSavedNs())
+	}
+	if w.format < 5 || latest > commit.SentNs {
+		return latest
+	}
+	return brake.Horizon(b, w.timeNs, commit.SentNs)
+}
+
 // rewinds reports an op of a rewind, which can bring back only content that the folder holds.
 func (w *writer) rewinds(op *wire.Op) bool {
 	hashes := op.GetContent().GetHashes()
@@ -66,6 +75,7 @@ func (w *writer) rewinds(op *wire.Op) bool {
 
 func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 	formatted := map[string]bool{} // The names at which the commit has so far created a known format.
+	dated := false                 // Only the first deletion can begin a run.
 	for i, op := range commit.Ops {
 		if op.GetKind() == wire.Kind_DIRECTORY || op.GetVersionControl() || op.GetPlace() == nil {
 			continue
@@ -89,11 +99,41 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 			}
 		}
 		if (e.Harm != brake.None || e.Noise) && !w.rewinds(op) && w.memo(op.Id) == nil {
-			e.SavedNs = w.saveTime(op)
+			if e.SavedNs = w.saveTime(op); e.Deletes && w.format >= 5 && !dated {
+				e.SavedNs, dated = min(e.SavedNs, w.replacedAt(op, e.SavedNs, commit.Ops)), true
+			}
 			events = append(events, e)
 		}
 	}
 	return events
+}
+
+// replacedAt returns when the device began to replace a file that it deletes: when it saved
+// one whose name is that file's with an extension added, if that was just before.
+func (w *writer) replacedAt(deletion *wire.Op, savedNs int64, ops []*wire.Op) int64 {
+	const justBefore, most = int64(time.Minute), 16
+	began, stem := savedNs, &wire.Place{Directory: deletion.Place.Directory, Name: slices.Concat(deletion.Place.Name, []byte("."))}
+	note := func(ns int64) {
+		if ns > savedNs-justBefore {
+			began = min(began, ns)
+		}
+	}
+	for _, op := range ops {
+		if op.GetVerb() == wire.Op_CREATE && op.Place.GetDirectory() == stem.Directory && bytes.HasPrefix(op.Place.GetName(), stem.Name) {
+			note(w.saveTime(op))
+		}
+	}
+	var files []uint64
+	kv.Scan(w, w.nameKey(stem), w.nameKey(stem).End(), func(_, file []byte) bool {
+		files = append(files, kv.LastNumber(file))
+		return len(files) < most
+	})
+	for _, file := range files {
+		if r := w.head(file); r.Device == w.device {
+			note(r.SaveTimeNs())
+		}
+	}
+	return began
 }
 
 // stemOf returns a place without its name's last extension, or nil if it has none.
@@ -195,18 +235,42 @@ func saveBrake(tx kv.Tx, state *wire.FolderState, before, b *wire.Brake) {
 func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	v := view{s.tx, request.Folder}
 	state, before := v.state(), v.brake(request.Device)
-	if request.Verb == wire.BrakeRequest_SET_THRESHOLD {
+	if s.format < 5 {
+		request = &wire.BrakeRequest{Verb: request.Verb, Threshold: request.Threshold}
+	}
+	s.withdraw(v, request.Withdrawn)
+	s.Brake = brakeReply(state, before, request)
+	switch {
+	case request.Verb == wire.BrakeRequest_SET_THRESHOLD:
 		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices()}
 		kv.Save(s.tx, v.table(folderTag), state)
-	} else if brake.Stopped(before) {
-		saveBrake(s.tx, state, before, brake.Decide(before, request.Verb, timeNs))
+		s.Brake.Threshold = brake.Threshold(request.Threshold)
+	case request.Forget:
+		saveBrake(s.tx, state, before, &wire.Brake{Folder: v.id, Device: before.Device})
+		s.tx.Delete(v.brakeKey(before.Device))
+	case s.Brake.Stop != nil:
+		decided := brake.Decide(before, request.Verb, timeNs)
+		if decided.State == wire.Brake_APPROVED {
+			decided.ApprovedNs = request.ApprovedNs
+		}
+		saveBrake(s.tx, state, before, decided)
 	}
-	s.Brake = brakeReply(state, before)
 }
 
-func brakeReply(state *wire.FolderState, b *wire.Brake) *wire.BrakeReply {
+// withdraw answers ops before they come. A commit that is deferred leaves no memo, and a copy of it may still be on its way.
+func (s shard) withdraw(v view, ids []byte) {
+	for id := range slices.Chunk(ids, wire.IDSize) {
+		if len(id) == wire.IDSize && v.memo(id) == nil {
+			kv.Save(s.tx, v.memoKey(id), &wire.Memo{Result: wire.Outcome_REFUSED, Reason: "it was discarded"})
+			s.tx.Set(kv.Table(queueTag).Number(s.State.Period).Number(v.id).Raw(id), present)
+		}
+	}
+}
+
+// brakeReply shows a stop only to a request that is about it, so a late copy of one for an earlier stop decides nothing.
+func brakeReply(state *wire.FolderState, b *wire.Brake, request *wire.BrakeRequest) *wire.BrakeReply {
 	reply := &wire.BrakeReply{Threshold: brake.Threshold(state.Brakes.GetThreshold())}
-	if brake.Stopped(b) {
+	if brake.Stopped(b) && cmp.Or(request.StopNs, b.LastNs) == b.LastNs {
 		reply.Stop = b
 	}
 	return reply
@@ -216,15 +280,21 @@ func brakeReply(state *wire.FolderState, b *wire.Brake) *wire.BrakeReply {
 func Brake(r kv.Reader, request *wire.BrakeRequest) (_ *wire.BrakeReply, err error) {
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
-	return brakeReply(v.state(), v.brake(request.Device)), nil
+	return brakeReply(v.state(), v.brake(request.Device), request), nil
 }
 
-// Stops lists the devices that are stopped in a shard's folders.
-func Stops(r kv.Reader, _ *wire.ShardRequest) (_ *wire.Stops, err error) {
+// Stops lists the devices that are stopped in a shard's folders, or else all the brakes of the named ones.
+func Stops(r kv.Reader, request *wire.StopsRequest) (_ *wire.Stops, err error) {
 	defer kv.Catch(&err)
 	var keys []kv.Key
-	kv.Scan(r, kv.Table(stopTag), kv.Table(stopTag).End(), func(key, _ []byte) bool {
-		keys = append(keys, kv.Table(brakeTag).Raw(key[1:]))
+	table, named := kv.Table(stopTag), map[string]bool{}
+	for _, device := range request.GetDevices() {
+		table, named[device] = kv.Table(brakeTag), true
+	}
+	kv.Scan(r, table, table.End(), func(key, _ []byte) bool {
+		if len(named) == 0 || named[string(key[1+8:])] {
+			keys = append(keys, kv.Table(brakeTag).Raw(key[1:]))
+		}
 		return len(keys) < listedStops
 	})
 	list := &wire.Stops{}

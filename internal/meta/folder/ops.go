@@ -50,7 +50,10 @@ func (w *writer) decide(op *wire.Op) *wire.Memo {
 		return &wire.Memo{Result: wire.Outcome_REFUSED, Reason: "an op cannot be its own parent"}
 	}
 	s := w.subject(op)
-	var memo *wire.Memo
+	memo := w.overtaken(op, s)
+	if memo != nil {
+		return memo
+	}
 	var err error
 	switch lock := w.barrier(op, s); {
 	case s.head != nil && isDirectory(s.head) != (op.Kind == wire.Kind_DIRECTORY):
@@ -244,6 +247,9 @@ func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
 	}
 	next := successor(s.head)
 	next.Id, next.Deleted, next.Content = op.Id, true, nil
+	if w.planned(op) { // Its grave has the name that people knew, though the plan may have moved it aside.
+		next.Place = &wire.Place{Directory: next.Place.Directory, Name: op.Place.Name}
+	}
 	return w.add(s.head, next)
 }
 

@@ -18,14 +18,15 @@ type planner struct {
 	seed      wire.ID
 
 	settled map[uint64]bool
-	lastOp  map[uint64][]byte // A file's next op names its last one as parent.
+	lastOp  map[uint64][]byte         // A file's next op names its last one as parent.
+	sofar   map[uint64]*wire.Revision // Where the ops so far leave a file or a directory.
 	ops     uint64
 	steps   []*wire.RewindStep
 	left    []*wire.RewindStep // Those without ops.
 }
 
 func (t target) plan(seed wire.ID) []*wire.RewindStep {
-	p := &planner{target: t, now: newPaths(t.head), then: newPaths(t.final), seed: seed, settled: map[uint64]bool{}, lastOp: map[uint64][]byte{}}
+	p := &planner{target: t, now: newPaths(t.head), then: newPaths(t.final), seed: seed, settled: map[uint64]bool{}, lastOp: map[uint64][]byte{}, sofar: map[uint64]*wire.Revision{}}
 	gone := p.inOrder(func(c *change) bool { return !wanted(c) })
 	// Children come before their directories.
 	slices.Reverse(gone)
@@ -99,7 +100,7 @@ func (p *planner) settle(file uint64) {
 	p.step(c, p.then.of(c.Want), summary, ops...)
 }
 
-// clear moves aside whatever still holds a place, which it is due to leave.
+// clear moves aside whatever still holds a place, which it is due to leave. It keeps the start of its name, in case it has to stay after all.
 func (p *planner) clear(place *wire.Place) []*wire.Op {
 	file := p.occupant(place)
 	if file == 0 || p.lastOp[file] != nil {
@@ -107,7 +108,7 @@ func (p *planner) clear(place *wire.Place) []*wire.Op {
 	}
 	now := p.changes[file].now
 	aside := successor(now)
-	aside.Place = &wire.Place{Directory: place.Directory, Name: fmt.Appendf(nil, "rewinding-%x", derive(p.seed[:], file)[:8])}
+	aside.Place = &wire.Place{Directory: place.Directory, Name: fmt.Appendf(nil, "%.40s (rewinding %x)", place.Name, derive(p.seed[:], file)[:4])}
 	return []*wire.Op{p.op(wire.Op_MOVE, aside, &wire.Origin{Place: now.Seq})}
 }
 
@@ -122,15 +123,25 @@ func (p *planner) op(verb wire.Op_Verb, to *wire.Revision, origin *wire.Origin) 
 			op.Parent = p.changes[to.File].now.Id
 		}
 	}
-	p.lastOp[to.File] = op.Id
+	op.Surroundings = surroundings(p.standing, op)
+	p.lastOp[to.File], p.sofar[to.File] = op.Id, &wire.Revision{Place: to.Place, Deleted: verb == wire.Op_DELETE}
 	return op
+}
+
+func (p *planner) standing(file uint64) *wire.Revision {
+	if c := p.changes[file]; c != nil && p.sofar[file] == nil {
+		return c.now
+	} else if p.sofar[file] == nil {
+		p.sofar[file] = p.head(file)
+	}
+	return p.sofar[file]
 }
 
 func (p *planner) step(c *change, path []byte, summary []string, ops ...*wire.Op) {
 	switch {
 	case len(ops) != 0:
-		p.steps = append(p.steps, &wire.RewindStep{Path: path, Summary: strings.Join(summary, ", "), Ops: ops, Left: c.Left})
+		p.steps = append(p.steps, &wire.RewindStep{Path: path, Summary: strings.Join(summary, ", "), Ops: ops, Left: c.Left, Tainted: c.Tainted})
 	case c.Left != "":
-		p.left = append(p.left, &wire.RewindStep{Path: path, Summary: "leave", Left: c.Left})
+		p.left = append(p.left, &wire.RewindStep{Path: path, Summary: "leave", Left: c.Left, Tainted: c.Tainted})
 	}
 }

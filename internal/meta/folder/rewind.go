@@ -128,6 +128,9 @@ func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
 		if path := string(names.of(r)); !taken[path] {
 			taken[path] = true
 			changes[r.File] = &change{r, undo.File(before, []*wire.Revision{r}, undo.Scope{})}
+			if want := changes[r.File].Want; want != nil { // A rewind may have moved it aside before deleting it.
+				want.Place = r.Place
+			}
 		}
 	}
 	return changes, nil

@@ -11,9 +11,9 @@ func (c *Client) Brake(ctx context.Context, request *wire.BrakeRequest) (*wire.B
 	return call(ctx, c, wire.ShardOf(request.Folder), quick, wire.MetaBrake, request)
 }
 
-// Stops lists the devices that are stopped in a shard's folders.
-func (c *Client) Stops(ctx context.Context, shard uint32) (*wire.Stops, error) {
-	return call(ctx, c, shard, bulk, wire.MetaStops, &wire.ShardRequest{Shard: shard})
+// Stops lists the devices that are stopped in a shard's folders, or else all the brakes of the named ones.
+func (c *Client) Stops(ctx context.Context, shard uint32, devices ...string) (*wire.Stops, error) {
+	return call(ctx, c, shard, bulk, wire.MetaStops, &wire.StopsRequest{Shard: shard, Devices: devices})
 }
 
 // NoteAbout is Note that also has a device ask again about its deferred work.

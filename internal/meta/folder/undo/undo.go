@@ -25,16 +25,18 @@ func (s Scope) predates(r *wire.Revision) bool { return r.SavedNs != 0 && r.Save
 
 // Result is what a file should be.
 type Result struct {
-	Want   *wire.Revision // Nil if it should not exist. Its author and time are its content's.
-	Origin *wire.Origin
-	Left   string // Why that is not wholly as it was, if it is not.
+	Want    *wire.Revision // Nil if it should not exist. Its author and time are its content's.
+	Origin  *wire.Origin
+	Left    string // Why that is not wholly as it was, if it is not.
+	Tainted bool   // Its content is a colleague's save on top of content that is undone.
 }
 
 // source is where one aspect's value comes from.
 type source struct {
-	from *wire.Revision // Nil while the file has never existed.
-	left string
-	was  *wire.Revision // If it is left, the value that the person asked for.
+	from    *wire.Revision // Nil while the file has never existed.
+	left    string
+	was     *wire.Revision // If it is left, the value that the person asked for.
+	builtOn bool           // It is left because a change that stays was made on one that is undone.
 }
 
 type state [aspects]source
@@ -87,7 +89,7 @@ func keep(s source, a aspect, previous, r *wire.Revision, then *state, scope Sco
 	case scope.Concerns(r):
 		s.left, s.was = r.Device+" "+a.deed(r)+" before that time, though the change arrived later", s.from
 	case !a.same(previous, s.from):
-		s.left, s.was = r.Device+" "+a.deed(r)+" on top of a change that is undone", s.from
+		s.left, s.was, s.builtOn = r.Device+" "+a.deed(r)+" on top of a change that is undone", s.from, true
 	}
 	if s.from = r; s.left == "" || a.same(s.was, r) {
 		return source{from: r}
@@ -107,7 +109,8 @@ func (s state) result() Result {
 				Mode: s[mode].from.Attributes.GetMode(), MtimeNs: s[mtime].from.Attributes.GetMtimeNs(), Xattrs: s[xattrs].from.Attributes.GetXattrs(),
 			},
 		},
-		Origin: &wire.Origin{Content: r.Seq, Place: s[place].from.Seq, Mode: s[mode].from.Seq, Mtime: s[mtime].from.Seq, Xattrs: s[xattrs].from.Seq},
-		Left:   cmp.Or(s[content].left, s[place].left, s[mode].left, s[xattrs].left),
+		Origin:  &wire.Origin{Content: r.Seq, Place: s[place].from.Seq, Mode: s[mode].from.Seq, Mtime: s[mtime].from.Seq, Xattrs: s[xattrs].from.Seq},
+		Left:    cmp.Or(s[content].left, s[place].left, s[mode].left, s[xattrs].left),
+		Tainted: s[content].left != "" && s[content].builtOn,
 	}
 }
