@@ -94,6 +94,8 @@ func (s *Server) read(_ context.Context, current *session, request *wire.ReadBlo
 	if err == nil {
 		s.metrics.reads.Inc()
 		s.metrics.readBytes.Add(float64(len(block.Data)))
+	} else if errors.Is(err, pack.ErrNotFound) {
+		s.noteAbsent(current, keys[0])
 	}
 	return &wire.ReadBlockReply{Data: block.Data, Compressed: block.Compressed}, err
 }
@@ -109,7 +111,13 @@ func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeR
 			return nil, err
 		}
 	}
-	return current.repairer.Answer(keys, request.Stamps, request.Depth)
+	reply, err := current.repairer.Answer(keys, request.Stamps, request.Depth)
+	for i, state := range reply.GetStates() {
+		if state == wire.CopyState_ABSENT && request.Depth == wire.ProbeRequest_MEDIUM {
+			s.noteAbsent(current, keys[i])
+		}
+	}
+	return reply, err
 }
 
 func (s *Server) delete(ctx context.Context, current *session, request *wire.DeleteBlocksRequest) (*wire.DeleteBlocksReply, error) {
@@ -166,6 +174,7 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 	reply, err := current.repairer.Status(request)
 	if request.Peer == "" {
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
+		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
 	}
 	return reply, err
 }

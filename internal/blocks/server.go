@@ -57,6 +57,7 @@ type session struct {
 	repairer *repair.Repairer
 	ctx      context.Context
 	users    sync.WaitGroup
+	missing  missing
 }
 
 // gatherTime bounds a busy server to 250 fsyncs a second, and adds half as much to its median store.
@@ -135,12 +136,13 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	current := &session{store: store, repairer: repairer, ctx: ctx}
+	current := &session{store: store, repairer: repairer, ctx: ctx, missing: missing{rounds: map[wire.BlockKey]int{}}}
 	current.users.Go(func() { repairer.Run(ctx) })
 	current.users.Go(func() { s.scrub(ctx, store) })
 	current.users.Go(func() { s.collect(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })
 	current.users.Go(func() { s.renewFilter(ctx, store) })
+	current.users.Go(func() { s.followMissing(ctx, store, &current.missing) })
 	s.setSession(current)
 	select {
 	case <-ctx.Done():
@@ -188,5 +190,6 @@ func (s *Server) figures() (status *wire.BlockStatusReply, rotFound uint64) {
 	}
 	defer current.users.Done()
 	status, _ = current.repairer.Status(&wire.BlockStatusRequest{}) // The figures hold even then.
+	status.LostBlocks += uint64(len(current.missing.list(sureAfter)))
 	return status, current.store.Usage().RotFound
 }
