@@ -11,7 +11,7 @@ import (
 )
 
 // WriteAt records and stores all of p. It first verifies the rest of any page
-// that it changes in part. After an error the range may be unreadable.
+// that it changes in part. After an error other than a lack of room the range may be unreadable.
 //
 // In the midst of a stream it may return once the bytes are in Config.Memory. A
 // failure to store them then fails every later call, and Seal with ErrDamaged.
@@ -98,27 +98,58 @@ func (d *Draft) storeBetween(ctx context.Context, from, to int64, p []byte, offs
 	return d.store(pages, sums, offset, size)
 }
 
-// store writes whole pages of one block, the first of which holds the byte at changed.
+// store writes whole pages of one block, the first of which holds the byte at changed. Those that
+// take room go first, so that a full disk fails the write before it has spoiled a recorded page.
 func (d *Draft) store(pages []byte, sums record.Sums, changed, size int64) error {
 	start, count := pageFloor(changed), int(record.PageCount(int64(len(pages))))
 	change := &record.Change{Size: size, Offset: changed, Pages: make([]byte, 0, 8*count)}
+	var overwrites []run
 	for first := 0; first < count; {
-		side, last := d.sideFor(start/pageSize+int64(first), changed), first
-		for ; last < count && d.sideFor(start/pageSize+int64(last), changed) == side; last++ {
-			change.Pages = record.AppendPage(change.Pages, side, sums[last])
+		place, last := d.placeFor(start/pageSize+int64(first), changed), first
+		for ; last < count && d.placeFor(start/pageSize+int64(last), changed) == place; last++ {
+			change.Pages = record.AppendPage(change.Pages, place.side, sums[last])
 		}
-		d.v.hasSide[side-record.SideA] = d.v.state.Overlay || side == record.SideB
-		if _, err := d.v.side(side).open(os.O_CREATE); err != nil {
+		next := run{place.side, pages[first*pageSize : min(last*pageSize, len(pages))], start + int64(first)*pageSize}
+		if first = last; place.overwrites {
+			overwrites = append(overwrites, next)
+		} else if err := d.writeRun(next); err != nil {
 			return err
 		}
-		d.v.written[side-record.SideA] = true
-		d.scattered = d.scattered || side == record.SideB
-		if err := d.v.side(side).write(pages[first*pageSize:min(last*pageSize, len(pages))], start+int64(first)*pageSize); err != nil {
-			return err
-		}
-		first = last
 	}
-	return d.record(change, start+int64(len(pages)))
+	for _, next := range overwrites {
+		if err := d.writeRun(next); err != nil {
+			return err
+		}
+	}
+	return d.record(change, start+int64(len(pages)), len(overwrites) > 0)
+}
+
+// run is neighbouring pages that go to one side.
+type run struct {
+	side   record.Source
+	pages  []byte
+	offset int64
+}
+
+func (d *Draft) writeRun(r run) error {
+	d.v.hasSide[r.side-record.SideA] = d.v.state.Overlay || r.side == record.SideB
+	if _, err := d.v.side(r.side).open(os.O_CREATE); err != nil {
+		return err
+	}
+	d.v.written[r.side-record.SideA] = true
+	d.scattered = d.scattered || r.side == record.SideB
+	return d.v.side(r.side).write(r.pages, r.offset)
+}
+
+type pagePlace struct {
+	side       record.Source
+	overwrites bool // The draft's only copy of some of its bytes is there.
+}
+
+func (d *Draft) placeFor(page, changed int64) pagePlace {
+	side, layout := d.sideFor(page, changed), d.v.state.Current
+	current, _ := layout.Page(page)
+	return pagePlace{side, current == side && changed < layout.Size}
 }
 
 // sideFor picks where to write a page so that its synced bytes stay as they are.
@@ -134,13 +165,17 @@ func (d *Draft) sideFor(page, changed int64) record.Source {
 	return record.SideA + record.SideB - synced
 }
 
-// record logs a change to the bytes before end.
-func (d *Draft) record(change *record.Change, end int64) error {
+// record logs a change to the bytes before end. One that has overwritten pages holds even if that fails, since their old sums are void.
+func (d *Draft) record(change *record.Change, end int64, overwrote bool) error {
 	d.forgetHashes(min(change.Offset, d.v.state.Current.Size), end) // Growth lengthens the last block.
 	layout := d.v.state.Current
 	first, last := layout.BlocksTouched(change)
 	before := layout.SumOf(first, last)
-	err := d.v.log(&record.Entry{Change: change})
+	entry := &record.Entry{Change: change}
+	err := d.v.log(entry)
+	if err != nil && overwrote {
+		d.v.store.journal.Insist(entry)
+	}
 	d.v.layoutSum ^= before ^ layout.SumOf(first, last)
 	return err
 }
@@ -163,7 +198,7 @@ func (d *Draft) truncate(ctx context.Context, size int64) error {
 		if err := d.padLastPage(ctx, size); err != nil {
 			return err
 		}
-		return d.record(&record.Change{Size: size, Offset: old}, old+1)
+		return d.record(&record.Change{Size: size, Offset: old}, old+1, false)
 	}
 	d.forgetHashes(size, old)
 	err := d.shorten(ctx, size)
@@ -175,7 +210,7 @@ func (d *Draft) truncate(ctx context.Context, size int64) error {
 
 func (d *Draft) shorten(ctx context.Context, size int64) error {
 	if size%pageSize == 0 {
-		return d.record(&record.Change{Size: size, Offset: size}, size)
+		return d.record(&record.Change{Size: size, Offset: size}, size, false)
 	}
 	last, start := make([]byte, size%pageSize), pageFloor(size)
 	return despiteFlips(func() error {
@@ -210,7 +245,7 @@ func (d *Draft) PunchHole(ctx context.Context, offset, length int64) error {
 			return err
 		}
 		d.scattered = true
-		err := d.record(&record.Change{Size: size, Offset: from, Holes: (to - from) / pageSize}, to)
+		err := d.record(&record.Change{Size: size, Offset: from, Holes: (to - from) / pageSize}, to, false)
 		if err == nil {
 			d.scrap(func(body disk.File) error { return body.PunchHole(from, to-from) })
 		}

@@ -106,7 +106,7 @@ func (d Directory) IsDatabase(name string) bool {
 		return false
 	}
 	start, _ := f.start()
-	return isSQLite(start) || slices.ContainsFunc(lockTables(name), d.IsLockTable)
+	return isSQLite(start) || slices.ContainsFunc(LockTables(name), d.IsLockTable)
 }
 
 // IsTiedToName reports whether a program that opens these bytes will look for companions by the name that it used.
@@ -128,7 +128,7 @@ func (d Directory) InUse(name string) bool {
 	if f.Open && (f.IsTiedToName() || d.isShared(name)) {
 		return true
 	}
-	return slices.ContainsFunc(append(Companions(name), lockTables(name)...), d.isShared) || d.Journal(name).Hot()
+	return slices.ContainsFunc(append(Companions(name), LockTables(name)...), d.isShared) || d.Journal(name).Hot()
 }
 
 // isShared reports whether a database's programs have a file open to work together.

@@ -47,6 +47,18 @@ func isApplied(log, database *File) bool {
 	return true
 }
 
+// IsFirstLog reports whether SQLite wrote a database's log here, and has never started it again. It then has every
+// commit since the database's last save, so the two are whole without what a checkpoint has written since.
+func (d Directory) IsFirstLog(name string) bool {
+	log, database := d(Log(name)), d(name)
+	if log == nil || database == nil || log.JournalOf != database.Inode {
+		return false
+	}
+	header := make([]byte, logHeaderSize)
+	n, _ := log.Bytes.ReadAt(header, 0)
+	return n == len(header) && writeAheadLog.begins(header) && number(header[12:]) == 0
+}
+
 // commits is the database as of a log's last commit.
 type commits struct {
 	pageSize, pages int64

@@ -71,7 +71,8 @@ func Journals(name string) []string {
 // Companions returns the names at which a database's programs look for them.
 func Companions(name string) []string { return append(Journals(name), name+logIndex.suffix) }
 
-func lockTables(name string) []string {
+// LockTables returns the names at which LMDB looks for a database's locks.
+func LockTables(name string) []string {
 	if name == dataName {
 		return []string{name + lockTable.suffix, lockTableName}
 	}

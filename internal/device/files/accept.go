@@ -134,7 +134,7 @@ func (c *Core) Discard(path string) error {
 }
 
 var (
-	errBeingWritten = errors.New("a program is still writing it")
+	errBeingWritten = errors.New("a program is still writing it, or has it open to write")
 	errNotHeld      = errors.New("it is not held")
 )
 
@@ -149,7 +149,7 @@ func (c *Core) discard(n *node) error {
 	defer c.unlock()
 	entries := c.entriesOf(n)
 	switch {
-	case n.beingWritten():
+	case n.beingWritten(), n.work != nil && n.openForWriting():
 		return errBeingWritten
 	case n.orphan == nil && n.work != nil && n.work.Held != "":
 		c.setAside(n, verdict.Held, n.work.Held)

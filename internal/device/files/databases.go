@@ -1,7 +1,9 @@
 package files
 
 import (
+	"io/fs"
 	"os"
+	"slices"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
@@ -99,6 +101,25 @@ func (c *Core) journalOf(n *node, judge func(database.Directory, string) databas
 // inUse reports whether replacing or moving a file would break a database.
 func (c *Core) inUse(e *file) bool {
 	return e.AwaitsJournal() || ask(c, e.folder, e.Place, database.Directory.InUse)
+}
+
+// opensLockTable reports whether a program has a database open as LMDB does.
+func (c *Core) opensLockTable(p Process, e *file) bool {
+	return slices.ContainsFunc(c.beside(e.folder, e.Place, database.LockTables), func(table *file) bool {
+		n := c.byEntry[table.key]
+		return n != nil && slices.ContainsFunc(n.handles, func(h *handle) bool { return h.opener == p }) && ask(c, e.folder, table.Place, database.Directory.IsLockTable)
+	})
+}
+
+// companionMode is what a companion has of its database's rights to write. SQLite copies
+// the mode that it is shown, which has none while a colleague has the lock, and the companion outlasts that.
+func (c *Core) companionMode(n *node) fs.FileMode {
+	if e := c.entryOf(n); e != nil && mayBeJournal(e.Entry) && c.isCompanion(e) {
+		if owner := c.ownerAt(e.folder, e.Place); owner != nil {
+			return fs.FileMode(owner.Saved.GetAttributes().GetMode()) & 0o222
+		}
+	}
+	return 0
 }
 
 // isReplacedDatabase reports an open that has met a database just after sync gave its name to other bytes.
@@ -205,7 +226,7 @@ func (c *Core) leaveCompanions(e *file) {
 // and a database whose journal goes can no longer be recovered.
 func (c *Core) setJournalsAside(e *file, reason string) {
 	c.clearCompanions(e.folder, e.Place, database.Companions, reason)
-	if owner := c.ownerAt(e.folder, e.Place); owner != nil && owner.Draft != nil {
+	if owner := c.ownerAt(e.folder, e.Place); owner != nil && owner.Draft != nil && slices.Contains(database.Journals(string(owner.Place.Name)), string(e.Place.Name)) {
 		c.setRecovery(owner, entry.Recovery_UNRECOVERABLE)
 	}
 }

@@ -307,6 +307,9 @@ func (c *Core) attrOf(n *node) Attr {
 		attr = describeEntry(c.entryOf(n))
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
+	if attr.Mode&0o200 == 0 {
+		attr.Mode |= c.companionMode(n)
+	}
 	if c.lockAgainst(n) != nil {
 		attr.Mode &^= 0o222 // So that an editor opens it read-only, before any work is done.
 	}

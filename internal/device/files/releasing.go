@@ -45,6 +45,7 @@ func (c *Core) noteEdit(p Process, h *handle, change edit) bool {
 	if begins || change.empties || w.MayBeJournaled() {
 		for _, e := range c.entriesOf(h.node) {
 			described.InTransaction = described.InTransaction || described.ReadWrite && ask(c, e.folder, e.Place, database.Directory.InTransaction)
+			described.CopiesOnWrite = described.CopiesOnWrite || p != 0 && !change.empties && c.opensLockTable(h.opener, e)
 			if begins {
 				c.claimJournal(e)
 			} else if change.empties && !w.Journals(described) {

@@ -62,6 +62,7 @@ func (c *Core) judge(n *node) bool {
 	}
 	judged := verdict.OfWrite(verdict.Write{
 		Finished:  w.failure == "" && w.ended.Outcome == finished.Finished && !w.StaysHeld(),
+		Shared:    n.openForWriting(),
 		Doubtful:  w.Held != "" || w.failure == "" && w.ended.Outcome == finished.Doubtful,
 		Vouched:   !spoiled,
 		Truncated: w.Truncated, InPlace: w.InPlace, Synced: w.synced,
@@ -155,8 +156,16 @@ func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 	} else if n.work.failure != "" || n.work.ended.Outcome != finished.Cut { // A killed program says nothing of the device.
 		c.noteIncident(aside.Path, judged)
 	}
-	c.setJournalsAside(entries[0], aside.Reason)
-	c.quarantineDraft(c.revert(n), aside)
+	e := entries[0]
+	keepsLog := judged != verdict.Held && e.Saved != nil && n.work.Recovery != entry.Recovery_UNRECOVERABLE && ask(c, e.folder, e.Place, database.Directory.IsFirstLog)
+	if !keepsLog {
+		c.setJournalsAside(e, aside.Reason)
+	}
+	if c.quarantineDraft(c.revert(n), aside); keepsLog {
+		log := c.at(e.folder, placeIn(e.Place.Directory, database.Log(string(e.Place.Name))))
+		log.JournalOf = e.inode()
+		c.save(log)
+	}
 }
 
 // dropIfSent discards a held draft that turns out to be an early state of a save which the servers have.

@@ -58,12 +58,14 @@ type Edit struct {
 	Alone     bool   // No open handle has.
 	// InTransaction is whether an open journal protects the edit. It matters only if MayBeJournaled.
 	InTransaction bool
+	// CopiesOnWrite is whether it is LMDB's, whose file is whole after each write. Mapped pages come in no order, so they are not.
+	CopiesOnWrite bool
 }
 
 // Journals reports whether SQLite could undo or finish an edit. It shrinks a file after it commits.
 func (r *Record) Journals(e Edit) bool {
 	committed := e.Continues && r.Recovery == entry.Recovery_JOURNALED
-	return e.ReadWrite && (e.InTransaction || committed && (e.Kind == Resize || e.Kind == Allocate))
+	return e.CopiesOnWrite || e.ReadWrite && (e.InTransaction || committed && (e.Kind == Resize || e.Kind == Allocate))
 }
 
 // MayBeJournaled reports whether a journal has covered each edit so far.
@@ -99,7 +101,7 @@ func (r *Record) NoteEdit(e Edit) bool {
 
 // recovers reports whether an edit to a held draft is SQLite's, which has found it whole or with its journal.
 func (r *Record) recovers(e Edit) bool {
-	return r.Recovery == entry.Recovery_JOURNALED && e.ReadWrite || r.resumed && !r.Appended
+	return r.Recovery == entry.Recovery_JOURNALED && (e.ReadWrite || e.CopiesOnWrite) || r.resumed && !r.Appended
 }
 
 // Opening is a file's first open for writing. SQLite plays back whatever journal it then finds.

@@ -40,6 +40,8 @@ type Write struct {
 	Journaled bool
 	// Database is a file whose program counts on what it has committed, synced or not, to outlive it.
 	Database bool
+	// Shared is a file that another program has open for writing. Taking it back would leave that one with a file of its own.
+	Shared bool
 }
 
 // OfWrite judges a draft.
@@ -55,7 +57,7 @@ func OfWrite(w Write) Verdict {
 		return Touch
 	case w.Finished:
 		return Edit
-	case w.Doubtful:
+	case w.Doubtful, w.Shared:
 		return Held
 	case w.Truncated, w.InPlace && !w.Synced && !w.Database:
 		return Torn

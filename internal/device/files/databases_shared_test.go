@@ -1,0 +1,77 @@
+package files_test
+
+import (
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+)
+
+func TestAKilledWriterDoesNotPartAnotherFromItsFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("ledger", "opening")
+		a.wait()
+		waiter := a.program().open("ledger", os.O_RDWR)
+		a.program().open("ledger", os.O_RDWR).write("O").die()
+		require.Error(t, a.Discard("shared/ledger"))
+		waiter.atEnd().write(" second").sync().closeAndExit(0)
+		a.wait()
+		require.Equal(t, tree{"ledger": "Opening second"}, a.tree())
+		require.Equal(t, []string{"ledger=opening"}, s.story())
+	})
+}
+
+func TestLMDBGoesOnSyncingAfterAWriterIsKilled(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const magic = "\xde\xc0\xef\xbe"
+		a, b := s.join("a"), s.join("b")
+		a.write("data.mdb", magic+"....")
+		server, tool := a.program(), a.program()
+		table := server.open("lock.mdb", os.O_RDWR|os.O_CREATE).write(magic)
+		data, toolsTable := server.open("data.mdb", os.O_RDWR), tool.open("lock.mdb", os.O_RDWR)
+		tool.open("data.mdb", os.O_RDWR).seek(4).write("xx").die()
+		toolsTable.die()
+		data.seek(6).write("ok").sync().close()
+		table.closeAndExit(0)
+		settle(a, b)
+		require.Equal(t, magic+"xxok", b.read("data.mdb"))
+	})
+}
+
+func TestAPowerCutInACheckpointKeepsTheLog(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		old, log := databaseHeader+noise(1, 8192), "\x37\x7f\x06\x82"+strings.Repeat("\x00", 28)+"commits"
+		a := s.join("a")
+		a.write("db", old)
+		time.Sleep(time.Minute)
+		database := a.open("db", os.O_RDWR)
+		a.open("db-shm", os.O_RDWR|os.O_CREATE).write("\x18\xe2\x2d\x00")
+		a.open("db-wal", os.O_RDWR|os.O_CREATE).write(log).sync()
+		database.seek(4096).write("new")
+		a.open("notes", overwrite).write("unrelated").sync().close()
+		a.cutPower(faultdisk.LoseEverything)
+		a.start()
+		require.Equal(t, old, a.read("db"))
+		require.Equal(t, log, a.read("db-wal"))
+		require.Contains(t, a.Status().Problems[0].Message+a.Status().Problems[1].Message, "its SQLite journal has changes")
+	})
+}
+
+func TestACompanionCanBeWrittenIfItsDatabaseCan(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("db", databaseHeader+"old")
+		a.write("db-shm", "\x18\xe2\x2d\x00")
+		require.NoError(t, a.setAttr("db-shm", files.Change{Mode: new(fs.FileMode(0o444))}))
+		attr, err := a.stat("db-shm")
+		require.NoError(t, err)
+		require.NotZero(t, attr.Mode&0o200)
+	})
+}
