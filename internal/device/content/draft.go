@@ -98,7 +98,7 @@ func (s *Store) beginOverlay(state *record.Draft, base *Version) (*Draft, error)
 func (s *Store) layeredVersion(state *record.Draft, base *Version) *Version {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := &Version{store: s, state: state, name: nameOf(state.Label), journaled: true, heeded: s.failures.Load(), layoutSum: state.Current.Sum()}
+	v := &Version{store: s, state: state, name: nameOf(state.Label), journaled: true, heeded: s.failures.Load()}
 	id := v.ID()
 	v.sides = [2]*lazyFile{s.lazy(draftPath(id, "a")), s.lazy(draftPath(id, "b"))}
 	switch {

@@ -68,7 +68,7 @@ func (v *Version) readsAgainAs(data []byte, read func(again []byte) (int, error)
 
 // checkLayout tests the record itself. A page's sum says nothing of the file's size, or of a page that is taken for unwritten.
 func (v *Version) checkLayout() error {
-	if v.state.Current.Sum() != v.layoutSum {
+	if !v.state.IsIntact() {
 		return fmt.Errorf("%w: %w", ErrDamaged, v.flipped())
 	}
 	return nil

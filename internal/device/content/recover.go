@@ -101,7 +101,6 @@ func (r *recovery) restore(replayed *record.Replayed) error {
 	broken := !whole && (state.Synced == nil || replayed.Rotten || baseLost)
 	if !whole && !broken {
 		state.Rewind()
-		v.layoutSum = state.Current.Sum()
 	}
 	v.distrustCache()
 	if state.Sealed != nil {

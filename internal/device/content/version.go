@@ -34,8 +34,7 @@ type Version struct {
 
 	writeOut writeOut
 
-	mu        sync.RWMutex
-	layoutSum uint32 // What state.Current.Sum should be.
+	mu sync.RWMutex
 	// Changed only under both mu and the store's lock.
 	flat bool
 	base *Version

@@ -168,15 +168,11 @@ func (d *Draft) sideFor(page, changed int64) record.Source {
 // record logs a change to the bytes before end. One that has overwritten pages holds even if that fails, since their old sums are void.
 func (d *Draft) record(change *record.Change, end int64, overwrote bool) error {
 	d.forgetHashes(min(change.Offset, d.v.state.Current.Size), end) // Growth lengthens the last block.
-	layout := d.v.state.Current
-	first, last := layout.BlocksTouched(change)
-	before := layout.SumOf(first, last)
 	entry := &record.Entry{Change: change}
 	err := d.v.log(entry)
 	if err != nil && overwrote {
 		d.v.store.journal.Insist(entry)
 	}
-	d.v.layoutSum ^= before ^ layout.SumOf(first, last)
 	return err
 }
 

@@ -22,6 +22,7 @@ type File struct {
 
 	Inode   uint64
 	Foreign bool // Its bytes are another device's revision.
+	Sent    bool // The servers have it, which they never do a companion.
 	// JournalOf is the inode of the database for which SQLite began this journal. It is zero for one that was copied in.
 	JournalOf uint64
 }
@@ -77,7 +78,7 @@ func (d Directory) IsCompanion(name string) bool {
 		return true
 	}
 	database := d(owner)
-	if database == nil || !readable && f.Foreign {
+	if database == nil || !readable && (f.Foreign || f.Sent) {
 		return false
 	}
 	header, _ := database.start()

@@ -40,6 +40,7 @@ func (d *neighbours) file(name string) *database.File {
 	f := &database.File{
 		Bytes: database.ReaderFunc(func(p []byte, offset int64) (int, error) { return d.read(e, p, offset) }),
 		Size:  int64(e.Saved.GetContent().GetSize()), Inode: e.inode(), Foreign: e.Saved.GetForeign(), JournalOf: e.JournalOf,
+		Sent: e.Agreed != nil && !e.Vacated() && e.Unsent == nil && e.Draft == nil,
 	}
 	if n := d.byEntry[e.key]; n != nil {
 		f.Open, f.Writable = len(n.handles) > 0, n.openForWriting()
@@ -195,6 +196,7 @@ func (c *Core) clearCompanions(f *folder, place *wire.Place, names func(string) 
 		aside := &entry.Aside{Path: c.path(e), Reason: reason}
 		switch n := c.byEntry[e.key]; {
 		case ask(c, f, e.Place, database.Directory.IsDisposable):
+		case n != nil && n.work != nil && len(n.names) > 1: // Its draft stays under its other names.
 		case n != nil && n.work != nil && n.work.draft != nil && !n.work.ending:
 			c.quarantineDraft(c.endWork(n), aside)
 		default:
@@ -212,7 +214,9 @@ func (c *Core) clearJournals(f *folder, place *wire.Place) {
 
 // clearSpentJournals runs before a database that is not in use is evicted. Only its bytes show that a log has nothing to add.
 func (c *Core) clearSpentJournals(e *file) {
-	c.clearCompanions(e.folder, e.Place, database.Companions, "its database was evicted")
+	if ask(c, e.folder, e.Place, database.Directory.Journal) == database.Applied {
+		c.clearCompanions(e.folder, e.Place, database.Companions, "its database was evicted")
+	}
 }
 
 // leaveCompanions runs before sync moves or removes a file.

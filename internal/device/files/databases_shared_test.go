@@ -60,7 +60,24 @@ func TestAPowerCutInACheckpointKeepsTheLog(t *testing.T) {
 		a.start()
 		require.Equal(t, old, a.read("db"))
 		require.Equal(t, log, a.read("db-wal"))
-		require.Contains(t, a.Status().Problems[0].Message+a.Status().Problems[1].Message, "its SQLite journal has changes")
+		require.Equal(t, 1, a.Status().Held)
+		require.ErrorContains(t, a.Accept("shared/db"), "its SQLite journal has changes")
+	})
+}
+
+func TestAnEvictedFileWithAJournalsNameHoldsNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("travel", noise(1, 512))
+		a.write("travel-journal", "day 1")
+		time.Sleep(time.Minute)
+		_, err := a.Evict("shared/travel-journal", nil)
+		require.NoError(t, err)
+		b := s.join("b")
+		settle(a, b)
+		b.write("travel", "new")
+		settle(b, a)
+		require.Equal(t, "new", a.read("travel"))
 	})
 }
 

@@ -40,7 +40,8 @@ func TestAnEditThroughAReplacedInodeLeavesTheFilesOwnBytesAlone(t *testing.T) {
 				time.Sleep(time.Minute)
 				a.disconnect() // So that nothing can be repaired.
 				survivor := a.open("doc", os.O_RDWR)
-				a.open("doc", os.O_RDWR).write("torn").die() // The last save comes back under a new inode.
+				a.open("doc", os.O_RDWR).write("torn").die()
+				a.TakeBack("shared/doc") // The last save comes back under a new inode.
 				finish(a, survivor.write("edit"))
 				require.NoError(t, a.Audit())
 				time.Sleep(time.Minute)
@@ -74,6 +75,7 @@ func TestASecondEditOfACopyThatSharedItsBodyLeavesTheOriginalAlone(t *testing.T)
 		a.disconnect()
 		survivor := a.open("doc", os.O_RDWR)
 		a.open("doc", os.O_RDWR).write("torn").die()
+		a.TakeBack("shared/doc")
 		survivor.write("one").close()
 		var second *openFile
 		for name := range a.tree() {

@@ -72,7 +72,7 @@ func writeTable(file disk.File, at stamp, pages []page) (int64, error) {
 		if i == len(pages) {
 			return size, out.Flush()
 		}
-		frame = appendFrame(frame[:0], pageFrame, size, pages[i].pairs)
+		frame = appendFrame(frame[:0], pageFrame, size, pages[i].checked())
 	}
 }
 

@@ -34,12 +34,13 @@ type page struct {
 	pairs []byte
 	start uint64 // The start of its first key, which spares most searches a cache miss.
 	count uint32
+	sum   uint32
 	epoch uint32 // A page from before the last freeze is shared, so it is copied on write.
 }
 
 func newPage(pairs []byte, epoch uint32) page {
 	first, _, _ := readPair(pairs)
-	p := page{pairs: pairs, start: startOf(first), epoch: epoch}
+	p := page{pairs: pairs, start: startOf(first), sum: sumOf(pairs), epoch: epoch}
 	for ; len(pairs) > 0; p.count++ {
 		_, _, size := readPair(pairs)
 		pairs = pairs[size:]
@@ -82,7 +83,7 @@ func (p *page) after(key []byte, start uint64) bool {
 	if p.start != start {
 		return p.start > start
 	}
-	first, _, _ := readPair(p.pairs)
+	first, _, _ := readPair(p.checked())
 	return bytes.Compare(first, key) > 0
 }
 
@@ -94,7 +95,7 @@ func (t *table) seek(key []byte) (at position) {
 	at.chapter = max(0, sort.Search(len(t.chapters), func(i int) bool { return t.chapters[i][0].after(key, start) })-1)
 	pages := t.chapters[at.chapter]
 	at.page = max(0, sort.Search(len(pages), func(i int) bool { return pages[i].after(key, start) })-1)
-	for pairs := pages[at.page].pairs; at.offset < len(pairs); {
+	for pairs := pages[at.page].checked(); at.offset < len(pairs); {
 		found, _, size := readPair(pairs[at.offset:])
 		if len(found) < 8 || binary.BigEndian.Uint64(found) >= start {
 			switch bytes.Compare(found, key) {
@@ -177,7 +178,7 @@ func (t *table) set(key, pair []byte) bool {
 		p.pairs = slices.Replace(p.pairs, at.offset, end, pair...)
 	}
 	p.count += uint32(min(len(pair), 1)) - uint32(min(at.size, 1))
-	if len(p.pairs) > 0 {
+	if p.sum = sumOf(p.pairs); len(p.pairs) > 0 {
 		first, _, _ := readPair(p.pairs)
 		p.start = startOf(first)
 	}
@@ -222,8 +223,8 @@ func (t *table) replacePage(at position, with []page) {
 func (t *table) from(key []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for at := t.seek(key); at.chapter < len(t.chapters); at = (position{chapter: at.chapter + 1}) {
-			for _, p := range t.chapters[at.chapter][at.page:] {
-				for pairs := p.pairs[at.offset:]; len(pairs) > 0; {
+			for pages := t.chapters[at.chapter][at.page:]; len(pages) > 0; pages = pages[1:] {
+				for pairs := pages[0].checked()[at.offset:]; len(pairs) > 0; {
 					key, value, size := readPair(pairs)
 					if !yield(key, value) {
 						return

@@ -77,6 +77,9 @@ func Replay(data []byte) (_ []*Replayed, lastOrder uint64, err error) {
 		case entry.Id == 0:
 			lastOrder = max(lastOrder, entry.Seq)
 		case draft == nil && entry.Whole != nil:
+			if entry.Whole.CurrentSum == nil { // An earlier release wrote it.
+				entry.Whole.sumAfresh()
+			}
 			drafts[entry.Id], lastOrder = &Replayed{Draft: entry.Whole}, max(lastOrder, entry.Whole.Order)
 		case draft == nil, entry.Seq <= draft.Seq:
 		case entry.Seq == draft.Seq+1:
@@ -99,7 +102,10 @@ func oldestFirst[D interface{ GetOrder() uint64 }](drafts map[uint64]D) []D {
 func (d *Draft) fold(entry *Entry) {
 	d.Seq = entry.Seq
 	if entry.Change != nil {
+		first, last := d.Current.BlocksTouched(entry.Change)
+		others := d.GetCurrentSum() ^ d.Current.SumOf(first, last)
 		d.Current.change(entry.Change, d.Synced)
+		d.CurrentSum = new(others ^ d.Current.SumOf(first, last))
 		d.Clean = false
 	}
 	if entry.Label != nil {
@@ -148,8 +154,14 @@ func raise(flag *bool, up bool) {
 // Rewind takes a draft back to its last sync, before a journal takes it over.
 func (d *Draft) Rewind() {
 	d.Current, d.Clean = d.Synced.share(), true
+	d.sumAfresh()
 	d.Unseal()
 }
+
+func (d *Draft) sumAfresh() { d.CurrentSum = new(d.Current.Sum()) }
+
+// IsIntact reports whether the layout is what its changes made it.
+func (d *Draft) IsIntact() bool { return d.Current.Sum() == d.GetCurrentSum() }
 
 // Unseal takes back a seal, before a journal takes the draft over.
 func (d *Draft) Unseal() { d.Sealed, d.Applied, d.Settled = nil, false, false }

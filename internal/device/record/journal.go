@@ -91,6 +91,7 @@ func (j *Journal) Begin(draft *Draft) error {
 	defer j.mu.Unlock()
 	j.order++
 	draft.Order = j.order
+	draft.sumAfresh()
 	if err := j.write(&Entry{Id: draft.Id, Whole: draft}); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (j *Journal) Begin(draft *Draft) error {
 func (j *Journal) Adopt(draft *Draft) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.write(&Entry{Id: draft.Id, Whole: draft}) != nil {
+	if draft.sumAfresh(); j.write(&Entry{Id: draft.Id, Whole: draft}) != nil {
 		j.unwritten[draft.Id], j.unsound = true, true
 	}
 	j.drafts[draft.Id] = draft

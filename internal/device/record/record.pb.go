@@ -250,7 +250,8 @@ type Draft struct {
 	Applied       bool                   `protobuf:"varint,15,opt,name=applied,proto3" json:"applied,omitempty"` // Copying into the body has begun, and must be finished.
 	Settled       bool                   `protobuf:"varint,16,opt,name=settled,proto3" json:"settled,omitempty"` // The body durably received every page.
 	Retired       bool                   `protobuf:"varint,17,opt,name=retired,proto3" json:"retired,omitempty"`
-	Former        []*Label               `protobuf:"bytes,18,rep,name=former,proto3" json:"former,omitempty"` // Its earlier labels, under any of which it may have been sent.
+	Former        []*Label               `protobuf:"bytes,18,rep,name=former,proto3" json:"former,omitempty"`                                   // Its earlier labels, under any of which it may have been sent.
+	CurrentSum    *uint32                `protobuf:"fixed32,19,opt,name=current_sum,json=currentSum,proto3,oneof" json:"current_sum,omitempty"` // Kept up with each change, so that a flip in memory shows even after a rewrite.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +410,13 @@ func (x *Draft) GetFormer() []*Label {
 		return x.Former
 	}
 	return nil
+}
+
+func (x *Draft) GetCurrentSum() uint32 {
+	if x != nil && x.CurrentSum != nil {
+		return *x.CurrentSum
+	}
+	return 0
 }
 
 // Change sets the size, then `holes` pages to zero and the next ones to `pages`.
@@ -643,7 +651,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\"\xb6\x04\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\xec\x04\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +
@@ -664,7 +672,10 @@ const file_record_proto_rawDesc = "" +
 	"\aapplied\x18\x0f \x01(\bR\aapplied\x12\x18\n" +
 	"\asettled\x18\x10 \x01(\bR\asettled\x12\x18\n" +
 	"\aretired\x18\x11 \x01(\bR\aretired\x12+\n" +
-	"\x06former\x18\x12 \x03(\v2\x13.vouch.record.LabelR\x06former\"`\n" +
+	"\x06former\x18\x12 \x03(\v2\x13.vouch.record.LabelR\x06former\x12$\n" +
+	"\vcurrent_sum\x18\x13 \x01(\aH\x00R\n" +
+	"currentSum\x88\x01\x01B\x0e\n" +
+	"\f_current_sum\"`\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
@@ -733,6 +744,7 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
+	file_record_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -129,6 +129,10 @@ func (m *Draft) CloneVT() *Draft {
 		}
 		r.Former = tmpContainer
 	}
+	if rhs := m.CurrentSum; rhs != nil {
+		tmpVal := *rhs
+		r.CurrentSum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -359,6 +363,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 				return false
 			}
 		}
+	}
+	if p, q := this.CurrentSum, that.CurrentSum; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -667,6 +674,14 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CurrentSum != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.CurrentSum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9d
 	}
 	if len(m.Former) > 0 {
 		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
@@ -1192,6 +1207,9 @@ func (m *Draft) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CurrentSum != nil {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2230,6 +2248,17 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentSum", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.CurrentSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,7 +84,7 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a doubtful index is rebuilt", "files/rebuild.go", "if condition == index.Sound && !c.inDoubt() {", "if true {", "index fault", Refetched},
 		{"a lack of resources is no evidence", "../disk/errors.go", "// Defence: a lack of resources is no evidence.", anyLackIsDamage, "short of resources", FalseAlarm},
 		{"a copy is tested after its sums are taken", "content/handover.go", "!bytes.Equal(data[:n], again[:n]) ||", "bytes.Equal(nil, again[:1]) ||", "flip in a buffer", Poisoned},
-		{"the record has a sum of its own", "content/handover.go", "v.state.Current.Sum() != v.layoutSum", "false", "flip in the record", Poisoned},
+		{"the record has a sum of its own", "content/handover.go", "!v.state.IsIntact()", "false", "flip in the record", Poisoned},
 		{"an op has a sum", "files/outbox.go", "o.Op.Sum = o.Op.Checksum()", "", "flip on the way", Lost},
 		{"a program must have read what it destroys", "seen/seen.go", "// Defence: a program must have read what it destroys.", "if true { return false }", "editors and", Overwritten},
 	} {
