@@ -32,6 +32,7 @@ const (
 	CallPlanRewind  local.Call[RewindRequest, Plan]           = "preview rewind"
 	CallRewind      local.Call[Plan, rewind.Report]           = "apply rewind"
 	CallAccept      local.Call[string, local.None]            = "accept"
+	CallRemovable   local.Call[string, local.None]            = "removable"
 	CallScrub       local.Call[local.None, report.Scrub]      = "scrub"
 	CallPin         local.Call[string, local.None]            = "pin"
 	CallUnpin       local.Call[string, local.None]            = "unpin"
@@ -114,6 +115,7 @@ func (d *Device) calls() local.Mux {
 		d.core.AskForStores(path)
 		return d.settled(ctx, func() error { return d.core.Accept(path) })
 	})
+	order(d, mux, CallRemovable, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Removable(path) })
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
 		// Blocks count only once they are whole, and on a slow link many travel at once.
 		before := d.syncer.Received()

@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +113,23 @@ func TestAnEvictedDatabaseWithASpentLogGoesOnSyncing(t *testing.T) {
 	bed.Sync()
 	require.Zero(t, a.Status().Held)
 	require.Equal(t, "ok 1 2", sql(t, a, "rows app.db"))
+}
+
+func TestResolveLeavesAFileThatIsBeingWritten(t *testing.T) {
+	bed, a, b := pair(t)
+	a.Write("doc", "old")
+	bed.Sync()
+	offline(a)
+	a.Write("doc", "mine")
+	b.Write("doc", "theirs")
+	b.Wait()
+	online(a)
+	bed.Sync()
+	open, err := os.OpenFile(a.Path("doc"), os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	_, err = open.WriteString(", and a day's work")
+	require.NoError(t, err)
+	require.Contains(t, a.Run("conflicts", "resolve", a.Path("doc"), "--keep", "copy").Stderr, "still writing")
+	require.NoError(t, open.Close())
+	require.Equal(t, "theirs, and a day's work", a.Read("doc"))
 }

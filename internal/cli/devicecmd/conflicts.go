@@ -100,7 +100,7 @@ func resolveAllOf(cmd *cobra.Command, at target, conflicts []report.Conflict, ke
 		case keepCopy && (isCopy[c.Original] || copies[c.Path] > 0):
 			err = fmt.Errorf("%s is one of a chain of conflict copies: name the one to keep", c.Path)
 		default:
-			err = resolveConflict(at, c, keepCopy)
+			err = resolveConflict(cmd, at, c, keepCopy)
 		}
 		if err != nil {
 			failures = append(failures, err)
@@ -113,10 +113,19 @@ func resolveAllOf(cmd *cobra.Command, at target, conflicts []report.Conflict, ke
 }
 
 // resolveConflict does through the mount what a person would.
-func resolveConflict(at target, conflict report.Conflict, keepCopy bool) error {
-	switch {
-	case conflict.Original == "":
+func resolveConflict(cmd *cobra.Command, at target, conflict report.Conflict, keepCopy bool) error {
+	if conflict.Original == "" {
 		return fmt.Errorf("the original of %s is gone: rename or remove the copy", conflict.Path)
+	}
+	for _, side := range []string{conflict.Original, conflict.Path} {
+		if side == conflict.Original && !keepCopy { // It is neither removed nor renamed.
+			continue
+		}
+		if _, err := ask(cmd, at.state, device.CallRemovable, side); err != nil {
+			return err
+		}
+	}
+	switch {
 	case !keepCopy:
 		return removeSide(at, conflict.Path)
 	case isDirectory(at.mounted(conflict.Path)) || isDirectory(at.mounted(conflict.Original)):

@@ -52,6 +52,22 @@ func (c *Core) Accept(path string) error {
 	return c.actOn(subjects, "accept", c.accept)
 }
 
+// Removable fails for a file that holds work which no revision has yet, or that a program may be about to add to.
+func (c *Core) Removable(path string) (err error) {
+	c.locked(func() {
+		var e *file
+		if e, err = c.findKnown(path); err != nil {
+			return
+		}
+		if n := c.byEntry[e.key]; n != nil && n.openForWriting() {
+			err = fmt.Errorf("%s: %w. Close it first", path, errBeingWritten)
+		} else if e.Draft != nil || c.isHeldDatabase(e) {
+			err = fmt.Errorf("%s is held. Run `vouch accept` or `vouch discard` on it first", path)
+		}
+	})
+	return err
+}
+
 // AskForStores has the kernel send what programs have stored through mappings of the files at or beneath a path.
 func (c *Core) AskForStores(path string) {
 	c.locked(func() {

@@ -3,9 +3,12 @@ package files
 // A script may build a file in several steps and then rename it. If the last step is unfinished,
 // what the earlier ones saved is only its beginning, which the new name has never shown.
 
-// noteBeginning runs before an entry's inode gets another name.
+// isBeginning reports whether an entry's last save is none for the next name that its inode gets.
+func isBeginning(e *file) bool { return e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil) }
+
+// noteBeginning runs before an entry's inode is moved to another name.
 func noteBeginning(e *file) {
-	if e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil) {
+	if isBeginning(e) {
 		for _, saved := range e.Copies() {
 			saved.Beginning = true
 		}

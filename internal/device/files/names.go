@@ -111,7 +111,9 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	c.byEntry[e.key] = n
 	if source.Saved != nil {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
-		c.noteSaveBy(judged.program, e, source.Saved.CloneVT(), c.newOpID(), judged.staleParent, nil)
+		saved := source.Saved.CloneVT()
+		saved.Beginning = isBeginning(source)
+		c.noteSaveBy(judged.program, e, saved, c.newOpID(), judged.staleParent, nil)
 	}
 	if n.kind == wire.Kind_FILE && !judged.settled {
 		c.seen.Program(p).Move(c.targetOf(source), c.targetOf(e), false)

@@ -133,6 +133,8 @@ func (c *Core) reportDownloads(s *report.Status) {
 			s.DownloadBytes += max(0, entry.BytesIn(t.want, entry.ChangedBlocks(t.have, t.want))-t.fetched.Load())
 		} else if e != nil && wanted {
 			s.DownloadBytes += int64(e.Remote.GetContent().GetSize())
+		} else if e != nil && e.isDir() && behind.held {
+			s.AddUnsynced(c.path(e), "it was moved elsewhere, and follows here once the database that is open in it is closed")
 		} else if e != nil && e.Alive() && !bytes.Equal(e.Agreed.GetParent(), e.Remote.Id) && (behind.held || behind.byName && c.excused(k)) {
 			s.AddUnsynced(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")
 		}
