@@ -6,7 +6,7 @@
 
 **Cause.** Any append counted as a resumed download, and a copy was a finished save like any other.
 
-**Fix.** The draft keeps its writer's name, and only that program resumes it. A shell has no name in this sense. A save that has the very bytes of a held file, which has been read since it was held, is held too.
+**Fix.** The draft keeps its writer's name, and only that program resumes it. A script goes by its own name. A save that has the very bytes of a held file, which has been read since it was held, is held too.
 
 **Tried and dropped.** We weighed holding all that a reader of a held file writes. That would hold git's objects while its references sync, and every search's output.
 

@@ -145,7 +145,7 @@ func (p *program) stoppedBy() Signal {
 
 // mayYetTell reports whether waiting could show that a program did not finish.
 func (h *history) mayYetTell(p *program, save Save) bool {
-	suspect := save.shrank() || p.failed
+	suspect := save.shrank() || p.failed || h.errorsHidden // A hidden program's calls to the mount look like rest.
 	switch {
 	case save.Waited >= Limit || p.movedOn:
 		return false

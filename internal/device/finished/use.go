@@ -1,7 +1,6 @@
 package finished
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -131,16 +130,12 @@ func (u *Use) lookInto(writer *program) {
 	}
 }
 
-// Writer names a program that has written. A shell runs anything, so no other has its name.
+// Writer names a program that has written.
 func (u *Use) Writer(id ID) string {
-	switch p := u.find(id); {
-	case p == nil:
-		return ""
-	case p.command.IsShell():
-		return fmt.Sprint(p.command.Name, " ", id)
-	default:
+	if p := u.find(id); p != nil {
 		return p.command.Name
 	}
+	return ""
 }
 
 // OutlastsRename reports whether a new name is no sign that the file was finished.

@@ -266,6 +266,7 @@ var stories = map[string]struct {
 	"a step of a build fails":          {"a runs make, ab writes, ab ends 1, a ends 2", finished},
 	"a compiler lists dependencies":    {"named bad.d, a runs cc1, a writes, a closes, a drops 1", finished},
 	"a subshell ends with false":       {"a runs bash, a forked, a writes, a ends 1", finished},
+	"a hidden program seems to rest":   {"a hides, a catches INT, a writes, a closes, release, later", undecided},
 	"a hidden log":                     {"a hides, a closes, a writes, a ends 2, a ends 2", finished},
 	"a hidden program's output":        {"a hides, a closes, a writes, a ends 2", brokeOff},
 	"an empty log":                     {"size 0, a logs, a closes, a ends 2", finished},
