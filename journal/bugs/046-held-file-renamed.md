@@ -12,4 +12,4 @@
 
 **Cost.** A new field in the index, `Stored.beginning`. A file that was never sent, and is renamed while a program adds to it, arrives when that program ends.
 
-**Test.** `TestAHeldFileThatIsRenamedIntoPlaceReplacesNothing`.
+**Test.** `TestAHeldFileThatIsRenamedIntoPlaceReplacesNothing` and `TestAHeldFileThatGetsAFreeNameShowsNothingThere`.

@@ -215,6 +215,9 @@ func (c *Core) placeDraft(e *file, judged placing) {
 
 // placeSave has a judgement hold for a file that has been given a free name.
 func (c *Core) placeSave(e *file, judged placing) {
+	if e.Agreed == nil {
+		noteBeginning(e)
+	}
 	if judged.program == nil || e.Saved == nil {
 		c.placeDraft(e, judged)
 		return

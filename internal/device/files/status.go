@@ -129,13 +129,14 @@ func (c *Core) reportDownloads(s *report.Status) {
 			break
 		}
 		e := c.get(k)
-		if t, wanted := c.wanted[k]; t != nil {
+		switch t, wanted := c.wanted[k]; {
+		case t != nil:
 			s.DownloadBytes += max(0, entry.BytesIn(t.want, entry.ChangedBlocks(t.have, t.want))-t.fetched.Load())
-		} else if e != nil && wanted {
+		case e != nil && wanted:
 			s.DownloadBytes += int64(e.Remote.GetContent().GetSize())
-		} else if e != nil && e.isDir() && behind.held {
+		case e != nil && e.isDir() && behind.held:
 			s.AddUnsynced(c.path(e), "it was moved elsewhere, and follows here once the database that is open in it is closed")
-		} else if e != nil && e.Alive() && !bytes.Equal(e.Agreed.GetParent(), e.Remote.Id) && (behind.held || behind.byName && c.excused(k)) {
+		case e != nil && e.Alive() && !bytes.Equal(e.Agreed.GetParent(), e.Remote.Id) && (behind.held || behind.byName && c.excused(k)):
 			s.AddUnsynced(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")
 		}
 	}

@@ -139,6 +139,20 @@ func TestAHeldFileThatIsRenamedIntoPlaceReplacesNothing(t *testing.T) {
 	}
 }
 
+func TestAHeldFileThatGetsAFreeNameShowsNothingThere(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc.tmp", "header")
+		a.open("doc.tmp", os.O_WRONLY|os.O_APPEND).atEnd().write(" half").die()
+		a.rename("doc.tmp", "doc")
+		require.NoError(t, a.tryLink("doc", "link"))
+		a.wait()
+		require.NoError(t, a.Discard("shared"))
+		require.Empty(t, requireSame(a, s.join("b")))
+		require.Empty(t, s.story())
+	})
+}
+
 func TestAHeldFilesBytesMadeAfreshAreNoCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
