@@ -1,6 +1,8 @@
 package files
 
 import (
+	"vouch/internal/device/entry"
+	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
 
@@ -51,9 +53,15 @@ func (c *Core) clearWay(e *file, place *wire.Place) {
 	}
 }
 
-// displace moves an entry aside, here only.
+// displace moves an entry aside, here only. No rule will match its new name, so one that waits for the rules stays.
 func (c *Core) displace(e *file) {
-	c.relocate(e, c.freePlace(e.folder, e.Place))
+	if _, waits := c.undecided[e.key]; waits {
+		e.Sharing = entry.Sharing_BY_RULES
+	}
+	place := e.Place
+	if c.relocate(e, c.freePlace(e.folder, place)); e.isPrivate() && e.Agreed == nil && !sharing.Temporary(string(place.Name)) {
+		c.noteUnshared(e.folder, place, nameFree)
+	}
 }
 
 // block has an entry wait for another to change. If they wait in a circle, as

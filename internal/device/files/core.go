@@ -53,6 +53,7 @@ type Core struct {
 	ledger
 	folders
 	nodes
+	ties
 	programs
 	knowledge
 	outgoing

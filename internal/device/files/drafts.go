@@ -124,6 +124,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 			return nil, err
 		}
 	}
+	c.adoptParted(n, h)
 	w := n.work
 	note := func(flag *bool, value bool) {
 		record = record || *flag != value
@@ -143,7 +144,10 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	}
 	record = c.noteEdit(p, h, change) || record
 	w.failure = cmp.Or(w.failure, h.failed)
-	record = c.judgeEdit(n, p, h, change) || record
+	private := c.editsPrivately(n, p)
+	if record = c.judgeEdit(n, p, h, change) || record; private != isPrivate(w.Parent) {
+		w.Parent, record = parentFor(private, w.Parent), true
+	}
 	w.noteRepeated(change)
 	w.noteWriter(p, h)
 	c.noteChange(w)

@@ -256,5 +256,6 @@ func (c *Core) retireContent(e *file) {
 		}
 	}
 	e.OnlyCopy = false
+	c.keepParted(e)
 	c.retireNode(e)
 }

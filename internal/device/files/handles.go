@@ -22,11 +22,12 @@ type handle struct {
 	lineage Lineage
 	opener  Process
 	flags   int
-	wrote   bool   // It changed the node's current draft.
-	closed  bool   // A descriptor of it was closed since.
-	flushed bool   // One was closed at any time, so its release may be on its way.
-	use     *use   // Nil if it cannot write.
-	failed  string // Why a write through it never reached a draft.
+	wrote   bool    // It changed the node's current draft.
+	closed  bool    // A descriptor of it was closed since.
+	flushed bool    // One was closed at any time, so its release may be on its way.
+	use     *use    // Nil if it cannot write.
+	failed  string  // Why a write through it never reached a draft.
+	parted  *orphan // The name that sync has taken from its inode, which had others.
 
 	synchronous bool // Each write through it is synced.
 

@@ -29,7 +29,7 @@ func (c *Core) reclaim(p Process, f *folder, place *wire.Place, kind wire.Kind) 
 	switch {
 	case e == nil:
 		return nil
-	case e.Kind != kind:
+	case e.Kind != kind, c.isReplacedByPrivate(p, e):
 		c.publish(e, true)
 		return nil
 	case e.Place != nil:
@@ -57,6 +57,7 @@ func (c *Core) split(e *file) *file {
 
 // transfer moves an inode, with its saved bytes and its draft, to an entry that has none.
 func (c *Core) transfer(from, to *file, judged placing) {
+	judged.staleParent = parentFor(c.savesPrivately(judged.program, to) || c.staysPrivateAs(from, to), judged.staleParent)
 	if to.Saved != nil {
 		noteBeginning(from)
 	}

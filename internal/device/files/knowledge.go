@@ -22,13 +22,14 @@ type knowledge struct {
 	rereadings map[*handle]*seen.Rereading
 	sources    *sharing.Sources[*seen.Program, key]
 	office
+	recent
 }
 
 // loadKnowledge brings back what the programs that outlived the last run know.
 func (c *Core) loadKnowledge() {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
 	c.knowledge = knowledge{tick: c.newTicker(), births: births, rereadings: map[*handle]*seen.Rereading{}, office: newOffice()}
-	c.sources = sharing.NewSources[*seen.Program, key]()
+	c.sources, c.recent = sharing.NewSources[*seen.Program, key](), newRecent()
 	c.seen = seen.NewTable(c.cfg.Processes.Describe, c.tick, c.logSeen)
 	homes := seenfile.Homes{State: c.cfg.Disk, Memory: c.cfg.Outside, Boot: c.cfg.Boot}
 	file, entries, whole := seenfile.Open(homes)

@@ -138,8 +138,8 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	if err != nil {
 		return err
 	}
-	for k := range c.index.From(nameTable.in(parent.folder, parent.id), nameTable.in(parent.folder, parent.id, after+1)) {
-		if e := c.get(key{parent.folder, lastPart(k)}); !offer(e, string(e.Place.Name), cookieIn(k)) {
+	for id, cookie := range c.listAfter(parent.key, after) {
+		if e := c.get(key{parent.folder, id}); !offer(e, string(e.Place.Name), cookie) {
 			break
 		}
 	}

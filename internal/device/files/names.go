@@ -100,7 +100,12 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	case n.orphan != nil:
 		return Attr{}, syscall.ENOENT
 	}
+	private := c.sharesPrivateInode(n, nil)
+	if private {
+		c.endHistoryAt(parent.folder, place)
+	}
 	e := c.arrive(p, parent, place, n.kind)
+	e.Ignored = private
 	source := c.entryOf(n)
 	judged := c.judgePlacing(p, source, e, place)
 	if source.Link == 0 {

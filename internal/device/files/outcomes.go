@@ -138,9 +138,23 @@ func (c *Core) giveUp(o *op, reason string) {
 		if c.noteIncident(path, judged); job.version == nil {
 			c.notify(path, "a save was lost before it could be sent. Check the file, and save it again if need be")
 		}
+		c.offerResave(o)
 		c.unwind(o)
 	}
 	c.addErrand(job)
+}
+
+// offerResave has a lost op's content sent after all, if it has been saved again. That made no op, as it seemed to change nothing.
+func (c *Core) offerResave(lost *op) {
+	e, ops := c.get(lost.key()), c.queued[lost.key()]
+	if !e.exists() || e.Agreed == nil || e.Unsent != nil || e.Saved == nil || e.Saved.Partial || lost.Outcome != nil ||
+		!entry.SameContent(e.Saved.Content, lost.Op.Content) || slices.ContainsFunc(ops[slices.Index(ops, lost)+1:], func(o *op) bool { return o.Bytes != nil }) {
+		return
+	}
+	sameCopy := e.Saved.Version == lost.Bytes.GetVersion() && (e.Saved.Version != 0 || e.Saved.Body == lost.Bytes.GetBody())
+	if !sameCopy && (lost.tracked != nil || lost.Bytes.GetBody() != 0) {
+		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}
+	}
 }
 
 // unwind takes an op that was never committed out of its file's chain.

@@ -32,7 +32,10 @@ func (e *file) onlySetsAttributes() bool {
 
 // tryToPublish reports whether a change is left that will go by itself. One that waits for a person does not count.
 func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
-	if c.dropBeginning(e); !c.reviewDatabase(e) {
+	if c.dropBeginning(e); isPrivate(e.Unsent.GetParent()) {
+		c.divert(e)
+	}
+	if !c.reviewDatabase(e) {
 		return false
 	}
 	verbs, wait := plan.Outgoing(e.Entry)
@@ -85,7 +88,9 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 func (c *Core) detach(e *file) {
 	children := c.children(e.key)
 	twin := c.split(e)
-	twin.Ignored = true
+	if twin.Ignored = true; twin.Saved != nil {
+		twin.Saved.WasShared = true
+	}
 	c.reviewOwed(twin)
 	for _, child := range children {
 		child.Place = placeIn(twin.id, string(child.Place.Name))
@@ -131,6 +136,7 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 	if verb == wire.Op_SET_ATTRIBUTES && c.amend(e) {
 		return
 	}
+	c.leftBy.Remove(e.key)
 	request := &wire.Op{Id: c.newOpID(), Verb: verb, File: e.id, Parent: e.Agreed.GetParent(), Kind: e.Kind, Place: e.Place}
 	queued := &entry.Queued{Op: request, Entry: e.id}
 	switch verb {

@@ -33,7 +33,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		if n.work != nil && n.work.Parent != nil {
 			t.Version = seen.Version{} // It shows a stale save.
 		}
-		if e.Ignored && e.onceIgnored() && e.Place != nil {
+		if e.isPrivate() && e.Place != nil {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
 		stale := program.Stale(t, seen.Replace)

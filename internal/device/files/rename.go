@@ -78,6 +78,7 @@ func (c *Core) exchange(p Process, e, other *file) {
 	mover := c.seen.Program(p)
 	c.meet(mover, e)
 	from, carried := c.targetOf(e), c.carryKnowledge(p, e, aside)
+	c.noteLeaver(p, e)
 	e.Place = aside
 	c.save(e)
 	parked := c.targetOf(e)
@@ -98,6 +99,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	c.meet(mover, e)
 	from, fromName, carried := c.targetOf(e), string(e.Place.Name), c.carryKnowledge(p, e, place)
 	backsUp, evidence := settle.IsBackup(e.Place, place), settle.Evidence{Step: settle.OfMove(e.Place, place), Knew: mover.Knows(from)}
+	c.noteLeaver(p, e)
 	e = c.guardBackup(p, e, place)
 	if occupant := c.at(e.folder, place); occupant != nil {
 		if occupant.Vacated() {
@@ -107,6 +109,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if occupant.Kind != e.Kind {
 			c.guardDeletion(p, occupant)
 		}
+		c.noteLeaver(p, occupant)
 		c.linger(occupant)
 		c.unlink(occupant)
 	}
@@ -146,6 +149,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 			e = c.split(e)
 		}
 		e.Place, e.Intended, e.Refused = place, nil, ""
+		c.judgeMoved(e, judged.program)
 		c.placeSave(e, judged)
 		c.save(e)
 	}

@@ -17,18 +17,25 @@ func (o *orphan) where() *wire.Place {
 // adoptOrphan finds a name for a node that is written after a remote revision
 // replaced it. The servers make its save a conflict copy, under a name of theirs.
 func (c *Core) adoptOrphan(n *node) {
-	place := n.orphan.place
+	e := c.addInStead(n, n.orphan)
+	e.Lineage = c.newID() // The old one stays with the name.
+	n.orphan, n.names, n.lineage = nil, []uint64{e.id}, Lineage(e.Lineage)
+	c.save(e)
+	c.invalidate(e, e.Place)
+}
+
+// addInStead makes the entry that a node has in the stead of one that it lost. The caller lists it among the node's names.
+func (c *Core) addInStead(n *node, lost *orphan) *file {
+	place := lost.place
 	if !c.get(key{n.folder, place.Directory}).exists() { // It waits at the top until its save has brought the directory back.
 		place = placeIn(wire.RootDirectory, string(place.Name))
 	}
 	e := c.add(key{n.folder, c.newID()}, n.kind)
-	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), n.orphan.place, n.inode
-	c.noteFormerPath(n, n.orphan.place)
-	e.Lineage = c.newID() // The old one stays with the name.
-	n.orphan, n.names, n.lineage = nil, []uint64{e.id}, Lineage(e.Lineage)
+	e.Place, e.Intended, e.Inode = c.freePlace(n.folder, place), lost.place, n.inode
+	c.continueFrom(e, lost)
+	c.noteFormerPath(n, lost.place)
 	c.byEntry[e.key] = n
-	c.save(e)
-	c.invalidate(e, e.Place)
+	return e
 }
 
 // freePlace returns place, or one beside it with a conflict name, that nothing has or has just left.

@@ -20,6 +20,9 @@ func (c *Core) targetOf(e *file) seen.Target {
 	if copy(t.Revision[:], e.Agreed.GetParent()); e.Unsent != nil {
 		copy(t.Revision[:], e.Unsent.Op)
 	}
+	if e.isPrivate() {
+		copy(t.Revision[:], privateParent)
+	}
 	for ; e != nil; e = c.parent(e) {
 		t.Arrived = max(t.Arrived, e.Saved.GetArrivedNs())
 	}

@@ -19,6 +19,10 @@ func unsharedKey(f *folder, place *wire.Place) []byte {
 	return append(unsharedTable.in(f, place.Directory), place.Name...)
 }
 
+func (c *Core) wasPrivateName(f *folder, place *wire.Place) bool {
+	return c.index.Get(unsharedKey(f, place)) != nil
+}
+
 // onceIgnored is true of a directory whose new files stay here, even if some of it was accepted.
 func (e *file) onceIgnored() bool {
 	return e != nil && (e.Ignored && e.Sharing != entry.Sharing_POSTPONED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED)
@@ -45,12 +49,17 @@ func (c *Core) judgeSharing(e *file) sharing.Verdict {
 	f, name := e.folder, string(e.Place.Name)
 	born, _ := c.births.Peek(e.inode())
 	parent, namesake := c.parent(e), c.at(f, placeIn(e.Place.Directory, cmp.Or(sharing.Original(name), sharing.Stem(name))))
+	match := c.match(e, e.Place)
+	if e.Intended != nil {
+		match = max(match, c.match(e, e.Intended))
+	}
 	return sharing.Judge(sharing.Facts{
-		Match:    c.match(e, e.Place),
-		Accepted: e.Sharing == entry.Sharing_ACCEPTED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED,
+		Match:     match,
+		Continues: e.Sharing == entry.Sharing_CONTINUED && e.Intended != nil,
+		Accepted:  e.Sharing == entry.Sharing_ACCEPTED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED,
 		OnceIgnored: e.onceIgnored() || parent.onceIgnored() && (parent.Ignored || c.matchAllIn(parent) != sharing.Current) ||
-			c.index.Get(unsharedKey(f, e.Place)) != nil || namesake.onceIgnored() && (!namesake.isDir() || sharing.Original(name) != "") ||
-			namesake == nil && c.sources.Explain(born.author, parent.key, name, born.unique),
+			c.wasPrivateName(f, e.Place) || namesake.onceIgnored() && (!namesake.isDir() || sharing.Original(name) != "") ||
+			c.sources.Explain(born.author, parent.key, sharing.Written{Name: name, IsUnique: born.unique, HasNamesake: namesake != nil}),
 		RulesUnread: c.unreadAbove(e) != nil,
 	})
 }
@@ -132,34 +141,43 @@ func (c *Core) leaveName(e *file, place *wire.Place) {
 	c.noteUnshared(e.folder, place, value)
 }
 
-// noteRename runs before a program here moves an entry.
-func (c *Core) noteRename(e *file, to *wire.Place) {
-	if !e.Ignored || !e.onceIgnored() || c.match(e, to) == sharing.Current {
-		return
-	}
+func (c *Core) renaming(e *file, to *wire.Place) sharing.Rename {
 	born, _ := c.births.Peek(e.inode())
-	rename := sharing.Rename{
+	return sharing.Rename{
 		From: string(e.Place.Name), To: string(to.Name), IsDir: e.isDir(), Matched: c.match(e, e.Place) != sharing.None,
 		IsUnique: born.unique, MovedOut: c.parent(e).onceIgnored() && to.Directory != e.Place.Directory,
 	}
-	if !rename.Frees() {
+}
+
+// noteRename runs before a program here moves an entry.
+func (c *Core) noteRename(e *file, to *wire.Place) {
+	if !e.isPrivate() || c.match(e, to) == sharing.Current || c.isLinkToPrivate(e) {
+		return
+	}
+	rename := c.renaming(e, to)
+	all := rename.Frees()
+	if returns := e.isDir() && e.Saved.GetWasShared() && rename.Returns(); !all && !returns {
 		return
 	}
 	c.leaveName(e, e.Place)
 	for _, freed := range c.asSaved(e) {
-		freed.Ignored = false
-		c.save(freed)
+		if (all || freed.Saved.GetWasShared() && freed.Draft == nil) && !c.isLinkToPrivate(freed) {
+			freed.Ignored = false
+			c.save(freed)
+		}
 	}
+}
+
+// keepsNewFiles reports whether a new entry like e would stay here at a place.
+func (c *Core) keepsNewFiles(e *file, place *wire.Place) bool {
+	return c.match(e, place) >= sharing.Missing || c.wasPrivateName(e.folder, place)
 }
 
 // leavesSync reports whether a file that syncs would not if it were moved to a place.
 // One that merely matched the rules all along goes on syncing.
 func (c *Core) leavesSync(e *file, to *wire.Place) bool {
-	stays := func(place *wire.Place) bool {
-		return c.match(e, place) >= sharing.Missing || c.index.Get(unsharedKey(e.folder, place)) != nil
-	}
 	parent := c.get(key{e.folder, to.Directory})
-	return parent.Agreed == nil && !parent.isRoot() || stays(to) && !stays(e.Agreed.Place)
+	return parent.Agreed == nil && !parent.isRoot() || c.keepsNewFiles(e, to) && !c.keepsNewFiles(e, e.Agreed.Place)
 }
 
 // share publishes a once-ignored entry and the directories above it, but nothing else in those.

@@ -156,7 +156,7 @@ func (c *Core) takeEarlyUpload() *outbox.Upload {
 			return nil
 		}
 		for n := range c.working {
-			if e := c.entryOf(n); n.work.draft == hashed.draft && e != nil && n.folder.queue.MayUploadEarly() && (e.Agreed != nil || !c.ignores(e)) {
+			if n.work.draft == hashed.draft && n.folder.queue.MayUploadEarly() && c.draftMayLeave(n) {
 				read := func(ctx context.Context, block outbox.Block) ([]byte, error) {
 					return hashed.draft.ReadBlock(ctx, block.Index, block.Hash)
 				}

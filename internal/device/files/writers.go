@@ -100,7 +100,7 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 // postponeRelease keeps a released handle until its programs can be judged. The core is locked.
 func (c *Core) postponeRelease(number Handle, h *handle) {
 	c.awaited[number], h.use.released = h, time.Now()
-	if e := c.entryOf(h.node); e != nil && (e.Agreed != nil || !c.ignores(e)) {
+	if e := c.entryOf(h.node); c.draftMayLeave(h.node) {
 		h.use.turn = c.nextTurn()
 		e.folder.queue.Waiting.Hold(h.use.turn)
 		e.folder.queue.Bar(h.use.turn)

@@ -26,8 +26,10 @@ const (
 
 // Facts is what is known about it.
 type Facts struct {
-	Match    Match
-	Accepted bool // The person has asked for it to be published.
+	Match Match
+	// Continues says that it is the losing save of a file that syncs.
+	Continues bool
+	Accepted  bool // The person has asked for it to be published.
 	// OnceIgnored is true of the file itself, of an earlier one at its name,
 	// of its directory, or of the file that it is a backup or working copy of.
 	OnceIgnored bool
@@ -38,6 +40,8 @@ type Facts struct {
 // Judge returns the verdict.
 func Judge(f Facts) Verdict {
 	switch {
+	case f.Continues:
+		return Share
 	case f.Match == Current:
 		return Ignore
 	case f.Accepted:
@@ -59,14 +63,23 @@ type Rename struct {
 	MovedOut bool // It leaves a directory that was once ignored.
 }
 
+// OnItsWay reports whether its old name was only meant for the midst of a save.
+func (r Rename) OnItsWay() bool { return r.IsUnique || Temporary(r.From) }
+
+// PutsAside reports whether its new name is that of a backup of its old one.
+func (r Rename) PutsAside() bool {
+	return Original(r.To) == r.From || !r.OnItsWay() && r.To != r.From && strings.HasPrefix(r.To, r.From)
+}
+
+// Returns reports whether a tree that was moved to an ignored place has an ordinary one again.
+func (r Rename) Returns() bool { return r.Matched && !r.PutsAside() && !Temporary(r.To) }
+
 // Frees reports whether it is judged afresh at its new name, as if never ignored.
 func (r Rename) Frees() bool {
-	onItsWay := r.IsUnique || Temporary(r.From)
-	isAside := Temporary(r.To) || Original(r.To) != "" || r.To != r.From && strings.HasPrefix(r.To, r.From)
 	switch {
-	case Original(r.To) == r.From, r.IsDir && Temporary(r.To), isAside && !onItsWay:
+	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (Temporary(r.To) || Original(r.To) != ""):
 		return false
-	case r.MovedOut, onItsWay:
+	case r.MovedOut, r.OnItsWay():
 		return true
 	}
 	// Whoever renames a directory is not thinking of each thing in it.
@@ -75,6 +88,8 @@ func (r Rename) Frees() bool {
 
 var (
 	temporary = regexp.MustCompile(`(?i)(^|[^a-z])(tmp|(temp|staging|partial|incomplete)([^a-z]|$))|[.](new|part|crdownload|download)$|~$`)
+	scratch   = regexp.MustCompile(`(?i)(^|[^a-z])tmp([^a-z]|$)|^[.]?tmp[a-z0-9_]{6,8}$|^[.]?temp([._-]?[0-9]*|[.][a-z]+)$|[.](temp|new|part)$`)
+	numbered  = regexp.MustCompile(`^(.+?)[._-]?[0-9]+$`)
 	backup    = regexp.MustCompile(`(?i)^(.+?)([~@]|[.]~[0-9]+~|[.](vsctmp|crswap)|[._-](bak|backup|old|orig|rej|save|tmp|temp|new)|___jb_(tmp|old)___)$`)
 	drawn     = regexp.MustCompile(`^(.+?)(?:[.](?i:tmp|temp)|[.][0-9]+)?[.]([0-9A-Za-z]{6,})$`)
 	word      = regexp.MustCompile(`^([A-Z]?[a-z]+|[A-Z]+|sha[0-9]+(sum)?|base64)$`)

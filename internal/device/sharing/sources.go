@@ -9,23 +9,30 @@ import (
 )
 
 // maxSources is how many directories and names are remembered, for all programs together.
-const maxSources = 1024
+const maxSources = 4096
+
+// Member is a program. Those of one pipeline or script have the same job, which is zero if it is not known.
+type Member interface {
+	comparable
+	Job() uint64
+}
 
 // Sources are the ignored files that programs have lately opened. What a program
 // writes beside one under a working name may well hold the same text.
-type Sources[Program, Directory comparable] struct {
+type Sources[Program Member, Directory comparable] struct {
 	opened *simplelru.LRU[source[Program, Directory], struct{}]
 }
 
-// source has either a directory or a name.
+// source has a program or a job, and a directory, a name or neither.
 type source[Program, Directory comparable] struct {
 	program   Program
+	job       uint64
 	directory Directory
 	name      string
 }
 
 // NewSources returns an empty set.
-func NewSources[Program, Directory comparable]() *Sources[Program, Directory] {
+func NewSources[Program Member, Directory comparable]() *Sources[Program, Directory] {
 	opened, _ := simplelru.NewLRU[source[Program, Directory], struct{}](maxSources, nil) // It only fails for a bad size.
 	return &Sources[Program, Directory]{opened}
 }
@@ -33,19 +40,41 @@ func NewSources[Program, Directory comparable]() *Sources[Program, Directory] {
 // Note records that a program has opened an ignored file. Locks and swap files, which every folder ignores, do not count.
 func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string) {
 	if defaults := (*ignore.Rules)(nil); !defaults.Match(name, false) {
+		s.opened.Add(source[Program, Directory]{program: p}, struct{}{})
 		s.opened.Add(source[Program, Directory]{program: p, directory: in}, struct{}{})
 		s.opened.Add(source[Program, Directory]{program: p, name: name}, struct{}{})
+		if job := p.Job(); job != 0 {
+			s.opened.Add(source[Program, Directory]{job: job, directory: in}, struct{}{})
+			s.opened.Add(source[Program, Directory]{job: job, name: name}, struct{}{})
+		}
 	}
 }
 
-// Explain reports whether a file that a program writes is taken for a working copy of one: it lies beside
-// one under a backup's name or, if isUnique, one drawn at random, or it lies anywhere as a backup that is named after one.
-func (s *Sources[Program, Directory]) Explain(p Program, in Directory, name string, isUnique bool) bool {
-	original := Original(name)
-	if !isUnique && original == "" {
+// Written is a new file.
+type Written struct {
+	Name        string
+	IsUnique    bool // Its name was drawn at random, as by mkstemp.
+	HasNamesake bool // It is named as the backup or working copy of another file, which exists.
+}
+
+// Explain reports whether a file that a program writes is taken for a working copy of an ignored one. The
+// more plainly its name says that it is a working copy, the farther from it the ignored file may have been opened.
+func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written) bool {
+	type from = source[Program, Directory]
+	opened, job := s.opened.Contains, p.Job()
+	named := func(name string) bool {
+		return name != "" && (opened(from{program: p, name: name}) || opened(from{job: job, name: name}))
+	}
+	if scratch.MatchString(w.Name) && (opened(from{program: p}) || opened(from{job: job, directory: in})) {
+		return true
+	}
+	if parts := numbered.FindStringSubmatch(w.Name); parts != nil && named(parts[1]) {
+		return true
+	}
+	original := Original(w.Name)
+	if w.HasNamesake || !w.IsUnique && original == "" {
 		return false
 	}
-	original = original[strings.LastIndexAny(original, "%!")+1:] // Editors put the whole path in the name.
-	return s.opened.Contains(source[Program, Directory]{program: p, directory: in}) ||
-		original != "" && s.opened.Contains(source[Program, Directory]{program: p, name: original})
+	// Editors put the whole path in a backup's name.
+	return opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
 }

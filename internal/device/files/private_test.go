@@ -1,0 +1,211 @@
+package files_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ways are how a program saves a document that it holds.
+var ways = map[string]func(editor *member, name, text string){
+	"over it": (*member).write,
+	"appending": func(editor *member, name, text string) {
+		editor.open(name, os.O_WRONLY|os.O_APPEND).write(text).close()
+	},
+	"by a rename": (*member).replace,
+	"slowly": func(editor *member, name, text string) {
+		editor.write(name+".new", text)
+		time.Sleep(time.Second)
+		editor.rename(name+".new", name)
+	},
+	"moving it away": func(editor *member, name, text string) { editor.rename(name, name+"~"); editor.write(name, text) },
+	"deleting it":    func(editor *member, name, text string) { editor.remove(name); editor.write(name, text) },
+}
+
+func TestAnIgnoredFileStaysWhenASyncedOneTakesItsName(t *testing.T) {
+	for way, save := range ways {
+		for event, happen := range map[string]func(*member){"nothing": func(*member) {}, "restart": (*member).startAgain} {
+			t.Run(way+"/"+event, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := withSecrets(s)
+					editor := newEditor()
+					a.as(editor).read("passwords")
+					b.write(rulesName, "other\n")
+					time.Sleep(time.Minute)
+					b.write("passwords", "template")
+					settle(b, a)
+					happen(a)
+					for _, text := range []string{"secret 2", "secret 3"} {
+						save(a.as(editor), "passwords", text)
+						requireNoLeak(a, b)
+						require.Contains(t, strings.Join(contents(a.tree()), " "), text)
+						require.Equal(t, "template", b.read("passwords"))
+						require.Equal(t, "template", a.read("passwords"))
+					}
+
+					a.as(editor).write("passwords", a.as(editor).read("passwords")+" 2")
+					settle(a, b)
+					require.Equal(t, "template 2", b.read("passwords"))
+				})
+			})
+		}
+	}
+}
+
+func TestAnIgnoredFileStaysWhenAnotherWriterOfItIsKilled(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		service := a.open("passwords", os.O_RDWR)
+		a.open("passwords", overwrite).write("half").die()
+		service.seek(6).write(" 2").close()
+		requireNoLeak(a, b)
+		require.Contains(t, contents(a.tree()), "secret 2")
+	})
+}
+
+func TestTheLosingSaveOfASyncedFileLeavesWhateverTheRulesSay(t *testing.T) {
+	for name, prepare := range map[string]func(a *member){
+		"a later rule": func(a *member) { a.write(rulesName, "*.psd\n") },
+		"a link in an ignored directory": func(a *member) {
+			a.write(rulesName, "snapshots/\n")
+			a.mkdir("snapshots")
+			require.NoError(a.t, a.tryLink("a.psd", "snapshots/a.psd"))
+		},
+	} {
+		for race, win := range map[string]func(*member){"saved": func(b *member) { b.write("a.psd", "theirs") }, "deleted": func(b *member) { b.remove("a.psd") }} {
+			t.Run(name+"/"+race, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					a.write("a.psd", "base")
+					a.wait()
+					prepare(a)
+					settle(a, b)
+					f := a.open("a.psd", os.O_RDWR)
+					win(b)
+					settle(b, a)
+					f.write("a day of work").sync().close()
+					settle(a, b)
+					require.Contains(t, contents(b.tree()), "a day of work")
+					require.Equal(t, race == "saved", slices.Contains(contents(b.tree()), "theirs"))
+					require.NoError(t, a.Audit())
+				})
+			})
+		}
+	}
+}
+
+func TestALinkToAnIgnoredFileStays(t *testing.T) {
+	link := func(a *member, from, to string) { require.NoError(a.t, a.tryLink(from, to)) }
+	for name, use := range map[string]func(a *member){
+		"beside it":            func(a *member) { link(a, "passwords", "copy") },
+		"out of a directory":   func(a *member) { link(a, "private/pay", "pay"); a.remove("private") },
+		"renamed":              func(a *member) { link(a, "passwords", "x.tmp"); a.rename("x.tmp", "copy") },
+		"over a synced file":   func(a *member) { link(a, "passwords", "Cu1b2c3d"); a.rename("Cu1b2c3d", "doc") },
+		"after a deleted file": func(a *member) { a.remove("doc"); link(a, "passwords", "doc") },
+		"or a backup":          func(a *member) { a.rename("passwords", "passwords.bak") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				b.write("doc", "work")
+				b.write("passwords.bak", "work")
+				settle(b, a)
+				use(a.as(newEditor()))
+				requireNoLeak(a, b)
+				require.Equal(t, 1, a.Status().Unshared)
+			})
+		})
+	}
+}
+
+func TestAProgramThatRenamesByALinkStillSaves(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		a.write("object.tmp", "work")
+		require.NoError(t, a.tryLink("object.tmp", "object"))
+		a.remove("object.tmp")
+		settle(a, b)
+		require.Equal(t, "work", b.read("object"))
+	})
+}
+
+func TestTheTemporaryFileOfARewriteStays(t *testing.T) {
+	for _, name := range []string{"rewrite.tmp", "tmp", "temp.json", "project/out.new", "passwords.4711", "passwords2"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := withSecrets(s)
+			a.write(rulesName, withoutTemporaries)
+			time.Sleep(time.Minute)
+			shell := a.as(newEditor())
+			f, cat := shell.open(name, overwrite), shell.child()
+			text := cat.read("passwords")
+			require.NoError(t, a.Write(t.Context(), cat.process, f.handle, []byte(text), 0))
+			f.seek(6).write(" 2").close()
+			requireNoLeak(a, b)
+			a.rename(name, "passwords")
+			cat.write("index.tmpl", "1")
+			cat.write("staging.yml", "2")
+			cat.write("result.tmp", "3")
+			cat.rename("result.tmp", "result")
+			requireNoLeak(a, b)
+			require.Subset(t, contents(b.tree()), []string{"1", "2", "3"})
+			require.Empty(t, a.Status().Problems, name)
+		})
+	}
+}
+
+func TestAMatchingFileThatAnotherProgramMakesAfterADeletionStays(t *testing.T) {
+	for name, clear := range map[string]func(*member){
+		"deleted":    func(a *member) { a.remove(".env") },
+		"moved away": func(a *member) { a.rename(".env", "example") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write(".env", "template")
+				a.wait()
+				a.write(rulesName, ".env\n")
+				editor := a.as(newEditor())
+				for way, save := range ways {
+					save(editor, ".env", way)
+					settle(a, b)
+					require.Contains(t, b.read(".env"), way)
+				}
+				clear(a)
+				a.write(".env", "secret")
+				requireNoLeak(a, b)
+				require.NotContains(t, b.tree(), ".env")
+			})
+		})
+	}
+}
+
+func TestATreeThatComesBackFromAnIgnoredNameSyncsAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write(rulesName, "*.bak\n")
+		b.mkdir("textures")
+		b.mkdir("textures/wood")
+		for _, name := range []string{"textures/stone", "textures/wood/oak", "textures/wood/elm"} {
+			b.write(name, name)
+		}
+		settle(b, a)
+		want := b.tree()
+		a.rename("textures", "textures.bak")
+		a.rename("textures.bak", "textures")
+		require.Equal(t, want, requireSame(a, b))
+
+		a.rename("textures", "textures.bak")
+		a.write("textures.bak/new", "secret")
+		a.write("textures.bak/wood/elm", "secret")
+		a.startAgain()
+		a.rename("textures.bak", "textures")
+		requireNoLeak(a, b)
+		delete(want, "textures/wood/elm")
+		require.Equal(t, want, b.tree())
+		require.Equal(t, []string{"textures/new", "textures/wood/elm"}, a.problemPaths())
+	})
+}

@@ -1,0 +1,9 @@
+package seen
+
+// Job returns the same number for the programs of one pipeline or script, or zero if that is not known.
+func (p *Program) Job() uint64 {
+	if p == nil {
+		return 0
+	}
+	return uint64(p.info.Group)
+}

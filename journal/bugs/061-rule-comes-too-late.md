@@ -1,0 +1,13 @@
+# A rule did not stop a file that had never left
+
+**Found by** a model trying everyday programs.
+
+**How it showed.** A key was copied in during a pause, `*.pem` was added, and the key left on resuming. `rm .env; cp real.env .env` published the real file, though with a second's pause it stayed.
+
+**Cause.** A queued file counted as syncing already. A file made just after a deletion continued the deleted one's history without asking the rules.
+
+**Fix.** A change of rules takes back the queued ops of files that the servers have never had, and that it newly matches by any name that they would have had. Where a new file would be ignored, it continues the one that just left only if the same program made both steps.
+
+**Cost.** A script that removes and copies a matching file, which had gone on syncing, now deletes it for others. An op that is in flight is not taken back.
+
+**Tests.** `TestANewRuleStopsWhatIsQueuedAndHasNeverLeft`, `TestAMatchingFileThatAnotherProgramMakesAfterADeletionStays`.
