@@ -8,6 +8,8 @@
 
 **Fix.** After a refusal for room the device at once tries the first half, until a commit is taken or its first save is alone. That is the one that `status` then names.
 
-**Cost.** Up to a few dozen small commits when a folder fills.
+Deleting a file whose save waits for room did not cancel that save, so the folder stayed stuck for a file that nobody wanted. A minute after the deletion, if the servers still refuse it, the save now goes to quarantine.
 
-**Tests.** `TestWhatFitsGoesWithoutALaterSaveThatDoesNot` (`device/outbox`).
+**Cost.** Up to a few dozen small commits when a folder fills. A save that is given up in this way is in that device's quarantine, and not in the folder's history.
+
+**Tests.** `TestWhatFitsGoesWithoutALaterSaveThatDoesNot` (`device/outbox`), `TestADeletedSaveStopsWaitingForRoom` (`device/files`).

@@ -2,11 +2,9 @@ package files
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"vouch/internal/device/deferral"
-	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
 	"vouch/internal/wire"
 )
@@ -47,7 +45,14 @@ func (c *Core) recallDeferral(f *folder) {
 }
 
 // RetryDeferred has every resting folder ask again.
-func (c *Core) RetryDeferred() { c.locked(c.outbox.RetryDeferred) }
+func (c *Core) RetryDeferred() {
+	c.locked(func() {
+		for _, f := range c.all {
+			c.giveUpUnwanted(f)
+		}
+		c.outbox.RetryDeferred()
+	})
+}
 
 // CheckNotDeferred fails if a change at or under a path is refused for now, other than by the brake.
 func (c *Core) CheckNotDeferred(folder uint64, path string) error {
@@ -77,8 +82,8 @@ func (c *Core) reportDeferral(s *report.Status, f *folder, unsent int) {
 	braked := c.braked(f)
 	if len(braked) == 0 {
 		s.Add(f.Name, "%d changes wait on this device, because %s", unsent, last.Message)
-		if i := slices.IndexFunc(f.queue.Ops, func(o *op) bool { return o.State != outbox.Answered && len(o.Blocks) > 0 }); i >= 0 && last.LacksRoom() {
-			s.Add(c.pathOfOp(f.queue.Ops[i]), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
+		if first := f.firstToNeedRoom(); first != nil && last.LacksRoom() {
+			s.Add(c.pathOfOp(first), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
 		}
 		return
 	}
