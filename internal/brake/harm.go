@@ -34,7 +34,8 @@ const (
 type Change struct {
 	Verb          Verb
 	Before, After Content
-	Theirs        bool // Another device wrote the content.
+	Theirs        bool   // Another device wrote the content.
+	Format        uint32 // The shard command's.
 }
 
 const (
@@ -59,8 +60,16 @@ func Judge(c Change) Harm {
 	case c.Verb == Replace && c.scrambles():
 		return Scrambled
 	}
-	return when(c.Theirs && (c.Verb == Delete || c.After.Size < (c.Before.Size+shrunk-1)/shrunk || !c.edits()), Destroyed)
+	return when(c.Theirs && (c.Verb == Delete || c.After.Size < (c.Before.Size+shrunk-1)/shrunk || !c.edits() || c.cutsText()), Destroyed)
 }
+
+// cutsText reports text that has lost a third of itself. People do that to a few files, and only a script to hundreds.
+func (c Change) cutsText() bool {
+	return c.Format >= 5 && c.Before.Look.Kind() == Text && c.Before.Size >= tiny && c.After.Size <= c.Before.Size/3*2
+}
+
+// InstalledDirectories hold what is fetched or derived, so only scrambling harms it.
+var InstalledDirectories = []string{"node_modules", "site-packages", "__pycache__"}
 
 // CompressedSuffixes are what compressors add to a name, before they delete the file that had it.
 var CompressedSuffixes = []string{".gz", ".xz", ".zst", ".bz2"}

@@ -40,7 +40,7 @@ func (a *Admin) StopsOf(ctx context.Context, device string, folders []string) ([
 		return nil, err
 	}
 	all := a.Survey.Stops(ctx)
-	if stops = all.Of(device); all.Missing > 0 {
+	if stops = slices.DeleteFunc(all.Of(device), func(b *wire.Brake) bool { return !brake.Stopped(b) }); all.Missing > 0 {
 		return nil, fmt.Errorf("%d shards did not answer: name the folders", all.Missing)
 	} else if len(stops) == 0 {
 		return nil, rpc.Errorf(rpc.NotFound, "the brake has not stopped %s", device)
@@ -82,21 +82,6 @@ func (a *Admin) SetThreshold(ctx context.Context, folder *wire.Folder, threshold
 		_, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: folder.Id, Verb: wire.BrakeRequest_SET_THRESHOLD, Threshold: threshold})
 		return "", err
 	})
-}
-
-// clearStops leaves the devices stopped.
-func (a *Admin) clearStops(ctx context.Context, devices []string) error {
-	if _, err := a.Meta.FetchMap(ctx); err != nil {
-		return err
-	}
-	for _, stop := range a.Survey.Stops(ctx).List {
-		if slices.Contains(devices, stop.Device) {
-			if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: wire.BrakeRequest_CLEAR}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // forgetBrakes ends the stops and the counts of those among some names whose devices are revoked.

@@ -73,7 +73,7 @@ func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
 	}
 	meant := meantPath(typed, folder.Name)
 	for _, path := range slices.Compact([]string{typed, meant}) {
-		table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after, WithConflictCopies: true})
+		table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after, WithConflictCopies: true, WithEarlierFiles: true})
 		if code := rpc.CodeOf(err); err == nil || code != rpc.NotFound && code != rpc.Invalid {
 			table.Folder = folder.Name
 			return view{"Path": path, "Table": table}, err

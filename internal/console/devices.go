@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -54,18 +55,14 @@ func (c *console) device(ctx context.Context, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: request.Device, Limit: 1}) // A device is never deleted.
+	record, list, err := c.record(ctx, request.Device)
 	if err != nil {
 		return nil, err
-	}
-	record := &wire.DeviceRecord{}
-	if len(list.Records) > 0 {
-		record = list.Records[0]
 	}
 	incidents, err := c.admin.Meta.Incidents(ctx, request)
 	return view{
 		"Device": reader.Judge(ctx, list)[0], "MassChange": record.MassChange, "Lost": health.LostSavesOf(record.Health), "Sick": record.Health.GetSick(),
-		"Stops": reader.Stops.Of(request.Device), "Frozen": record.Frozen,
+		"Stops": reader.Stops.Of(request.Device), "Frozen": record.Frozen, "Alarms": alarmsOf(record),
 		"Grants": access.Grants, "Incidents": incidents, "Folders": c.folderNames(ctx, access.Grants, incidents.GetIncidents()),
 	}, err
 }
@@ -106,8 +103,47 @@ func (c *console) revoke(ctx context.Context, r *http.Request) (next string, _ e
 	return devicePage(name), err
 }
 
-// clear acts once for each form, since sending one again would clear an alarm that nobody has seen.
+// clear acts once for each form, and only on what that showed, so that it ends no alarm that nobody has seen.
 func (c *console) clear(ctx context.Context, r *http.Request) (next string, _ error) {
 	name := r.FormValue("name")
-	return devicePage(name), c.admin.ClearAlarms(ctx, []byte(r.FormValue("form")), []string{name})
+	var stops []*wire.Brake
+	for _, shown := range r.Form["stop"] {
+		stop := &wire.Brake{Device: name}
+		if _, err := fmt.Sscan(shown, &stop.Folder, &stop.LastNs); err != nil || stop.LastNs == 0 {
+			return "", rpc.Errorf(rpc.Invalid, "Nothing was cleared: load the device's page again.")
+		}
+		stops = append(stops, stop)
+	}
+	record, _, err := c.record(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	for _, alarm := range alarmsOf(record) {
+		if !slices.Contains(r.Form["alarm"], alarm) {
+			return "", rpc.Errorf(rpc.Invalid, "Nothing was cleared: the device has an alarm that the page did not show. Load it again.")
+		}
+	}
+	return devicePage(name), c.admin.ClearShown(ctx, []byte(r.FormValue("form")), []string{name}, stops)
+}
+
+// alarmsOf names what clearing a device would end, other than its stops.
+func alarmsOf(record *wire.DeviceRecord) (alarms []string) {
+	for _, in := range record.MassChange.GetFolders() {
+		alarms = append(alarms, fmt.Sprint("mass change in ", in.Folder))
+	}
+	if health.LostSavesOf(record.Health) > 0 {
+		alarms = append(alarms, "lost work")
+	}
+	if record.Health.GetSick() {
+		alarms = append(alarms, "sick")
+	}
+	return alarms
+}
+
+func (c *console) record(ctx context.Context, name string) (*wire.DeviceRecord, *wire.DeviceList, error) {
+	list, err := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: name, Limit: 1}) // A device is never deleted.
+	if len(list.GetRecords()) == 0 {
+		return &wire.DeviceRecord{}, list, err
+	}
+	return list.Records[0], list, err
 }

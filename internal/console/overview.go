@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/health"
+	"vouch/internal/meta/activity"
 	"vouch/internal/wire"
 )
 
@@ -24,6 +25,8 @@ type summary struct {
 	Damaged table[*wire.DeviceHealth]
 	Busy    table[*wire.Activity]
 	Lagging table[*wire.ConnectedDevice]
+	// BusySince is when Busy's counts begin, if a restart has cut them short.
+	BusySince int64
 }
 
 type tile struct {
@@ -52,8 +55,13 @@ func summarize(latest *sample, now time.Time) summary {
 		return tile{r.Counts[kind], label, link, r.Counts[kind].N > 0}
 	}
 	const troubled = "/devices?show=problems"
+	var busySince int64
+	if since := latest.Recent.GetSinceNs(); now.Sub(time.Unix(0, since)) < activity.Window {
+		busySince = since
+	}
 	return summary{
-		Report: r, At: latest.At.UnixNano(), Stale: now.Sub(latest.At) > staleAfter,
+		BusySince: busySince,
+		Report:    r, At: latest.At.UnixNano(), Stale: now.Sub(latest.At) > staleAfter,
 		Tiles: []tile{
 			{Figure: r.Devices.Enrolled, Label: "devices enrolled", Link: "/devices"},
 			{Figure: r.Devices.Connected, Label: "connected", Link: "/devices"},

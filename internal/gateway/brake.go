@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,13 +9,18 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/brake"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-const keptLooks = 1 << 16
+const (
+	keptLooks       = 1 << 16
+	parallelRecalls = 16
+	recallPause     = 10 * time.Second
+)
 
 // looks remembers what the blocks that this gateway stored look like, until their commits come.
 // Full blocks have their own list, since a large file's commit comes long after its first block.
@@ -59,17 +65,27 @@ type brakes struct {
 	mu      sync.Mutex
 	used    map[uint64]*wire.Brake
 	changes uint64 // Of the device's access, which changes with each decision on a stop.
+	harmed  bool   // Some commit here has counted.
+
+	recalling sync.Mutex
+	recalled  *access   // Under which the shards were last asked.
+	askAgain  time.Time // If some did not answer.
+}
+
+// doubtful reports a commit that could do much harm.
+func doubtful(commit *wire.ShardCommit) bool {
+	ops := 0
+	for i, op := range commit.Ops {
+		if kind := brake.Look(commit.Looks[i]).Kind(); op.GetVerb() == wire.Op_DELETE || op.GetVerb() == wire.Op_WRITE || kind == brake.Noise {
+			ops++
+		}
+	}
+	return ops >= brake.TurnOps
 }
 
 // takeTurn keeps commits that are under way together from each finding the whole threshold free.
 func (b *brakes) takeTurn(commit *wire.ShardCommit) (done func()) {
-	doubtful := 0
-	for i, op := range commit.Ops {
-		if kind := brake.Look(commit.Looks[i]).Kind(); op.GetVerb() == wire.Op_DELETE || op.GetVerb() == wire.Op_WRITE || kind == brake.Noise {
-			doubtful++
-		}
-	}
-	if doubtful >= brake.TurnOps {
+	if doubtful(commit) {
 		b.once.Do(func() { b.turn = make(chan struct{}, 1) })
 		select {
 		case b.turn <- struct{}{}:
@@ -84,9 +100,7 @@ func (b *brakes) takeTurn(commit *wire.ShardCommit) (done func()) {
 func (b *brakes) elsewhere(folder, changes uint64, nowNs int64, told map[uint64]int64) (used int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.changes != changes {
-		b.used, b.changes = nil, changes
-	}
+	b.keepTo(changes)
 	for id, other := range b.used {
 		if id != folder {
 			used += max(brake.Used(other, nowNs), min(told[id], brake.Whole))
@@ -100,18 +114,74 @@ func (b *brakes) elsewhere(folder, changes uint64, nowNs int64, told map[uint64]
 	return used
 }
 
+func (b *brakes) keepTo(changes uint64) {
+	if b.changes != changes {
+		b.used, b.changes = nil, changes
+	}
+}
+
+// recall asks the shards what a device has used in its folders, since neither it nor a gateway remembers
+// that through a restart. It asks once, and only for a device that has done harm or may be about to.
+func (s *Server) recall(ctx context.Context, d *device, commit *wire.ShardCommit) {
+	b, a := &d.brakes, d.current()
+	b.mu.Lock()
+	harmed := b.harmed
+	b.mu.Unlock()
+	if a == nil || len(a.grants) < 2 || !harmed && !doubtful(commit) {
+		return
+	}
+	b.recalling.Lock()
+	defer b.recalling.Unlock()
+	now := s.cfg.Clock()
+	if b.recalled == a && (b.askAgain.IsZero() || now.Before(b.askAgain)) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), brake.TurnPatience)
+	defer cancel()
+	var asking errgroup.Group
+	asking.SetLimit(parallelRecalls)
+	for _, grant := range a.grants {
+		asking.Go(func() error {
+			reply, err := s.meta.Brake(ctx, &wire.BrakeRequest{Folder: grant.Folder.Id, Device: d.peer.Name})
+			if reply.GetStop() != nil {
+				b.learn(a, grant.Folder.Id, &wire.Brake{Used: brake.Whole, LastNs: now.UnixNano()})
+			} else if reply.GetUsed() > 0 {
+				b.learn(a, grant.Folder.Id, &wire.Brake{Used: reply.Used, LastNs: reply.UsedNs})
+			}
+			return err
+		})
+	}
+	if b.recalled, b.askAgain = a, (time.Time{}); asking.Wait() != nil {
+		b.askAgain = now.Add(recallPause)
+	}
+}
+
+// learn is note for what may be older than a commit's answer.
+func (b *brakes) learn(a *access, folder uint64, used *wire.Brake) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.changes < b.changes {
+		return
+	}
+	if b.keepTo(a.changes); b.used == nil {
+		b.used = map[uint64]*wire.Brake{}
+	}
+	b.used[folder] = cmp.Or(b.used[folder], used)
+}
+
 func (b *brakes) note(folder uint64, used, nowNs int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.used == nil {
 		b.used = map[uint64]*wire.Brake{}
 	}
-	b.used[folder] = &wire.Brake{Used: used, LastNs: nowNs}
+	b.used[folder], b.harmed = &wire.Brake{Used: used, LastNs: nowNs}, b.harmed || used > 0
 }
 
 // propose adds to a commit what the brake needs, and gives it to the shard.
 func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 	commit.Looks = s.cache.looks.of(commit.Ops)
+	s.recall(ctx, d, commit)
 	defer d.brakes.takeTurn(commit)()
 	now := s.cfg.Clock().UnixNano()
 	commit.BrakeUsed = d.brakes.elsewhere(commit.Folder, d.changes.Load(), now, used)
@@ -119,7 +189,7 @@ func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, 
 	if counted := reply.GetBrake(); brake.Stopped(counted) {
 		d.brakes.note(commit.Folder, brake.Whole, now)
 		action := fmt.Sprintf("stop device %s in %q for %s, after %d got through", d.peer.Name, d.folderName(commit.Folder), brake.Deed(counted), brake.Through(counted))
-		s.audit(ctx, action)
+		s.audit(ctx, "", action)
 	} else if counted != nil {
 		d.brakes.note(commit.Folder, counted.Used, now)
 	}
@@ -134,11 +204,11 @@ func (d *device) folderName(id uint64) string {
 	return fmt.Sprint(id)
 }
 
-// audit outlasts a device that hangs up.
-func (s *Server) audit(ctx context.Context, action string) {
+// audit outlasts a device that hangs up. If it is about a decision, every gateway forgets what it knew of that device's brakes.
+func (s *Server) audit(ctx context.Context, decided, action string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lease)
 	defer cancel()
-	if err := s.meta.Note(ctx, action); err != nil {
+	if err := s.meta.NoteAbout(ctx, decided, action); err != nil {
 		s.log.Error("cannot write to the audit log", "action", action, "error", err)
 	}
 }
@@ -165,7 +235,7 @@ func (s *Server) decideBrake(ctx context.Context, c *session, request *wire.Brak
 	})
 	if deed != "" && reply.GetStop() != nil {
 		d.brakes.note(request.Folder, 0, 0)
-		s.audit(ctx, fmt.Sprintf("device %s %s its braked changes in %q", d.peer.Name, deed, d.folderName(request.Folder)))
+		s.audit(ctx, d.peer.Name, fmt.Sprintf("device %s %s its braked changes in %q", d.peer.Name, deed, d.folderName(request.Folder)))
 	}
 	return reply, err
 }

@@ -40,7 +40,7 @@ func (r *Report) judgeBrakes(f Facts) {
 			text += fmt.Sprintf(". Other folders in which it is stopped: %d", others)
 		}
 		return text
-	}, "are stopped by the brake")
+	}, "are stopped by the brake, or have done harm that is not undone")
 	if f.Stops.Missing > 0 && r.Counts[StoppedGroups] == Exactly(0) {
 		r.Doubts = append(r.Doubts, fmt.Sprintf("shards that did not say whom the brake has stopped, as before their servers are upgraded: %d", f.Stops.Missing))
 	}
@@ -55,6 +55,10 @@ func (r *Report) judgeBrakes(f Facts) {
 }
 
 func describeStop(b *wire.Brake) string {
+	if earlier, _ := brake.Earlier(b); b.State == wire.Brake_DISCARDED {
+		return fmt.Sprintf("has discarded what the brake stopped in %q, but the %d changes that got through have not been undone. Rewind them, or clear the alarm",
+			cmp.Or(b.FolderName, "a folder"), brake.Through(b)+earlier)
+	}
 	text := fmt.Sprintf("is stopped by the brake in %q for %s. That began at %s, and %d got through",
 		cmp.Or(b.FolderName, "a folder"), brake.Deed(b), date(b.BeganNs), brake.Through(b))
 	if b.State == wire.Brake_DISCARDING {

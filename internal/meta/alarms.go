@@ -26,6 +26,7 @@ const (
 type recentActivity struct {
 	mu sync.Mutex
 	activity.Tally
+	sinceNs int64 // When it began to count.
 }
 
 // withActivity counts the commits applied so far, and then lends the tally.
@@ -61,6 +62,7 @@ func (s *Server) activity(_ context.Context, _ *rpc.Conn, request *wire.Activity
 		m.withActivity(func(tally *activity.Tally, leading bool) {
 			if tally.Forget(request.ClearedNs); leading {
 				report.Devices = append(report.Devices, tally.Busiest(s.now(), request.Device, int(limit))...)
+				report.SinceNs = max(report.SinceNs, m.recent.sinceNs)
 			}
 		})
 	}

@@ -37,6 +37,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	}
 	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}}
 	m.running.follow(state.RunningNs, s.cfg.Clock)
+	m.recent.sinceNs = s.now().UnixNano()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m

@@ -41,6 +41,7 @@ func MergeActivity(limit uint32, reports ...*ActivityReply) *ActivityReply {
 	merged := &ActivityReply{}
 	for _, report := range reports {
 		merged.Commits += report.GetCommits()
+		merged.SinceNs = max(merged.SinceNs, report.GetSinceNs())
 		merged.Devices = append(merged.Devices, report.GetDevices()...)
 	}
 	slices.SortFunc(merged.Devices, Busier)

@@ -31,6 +31,7 @@ const (
 	Brake_STOPPED    Brake_State = 1
 	Brake_APPROVED   Brake_State = 2 // Until its next commit, which settles how far the approval goes.
 	Brake_DISCARDING Brake_State = 3 // Stopped, and an administrator has told it to discard its work.
+	Brake_DISCARDED  Brake_State = 4 // Only in reports: the stop is over, but what got through has not been undone.
 )
 
 // Enum value maps for Brake_State.
@@ -40,12 +41,14 @@ var (
 		1: "STOPPED",
 		2: "APPROVED",
 		3: "DISCARDING",
+		4: "DISCARDED",
 	}
 	Brake_State_value = map[string]int32{
 		"COUNTING":   0,
 		"STOPPED":    1,
 		"APPROVED":   2,
 		"DISCARDING": 3,
+		"DISCARDED":  4,
 	}
 )
 
@@ -491,6 +494,8 @@ type BrakeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stop          *Brake                 `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"` // As it was before the request. Unset unless the device was stopped.
 	Threshold     uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Used          int64                  `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"` // As in Brake, at used_ns.
+	UsedNs        int64                  `protobuf:"varint,4,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +540,20 @@ func (x *BrakeReply) GetStop() *Brake {
 func (x *BrakeReply) GetThreshold() uint32 {
 	if x != nil {
 		return x.Threshold
+	}
+	return 0
+}
+
+func (x *BrakeReply) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *BrakeReply) GetUsedNs() int64 {
+	if x != nil {
+		return x.UsedNs
 	}
 	return 0
 }
@@ -640,7 +659,7 @@ var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
 	"\n" +
-	"\vbrake.proto\x12\x05vouch\"\xb5\x05\n" +
+	"\vbrake.proto\x12\x05vouch\"\xc4\x05\n" +
 	"\x05Brake\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12(\n" +
@@ -664,13 +683,14 @@ const file_brake_proto_rawDesc = "" +
 	"\x11earlier_destroyed\x18\x13 \x01(\rR\x10earlierDestroyed\x12+\n" +
 	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12\x1f\n" +
 	"\vfolder_name\x18\x11 \x01(\tR\n" +
-	"folderName\"@\n" +
+	"folderName\"O\n" +
 	"\x05State\x12\f\n" +
 	"\bCOUNTING\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\f\n" +
 	"\bAPPROVED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"DISCARDING\x10\x03B\x0e\n" +
+	"DISCARDING\x10\x03\x12\r\n" +
+	"\tDISCARDED\x10\x04B\x0e\n" +
 	"\f_approved_ns\"F\n" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
@@ -692,11 +712,13 @@ const file_brake_proto_rawDesc = "" +
 	"\tDISCARDED\x10\x03\x12\t\n" +
 	"\x05CLEAR\x10\x04\x12\x11\n" +
 	"\rSET_THRESHOLD\x10\x05B\x0e\n" +
-	"\f_approved_ns\"L\n" +
+	"\f_approved_ns\"y\n" +
 	"\n" +
 	"BrakeReply\x12 \n" +
 	"\x04stop\x18\x01 \x01(\v2\f.vouch.BrakeR\x04stop\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\rR\tthreshold\">\n" +
+	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\x03R\x04used\x12\x17\n" +
+	"\aused_ns\x18\x04 \x01(\x03R\x06usedNs\">\n" +
 	"\fStopsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\"+\n" +

@@ -124,6 +124,8 @@ func (m *BrakeReply) CloneVT() *BrakeReply {
 	r := new(BrakeReply)
 	r.Stop = m.Stop.CloneVT()
 	r.Threshold = m.Threshold
+	r.Used = m.Used
+	r.UsedNs = m.UsedNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -340,6 +342,12 @@ func (this *BrakeReply) EqualVT(that *BrakeReply) bool {
 		return false
 	}
 	if this.Threshold != that.Threshold {
+		return false
+	}
+	if this.Used != that.Used {
+		return false
+	}
+	if this.UsedNs != that.UsedNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -735,6 +743,16 @@ func (m *BrakeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsedNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedNs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Used != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Used))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Threshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Threshold))
 		i--
@@ -984,6 +1002,12 @@ func (m *BrakeReply) SizeVT() (n int) {
 	}
 	if m.Threshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Threshold))
+	}
+	if m.Used != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Used))
+	}
+	if m.UsedNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1914,6 +1938,44 @@ func (m *BrakeReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Threshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Used", wireType)
+			}
+			m.Used = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Used |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedNs", wireType)
+			}
+			m.UsedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3030,6 +3092,44 @@ func (m *BrakeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Threshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Used", wireType)
+			}
+			m.Used = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Used |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedNs", wireType)
+			}
+			m.UsedNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

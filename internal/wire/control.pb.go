@@ -2749,8 +2749,9 @@ func (x *ActivityRequest) GetClearedNs() map[string]int64 {
 
 type ActivityReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Devices       []*Activity            `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`  // Busiest first.
-	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"` // Since the servers started. Its rate is what matters.
+	Devices       []*Activity            `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`                 // Busiest first.
+	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`                // Since the servers started. Its rate is what matters.
+	SinceNs       int64                  `protobuf:"varint,3,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // Counts are in memory, so changes before this may be missing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2795,6 +2796,13 @@ func (x *ActivityReply) GetDevices() []*Activity {
 func (x *ActivityReply) GetCommits() uint64 {
 	if x != nil {
 		return x.Commits
+	}
+	return 0
+}
+
+func (x *ActivityReply) GetSinceNs() int64 {
+	if x != nil {
+		return x.SinceNs
 	}
 	return 0
 }
@@ -3136,10 +3144,11 @@ const file_control_proto_rawDesc = "" +
 	"cleared_ns\x18\x03 \x03(\v2%.vouch.ActivityRequest.ClearedNsEntryR\tclearedNs\x1a<\n" +
 	"\x0eClearedNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"o\n" +
 	"\rActivityReply\x12)\n" +
 	"\adevices\x18\x01 \x03(\v2\x0f.vouch.ActivityR\adevices\x12\x18\n" +
-	"\acommits\x18\x02 \x01(\x04R\acommits\"\xb2\x02\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x19\n" +
+	"\bsince_ns\x18\x03 \x01(\x03R\asinceNs\"\xb2\x02\n" +
 	"\bActivity\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x04R\acreated\x12\x18\n" +

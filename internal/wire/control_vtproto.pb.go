@@ -1046,6 +1046,7 @@ func (m *ActivityReply) CloneVT() *ActivityReply {
 	}
 	r := new(ActivityReply)
 	r.Commits = m.Commits
+	r.SinceNs = m.SinceNs
 	if rhs := m.Devices; rhs != nil {
 		tmpContainer := make([]*Activity, len(rhs))
 		for k, v := range rhs {
@@ -2537,6 +2538,9 @@ func (this *ActivityReply) EqualVT(that *ActivityReply) bool {
 		}
 	}
 	if this.Commits != that.Commits {
+		return false
+	}
+	if this.SinceNs != that.SinceNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5069,6 +5073,11 @@ func (m *ActivityReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SinceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceNs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Commits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commits))
 		i--
@@ -6165,6 +6174,9 @@ func (m *ActivityReply) SizeVT() (n int) {
 	}
 	if m.Commits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commits))
+	}
+	if m.SinceNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12361,6 +12373,25 @@ func (m *ActivityReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Commits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceNs", wireType)
+			}
+			m.SinceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18908,6 +18939,25 @@ func (m *ActivityReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Commits |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceNs", wireType)
+			}
+			m.SinceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

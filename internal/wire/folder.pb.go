@@ -243,6 +243,7 @@ type HistoryRequest struct {
 	Revision           []byte                 `protobuf:"bytes,4,opt,name=revision,proto3" json:"revision,omitempty"` // If set, only this revision.
 	AfterSeq           uint64                 `protobuf:"varint,5,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
 	WithConflictCopies bool                   `protobuf:"varint,6,opt,name=with_conflict_copies,json=withConflictCopies,proto3" json:"with_conflict_copies,omitempty"` // Merge the chains of the copies that lost to the file.
+	WithEarlierFiles   bool                   `protobuf:"varint,7,opt,name=with_earlier_files,json=withEarlierFiles,proto3" json:"with_earlier_files,omitempty"`       // Merge the chains of the deleted files that had the path.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -315,6 +316,13 @@ func (x *HistoryRequest) GetAfterSeq() uint64 {
 func (x *HistoryRequest) GetWithConflictCopies() bool {
 	if x != nil {
 		return x.WithConflictCopies
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetWithEarlierFiles() bool {
+	if x != nil {
+		return x.WithEarlierFiles
 	}
 	return false
 }
@@ -744,14 +752,15 @@ const file_folder_proto_rawDesc = "" +
 	"\rSnapshotReply\x12%\n" +
 	"\x06cursor\x18\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\fR\bnextPage\"\xbb\x01\n" +
+	"\tnext_page\x18\x03 \x01(\fR\bnextPage\"\xe9\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\fR\brevision\x12\x1b\n" +
 	"\tafter_seq\x18\x05 \x01(\x04R\bafterSeq\x120\n" +
-	"\x14with_conflict_copies\x18\x06 \x01(\bR\x12withConflictCopies\"g\n" +
+	"\x14with_conflict_copies\x18\x06 \x01(\bR\x12withConflictCopies\x12,\n" +
+	"\x12with_earlier_files\x18\a \x01(\bR\x10withEarlierFiles\"g\n" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +

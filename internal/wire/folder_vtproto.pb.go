@@ -132,6 +132,7 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.File = m.File
 	r.AfterSeq = m.AfterSeq
 	r.WithConflictCopies = m.WithConflictCopies
+	r.WithEarlierFiles = m.WithEarlierFiles
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -497,6 +498,9 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 		return false
 	}
 	if this.WithConflictCopies != that.WithConflictCopies {
+		return false
+	}
+	if this.WithEarlierFiles != that.WithEarlierFiles {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -998,6 +1002,16 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithEarlierFiles {
+		i--
+		if m.WithEarlierFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.WithConflictCopies {
 		i--
@@ -1541,6 +1555,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSeq))
 	}
 	if m.WithConflictCopies {
+		n += 2
+	}
+	if m.WithEarlierFiles {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2456,6 +2473,26 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithConflictCopies = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithEarlierFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithEarlierFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4204,6 +4241,26 @@ func (m *HistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithConflictCopies = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithEarlierFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithEarlierFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

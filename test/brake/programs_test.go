@@ -88,6 +88,7 @@ var programs = []struct {
 	{"sed renames a word", text, "", `find . -type f | xargs sed -i 's/err/failure/g'`, healthy},
 	{"mv of a colleague's tree", text, "", `mkdir .new && mv ./* .new && mv .new new`, healthy},
 	{"git checkout, there and back", repo, "", `git checkout -q other && vouch wait --timeout 5m && git checkout -q main`, healthy},
+	{"a colleague's packages installed anew", `mkdir node_modules && cp -r $CORPUS/text node_modules`, "", `rm -r node_modules && cp -r $CORPUS/edited node_modules`, healthy},
 	{"git gc", repo, "", `git gc -q --prune=now`, healthy},
 
 	{"random bytes in place", text, "", python(`os.urandom(len(b))`), scrambles},
@@ -122,8 +123,8 @@ var programs = []struct {
 	{"git clean", text, `git init -q`, `git clean -qfdx`, destroys},
 	{"truncate", text, "", `find . -type f | xargs truncate -s0`, destroys},
 	{"one note in every file", text, "", python(`b'Your files are gone. Pay us to get them back.\n' * 20`), destroys},
+	{"sed drops every other line", text, "", `find . -type f | xargs sed -i '0~2d'`, destroys},
 
-	{"sed drops every other line", text, "", `find . -type f | xargs sed -i '0~2d'`, passes},
 	{"xor over float caches", floats, "", python(`bytes(x ^ 0x5a for x in b)`), passes},
 }
 

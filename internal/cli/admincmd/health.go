@@ -82,6 +82,6 @@ func clearCommand() *cobra.Command {
 			"A device that the brake has stopped stays stopped.",
 		Example: "  vouch admin device clear ana-laptop", Args: cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, admin *cluster.Admin, names []string) error {
-		return admin.ClearAlarms(ctx, nil, names)
+		return admin.ClearAlarms(ctx, names)
 	})
 }

@@ -24,7 +24,7 @@ func (v view) brake(device string) *wire.Brake {
 // applyBrake counts a commit before any of it is applied, since one that is stopped must leave
 // no trace. A commit that harms nothing reads only what applying it is about to.
 func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitReply) {
-	if w.format < 4 || !slices.ContainsFunc(commit.Ops, func(op *wire.Op) bool { return !w.rewinds(op) }) {
+	if w.noteRewind(commit.Ops); w.format < 4 || !slices.ContainsFunc(commit.Ops, func(op *wire.Op) bool { return !w.rewinds(op) }) {
 		return
 	}
 	var before, b *wire.Brake
@@ -47,7 +47,9 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 		}
 	}
 	if b != before {
-		saveBrake(w.tx, w.folder, before, b)
+		if saveBrake(w.tx, w.folder, before, b); b.State == wire.Brake_STOPPED {
+			w.noteDamage(b)
+		}
 		reply.Brake = &wire.Brake{State: b.State, Used: brake.Used(b, w.timeNs), ForScrambling: b.ForScrambling, Destroyed: b.Destroyed, Scrambled: b.Scrambled}
 	}
 	if brake.Stopped(b) {
@@ -76,19 +78,32 @@ func (w *writer) rewinds(op *wire.Op) bool {
 func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 	formatted := map[string]bool{} // The names at which the commit has so far created a known format.
 	dated := false                 // Only the first deletion can begin a run.
+	loses := map[string]bool{}     // By op.
 	for i, op := range commit.Ops {
-		if op.GetKind() == wire.Kind_DIRECTORY || op.GetVersionControl() || op.GetPlace() == nil {
+		if op.GetKind() == wire.Kind_DIRECTORY || op.GetPlace() == nil {
 			continue
 		}
-		e := brake.Event{File: op.File, Deletes: op.Verb == wire.Op_DELETE, DatedNs: op.SavedNs}
+		file := op.File
+		if w.format >= 5 && op.Verb != wire.Op_CREATE {
+			s := w.subject(op)
+			lost, follows := loses[string(op.Parent)]
+			lost = lost || !follows && s.alive() && s.stale() && !w.missedOnlyMerges(s) && !holds(s.head, op)
+			if file, loses[string(op.Id)] = s.file, lost; lost { // It is dropped, or becomes a conflict copy.
+				continue
+			}
+		}
+		if op.VersionControl {
+			continue
+		}
+		e := brake.Event{File: file, Deletes: op.Verb == wire.Op_DELETE, DatedNs: op.SavedNs}
 		after := brake.Content{Size: op.Content.GetSize(), Look: lookOf(commit, i)}
 		switch {
 		case e.Deletes:
-			if e.Harm = w.harm(op, brake.Delete, op.File, after); e.Harm != brake.None && w.compressed(op.File, formatted) {
+			if e.Harm = w.harm(op, brake.Delete, file, after); e.Harm != brake.None && w.compressed(file, formatted) {
 				continue
 			}
 		case op.Verb == wire.Op_WRITE && len(commit.Looks) > 0: // An older gateway sends none.
-			e.Harm = w.harm(op, brake.Replace, op.File, after)
+			e.Harm = w.harm(op, brake.Replace, file, after)
 		case op.Verb == wire.Op_CREATE && after.Look.Kind() == brake.Format:
 			formatted[string(w.nameKey(op.Place))] = true
 		case op.Verb == wire.Op_CREATE && after.Look.Kind() == brake.Noise:
@@ -155,12 +170,26 @@ func (w *writer) harm(op *wire.Op, verb brake.Verb, file uint64, after brake.Con
 	old := w.entry(node.Seq)
 	change := brake.Change{
 		Verb: verb, Before: brake.Content{Size: old.Revision.Content.GetSize(), Look: brake.Look(old.Look)}, After: after,
-		Theirs: writerOf(old) != w.device,
+		Theirs: writerOf(old) != w.device, Format: w.format,
 	}
 	if verb == brake.Replace && sameStart(old.Revision.Content, op.Content) {
 		change.Before.Look, change.After.Look = brake.Unchanged, brake.Unchanged
 	}
-	return brake.Judge(change)
+	harm := brake.Judge(change)
+	if harm == brake.Destroyed && w.format >= 5 && w.installed(old.Revision) {
+		return brake.None
+	}
+	return harm
+}
+
+// installed reports whether a file is in a directory that a package manager or an interpreter fills, and can fill again.
+func (w *writer) installed(r *wire.Revision) bool {
+	for r.Place.Directory != wire.RootDirectory {
+		if r = w.head(r.Place.Directory); slices.Contains(brake.InstalledDirectories, string(r.Place.Name)) {
+			return true
+		}
+	}
+	return false
 }
 
 // compressed reports whether the device has put a compressed copy beside a living file since that last changed.
@@ -240,6 +269,7 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	}
 	s.withdraw(v, request.Withdrawn)
 	s.Brake = brakeReply(state, before, request)
+	s.dismissDamage(v, request)
 	switch {
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD:
 		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices()}
@@ -269,7 +299,7 @@ func (s shard) withdraw(v view, ids []byte) {
 
 // brakeReply shows a stop only to a request that is about it, so a late copy of one for an earlier stop decides nothing.
 func brakeReply(state *wire.FolderState, b *wire.Brake, request *wire.BrakeRequest) *wire.BrakeReply {
-	reply := &wire.BrakeReply{Threshold: brake.Threshold(state.Brakes.GetThreshold())}
+	reply := &wire.BrakeReply{Threshold: brake.Threshold(state.Brakes.GetThreshold()), Used: b.Used, UsedNs: b.LastNs}
 	if brake.Stopped(b) && cmp.Or(request.StopNs, b.LastNs) == b.LastNs {
 		reply.Stop = b
 	}
@@ -301,6 +331,10 @@ func Stops(r kv.Reader, request *wire.StopsRequest) (_ *wire.Stops, err error) {
 	for _, key := range keys {
 		stop := kv.Load[wire.Brake](r, key)
 		stop.Recent, list.Stops = nil, append(list.Stops, stop)
+	}
+	if len(named) == 0 {
+		list.Stops = append(list.Stops, unmended(r, listedStops)...)
+		slices.SortStableFunc(list.Stops, func(a, b *wire.Brake) int { return cmp.Compare(a.Folder, b.Folder) })
 	}
 	return list, nil
 }

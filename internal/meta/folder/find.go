@@ -3,6 +3,8 @@ package folder
 import (
 	"bytes"
 
+	"golang.org/x/text/unicode/norm"
+
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -12,6 +14,9 @@ const (
 	searchedNames = 100_000 // For one page.
 	foundFiles    = 100
 )
+
+// fold has names match whatever their case, and however their accents are composed.
+func fold(name []byte) []byte { return bytes.ToLower(norm.NFC.Bytes(name)) }
 
 // Find returns a page of the files whose names contain a text: the living, and then the deleted.
 // A page's token is its first key, without the folder.
@@ -28,7 +33,7 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 	if tag == nameTag {
 		reply.NextPage = []byte{graveTag}
 	}
-	text := bytes.ToLower(cleanPath([]byte(request.Text)))
+	text := fold(cleanPath([]byte(request.Text)))
 	last, table, names, searched := text[bytes.LastIndexByte(text, '/')+1:], v.table(tag), newPaths(v.head), 0
 	var p page
 	kv.Scan(v, v.table(tag).Raw(from), table.End(), func(key, value []byte) bool {
@@ -40,11 +45,11 @@ func Find(r kv.Reader, request *wire.FindRequest) (_ *wire.FindReply, err error)
 		if tag == graveTag {
 			name, file = name[:len(name)-9], key
 		}
-		if !bytes.Contains(bytes.ToLower(name), last) {
+		if !bytes.Contains(fold(name), last) {
 			return true
 		}
 		if head := v.head(kv.LastNumber(file)); head != nil {
-			if path := names.of(head); bytes.Contains(bytes.ToLower(path), text) {
+			if path := names.of(head); bytes.Contains(fold(path), text) {
 				p.add(head)
 				reply.Revisions, reply.Paths = p.revisions, append(reply.Paths, path)
 			}

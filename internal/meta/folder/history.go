@@ -39,14 +39,21 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 		if node == nil {
 			return nil, rpc.Errorf(rpc.NotFound, "the folder has no record of that file")
 		}
-		v.scanChain(file, request, add)
+		v.scanChains([]uint64{file}, request, add)
 	default:
 		found, err := v.lookup(path)
 		if err != nil {
 			return nil, err
 		}
-		if len(found) != 0 && !isDirectory(found[0]) {
-			v.scanChain(found[0].File, request, add)
+		if len(found) != 0 && !request.WithEarlierFiles && !isDirectory(found[0]) {
+			found = found[:1]
+		}
+		if len(found) != 0 && !slices.ContainsFunc(found, isDirectory) {
+			files := make([]uint64, len(found))
+			for i, r := range found {
+				files[i] = r.File
+			}
+			v.scanChains(files, request, add)
 			break
 		}
 		v.scanLog(request.AfterSeq, func(entry *wire.LogEntry) bool {
@@ -59,10 +66,11 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 	return reply, nil
 }
 
-func (v view) scanChain(file uint64, request *wire.HistoryRequest, visit func(*wire.Revision) bool) {
-	files := []uint64{file}
+func (v view) scanChains(files []uint64, request *wire.HistoryRequest, visit func(*wire.Revision) bool) {
 	if request.WithConflictCopies {
-		files = append(files, v.numbers(v.copiesKey(file))...)
+		for _, file := range files {
+			files = append(files, v.numbers(v.copiesKey(file))...)
+		}
 	}
 	var positions []uint64
 	for _, file := range files {
@@ -78,7 +86,7 @@ func (v view) scanChain(file uint64, request *wire.HistoryRequest, visit func(*w
 		})
 	}
 	slices.Sort(positions)
-	for _, seq := range positions {
+	for _, seq := range slices.Compact(positions) {
 		if !visit(v.entry(seq).Revision) {
 			return
 		}

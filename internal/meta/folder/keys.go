@@ -17,6 +17,7 @@
 //	u folder hash              Upload: a block admitted ahead of its commit
 //	K folder device            Brake
 //	B folder device            a device that is stopped
+//	D folder device            Brake, as it stopped: what got through has not been dealt with
 //	L folder dir name          Lock
 //	H folder device            LockHolder
 //	q period folder [id]       a log, or a memo, that expiry has to visit
@@ -36,6 +37,7 @@ import (
 // It also keeps each folder's usage, applies the brake, and enforces locks.
 // Format 5 puts its revision's time in a cursor, and counts content that is put back as written, even over equal bytes.
 // It lets no deletion beat a move that it had not seen, merges extended attributes by name, and keeps a file from becoming a link.
+// It holds a rewind to its list, dates harm and approvals by the time of save, and weighs harm as docs/brake.md says.
 const Format = 5
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }
@@ -54,6 +56,7 @@ const (
 	uploadTag   = 'u'
 	brakeTag    = 'K'
 	stopTag     = 'B'
+	damageTag   = 'D'
 	lockTag     = 'L'
 	holderTag   = 'H'
 	queueTag    = 'q'
