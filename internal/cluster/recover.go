@@ -26,8 +26,13 @@ const (
 func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	statuses, err := a.Meta.Status(ctx)
-	if err != nil {
+	var statuses []*wire.MetaStatus
+	var err error
+	insist(ctx, func() bool { // What only an absent server holds will be lost.
+		statuses, err = a.Meta.Status(ctx)
+		return !slices.ContainsFunc(statuses, absent)
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	stopped := leaderless(a.Meta.Map(), statuses)
@@ -36,7 +41,7 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	}
 	var remaining []string
 	for _, status := range statuses {
-		if len(status.Groups) == 0 && status.Problem != "" {
+		if absent(status) {
 			tell(fmt.Sprintf("%s is left out: %s", status.Server, status.Problem))
 		} else {
 			remaining = append(remaining, status.Server)
@@ -57,13 +62,28 @@ func (a *Admin) Recover(ctx context.Context, tell func(string)) error {
 	return a.override(ctx, &wire.RaftOverride{Servers: remaining, Groups: stopped})
 }
 
+func absent(status *wire.MetaStatus) bool { return len(status.Groups) == 0 && status.Problem != "" }
+
+// insist tries for a few seconds, since a server may be starting, or a step away from this directory in a rotation.
+func insist(ctx context.Context, try func() (done bool)) {
+	const patience, pause = 3 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; {
+		if late := time.Since(began) > patience; try() || late || !clock.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
 // override fails unless each of the groups has a leader before the request lapses.
 func (a *Admin) override(ctx context.Context, request *wire.RaftOverride) error {
 	const patience, pause = consensus.OverrideTicks*consensus.TickInterval + 3*time.Second, 200 * time.Millisecond
 	for _, name := range request.Servers {
 		server, err := a.Meta.Server(name)
 		if err == nil {
-			_, err = wire.OverrideRestartGate.Do(ctx, server, request)
+			insist(ctx, func() bool {
+				_, err = wire.OverrideRestartGate.Do(ctx, server, request)
+				return err == nil
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)

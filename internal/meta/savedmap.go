@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"vouch/internal/disk"
@@ -15,8 +16,8 @@ import (
 // A server keeps the newest map beside its settings, as it does its keys, and passes it on like any
 // other. So the map that lists those keys outlives the loss of the data, and a recovery goes on from it.
 const (
-	savedMapFile    = "map"
-	saveMapInterval = 100 * time.Millisecond
+	savedMapFile     = "map"
+	shareMapInterval = 100 * time.Millisecond
 )
 
 // mapSum also keeps another cluster's file from being read.
@@ -35,22 +36,27 @@ func (s *Server) savedMap() *wire.ClusterMap {
 	return m
 }
 
-// keepMapSaved runs until ctx ends.
-func (s *Server) keepMapSaved(ctx context.Context) error {
-	saved, failed := s.savedMap().GetVersion(), uint64(0)
-	save := func(context.Context) {
-		m := s.host.Map()
-		if m.GetVersion() <= saved {
-			return
-		}
-		encoded, _ := m.MarshalVT() // Cannot fail.
-		if err := disk.WritePrivateFile(filepath.Join(s.cfg.SettingsDir, savedMapFile), append(s.mapSum(encoded), encoded...)); err == nil {
-			saved = m.Version
-		} else if failed != m.Version {
-			failed = m.Version
-			s.cfg.Logger.Warn("cannot keep the cluster map beside the settings", "error", err)
-		}
-	}
-	defer save(ctx)
-	return every(ctx, saveMapInterval, save)
+// mapFile is how far the saving has got.
+type mapFile struct {
+	mu            sync.Mutex
+	saved, failed uint64 // Versions.
 }
+
+func (s *Server) saveMap(m *wire.ClusterMap) {
+	f := &s.mapFile
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.GetVersion() <= f.saved || s.cfg.SettingsDir == "" {
+		return
+	}
+	encoded, _ := m.MarshalVT() // Cannot fail.
+	if err := disk.WritePrivateFile(filepath.Join(s.cfg.SettingsDir, savedMapFile), append(s.mapSum(encoded), encoded...)); err == nil {
+		f.saved = m.Version
+	} else if f.failed != m.Version {
+		f.failed = m.Version
+		s.cfg.Logger.Warn("cannot keep the cluster map beside the settings", "error", err)
+	}
+}
+
+// shareMap takes up a map that a peer has passed on, which may be all there is of a rotation until there is a majority.
+func (s *Server) shareMap(context.Context) { s.learn(s.host.Map()) }

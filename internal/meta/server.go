@@ -37,6 +37,7 @@ type Server struct {
 	control controlGroup
 	rewinds rewinds
 	rounds  rounds
+	mapFile mapFile
 	readers *semaphore.Weighted
 	// outgoing holds the replies and events of a round, so that each gateway gets one packet.
 	outgoing rpc.Gatherer
@@ -72,7 +73,9 @@ func Open(cfg Config) (*Server, error) {
 	s.peers = metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer})
 	s.peers.Learn(cfg.Founding)
 	if cfg.SettingsDir != "" {
-		s.learn(s.savedMap())
+		saved := s.savedMap()
+		s.mapFile.saved = saved.GetVersion()
+		s.learn(saved)
 	}
 	return s, nil
 }
@@ -108,9 +111,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return every(ctx, recountInterval, s.countEarlierFormats()) })
 	tasks.Go(func() error { return every(ctx, uploadsInterval, s.forgetOldUploads) })
 	tasks.Go(func() error { return every(ctx, replicateInterval, s.replicate) })
-	if s.cfg.SettingsDir != "" {
-		tasks.Go(func() error { return s.keepMapSaved(ctx) })
-	}
+	tasks.Go(func() error { return every(ctx, shareMapInterval, s.shareMap) })
 	return tasks.Wait()
 }
 
@@ -146,6 +147,7 @@ func (s *Server) followMap(ctx context.Context) error {
 
 func (s *Server) learn(m *wire.ClusterMap) {
 	if m != nil {
+		s.saveMap(m) // Before the keys that it lists are acted on.
 		s.peers.Learn(m)
 		s.host.SetMap(m)
 	}
