@@ -3,5 +3,5 @@ package issues
 import "vouch/internal/testbed/known"
 
 var open = []issue{
-	{"second-restore-leaves-a-folder-under-its-removed-name", "removed", known.Fails},
+	{"restarted-block-server-copies-garbage-back", "copies", known.Races},
 }

@@ -27,7 +27,7 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 		{"a put waits for its fsync", "blocks/pack/lane.go", "err = w.file.Sync()", ""},
 		{"a copy takes on its source's stamp", "blocks/repair/settle.go", "append(request.Stamps, b.Stamp)", "append(request.Stamps, 0)"},
 		{"a copy stamped since is not handed over", "blocks/repair/settle.go", "append(floors, b.Stamp+1)", "append(floors, 1<<62)"},
-		{"a copy is handed over under one map", "blocks/repair/settle.go", "if agreed && atHome(b) {", "if _ = agreed; atHome(b) {"},
+		{"a copy is handed over under one map", "blocks/repair/settle.go", "if agreed && len(b.good)", "if _ = agreed; len(b.good)"},
 		{"an old or empty disk is noticed", "blocks/repair/peers.go", "if !reply.Intact {", "if false {"},
 	} {
 		t.Run(defence.name, func(t *testing.T) {

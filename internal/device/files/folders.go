@@ -129,8 +129,14 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 			continue
 		}
 		permissions[id], restored = grant.Permission, grant.Restored
-		if c.folderWithID(id) == nil && grant.Permission != wire.Permission_NONE {
+		switch f := c.folderWithID(id); {
+		case grant.Permission == wire.Permission_NONE:
+		case f == nil:
 			c.addFolder(id, name)
+			c.noteSynced(folderList, placeIn(0, name))
+		case f.Name == f.removedName(name): // A restore has brought it back.
+			c.freeFolderName(name)
+			c.renameFolder(f, name)
 			c.noteSynced(folderList, placeIn(0, name))
 		}
 	}
@@ -145,16 +151,31 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	c.attend.raise()
 }
 
+// removedName is what a folder is called once another has taken its name.
+func (f *folder) removedName(name string) string {
+	return plan.Suffixed(name, fmt.Sprint("removed ", f.slot))
+}
+
+func (c *Core) freeFolderName(name string) {
+	if old := c.folderNamed(name); old != nil {
+		c.renameFolder(old, old.removedName(name))
+	}
+}
+
+func (c *Core) renameFolder(f *folder, name string) {
+	c.cfg.Kernel.InvalidateName(Root, f.Name)
+	f.Name = name
+	c.markDeep(f)
+	c.cfg.Kernel.InvalidateName(Root, name)
+	c.cfg.Kernel.InvalidateNode(Root)
+	c.noteRelocated(c.get(f.root()), nil)
+}
+
 // addFolder rebuilds a folder that is on the disk already, since a lost index may have known it.
 func (c *Core) addFolder(id uint64, name string) {
 	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, name))
 	found := err == nil && c.folderNamed(name) == nil
-	if old := c.folderNamed(name); old != nil {
-		old.Name = plan.Suffixed(name, fmt.Sprint("removed ", old.slot))
-		c.markDeep(old)
-		c.cfg.Kernel.InvalidateName(Root, old.Name)
-		c.noteRelocated(c.get(old.root()), nil)
-	}
+	c.freeFolderName(name)
 	f := &folder{Folder: &entry.Folder{Id: id, Name: name, AddedNs: c.now()}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
 	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
 	c.recallRules(f)
