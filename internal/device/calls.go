@@ -119,9 +119,13 @@ func (d *Device) calls() local.Mux {
 	order(d, mux, CallPin, func(ctx context.Context, path string, s *local.Stream) error {
 		// Blocks count only once they are whole, and on a slow link many travel at once.
 		before := d.syncer.Received()
+		defer d.recordPin(path)
 		return d.core.Pin(ctx, path, func(done, total int64) { s.Progress(min(total, max(done, d.syncer.Received()-before)), total) })
 	})
-	order(d, mux, CallUnpin, func(_ context.Context, path string, _ *local.Stream) error { return d.core.Unpin(path) })
+	order(d, mux, CallUnpin, func(_ context.Context, path string, _ *local.Stream) error {
+		defer d.recordPin(path)
+		return d.core.Unpin(path)
+	})
 	order(d, mux, CallDrop, func(_ context.Context, id string, _ *local.Stream) error { return d.Quarantine().Drop(id) })
 	d.serveBrake(mux)
 	d.serveLocks(mux)
@@ -145,4 +149,11 @@ func order[Request any](d *Device, mux local.Mux, call local.Call[Request, local
 	query(d, mux, call, func(ctx context.Context, request Request, stream *local.Stream) (local.None, error) {
 		return false, serve(ctx, request, stream)
 	})
+}
+
+// recordPin fails no command: the choice stands in the index, and an unpin must work on a full disk.
+func (d *Device) recordPin(path string) {
+	if err := d.core.RecordPin(path); err != nil {
+		d.log.Warn("cannot record a pin outside the index", "error", err)
+	}
 }

@@ -5,6 +5,7 @@
 //
 //	device.toml    settings
 //	identity.pem   the device's key and certificate
+//	owner.toml     whose files these are, should that be lost
 //	gateways.toml  gateways heard of since enrolment
 //	servers.json   which gateways have not been removed
 //	device.lock    held by the running device
@@ -161,6 +162,9 @@ func (d *Device) claimState(state string) (err error) {
 	}
 	if d.credentials, err = identity.LoadCredentials(d.state); err != nil {
 		return err
+	}
+	if err := confirmOwner(d.state, ownerOf(d.credentials)); err != nil {
+		return fmt.Errorf("%s is another device's: %w", identity.CredentialsFile, err)
 	}
 	d.mountDir = d.settings.Mount
 	return d.lockState()

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -35,7 +34,7 @@ func Enrol(ctx context.Context, token, stateDir, mountDir string, diskBudget int
 	if old, loadErr := identity.LoadCredentials(state); loadErr == nil {
 		oldKey = old.Peer().Key
 		settings, err = keptSettings(state, mount, old, parsed)
-	} else {
+	} else if err = checkHeir(state, ownerOf(parsed.Credentials)); err == nil {
 		settings, err = firstSettings(state, mount, parsed)
 	}
 	if err != nil {
@@ -78,16 +77,14 @@ func firstSettings(state, mount string, token identity.Token) (Settings, error) 
 	return settings, errors.Join(os.MkdirAll(state, 0o700), os.Chmod(state, 0o700), os.MkdirAll(mount, 0o700))
 }
 
-// keptSettings refuses another device's token, since the state's unsent saves would leave in that one's name.
+// keptSettings refuses another device's token.
 func keptSettings(state, mount string, old *identity.Credentials, token identity.Token) (Settings, error) {
+	if err := ownerOf(old).admits(state, ownerOf(token.Credentials)); err != nil {
+		return Settings{}, err
+	}
 	settings, err := LoadSettings(state)
-	switch name := old.Peer().Name; {
-	case !bytes.Equal(old.Cluster(), token.Credentials.Cluster()):
-		err = fmt.Errorf("%s already belongs to the device %s of another cluster: choose another --state", state, name)
-	case name != token.Credentials.Peer().Name:
-		err = fmt.Errorf("%s already belongs to the device %s: choose another --state, or ask for a token in that name", state, name)
-	case err == nil && settings.Mount != mount:
-		err = fmt.Errorf("the device %s is mounted on %s: leave out --mount, and to move it edit %s", name, settings.Mount, SettingsFile)
+	if err == nil && settings.Mount != mount {
+		err = fmt.Errorf("the device %s is mounted on %s: leave out --mount, and to move it edit %s", old.Peer().Name, settings.Mount, SettingsFile)
 	}
 	settings.Gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Gateways, token.Gateways))))
 	return settings, err

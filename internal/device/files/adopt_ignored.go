@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/sharing"
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -51,7 +53,46 @@ func (r *rebuilder) keepIgnored() error {
 	for _, found := range homeless {
 		err = errors.Join(err, r.setAside(found))
 	}
-	return err
+	return errors.Join(err, r.keepBare())
+}
+
+// keepBare takes back the ignored links and directories, which have nothing to hash.
+func (r *rebuilder) keepBare() (failure error) {
+	top := r.top()
+	for _, found := range r.bare {
+		name, err := path.Join(top, found.path), error(nil)
+		if found.info, err = r.cfg.Disk.Lstat(name); err == nil && !found.info.IsDir() {
+			var target string
+			target, err = r.cfg.Disk.Readlink(name)
+			found.Content = &wire.Content{LinkTarget: []byte(target)}
+		}
+		if err != nil {
+			if !disk.IsAbsence(err) {
+				failure = err
+			}
+			continue
+		}
+		r.locked(func() {
+			if r.namesUnknown(r.folder) && r.localAt(found.path) == nil && r.wasIgnored(found.path, found.info.IsDir()) {
+				r.adoptAsIgnored(found)
+			}
+		})
+	}
+	return failure
+}
+
+// stored describes what is adopted.
+func (found *finding) stored() (kind wire.Kind, stored *entry.Stored) {
+	switch found.info.Mode().Type() {
+	case fs.ModeDir:
+		kind, stored = wire.Kind_DIRECTORY, new(entry.Stored)
+	case fs.ModeSymlink:
+		kind, stored = wire.Kind_SYMLINK, &entry.Stored{Content: found.Content}
+	default:
+		kind, stored = wire.Kind_FILE, storedAs(found.Manifest)
+	}
+	stored.Attributes = &wire.Attributes{Mode: uint32(found.info.Mode().Perm()), MtimeNs: found.info.ModTime().UnixNano()}
+	return kind, stored
 }
 
 // recallPlainRules counts the rules under files/ as former ones. The servers may have
@@ -101,7 +142,7 @@ const maxPastRules = 8
 
 // recallPastRules fetches the latest earlier rules, which tell what was once ignored. Without them that goes to quarantine.
 func (r *rebuilder) recallPastRules() {
-	if len(r.plain) == 0 {
+	if len(r.plain)+len(r.bare) == 0 {
 		return
 	}
 	reply, _ := r.cfg.Remote.History(r.ctx, &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(ignore.FileName)})
@@ -145,7 +186,7 @@ func (r *rebuilder) wasIgnored(within string, isDir bool) bool {
 
 // adoptAsIgnored keeps a file that never left this device because the rules ignore it.
 func (r *rebuilder) adoptAsIgnored(found *finding) bool {
-	if len(found.Content.Hashes) != wire.BlockCount(found.Content.Size)*wire.HashSize {
+	if len(found.Content.GetHashes()) != wire.BlockCount(found.Content.GetSize())*wire.HashSize {
 		return false
 	}
 	names := strings.Split(found.path, "/")
@@ -153,14 +194,13 @@ func (r *rebuilder) adoptAsIgnored(found *finding) bool {
 	for i, name := range names {
 		kind, stored := wire.Kind_DIRECTORY, &entry.Stored{Attributes: r.newAttributes(0o755)}
 		if i == len(names)-1 {
-			kind, stored = wire.Kind_FILE, storedAs(found.Manifest)
-			stored.Attributes = &wire.Attributes{Mode: uint32(found.info.Mode().Perm()), MtimeNs: found.info.ModTime().UnixNano()}
+			kind, stored = found.stored()
 		}
 		place := placeIn(e.id, name)
 		switch e = r.at(r.folder, place); {
 		case e == nil:
 			e = r.add(key{r.folder, r.newID()}, kind)
-			e.Place, e.Ignored = place, kind == wire.Kind_FILE || r.wasIgnored(path.Join(names[:i+1]...), true)
+			e.Place, e.Ignored = place, kind != wire.Kind_DIRECTORY || r.wasIgnored(path.Join(names[:i+1]...), true)
 		case e.Kind != kind || kind == wire.Kind_FILE && (!e.Ignored || e.Draft != nil):
 			return false
 		case kind == wire.Kind_DIRECTORY:

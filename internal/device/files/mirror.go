@@ -44,8 +44,10 @@ type mirror struct {
 	failedMarks map[spot]bool  // Tried again now and then.
 	glances     map[key]uint64 // The bodies of files that were just opened.
 	audits      map[spot]bool  // Marked because they look wrong, not because they changed.
-	sampled     bool
-	mirrorError error
+	// What the marked spots held, and those of this round. A copy of the state may have made such a file no link.
+	toClear, clearing map[entry.ContentKey]bool
+	sampled           bool
+	mirrorError       error
 
 	// These are guarded by roundMu.
 	mirrorKnown bool          // The last round left files/ as the index says, which a crash may not have.
@@ -56,7 +58,7 @@ type mirror struct {
 }
 
 func newMirror() mirror {
-	return mirror{parking: true, glances: map[key]uint64{}, audits: map[spot]bool{}, marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
+	return mirror{parking: true, toClear: map[entry.ContentKey]bool{}, glances: map[key]uint64{}, audits: map[spot]bool{}, marked: map[spot]bool{}, failedMarks: map[spot]bool{}, shownAt: map[key]*wire.Place{}}
 }
 
 // image is what files/ should hold at a spot. The zero value is nothing.
@@ -85,6 +87,9 @@ func (c *Core) markMirror(e *file, old *entry.Entry) {
 	}
 	if before.id != 0 {
 		c.markPlace(e.folder, old.Place)
+	}
+	if before.kind == wire.Kind_FILE {
+		c.toClear[entry.KeyOf(before.content)] = true
 	}
 	if after.id != 0 {
 		c.markPlace(e.folder, e.Place)
@@ -185,6 +190,7 @@ func (c *Core) updateMirror() bool {
 	c.locked(func() {
 		marked, moved = c.takeMarks()
 		failedBefore = len(c.failedMarks) > 0
+		c.clearing, c.toClear = c.toClear, map[entry.ContentKey]bool{}
 	})
 	if len(marked) == 0 {
 		c.mirrorKnown = c.mirrorKnown || len(c.mirrored) == 0
@@ -234,6 +240,10 @@ func (c *Core) updateMirror() bool {
 		if failure != nil || len(c.failedMarks) == 0 {
 			c.mirrorError = failure
 		}
+		if c.putOff {
+			maps.Copy(c.toClear, c.clearing)
+		}
+		c.clearing = nil
 	})
 	return failure == nil && !failedBefore && !c.putOff
 }

@@ -178,7 +178,7 @@ func (c *Core) rebuild(f *folder) error {
 	}
 	c.releaseOvertaken(f)
 	r := c.newRebuilder(f)
-	if err := inOrder(r.settleSaves, r.survey, r.leaveEditedBodies, r.keepIgnored); err != nil {
+	if err := inOrder(r.recallPins, r.settleSaves, r.survey, r.leaveEditedBodies, r.keepIgnored); err != nil {
 		return err
 	}
 	c.locked(func() { c.index.Put(doubtTable.in(f), present) })

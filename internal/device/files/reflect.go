@@ -210,7 +210,7 @@ func (c *Core) reflectBeneath(job chore) error {
 }
 
 // clearPath removes whatever is at a path. A file that is not a link to a body
-// was put there behind the mount, so unless it equals want it goes to quarantine.
+// was put there behind the mount, so unless it equals want, or what has just been replaced, it goes to quarantine.
 func (c *Core) clearPath(name string, want image) error {
 	info, err := c.cfg.Disk.Lstat(name)
 	if disk.IsAbsence(err) {
@@ -220,6 +220,22 @@ func (c *Core) clearPath(name string, want image) error {
 		return err
 	}
 	return c.clearFound(name, info, want)
+}
+
+func (c *Core) isMereCopy(name string, size uint64, want image) (is bool, _ error) {
+	mayBeWanted, mayBeOld := want.id != 0 && size == want.content.GetSize(), false
+	if c.locked(func() { mayBeOld = len(c.toClear)+len(c.clearing) > 0 }); !mayBeWanted && !mayBeOld {
+		return false, nil
+	}
+	manifest, err := c.store.Identify(name)
+	if isSealedOff(err) || err != nil && !mayBeWanted {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	k := entry.KeyOf(manifest.Content)
+	c.locked(func() { is = c.toClear[k] || c.clearing[k] })
+	return is || mayBeWanted && entry.SameContent(manifest.Content, want.content), nil
 }
 
 func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
@@ -235,13 +251,11 @@ func (c *Core) clearFound(name string, info fs.FileInfo, want image) error {
 	if _, links := content.StatOf(info); !info.Mode().IsRegular() || links > 1 {
 		return c.cfg.Disk.Remove(name)
 	}
-	if want.id != 0 && uint64(info.Size()) == want.content.GetSize() {
-		if same, err := c.holds(name, want.content); err != nil {
-			return err
-		} else if same {
-			// If a power cut brought it back after an edit, it would look like a stray.
-			return errors.Join(c.cfg.Disk.Remove(name), c.cfg.Disk.SyncDir(path.Dir(name)))
-		}
+	if copied, err := c.isMereCopy(name, uint64(info.Size()), want); err != nil {
+		return err
+	} else if copied {
+		// If a power cut brought it back after an edit, it would look like a stray.
+		return errors.Join(c.cfg.Disk.Remove(name), c.cfg.Disk.SyncDir(path.Dir(name)))
 	}
 	shown, judged := strings.TrimPrefix(name, filesDir+"/"), verdict.OfFound(verdict.Found{})
 	if _, err := c.quarantine.Move(shown, string(judged)+": it was put on the disk behind the mount, so no write of it was recorded", name); err != nil {

@@ -62,7 +62,9 @@ func (r *rebuilder) survey() error {
 				pending = append(pending, directory{e.id, within})
 				return
 			case item.Type == fs.ModeDir:
-				pending = append(pending, directory{0, within})
+				pending, r.bare = append(pending, directory{0, within}), append(r.bare, &finding{path: within})
+			case item.Type == fs.ModeSymlink && e == nil:
+				r.bare = append(r.bare, &finding{path: within})
 			case item.Type.IsRegular() && !r.vouchedFor(item.Inode, e):
 				r.plain = append(r.plain, &finding{path: within, inode: item.Inode})
 			}
