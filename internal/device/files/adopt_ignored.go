@@ -60,7 +60,8 @@ func (r *rebuilder) keepIgnored() error {
 func (r *rebuilder) keepBare() (failure error) {
 	top := r.top()
 	for _, found := range r.bare {
-		name, err := path.Join(top, found.path), error(nil)
+		var err error
+		name := path.Join(top, found.path)
 		if found.info, err = r.cfg.Disk.Lstat(name); err == nil && !found.info.IsDir() {
 			var target string
 			target, err = r.cfg.Disk.Readlink(name)

@@ -63,7 +63,8 @@ func TestAnIgnoredFileStaysWhenAnotherWriterOfItIsKilled(t *testing.T) {
 		a.open("passwords", overwrite).write("half").die()
 		service.seek(6).write(" 2").close()
 		requireNoLeak(a, b)
-		require.Contains(t, contents(a.tree()), "secret 2")
+		require.Equal(t, " 2", a.read("passwords")[6:])
+		require.Len(t, b.tree(), 2)
 	})
 }
 
