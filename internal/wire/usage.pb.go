@@ -172,6 +172,7 @@ type UsageCommand struct {
 	Lengths              []uint32               `protobuf:"varint,5,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`                                                          // One for each hash.
 	DropThrough          uint64                 `protobuf:"varint,6,opt,name=drop_through,json=dropThrough,proto3" json:"drop_through,omitempty"`                                      // Expire what was replaced up to this position in the log, however lately.
 	ForgetUploadsAfterNs *int64                 `protobuf:"varint,7,opt,name=forget_uploads_after_ns,json=forgetUploadsAfterNs,proto3,oneof" json:"forget_uploads_after_ns,omitempty"` // Forget the uploads that are this old.
+	Id                   []byte                 `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                                                           // With a quota: random, so that a late copy does not undo a later one.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *UsageCommand) GetForgetUploadsAfterNs() int64 {
 		return *x.ForgetUploadsAfterNs
 	}
 	return 0
+}
+
+func (x *UsageCommand) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 type AdmitReply struct {
@@ -495,7 +503,7 @@ const file_usage_proto_rawDesc = "" +
 	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\"9\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x8e\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x9e\x02\n" +
 	"\fUsageCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\x05quota\x18\x02 \x01(\x04H\x00R\x05quota\x88\x01\x01\x12\x14\n" +
@@ -503,7 +511,8 @@ const file_usage_proto_rawDesc = "" +
 	"\x06hashes\x18\x04 \x01(\fR\x06hashes\x12\x18\n" +
 	"\alengths\x18\x05 \x03(\rR\alengths\x12!\n" +
 	"\fdrop_through\x18\x06 \x01(\x04R\vdropThrough\x12:\n" +
-	"\x17forget_uploads_after_ns\x18\a \x01(\x03H\x01R\x14forgetUploadsAfterNs\x88\x01\x01B\b\n" +
+	"\x17forget_uploads_after_ns\x18\a \x01(\x03H\x01R\x14forgetUploadsAfterNs\x88\x01\x01\x12\x0e\n" +
+	"\x02id\x18\x14 \x01(\fR\x02idB\b\n" +
 	"\x06_quotaB\x1a\n" +
 	"\x18_forget_uploads_after_ns\"*\n" +
 	"\n" +

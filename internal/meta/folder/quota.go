@@ -115,7 +115,9 @@ func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {
 	e := &expiry{shard: s, budget: expiryBudget}
 	switch {
 	case command.Quota != nil:
-		state.Usage.Quota = *command.Quota
+		if !s.isRepeat(v, command.Id) {
+			state.Usage.Quota = *command.Quota
+		}
 	case command.Count:
 		s.More = !e.count(v, state.Usage)
 	case command.DropThrough != 0:

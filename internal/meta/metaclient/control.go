@@ -61,8 +61,7 @@ func (c *Client) ReportSightings(ctx context.Context, report *wire.Sightings) er
 func (c *Client) Change(ctx context.Context, change *wire.Change) (*wire.ChangeReply, error) {
 	if len(change.Id) == 0 {
 		change = change.CloneVT()
-		change.Id = make([]byte, wire.IDSize)
-		_, _ = rand.Read(change.Id) // It never fails.
+		change.Id = newID()
 	}
 	whole, done := &wire.ChangeReply{}, 0
 	for _, part := range change.Split() {
@@ -179,4 +178,11 @@ func (c *Client) anyMap(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// newID names a request, so that its copies are known for what they are.
+func newID() []byte {
+	id := make([]byte, wire.IDSize)
+	_, _ = rand.Read(id) // It never fails.
+	return id
 }

@@ -55,6 +55,10 @@ func (c *Client) Admit(ctx context.Context, uploads *wire.UsageCommand) (*wire.A
 
 // ChangeUsage returns once a command is wholly done. Repeating one is harmless.
 func (c *Client) ChangeUsage(ctx context.Context, command *wire.UsageCommand) error {
+	if command.Quota != nil {
+		command = command.CloneVT()
+		command.Id = newID()
+	}
 	_, err := call(ctx, c, wire.ShardOf(command.Folder), bulk, wire.MetaChangeUsage, command)
 	return err
 }
