@@ -38,9 +38,6 @@ func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, changes rewind.
 	return report, err
 }
 
-// rereadAtOnce blocks take a slow disk well under the time that one request has.
-const rereadAtOnce = 64
-
 // recommit commits ops whose blocks the servers should already hold. As a
 // gateway does, it first has two servers confirm and stamp each.
 func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error) {
@@ -50,17 +47,21 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]
 	}
 	slices.SortFunc(hashes, func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
 	hashes = slices.Compact(hashes)
-	for {
+	for read := false; ; read = true {
 		epoch, err := a.Meta.Epoch(ctx, wire.ShardOf(folder))
 		if err != nil {
 			return nil, err
 		}
-		for some := range slices.Chunk(hashes, rereadAtOnce) {
-			if missing, err := a.Blocks.Secure(ctx, folder, epoch, some); err != nil {
+		unsure := hashes
+		if read { // Reading them all again could take until the next collection, and so for ever.
+			if unsure, err = a.Blocks.Present(ctx, folder, epoch, hashes); err != nil {
 				return nil, err
-			} else if len(missing) > 0 {
-				return nil, fmt.Errorf("at least %d blocks of the old revisions are no longer on the servers", len(missing))
 			}
+		}
+		if missing, err := a.Blocks.Secure(ctx, folder, epoch, unsure); err != nil {
+			return nil, err
+		} else if len(missing) > 0 {
+			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
 		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + authorSuffix, Ops: ops, Epoch: epoch})
 		if !reply.GetReconfirm() {

@@ -21,6 +21,23 @@ const (
 	mostUnstamped = 1 << 16
 )
 
+// lookupTime is allowed for each block that a request names, since one step has to look up all of a file's.
+const lookupTime = 2 * time.Millisecond
+
+// timeFor is how long the servers behind have for a request.
+func timeFor(request any) time.Duration {
+	var blocks int
+	switch request := request.(type) {
+	case *wire.CommitRequest:
+		for _, op := range request.Ops {
+			blocks += len(op.GetContent().GetHashes()) / wire.HashSize
+		}
+	case *wire.MissingRequest:
+		blocks = (len(request.Hashes) + len(request.Later)) / wire.HashSize
+	}
+	return workTimeout + time.Duration(blocks)*lookupTime
+}
+
 // evidence sorts a request's blocks by what it takes to be sure of them.
 type evidence struct {
 	inline    []*wire.Block // To be stored.

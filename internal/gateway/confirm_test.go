@@ -54,3 +54,8 @@ func TestStampsOutrunCollectionsThatKeepOvertakingThem(t *testing.T) {
 	const floorsInOneTry = 20
 	require.Greater(t, lead(8), uint64(floorsInOneTry))
 }
+
+func TestACommitHasTimeToLookUpEachOfItsBlocks(t *testing.T) {
+	require.Equal(t, workTimeout, timeFor(&wire.HeadsRequest{}))
+	require.Greater(t, timeFor(&wire.CommitRequest{Ops: []*wire.Op{fileOf(1, wire.MaxFileSize/wire.BlockSize)}}), 10*workTimeout)
+}

@@ -72,7 +72,7 @@ type handler[Request, Reply any] func(context.Context, *session, *Request) (*Rep
 // serve lets only an enrolled, unrevoked device through.
 func serve[Request, Reply any](s *Server, handle handler[Request, Reply]) func(context.Context, *rpc.Conn, *Request) (*Reply, error) {
 	return func(ctx context.Context, conn *rpc.Conn, request *Request) (*Reply, error) {
-		ctx, cancel := context.WithTimeout(ctx, workTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeFor(request))
 		defer cancel()
 		c := conn.Session.Load().(*session)
 		if _, err := s.authorize(ctx, c.device); err != nil {

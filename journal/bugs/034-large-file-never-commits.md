@@ -12,9 +12,11 @@ gave receipts only if all of it succeeded within 30 s, and the abandoned reads w
 and stamped. A device gains nothing by lying: the stamp still shuts out collection, and it could save any bytes anyway. The gateway reads in runs of 16 MiB, gives
 receipts as each ends, and holds a run's place in a window until it has, so retries cannot pile up. After 10 s it leaves the rest to the next request.
 
-The same mistake was in four more places:
+The same mistake was in more places:
+- Looking up a 1 TiB file's blocks took 25 s of the 30 on a starved machine. A request now has time for each block that it names, and the block client asks in rounds, for rewinds and restores too.
 - After a collection, a commit had all its *inherited* blocks read again: a whole file for an edit of one page. Now only if they are not retained.
 - The first edit of a 1 TiB file sent its hashes twice, which is over a command's limit. Over 65,536 inherited blocks are now stamped instead of listed.
+- An administrator's rewind likewise read everything again after each collection. This one was found by reading, and has no test of its own.
 - One lost block had every other block of its save asked about again.
 - A commit whose stamping takes longer than the time between two collections could be sent back for ever. From its third try it stamps ahead of the floor.
 
@@ -24,4 +26,4 @@ The same mistake was in four more places:
 is; it was so for ten minutes. An earlier gateway ignores the fields, and an earlier device gets only the receipts for each run.
 
 **Tests.** `TestACopyTooLargeForOneRequestIsReadAgainOnce` (`device/syncer`); `TestWhatAnUploadHasConfirmedIsNotReadAgain`, `TestACollectionHasNoInheritedBlockReadAgain`,
-`TestAnEditOfTheLargestFileFitsOneCommand` and `TestAQuestionAboutManyBlocksIsAnsweredForEach` (`gateway`).
+`TestAnEditOfTheLargestFileFitsOneCommand` and `TestAQuestionAboutManyBlocksIsAnsweredForEach` (`gateway`); `TestAServerIsAskedToReadFewBlocksAtOnce` (`blocks/blockclient`).

@@ -9,6 +9,8 @@
 **Fix.** It names the version of the folder's locks that its device knew. The shard remembers the last release of each of eight devices, and one version for all the rest. A request from before its device's release
 changes nothing, and is answered with the current version. A device that still wants the lock asks again with that; nobody is waiting for a duplicate's answer.
 
+A folder's quota and its brake's threshold had the same hole: a late copy undid the next setting. Each now has an id, which the shard remembers as it does an op's.
+
 **Cost.** Shard format 5, and new fields in the protocol. A round trip more when a device's copy of the locks is behind. An earlier device names no version, and is served as before.
 
-**Tests.** `TestARequestThatComesAgainAfterItsReleaseTakesNoLock`, `TestOthersReleasesDelayNoLock` and `TestFormatFourKeepsNoReleases` (`meta/folder`).
+**Tests.** `TestARequestThatComesAgainAfterItsReleaseTakesNoLock`, `TestOthersReleasesDelayNoLock`, `TestALateCopyOfAQuotaDoesNotUndoTheNext`, `TestALateCopyOfAThresholdDoesNotUndoTheNext` and `TestFormatFourKeepsNoReleases` (`meta/folder`).

@@ -12,8 +12,12 @@ import (
 	"vouch/internal/wire"
 )
 
-// spreadsAtOnce bounds the memory that one call's copying takes.
-const spreadsAtOnce = 4
+const (
+	// spreadsAtOnce bounds the memory that one call's copying takes.
+	spreadsAtOnce = 4
+	// A round of either takes a slow disk a few seconds.
+	lookupsAtOnce, readsAtOnce = 4096, 64
+)
 
 // inquiry is how to look for blocks, and what to do about them.
 type inquiry struct {
@@ -61,10 +65,26 @@ func (c *Client) Secure(ctx context.Context, folder, epoch uint64, hashes []wire
 	return c.spread(ctx, folder, epoch, missing)
 }
 
+// probe asks in rounds, so that no number of blocks makes a server seem slow, or holds up others' calls to it.
 func (c *Client) probe(ctx context.Context, folder uint64, hashes []wire.Hash, how inquiry) (missing []wire.Hash, err error) {
+	atOnce := lookupsAtOnce
+	if how.depth != wire.ProbeRequest_INDEX {
+		atOnce = readsAtOnce
+	}
+	for some := range slices.Chunk(hashes, atOnce) {
+		absent, err := c.probeRound(ctx, folder, some, how)
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, absent...)
+	}
+	return missing, nil
+}
+
+func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Hash, how inquiry) (missing []wire.Hash, err error) {
 	layout, each := c.Layout(), weight(nil)
 	if how.depth != wire.ProbeRequest_INDEX {
-		each = smallBatchBytes / 64 // Reading takes time, so calls are kept short.
+		each = smallBatchBytes / 16 // Reading takes time, so calls are kept short.
 	}
 	p := &poll{ballots: make([]ballot, len(hashes))}
 	keys := make([]wire.BlockKey, len(hashes))

@@ -271,6 +271,7 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	s.Brake = brakeReply(state, before, request)
 	s.dismissDamage(v, request)
 	switch {
+	case request.Verb == wire.BrakeRequest_SET_THRESHOLD && s.isRepeat(v, request.Id):
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD:
 		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices()}
 		kv.Save(s.tx, v.table(folderTag), state)

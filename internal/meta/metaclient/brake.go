@@ -8,6 +8,10 @@ import (
 
 // Brake asks about a folder's brake, or decides on a device that it has stopped.
 func (c *Client) Brake(ctx context.Context, request *wire.BrakeRequest) (*wire.BrakeReply, error) {
+	if request.Verb == wire.BrakeRequest_SET_THRESHOLD {
+		request = request.CloneVT()
+		request.Id = newID()
+	}
 	return call(ctx, c, wire.ShardOf(request.Folder), quick, wire.MetaBrake, request)
 }
 
