@@ -37,7 +37,9 @@ func TestADiskServesOnlyItsOwnCluster(t *testing.T) {
 	refuse := func() {
 		n.stop()
 		theirs := &oneShard{}
-		theirs.cluster.Store(&wire.ClusterMap{Version: 1, Servers: []*wire.Server{{Name: n.Name, Role: "block", PublicKey: []byte("theirs")}}})
+		theirs.cluster.Store(&wire.ClusterMap{Version: 1, Restore: &wire.Restore{}, Servers: []*wire.Server{
+			{Name: n.Name, Role: "block", PublicKey: []byte("theirs")}, {Name: "gateway", Role: "gateway", PublicKey: []byte("theirs too")},
+		}})
 		server, err := open(Config{
 			Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: rpctest.NewTrust(t).Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
 		}, theirs)

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/disk"
+	"vouch/internal/identity"
 	"vouch/internal/wire"
 )
 
@@ -62,7 +63,8 @@ func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap) error {
 			}
 		}
 		now := s.meta.Map()
-		if now.Restore == nil && !slices.ContainsFunc(now.Servers, func(server *wire.Server) bool { return mayList(last, server.PublicKey) }) {
+		restoring := now.Restore != nil && len(now.Addresses(identity.Gateway)) == 0 // Its servers all have new keys.
+		if !restoring && !slices.ContainsFunc(now.Servers, func(server *wire.Server) bool { return mayList(last, server.PublicKey) }) {
 			return s.errForeign()
 		}
 	}

@@ -9,9 +9,9 @@
 **Fix.** The data directory has a label with the cluster's first authority, checked before the store is opened. The label has a checksum, since a rotten disk must still catch up unaided, and one that fails it counts as absent.
 
 A label alone would leave every disk of the last release open to the same mistake until its first start. But repair already stores the last map that it worked under, with the servers' keys.
-An unlabelled disk is adopted if that map shares a key with the present one, has no keys, or the cluster was restored.
+An unlabelled disk is adopted if that map shares a key with the present one, has no keys, or a restore is under way. At first any cluster that had ever been restored adopted it, and a model testing the fix lost a stranger's disk that way.
 
-**Left.** A restored cluster shares the lost one's authority on purpose, so that surviving disks can be kept. It therefore takes the disks of the cluster that it was restored from, and any unlabelled one.
+**Left.** A restored cluster shares the lost one's authority on purpose, so that surviving disks can be kept. It therefore takes the disks of the cluster that it was restored from, and until it is opened any unlabelled one.
 
 **Cost.** One file of 64 bytes, which earlier releases ignore.
 
