@@ -23,15 +23,21 @@ func TestAHeldFileLeavesByNoOtherProgram(t *testing.T) {
 }
 
 func TestRsyncsPartialFileReplacesNothing(t *testing.T) {
-	need(t, "rsync", "setsid")
+	need(t, "rsync", "python3")
 	bed, a, b := pair(t)
 	a.Write("film", goodText)
 	a.Write("master", random(4<<20))
 	bed.Sync()
-	sh(t, a, `setsid rsync -aP --bwlimit 100 master film >/dev/null 2>&1 &
-		until test -s .film.*; do sleep 0.05; done
-		kill -TERM -- -$!; wait $! || true
-		while compgen -G '.film.*'; do sleep 0.05; done`)
+	// Its orphans are adopted by a parent that is slow to collect them, so a hidden one's exit code never comes.
+	sh(t, a, `python3 -c '
+import ctypes, glob, os, subprocess, time
+ctypes.CDLL(None).prctl(36, 1)
+rsync = subprocess.Popen("rsync -aP --bwlimit 100 master film".split(), start_new_session=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+while not any(map(os.path.getsize, glob.glob(".film.*"))): time.sleep(0.05)
+with open(f"/proc/{rsync.pid}/task/{rsync.pid}/children") as generator: os.kill(int(generator.read()), 9)
+os.killpg(rsync.pid, 15)
+while glob.glob(".film.*"): time.sleep(0.05)
+time.sleep(2.5)'`)
 	bed.Sync()
 	require.True(t, b.Read("film") == goodText, "it was interrupted")
 	require.Equal(t, 1, a.Status().Held)

@@ -90,6 +90,7 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 	save := finished.Save{
 		Size: w.draft.Size(), SizeBefore: int64(c.savedOf(h.node).GetContent().GetSize()), Synced: w.endsWithFsync(u),
 		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED, Waited: waited,
+		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0,
 	}
 	if e := c.entryOf(h.node); e != nil {
 		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0

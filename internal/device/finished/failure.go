@@ -23,6 +23,11 @@ func (h *history) brokeOff(p *program, save Save) bool {
 	return true
 }
 
+// leftStump goes by the time that rsync gives a partial file, since its exit code may come late or never.
+func (p *program) leftStump(save Save) bool {
+	return p.command.keepsStumps() && save.Backdated && !p.movedOn && (!p.status.isFinal() || !p.status.succeeded())
+}
+
 // isLog reports a file that is meant to end where its program fails. Where a program's standard error
 // cannot be seen, it shows as a second descriptor of the file.
 func (h *history) isLog(p *program, save Save) bool {

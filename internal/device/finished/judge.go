@@ -59,6 +59,7 @@ type Save struct {
 	Synced           bool // Its program ended it with an fsync.
 	Emptied          bool // It was opened to be replaced, or has been cut to nothing.
 	Journaled        bool // It is part of a database, whose journal says whether it is whole.
+	Backdated        bool // Its time has been set to the first second of 1970.
 	Name             string
 	Waited           time.Duration // Since the release. Limit asks for a decision now.
 }
@@ -121,7 +122,7 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return h.judgeStopped(p, signal, save)
 	case !closedIt && p.status.State == Unknown:
 		return h.unlessExcused(p, 0, unknown, save)
-	case h.brokeOff(p, save):
+	case h.brokeOff(p, save), p.leftStump(save):
 		return h.unlessExcused(p, 0, brokeOff, save)
 	}
 	return Verdict{}

@@ -90,6 +90,8 @@ func (w *world) step(words []string) {
 	case "opens":
 		w.use.End()
 		w.use = Open(inode, idOf("a"), w.watch, w.now)
+	case "backdated":
+		w.save.Backdated = true
 	case "kept":
 		w.save.Emptied = false
 	case "synced":
@@ -267,6 +269,8 @@ var stories = map[string]struct {
 	"a compiler lists dependencies":    {"named bad.d, a runs cc1, a writes, a closes, a drops 1", finished},
 	"a subshell ends with false":       {"a runs bash, a forked, a writes, a ends 1", finished},
 	"a hidden program seems to rest":   {"a hides, a catches INT, a writes, a closes, release, later", undecided},
+	"rsync's code never comes":         {"backdated, a runs rsync, a writes, a closes, a drops unsignalled, waited 2s", brokeOff},
+	"rsync copies a file of 1970":      {"backdated, a runs rsync, a writes, a closes, a drops 0", finished},
 	"a hidden log":                     {"a hides, a closes, a writes, a ends 2, a ends 2", finished},
 	"a hidden program's output":        {"a hides, a closes, a writes, a ends 2", brokeOff},
 	"an empty log":                     {"size 0, a logs, a closes, a ends 2", finished},
