@@ -31,6 +31,7 @@ type RaftMembers struct {
 	Voters        []string               `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners      []string               `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	MapVersion    uint64                 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // The cluster map that asked for the change.
+	AloneIn       uint64                 `protobuf:"varint,6,opt,name=alone_in,json=aloneIn,proto3" json:"alone_in,omitempty"`          // The last term in which the group had one voter, once it has gained another.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,13 @@ func (x *RaftMembers) GetLearners() []string {
 func (x *RaftMembers) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *RaftMembers) GetAloneIn() uint64 {
+	if x != nil {
+		return x.AloneIn
 	}
 	return 0
 }
@@ -812,14 +820,15 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\x05vouch\x1a\rcontrol.proto\"\x8c\x01\n" +
+	"\rreplica.proto\x12\x05vouch\x1a\rcontrol.proto\"\xa7\x01\n" +
 	"\vRaftMembers\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12\x1f\n" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
-	"mapVersion\"\xd3\x01\n" +
+	"mapVersion\x12\x19\n" +
+	"\balone_in\x18\x06 \x01(\x04R\aaloneIn\"\xd3\x01\n" +
 	"\n" +
 	"RaftRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +

@@ -28,6 +28,7 @@ func (m *RaftMembers) CloneVT() *RaftMembers {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.MapVersion = m.MapVersion
+	r.AloneIn = m.AloneIn
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -328,6 +329,9 @@ func (this *RaftMembers) EqualVT(that *RaftMembers) bool {
 		}
 	}
 	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.AloneIn != that.AloneIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +730,11 @@ func (m *RaftMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AloneIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AloneIn))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
@@ -1449,6 +1458,9 @@ func (m *RaftMembers) SizeVT() (n int) {
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
 	}
+	if m.AloneIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AloneIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1863,6 +1875,25 @@ func (m *RaftMembers) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AloneIn", wireType)
+			}
+			m.AloneIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AloneIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3716,6 +3747,25 @@ func (m *RaftMembers) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AloneIn", wireType)
+			}
+			m.AloneIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AloneIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

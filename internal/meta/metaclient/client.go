@@ -142,11 +142,16 @@ func (c *Client) metaServers() []*wire.Server {
 }
 
 // addresses lists everyone worth asking. The seeds stay in it, in case every
-// server in an old map has since been replaced.
+// server in an old map has since been replaced, and so do those that the credentials remember from the last run.
 func (c *Client) addresses() []string {
 	addresses := slices.Clone(c.cfg.Seeds)
 	for _, server := range c.metaServers() {
 		addresses = append(addresses, server.Address)
+	}
+	for _, server := range c.cfg.Dialer.Credentials.Known().Servers {
+		if server.Role == identity.Meta && server.Address != "" {
+			addresses = append(addresses, server.Address)
+		}
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)

@@ -16,11 +16,6 @@ func (c *Client) Renew(ctx context.Context) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := c.addresses()
-	for _, server := range c.cfg.Dialer.Credentials.Known().Servers {
-		if server.Role == identity.Meta && server.Address != "" && !slices.Contains(addresses, server.Address) {
-			addresses = append(addresses, server.Address)
-		}
-	}
 	type answer struct {
 		reply *wire.CertificateReply
 		err   error

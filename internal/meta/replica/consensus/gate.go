@@ -30,6 +30,7 @@ type finding struct {
 	lost    []string          // The voters that lost their disks, if too many did.
 	intact  int               // The voters that reported, did not, and hold something.
 	term    uint64
+	span    uint64 // The latest of any log. What earlier ones say of membership may have been given up.
 	floor   Position
 	begun   bool // Some log holds something.
 }
@@ -50,15 +51,14 @@ func (r *Replica) awaitsFounder(peer string) bool {
 	return r.log.last == Genesis && peer != r.Self && unused(r.reports[peer])
 }
 
-// weigh reads the reports, the replica's own among them.
-func weigh(self string, reports map[string]*wire.RaftReport) finding {
+// weigh reads the reports, the replica's own among them. It awaits the voters', and those of others.
+func weigh(self string, reports map[string]*wire.RaftReport, others []string) finding {
 	var f finding
-	var era uint64 // What a log from before it says of membership may have been given up.
 	for _, report := range reports {
-		f.term, f.begun, era = max(f.term, report.Term), f.begun || report.LastIndex > Genesis.Index, max(era, eraOf(report))
+		f.term, f.begun, f.span = max(f.term, report.Term), f.begun || report.LastIndex > Genesis.Index, max(f.span, spanOf(report))
 	}
 	for _, report := range reports {
-		if eraOf(report) == era && report.Members.GetIndex() > f.members.GetIndex() {
+		if spanOf(report) == f.span && report.Members.GetIndex() > f.members.GetIndex() {
 			f.members = report.Members
 		}
 	}
@@ -67,7 +67,7 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
-			if eraOf(report) == era && setAt(f.members).Before(setAt(proposed)) {
+			if spanOf(report) == f.span && setAt(f.members).Before(setAt(proposed)) {
 				asked = append(asked, proposed.Voters...)
 			}
 		}
@@ -90,6 +90,7 @@ func weigh(self string, reports map[string]*wire.RaftReport) finding {
 	if voters := f.members.GetVoters(); len(asked) == len(voters) && !slices.Contains(voters, self) && f.intact > len(voters)/2 {
 		asked = nil
 	}
+	asked = append(asked, others...)
 	slices.Sort(asked)
 	f.silent = slices.DeleteFunc(slices.Compact(asked), func(name string) bool { return reports[name] != nil })
 	if slices.Sort(f.lost); len(f.lost) <= len(f.members.GetVoters())/2 {
@@ -111,11 +112,7 @@ type gate struct {
 	override  *override // Until it has taken effect.
 }
 
-const (
-	inquiryTicks = 5
-	// A sole voter has nobody to ask, so it waits this long to be told that its group has grown since its disk was current.
-	soleVoterTicks = 10
-)
+const inquiryTicks = 5
 
 // inquire asks for the reports that are missing, and now and then for fresh
 // ones: a floor may have been overwritten, or the group may have moved on.
@@ -156,13 +153,15 @@ func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 // considerReports acts on what has been reported so far.
 func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
-	f := weigh(r.Self, r.reports)
+	f := weigh(r.Self, r.reports, r.possibleVoters())
 	r.finding = f
 	switch {
 	case f.members == nil:
 	case !isMember(f.members, r.Self):
 		r.retire(f)
-	case len(f.members.Voters) == 1 && r.ticks < soleVoterTicks:
+	case r.alone() && f.span > span(r.log.last.Term):
+		r.erase(nil)
+	case r.alone() && r.ticks < soleVoterTicks:
 	case f.conclusive() && r.raft == nil:
 		r.enter(f, f.term+1)
 	case f.conclusive():

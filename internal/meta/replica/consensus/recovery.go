@@ -6,8 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"vouch/internal/wire"
 )
 
 // A recovery goes on without some logs, which may return later and may have used any nearby term. Raft takes two
@@ -22,10 +20,6 @@ const (
 
 // Era returns the era of a term. It is zero until the group's first recovery.
 func Era(term uint64) uint64 { return term >> eraBits }
-
-func eraOf(report *wire.RaftReport) uint64 {
-	return Era(max(report.LastTerm, report.Members.GetTerm()))
-}
 
 // override is an administrator's word that only some servers remain.
 type override struct {

@@ -129,6 +129,7 @@ func (r *Replica) Tick(placement Placement, aside bool) {
 	r.ticks++
 	r.placement, r.aside = placement, aside
 	switch {
+	case r.leaveSolitude():
 	case r.state == raft.StateLeader:
 		r.steer()
 		r.raft.Tick()
@@ -155,6 +156,7 @@ func (r *Replica) Receive(from string, m *wire.RaftMessage) {
 		}
 	case r.raft == nil:
 		r.caller = from
+	case r.doubtsSolitude(from, m.Term):
 	case len(m.Entries) > 0 && r.log.tailBytes > backlogBytes && r.busy():
 		// Dropped: the leader will send them again.
 	case slices.Contains(peerMessages, pb.MessageType(m.Type)):

@@ -211,6 +211,9 @@ func (r *Replica) proposeMove(m move) {
 	case addLearner:
 		kind, after.Learners = pb.ConfChangeAddLearnerNode, append(after.Learners, m.server)
 	case promote:
+		if len(after.Voters) == 1 {
+			after.AloneIn = r.record.Term
+		}
 		kind, after.Voters = pb.ConfChangeAddNode, append(after.Voters, m.server)
 	default:
 	}
