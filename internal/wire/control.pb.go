@@ -450,10 +450,12 @@ func (x *Folder) GetName() string {
 }
 
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Folder        *Folder                `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	Permission    Permission             `protobuf:"varint,2,opt,name=permission,proto3,enum=vouch.Permission" json:"permission,omitempty"`
-	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"` // The number of the cluster's last restore. Not stored.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Folder     *Folder                `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Permission Permission             `protobuf:"varint,2,opt,name=permission,proto3,enum=vouch.Permission" json:"permission,omitempty"`
+	Restored   uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"` // The number of the cluster's last restore. Not stored.
+	// If it has been recovered since: that number, and then each later one, which is its recovery's time in microseconds. Not stored.
+	Recoveries    []uint64 `protobuf:"varint,91,rep,packed,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Grant) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *Grant) GetRecoveries() []uint64 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
 }
 
 type Device struct {
@@ -2955,13 +2964,16 @@ const file_control_proto_rawDesc = "" +
 	"\arestore\x18Z \x01(\v2\x0e.vouch.RestoreR\arestore\",\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"}\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9d\x01\n" +
 	"\x05Grant\x12%\n" +
 	"\x06folder\x18\x01 \x01(\v2\r.vouch.FolderR\x06folder\x121\n" +
 	"\n" +
 	"permission\x18\x02 \x01(\x0e2\x11.vouch.PermissionR\n" +
 	"permission\x12\x1a\n" +
-	"\brestored\x18Z \x01(\x04R\brestored\"\x8d\x01\n" +
+	"\brestored\x18Z \x01(\x04R\brestored\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18[ \x03(\x04R\n" +
+	"recoveries\"\x8d\x01\n" +
 	"\x06Device\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -179,6 +179,7 @@ type SnapshotReply struct {
 	Cursor        *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`                     // The same on every page.
 	Revisions     []*Revision            `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`               // A child may come before its directory.
 	NextPage      []byte                 `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // Empty on the last page.
+	Expired       *Cursor                `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`                   // The log is whole after this position.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +231,13 @@ func (x *SnapshotReply) GetRevisions() []*Revision {
 func (x *SnapshotReply) GetNextPage() []byte {
 	if x != nil {
 		return x.NextPage
+	}
+	return nil
+}
+
+func (x *SnapshotReply) GetExpired() *Cursor {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -748,11 +756,12 @@ const file_folder_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.vouch.LockSummaryR\x05value:\x028\x01\"=\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\x82\x01\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xab\x01\n" +
 	"\rSnapshotReply\x12%\n" +
 	"\x06cursor\x18\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\fR\bnextPage\"\xe9\x01\n" +
+	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12'\n" +
+	"\aexpired\x18\x04 \x01(\v2\r.vouch.CursorR\aexpired\"\xe9\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -830,16 +839,17 @@ var file_folder_proto_depIdxs = []int32{
 	11, // 1: vouch.HeadsReply.locks:type_name -> vouch.HeadsReply.LocksEntry
 	12, // 2: vouch.SnapshotReply.cursor:type_name -> vouch.Cursor
 	13, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
-	13, // 4: vouch.HistoryReply.revisions:type_name -> vouch.Revision
-	8,  // 5: vouch.RewindReply.steps:type_name -> vouch.RewindStep
-	14, // 6: vouch.RewindStep.ops:type_name -> vouch.Op
-	13, // 7: vouch.FindReply.revisions:type_name -> vouch.Revision
-	15, // 8: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
+	13, // 5: vouch.HistoryReply.revisions:type_name -> vouch.Revision
+	8,  // 6: vouch.RewindReply.steps:type_name -> vouch.RewindStep
+	14, // 7: vouch.RewindStep.ops:type_name -> vouch.Op
+	13, // 8: vouch.FindReply.revisions:type_name -> vouch.Revision
+	15, // 9: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_folder_proto_init() }

@@ -100,6 +100,7 @@ func (m *SnapshotReply) CloneVT() *SnapshotReply {
 	}
 	r := new(SnapshotReply)
 	r.Cursor = m.Cursor.CloneVT()
+	r.Expired = m.Expired.CloneVT()
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -464,6 +465,9 @@ func (this *SnapshotReply) EqualVT(that *SnapshotReply) bool {
 		}
 	}
 	if string(this.NextPage) != string(that.NextPage) {
+		return false
+	}
+	if !this.Expired.EqualVT(that.Expired) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -940,6 +944,16 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Expired != nil {
+		size, err := m.Expired.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.NextPage) > 0 {
 		i -= len(m.NextPage)
@@ -1525,6 +1539,10 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	}
 	l = len(m.NextPage)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Expired != nil {
+		l = m.Expired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2284,6 +2302,42 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 			m.NextPage = append(m.NextPage[:0], dAtA[iNdEx:postIndex]...)
 			if m.NextPage == nil {
 				m.NextPage = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Expired == nil {
+				m.Expired = &Cursor{}
+			}
+			if err := m.Expired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -4059,6 +4113,42 @@ func (m *SnapshotReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NextPage = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Expired == nil {
+				m.Expired = &Cursor{}
+			}
+			if err := m.Expired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

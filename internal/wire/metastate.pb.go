@@ -1001,8 +1001,9 @@ type ControlState struct {
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Totals        *Totals                `protobuf:"bytes,3,opt,name=totals,proto3" json:"totals,omitempty"`
-	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`            // As in the last Recovery.
-	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"` // As in Grant.
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`                       // As in the last Recovery.
+	Restored      uint64                 `protobuf:"varint,90,opt,name=restored,proto3" json:"restored,omitempty"`            // As in Grant.
+	Recoveries    []uint64               `protobuf:"varint,91,rep,packed,name=recoveries,proto3" json:"recoveries,omitempty"` // As in Grant, unless a restore has left another number last.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1071,13 @@ func (x *ControlState) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *ControlState) GetRecoveries() []uint64 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
 }
 
 type Scouting_Found struct {
@@ -1227,13 +1235,16 @@ const file_metastate_proto_rawDesc = "" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12#\n" +
-	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\x95\x01\n" +
+	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\xb5\x01\n" +
 	"\fControlState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x06totals\x18\x03 \x01(\v2\r.vouch.TotalsR\x06totals\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x04R\x03era\x12\x1a\n" +
-	"\brestored\x18Z \x01(\x04R\brestoredB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\brestored\x18Z \x01(\x04R\brestored\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18[ \x03(\x04R\n" +
+	"recoveriesB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_metastate_proto_rawDescOnce sync.Once

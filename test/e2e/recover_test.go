@@ -65,3 +65,29 @@ func TestARecoveryKeepsTheKeysThatServersUse(t *testing.T) {
 	bed.Device(1).Write("saved", "saved")
 	bed.Device(1).Wait()
 }
+
+func TestARecoveryThatLosesNothingBringsNoPurgedFileBack(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	absent, colleague := bed.Device(1), bed.Device(2)
+	absent.Write("purged", "secret")
+	bed.Sync()
+	bed.Shutdown("dev1")
+	require.NoError(t, os.Remove(colleague.Path("purged")))
+	colleague.Wait()
+	bed.RunAdmin("folder", "drop-history", "shared", "--yes").OK()
+	bed.Kill("meta3")
+	bed.Shutdown("meta2")
+	bed.Restart("meta2")
+	soon(t, "it waits", func() bool {
+		said := bed.RunAdmin("cluster", "status").Stderr
+		return strings.Contains(said, "until it hears from meta3") && strings.Contains(said, "no leader for groups 0 to")
+	})
+	bed.RunAdmin("cluster", "recover", "--accept-loss").OK()
+	colleague.Write("later", "text")
+	colleague.Wait()
+	bed.Restart("dev1")
+	bed.Sync()
+	require.NoFileExists(t, colleague.Path("purged"))
+	require.NoFileExists(t, absent.Path("purged"))
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,27 +72,33 @@ func (c *Core) confirmHistory(f *folder) error {
 }
 
 // hasDiverged judges a snapshot before any of it is applied. A position that has expired proves nothing: after a
-// restore it counts as lost, and otherwise every page is read for a contradiction.
+// restore it counts as lost, as after a recovery that is not shown to have kept it. Otherwise every page is read for a contradiction.
 func (c *Core) hasDiverged(f *folder, first *wire.SnapshotReply, next snapshotPages) (diverged bool, _ error) {
 	var cursor, known *wire.Cursor
 	var restored bool
+	var recoveredNs int64
 	c.locked(func() {
 		cursor, known, diverged, restored = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack, f.restored != c.knownRestore(f)
+		if i := slices.Index(f.recoveries, c.knownRestore(f)); i >= 0 && i+1 < len(f.recoveries) {
+			recoveredNs = int64(f.recoveries[i+1]) * int64(time.Microsecond)
+		}
 	})
 	if diverged {
 		return true, nil
 	}
 	history, err := c.compareHistory(f, known, first.Cursor)
-	if err != nil || history != safe.Unknown || restored {
+	if err != nil || history != safe.Unknown || restored && recoveredNs == 0 {
 		return history != safe.Same, err
 	}
+	kept := !restored || safe.Survived(positionOf(known), positionOf(first.Expired), recoveredNs)
 	err = next.each(first, func(page *wire.SnapshotReply) error {
 		inChunks(c, page.Revisions, func(revision *wire.Revision) {
+			kept = kept || safe.Survived(positionOf(known), positionOfRevision(revision), recoveredNs)
 			diverged = diverged || safe.Contradicts(positionOf(cursor), positionOfRevision(revision), string(c.peek(key{f, revision.File}).GetRemote().GetId()))
 		})
 		return nil
 	})
-	return diverged, err
+	return diverged || !kept, err
 }
 
 // stake is local content that a revision from another history would replace.

@@ -27,8 +27,9 @@ type folder struct {
 	queue         *outbox.Queue[*op]
 	savedDeferral *wire.Deferral // As in deferralTable.
 
-	restored uint64 // As in its grant.
-	resent   uint64 // The last position in the queue once lost work had been put first.
+	restored   uint64   // As in its grant.
+	recoveries []uint64 // Likewise.
+	resent     uint64   // The last position in the queue once lost work had been put first.
 
 	rebuildRunning bool
 	postponed      map[spot]bool                 // The mirror's marks, until it is rebuilt.
@@ -122,13 +123,14 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	c.mu.Lock()
 	defer c.unlock()
 	permissions, restored := map[uint64]wire.Permission{}, uint64(0)
+	var recoveries []uint64
 	for _, grant := range grants {
 		id, name := grant.GetFolder().GetId(), grant.GetFolder().GetName()
 		if err := wire.CheckName([]byte(name)); err != nil {
 			c.cfg.Logger.Warn("ignoring a folder with an unusable name", "error", err)
 			continue
 		}
-		permissions[id], restored = grant.Permission, grant.Restored
+		permissions[id], restored, recoveries = grant.Permission, grant.Restored, grant.Recoveries
 		switch f := c.folderWithID(id); {
 		case grant.Permission == wire.Permission_NONE:
 		case f == nil:
@@ -143,6 +145,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	for _, f := range c.all {
 		f.Member, f.Writer = permissions[f.Id] != wire.Permission_NONE, permissions[f.Id] == wire.Permission_WRITE
 		if c.saveFolder(f); f.Member {
+			f.recoveries = recoveries
 			c.noteRestore(f, restored)
 		}
 	}

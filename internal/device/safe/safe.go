@@ -48,6 +48,12 @@ func Contradicts(known, newest Position, knownNewest string) bool {
 	return newest.Seq <= known.Seq && newest.ID != knownNewest
 }
 
+// Survived is for a position that has expired, from before a recovery at the given time. It reports whether another
+// position, of the present history, shows that the recovery kept it: that one is no earlier, and was committed before then.
+func Survived(known, present Position, recoveredNs int64) bool {
+	return present.Seq >= known.Seq && present.TimeNs != 0 && present.TimeNs < recoveredNs
+}
+
 // Revision is an id, and anything that tells its content from all other. The zero value is none.
 type Revision struct{ ID, Content string }
 

@@ -66,7 +66,7 @@ func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err 
 	if grants := grantsKey(request.Device); !reply.Device.Revoked {
 		kv.Scan(r, grants, grants.End(), func(key, value []byte) bool {
 			grant := kv.Decode[wire.Grant](key, value)
-			grant.Restored, reply.Grants = state.Restored, append(reply.Grants, grant)
+			grant.Restored, grant.Recoveries, reply.Grants = state.Restored, recoveries(state), append(reply.Grants, grant)
 			return true
 		})
 	}

@@ -57,6 +57,19 @@ func (m *machine) markRecovery(seen *wire.Recovery) {
 // goBack has every device welcomed again as after a restore, so that it sends nothing until it knows what was lost.
 // The number follows the clock, since the lost history may have drawn some too.
 func (m *machine) goBack() {
+	const remembered = 16
+	earlier := recoveries(m.state)
+	if earlier == nil {
+		earlier = []uint64{m.state.Restored}
+	}
 	m.state.Restored = max(m.state.Restored+1, uint64(max(m.command.TimeNs, 0)/int64(time.Microsecond)))
+	m.state.Recoveries = append(earlier[max(0, len(earlier)-remembered):], m.state.Restored)
 	m.state.Version += lostVersions
+}
+
+func recoveries(state *wire.ControlState) []uint64 {
+	if n := len(state.Recoveries); n > 0 && state.Recoveries[n-1] == state.Restored {
+		return state.Recoveries
+	}
+	return nil
 }

@@ -100,7 +100,7 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 			return nil, rpc.Errorf(rpc.NotFound, "the snapshot's position is no longer retained: start again")
 		}
 	}
-	reply := &wire.SnapshotReply{Cursor: cursor}
+	reply := &wire.SnapshotReply{Cursor: cursor, Expired: &wire.Cursor{Seq: state.Expired.Seq, Revision: state.Expired.Revision, TimeNs: state.ExpiredTimeNs}}
 	var p page
 	kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), func(key, value []byte) bool {
 		file := kv.LastNumber(key)
