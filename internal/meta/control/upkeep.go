@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"vouch/internal/meta/kv"
@@ -63,7 +64,7 @@ func (m *machine) goBack() {
 		earlier = []uint64{m.state.Restored}
 	}
 	m.state.Restored = max(m.state.Restored+1, uint64(max(m.command.TimeNs, 0)/int64(time.Microsecond)))
-	m.state.Recoveries = append(earlier[max(0, len(earlier)-remembered):], m.state.Restored)
+	m.state.Recoveries = slices.Concat(earlier[max(0, len(earlier)-remembered):], []uint64{m.state.Restored})
 	m.state.Version += lostVersions
 }
 

@@ -54,9 +54,10 @@ func (r *Replica) doubtsSolitude(from string, term uint64) bool {
 }
 
 // leaveSolitude ends the span in which a leader's group had one voter, and reports whether it did.
+// An earlier release did not note that, so any group that has changed its members leaves the first span.
 func (r *Replica) leaveSolitude() bool {
 	m := r.log.members
-	if r.state != raft.StateLeader || len(m.Voters) == 1 || m.AloneIn == 0 || span(m.AloneIn) != span(r.record.Term) {
+	if r.state != raft.StateLeader || len(m.Voters) == 1 || m.Index == Genesis.Index || span(m.AloneIn) != span(r.record.Term) {
 		return false
 	}
 	r.skipTo((span(r.record.Term) + 1) << spanBits)
