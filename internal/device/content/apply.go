@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"vouch/internal/device/record"
 	"vouch/internal/disk"
@@ -58,10 +59,14 @@ func (v *Version) applyInPlace() (bool, error) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !v.state.Applied && v.state.Overlay && (v.state.Forked || b.doomed.Load() || !b.current.EqualVT(v.base.content)) {
+		return false, nil
+	}
+	moves, err := v.mustMove(b)
+	if err != nil {
+		return false, err
+	}
 	if !v.state.Applied {
-		if v.state.Overlay && (v.state.Forked || b.doomed.Load() || !b.current.EqualVT(v.base.content)) {
-			return false, nil
-		}
 		if err := v.prepare(b); err != nil {
 			return false, err
 		}
@@ -76,7 +81,7 @@ func (v *Version) applyInPlace() (bool, error) {
 	if err := v.store.journal.Sync(); err != nil {
 		return false, err
 	}
-	if err := v.copyPages(b); err != nil {
+	if err := v.copyPages(b, moves); err != nil {
 		return false, err
 	}
 	v.becomeFlat(b, true)
@@ -85,19 +90,21 @@ func (v *Version) applyInPlace() (bool, error) {
 
 // copyPages can be repeated, so long as later versions are then repeated too.
 // It copies rot as it finds it: the block's hash exposes that to any reader.
-func (v *Version) copyPages(b *body) error {
+func (v *Version) copyPages(b *body, moves bool) error {
 	file, _, err := b.openToMend()
 	if err != nil {
 		return err
 	}
-	layout := v.state.Current
+	layout, moved := v.state.Current, mover{v: v, body: file}
 	for run := range layout.Runs(0, layout.Size) {
 		switch {
 		case run.Source == record.Zero:
 			// The last page is freed only if the range covers all of it.
 			err = file.PunchHole(run.Offset, pageCeiling(run.End)-run.Offset)
 		case run.Source != record.Base && v.side(run.Source) != b.file:
-			err = v.copyRun(file, run)
+			if err = v.copyRun(file, run); err == nil && moves {
+				err = moved.noteCopied(run)
+			}
 		}
 		if err != nil {
 			return err
@@ -109,7 +116,7 @@ func (v *Version) copyPages(b *body) error {
 func (v *Version) copyRun(to disk.File, run record.Run) error {
 	data, giveBack := v.store.borrow(int(run.End - run.Offset))
 	defer giveBack()
-	n, err := v.side(run.Source).read(data, run.Offset)
+	n, err := v.readWritten(run.Source, data, run.Offset)
 	if err == nil && n > 0 {
 		_, err = to.WriteAt(data[:n], run.Offset)
 	}
@@ -146,7 +153,10 @@ func (v *Version) applyToNewBody() error {
 	if err := v.copyToBody(b.id); err != nil {
 		return err
 	}
-	if err := v.log(&record.Entry{Apply: true, Settle: true, Sealed: v.frozenIn(b)}); err != nil {
+	v.mu.Lock()
+	err := v.log(&record.Entry{Apply: true, Settle: true, Sealed: v.frozenIn(b)})
+	v.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	// The caller will change this body, so a restart must not copy over it again.
@@ -164,13 +174,18 @@ func (v *Version) applyToNewBody() error {
 }
 
 func (v *Version) copyToBody(id ID) error {
+	if err := v.store.checkFits(v.copyBytes()); err != nil {
+		return err
+	}
 	fsys := v.store.cfg.Disk
 	file, err := fsys.OpenFile(Path(id), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := v.copyTo(file); err != nil {
+	if err := v.copyTo(file); errors.Is(err, syscall.ENOSPC) {
+		return errors.Join(err, file.Truncate(0))
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), fsys.SyncDir(bodiesDir))
@@ -214,7 +229,7 @@ func (v *Version) readUnverified(pages []byte, offset int64) (failure error) {
 		var err error
 		switch part := pages[run.Offset-offset : run.End-offset]; {
 		case run.Source >= record.SideA:
-			err = salvage(part, func(p []byte, at int) (int, error) { return v.side(run.Source).read(p, run.Offset+int64(at)) })
+			err = salvage(part, func(p []byte, at int) (int, error) { return v.readWritten(run.Source, p, run.Offset+int64(at)) })
 		case run.Source == record.Base && v.base != nil:
 			v.base.mu.RLock()
 			err = v.base.readUnverified(part, run.Offset)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"vouch/internal/device/patient"
@@ -30,6 +31,9 @@ type verifiedRead func(ctx context.Context, p []byte, offset int64) (int, error)
 
 func (v *Version) setAside(reason string, read verifiedRead) (quarantine.Item, error) {
 	defer v.Retain().Close()
+	if err := v.store.checkFits(v.copyBytes()); err != nil {
+		return quarantine.Item{}, err
+	}
 	kept, path := v.store.cfg.Quarantine, v.currentName().Path
 	if !v.fillGaps() {
 		return kept.Keep(path, reason+quarantine.OnlyChangedBlocks, v.copyRemains)
@@ -178,7 +182,13 @@ func (d *Draft) SetAside(reason string) (item quarantine.Item, err error) {
 		item, err = s.cfg.Quarantine.Move(v.currentName().Path, reason+note, Path(v.ID()))
 	}
 	if !movable || errors.Is(err, fs.ErrNotExist) { // An attempt that failed late may have moved it.
-		item, err = v.setAside(reason, d.ReadAt)
+		bytes := v.copyBytes()
+		if err = RoomOn(s.cfg.Disk).Admit(Need{bytes, bytes}); err == nil {
+			item, err = v.setAside(reason, d.ReadAt)
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			item, err = d.moveAside(reason)
+		}
 	}
 	if err != nil {
 		return item, err

@@ -25,6 +25,8 @@ type body struct {
 	file    *lazyFile
 	partial atomic.Bool
 	doomed  atomic.Bool
+	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
+	evictions atomic.Uint64
 
 	mu       sync.RWMutex
 	current  *wire.Content          // What the file should hold. Nil if not known yet.
@@ -43,17 +45,30 @@ func (b *body) release() {
 	}
 }
 
-// needed reports whether a draft or a usable version stands on b. The store is locked.
-func (b *body) needed() bool {
+// abandoned reports whether b was removed and will never be read again, so that
+// even an Apply that was cut short need not be finished. The store is locked.
+func (b *body) abandoned() bool {
+	if !b.doomed.Load() {
+		return false
+	}
 	for v := range b.versions {
-		if v.needed() {
+		if v.mayBeRead() {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *Version) mayBeRead() bool {
+	for child := range v.children {
+		if child.mayBeRead() {
 			return true
 		}
 	}
-	return false
+	return v.opens > 0 || v.queued()
 }
 
-// inUse is needed, except that a retired edit does not count for the version beneath it.
+// inUse reports whether a draft or a usable version stands on b. The store is locked.
 func (b *body) inUse() bool {
 	for v := range b.versions {
 		if v.opens > 0 || v.queued() {
@@ -206,6 +221,7 @@ func (v *Version) Evict() error {
 	if !v.becomePartial() {
 		return errInUse
 	}
+	b.evictions.Add(1)
 	file, err := b.file.open(0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

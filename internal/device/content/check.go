@@ -47,6 +47,7 @@ func (v *Version) check(ctx context.Context, pace Pace, fill bool) error {
 	if !v.isFlat() {
 		return v.checkLayered(ctx, pace, fill)
 	}
+	evictions := v.body.evictions.Load()
 	fill = fill || !v.body.partial.Load()
 	err := eachBlock(ctx, blockCount(v.content), parallelism, func(ctx context.Context, block int) error {
 		if !fill {
@@ -63,7 +64,7 @@ func (v *Version) check(ctx context.Context, pace Pace, fill bool) error {
 		return err
 	}
 	name := v.currentName()
-	item, err := v.finishCheck(name)
+	item, err := v.finishCheck(name, evictions)
 	if item != "" {
 		v.store.report(Damage{Name: name, Quarantine: item, Err: err})
 	}
@@ -208,13 +209,17 @@ func (v *Version) isCurrent() bool {
 	return v.body.current.EqualVT(v.content)
 }
 
+var errEvicted = errors.New("it was evicted meanwhile")
+
 // finishCheck sets the size of a body whose every block was found good.
-func (v *Version) finishCheck(name Name) (item string, err error) {
+func (v *Version) finishCheck(name Name, evictions uint64) (item string, err error) {
 	b, want := v.body, int64(v.content.Size)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.current.EqualVT(v.content) {
 		return "", nil
+	} else if b.evictions.Load() != evictions {
+		return "", errEvicted
 	}
 	file, size, err := b.openToMend()
 	if err == nil && size > want {

@@ -13,23 +13,19 @@ import (
 func (v *Version) prepare(b *body) error {
 	s := v.store
 	readers, passed, lasting := v.othersOn(b)
-	for _, reader := range readers {
-		for block := range blockCount(reader) {
-			hash, length := reader.BlockHash(block), reader.BlockLength(block)
-			_, kept := b.kept[hash]
-			if kept || hasBlock(v.content, block, hash) || IsHole(reader, block) ||
-				blockStart(block)+int64(length) <= v.state.Current.Intact {
-				continue
-			}
-			data, giveBack := s.borrow(length)
-			_, err := b.file.read(data, blockStart(block)) // Whoever reads the copy verifies it.
-			if err == nil {
-				err = s.keep(b, hash, data, lasting)
-			}
-			giveBack()
-			if err != nil {
-				return err
-			}
+	losing, bytes := v.aboutToLose(b, readers)
+	if err := s.checkFits(bytes); err != nil {
+		return err
+	}
+	for _, lost := range losing {
+		data, giveBack := s.borrow(lost.length)
+		_, err := b.file.read(data, lost.offset) // Whoever reads the copy verifies it.
+		if err == nil {
+			err = s.keep(b, lost.hash, data, lasting)
+		}
+		giveBack()
+		if err != nil {
+			return err
 		}
 	}
 	for _, other := range passed {
@@ -38,6 +34,32 @@ func (v *Version) prepare(b *body) error {
 		}
 	}
 	return v.log(&record.Entry{Apply: true, Sealed: v.frozenIn(b)})
+}
+
+type storedBlock struct {
+	hash   wire.Hash
+	offset int64
+	length int
+}
+
+// aboutToLose lists, once each, the blocks of readers that applying v would take from a body.
+func (v *Version) aboutToLose(b *body, readers []*wire.Content) (losing []storedBlock, bytes int64) {
+	listed := map[wire.Hash]bool{}
+	for _, reader := range readers {
+		for block := range blockCount(reader) {
+			hash, length := reader.BlockHash(block), reader.BlockLength(block)
+			_, kept := b.kept[hash]
+			if kept || listed[hash] || hasBlock(v.content, block, hash) || IsHole(reader, block) ||
+				blockStart(block)+int64(length) <= v.state.Current.Intact {
+				continue
+			}
+			listed[hash], losing = true, append(losing, storedBlock{hash, blockStart(block), length})
+			if !b.partial.Load() {
+				bytes += int64(length)
+			}
+		}
+	}
+	return losing, bytes
 }
 
 // othersOn returns what else is read from a body, the versions and overlays that

@@ -103,7 +103,7 @@ func (v *Version) side(source record.Source) *lazyFile { return v.sides[source-r
 
 func (v *Version) readSide(layout *record.Layout, run record.Run, part []byte) error {
 	for range 2 { // This is the only copy, so a flip in the buffer must not condemn it.
-		if n, err := v.side(run.Source).read(part, run.Offset); err != nil {
+		if n, err := v.readWritten(run.Source, part, run.Offset); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnreadable, err)
 		} else if n == len(part) && layout.Match(run.Offset, part) {
 			return nil

@@ -16,7 +16,7 @@ func (s *Store) redo(pick func(*Version) bool) (failure error) {
 	var torn []*Version
 	s.mu.Lock()
 	for v := range s.torn {
-		if pick(v) {
+		if pick(v) && !v.body.abandoned() {
 			v.retain()
 			torn = append(torn, v)
 		}

@@ -48,15 +48,23 @@ func (s *Store) Tidy() error {
 	return nil
 }
 
-// FreeNow deletes the removed bodies that nothing needs, without first making that
-// durable. It is for a disk too full for Tidy. If a power cut then brings back a
+// FreeNow deletes the removed bodies that nothing needs, and their edits, without first making
+// that durable. It is for a disk too full for Tidy. If a power cut then brings back a
 // version or an index entry for one of them, its bytes have to be fetched again.
 func (s *Store) FreeNow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for b := range s.swept {
-		if b.doomed.Load() && !b.needed() {
-			_ = s.removeFile(Path(b.id)) // Tidy tries again.
+		if !b.abandoned() {
+			continue
+		}
+		_ = s.removeFile(Path(b.id)) // Tidy tries again.
+		for v := range b.versions {
+			for i, side := range v.sides {
+				if v.hasSide[i] {
+					_ = s.removeFile(side.name)
+				}
+			}
 		}
 	}
 }
@@ -82,7 +90,7 @@ func (s *Store) chores() (chores []chore, doomed map[*body]bool) {
 	doomed = map[*body]bool{}
 	for v := range s.untidy {
 		_, torn := s.torn[v]
-		if spent := v.flat || !v.needed() && !torn; spent || !v.retireLogged {
+		if spent := v.flat || !v.needed() && (!torn || v.body.abandoned()); spent || !v.retireLogged {
 			chores = append(chores, chore{v, v.unsettled, v.retired, spent})
 			if v.body.doomed.Load() {
 				doomed[v.body] = true
@@ -145,7 +153,7 @@ func (s *Store) redoBody(b *body) error {
 	s.mu.Unlock()
 	slices.SortFunc(applied, func(a, b *Version) int { return cmp.Compare(a.state.Order, b.state.Order) })
 	for _, v := range applied {
-		if err := v.copyPages(b); err != nil {
+		if err := v.copyPages(b, false); err != nil {
 			return err
 		}
 	}
@@ -187,6 +195,7 @@ func (s *Store) forget(chores []chore) error {
 		}
 		if c.spent && c.retire {
 			v.journaled = false
+			delete(s.torn, v)
 			v.dropIfDone()
 		}
 	}

@@ -17,13 +17,16 @@ type inbox struct {
 	incoming map[key]arrival
 	blocked  map[key]map[uint64]struct{} // Who waits for each entry.
 	claims   map[spot]uint64             // Who is to get each name.
-	learning *learning                   // Set while an update is applied.
+	defeats  map[key]defeat
+	learning *learning // Set while an update is applied.
 
-	wanted     map[key]*transfer // Nil while it is queued, or leftToUpdate.
-	stalled    map[key]error     // Failed, and tried again now and then.
-	downloads  fetch.Queue[key]
-	donors     []*content.Version // Replaced content that a download may still want.
-	prefetches *fetch.Prefetcher[*content.Stage]
+	wanted      map[key]*transfer // Nil while it is queued, or leftToUpdate.
+	stalled     map[key]error     // Failed, and tried again now and then.
+	downloads   fetch.Queue[key]
+	localCopies fetch.Queue[key]   // Downloads of what another file here holds. They wait for no network.
+	copying     map[key]bool       // Those, until they end.
+	donors      []*content.Version // Replaced content that a download may still want.
+	prefetches  *fetch.Prefetcher[*content.Stage]
 
 	// While these are above zero, revisions show in another order than the log's.
 	snapshots    map[*folder]int
@@ -33,8 +36,14 @@ type inbox struct {
 func (c *Core) newInbox() inbox {
 	return inbox{
 		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{}, claims: map[spot]uint64{},
-		wanted: map[key]*transfer{}, stalled: map[key]error{}, snapshots: map[*folder]int{},
+		defeats: map[key]defeat{}, wanted: map[key]*transfer{}, stalled: map[key]error{}, snapshots: map[*folder]int{},
 		prefetches: new(fetch.Prefetcher[*content.Stage]),
+		copying:    map[key]bool{},
+		localCopies: fetch.Queue[key]{
+			Lock: &c.mu, Spawn: c.spawn,
+			Online:   func() bool { return !c.closed },
+			Download: func(k key) { c.download(withoutFetch(c.ctx), k, nil) },
+		},
 		downloads: fetch.Queue[key]{
 			Lock: &c.mu, Spawn: c.spawn,
 			Online:   func() bool { return c.connected.Load() && !c.closed },
@@ -55,6 +64,12 @@ var leftToUpdate = new(transfer)
 // want asks for the bytes that an entry lacks.
 func (c *Core) want(k key, wanted *wire.Content) {
 	if _, already := c.wanted[k]; already {
+		return
+	}
+	if c.stalled[k] == nil && isComing(c.get(k)) && c.hasElsewhere(k.folder, wanted) {
+		c.wanted[k], c.copying[k] = nil, true
+		c.localCopies.Add(k, wanted)
+		c.announceChange()
 		return
 	}
 	if l := c.learning; l != nil && l.inline.MayFinish(wanted) {
@@ -111,7 +126,7 @@ func (c *Core) download(ctx context.Context, k key, inline fetch.Inline) {
 	defer t.close()
 	ctx = context.WithValue(ctx, sourcesKey{}, &t.sources)
 	var version *content.Version
-	err := c.checkRoom(t)
+	err := c.admitTransfer(t)
 	switch {
 	case err != nil:
 	case t.shown != nil:
@@ -155,6 +170,7 @@ func (c *Core) beginTransfer(k key, inline fetch.Inline) *transfer {
 		delete(c.wanted, k)
 		delete(c.stalled, k)
 		delete(c.damaged, k)
+		delete(c.copying, k)
 		c.announceChange()
 		return nil
 	}
@@ -181,7 +197,11 @@ func (t *transfer) close() {
 func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err error) {
 	e := c.get(k)
 	c.announceChange()
-	if errors.Is(err, errNoFetch) {
+	if c.copying[k] {
+		delete(c.copying, k)
+		c.revisit(e) // Offline, it has to go back if that failed.
+	}
+	if delete(c.admitted, t); errors.Is(err, errNoFetch) {
 		c.schedule(k, t.want)
 		return
 	}

@@ -100,6 +100,16 @@ func (c *Core) findDonors(e *file, want, have *wire.Content) (donors []*content.
 	return donors
 }
 
+// hasElsewhere reports whether some file here holds, or has just held, all of some large content, as after a colleague's rename over another.
+func (c *Core) hasElsewhere(f *folder, want *wire.Content) bool {
+	if want.GetSize() <= wire.MaxSmallBytes {
+		return false
+	}
+	holder := c.get(key{f, decodeCount(c.index.Get(blockKey(f, want.BlockHash(0))))})
+	return holder != nil && entry.SameContent(holder.LastWhole().GetContent(), want) ||
+		slices.ContainsFunc(c.donors, func(donor *content.Version) bool { return entry.SameContent(donor.Manifest().Content, want) })
+}
+
 // openWhole opens the revision that an entry has whole, or returns nil.
 func (c *Core) openWhole(e *file) *content.Version {
 	if e == nil || e.Kind != wire.Kind_FILE || e.LastWhole() == nil || e.folder.Rebuilding {

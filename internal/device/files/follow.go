@@ -56,7 +56,7 @@ func (c *Core) nextStep(e *file) plan.Step {
 	onlyEdits := moved && order.OnlyEdit(c.queued[e.key], (*op).request)
 	succeeds := e.Place == nil && c.handed[spotOf(e.folder, e.Remote.GetPlace())] != nil // It takes the name even offline.
 	return plan.Incoming(e.Entry, plan.Facts{
-		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds,
+		Queued: queued, OnlyEdits: onlyEdits, Offline: c.isOffline(e.folder) && !succeeds && !c.copying[e.key],
 		InUse: e.Kind == wire.Kind_FILE && e.Agreed != nil && (!queued || onlyEdits) && !e.ShowsRemote() && c.inUse(e) || c.wouldMoveDatabase(e),
 	})
 }

@@ -68,6 +68,7 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 		c.changeKind(e, revision.Kind)
 	}
 	c.noteWork(e, revision)
+	c.noteRival(e, revision)
 	c.weighAgainstMoves(e, revision)
 	e.Remote, e.ConflictOf = revision.CloneVT(), revision.ConflictOf
 	if own := slices.IndexFunc(c.queued[k], func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }); own >= 0 {

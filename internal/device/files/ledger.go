@@ -120,6 +120,7 @@ func (c *Core) save(e *file) {
 		e.claimed = claimed
 	}
 	order.Review(e.Entry)
+	c.noteStaleSave(e)
 	if applied := e.Applied(); e.Saved == nil || applied == e.Saved {
 		e.Earlier = nil
 	} else if applied != nil {
@@ -233,6 +234,7 @@ func (c *Core) record(e *file) {
 	c.trackVersions(e, old)
 	c.recordBlocks(e, old.LastWhole().GetContent(), e.LastWhole().GetContent())
 	c.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(old)
+	c.reviewKeep(e, old)
 	c.markMirror(e, old)
 	c.watchRules(e, old)
 	c.watchJournal(e, old)

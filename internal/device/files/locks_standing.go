@@ -65,7 +65,12 @@ func (c *Core) standing(subject locks.File) (s locks.Standing) {
 // AwaitHead implements locks.Files.
 func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole bool) error {
 	if whole {
-		_, err := c.AwaitShown(ctx, head)
+		if _, err := c.AwaitShown(ctx, head); err != nil {
+			return err
+		}
+		var k key
+		c.locked(func() { k = key{c.folderWithID(head.Folder), head.File} })
+		_, err := c.awaitWhole(ctx, k, func(int64) {})
 		return err
 	}
 	var keptBack error

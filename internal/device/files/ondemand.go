@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,8 +17,18 @@ import (
 
 const progressEvery = 200 * time.Millisecond
 
-// keepOf returns the choice made for an entry, or for the nearest directory above it.
+// keepOf is chosenFor, except that a file which a person has locked here is pinned: they may work on it offline.
 func (c *Core) keepOf(e *file) entry.Keep {
+	if e.exists() && e.Kind == wire.Kind_FILE {
+		if lock := e.folder.locks.Of(e.id, e.Place); lock != nil && c.foreign(lock) == nil && !lock.Automatic {
+			return entry.Keep_PINNED
+		}
+	}
+	return c.chosenFor(e)
+}
+
+// chosenFor returns the choice made for an entry, or for the nearest directory above it.
+func (c *Core) chosenFor(e *file) entry.Keep {
 	for depth := 0; e != nil && depth <= wire.MaxDepth; depth++ {
 		if e.Keep != entry.Keep_INHERIT || e.isRoot() {
 			return e.Keep
@@ -36,14 +47,14 @@ func (c *Core) choose(path string, keep entry.Keep, overrides func(entry.Keep) b
 		if e, err = c.findKnown(path); err != nil {
 			return
 		}
-		if keep == entry.Keep_ON_DEMAND && c.keepOf(e) == entry.Keep_PINNED {
+		if keep == entry.Keep_ON_DEMAND && c.chosenFor(e) == entry.Keep_PINNED {
 			err = errors.New("it is pinned: run `vouch unpin` first")
 			return
 		}
 		if keep == entry.Keep_ON_DEMAND {
 			c.index.Put(evictedTable.in(e.folder), present)
 		}
-		if top = e.key; overrides(c.keepOf(e)) {
+		if top = e.key; overrides(c.chosenFor(e)) {
 			e.Keep = keep
 			c.save(e)
 		}
@@ -136,25 +147,33 @@ func (c *Core) Evict(path string, progress report.Progress) (freed int64, err er
 	var stored []key
 	var whole bool
 	var unconfirmed error
-	if err = c.settle(false); err == nil {
-		err = c.choose(path, entry.Keep_ON_DEMAND, func(keep entry.Keep) bool { return keep != entry.Keep_PINNED }, func(e *file) {
-			if c.evictable(e) && (!e.Saved.Partial || c.cachedBytes(e.Saved.Body) > 0) {
-				stored, whole = append(stored, e.key), whole || !e.Saved.Partial
-			}
-		})
+	list := func(e *file) {
+		if c.evictable(e) && (!e.Saved.Partial || c.cachedBytes(e.Saved.Body) > 0) {
+			stored, whole = append(stored, e.key), whole || !e.Saved.Partial
+		}
+	}
+	if err = c.settle(false); err == nil || errors.Is(err, syscall.ENOSPC) { // Freeing room needs none.
+		err = c.eachAt(path, list)
 	}
 	if whole {
 		unconfirmed = c.confirmHistory(stored[0].folder)
 	}
+	confirmed := whole && unconfirmed == nil
+	if err == nil && unconfirmed == nil { // A choice that failed must not take effect later.
+		stored = nil
+		err = c.choose(path, entry.Keep_ON_DEMAND, func(keep entry.Keep) bool { return keep != entry.Keep_PINNED }, list)
+	}
 	for done := 0; err == nil; {
 		batch := stored[done:min(done+evictBatch, len(stored))]
 		inChunks(c, batch, func(k key) {
-			if e := c.get(k); c.evictable(e) && (e.Saved.Partial || whole && unconfirmed == nil) {
+			if e := c.get(k); c.evictable(e) && (e.Saved.Partial || confirmed) {
 				freed += c.evict(e)
 			}
 		})
 		c.measureCache()
-		err = c.settle(true)
+		if err = c.settle(true); errors.Is(err, syscall.ENOSPC) {
+			err = c.settle(true) // The first round has made room for itself.
+		}
 		if done += len(batch); done == len(stored) {
 			break
 		} else if progress != nil {
@@ -165,6 +184,21 @@ func (c *Core) Evict(path string, progress report.Progress) (freed int64, err er
 		return freed, fmt.Errorf("evict %s: %w", path, err)
 	}
 	return freed, nil
+}
+
+// eachAt visits what is at or beneath a path.
+func (c *Core) eachAt(path string, visit func(*file)) (err error) {
+	var top key
+	c.locked(func() {
+		var e *file
+		if e, err = c.findKnown(path); err == nil {
+			top = e.key
+		}
+	})
+	if err == nil {
+		c.eachBeneath(top, visit)
+	}
+	return err
 }
 
 // Usage is how much of a file or a tree is on this device.
@@ -178,17 +212,8 @@ type Usage struct {
 
 // Usage adds up the saved files at a path.
 func (c *Core) Usage(path string) (usage Usage, err error) {
-	var top key
-	c.locked(func() {
-		var e *file
-		if e, err = c.findKnown(path); err == nil {
-			top = e.key
-		}
-	})
-	if usage.Path = path; err != nil {
-		return usage, fmt.Errorf("%s: %w", path, err)
-	}
-	c.eachBeneath(top, func(e *file) {
+	usage.Path = path
+	err = c.eachAt(path, func(e *file) {
 		if e.Kind != wire.Kind_FILE {
 			return
 		}
@@ -201,6 +226,9 @@ func (c *Core) Usage(path string) (usage Usage, err error) {
 			usage.Pinned += size
 		}
 	})
+	if err != nil {
+		return usage, fmt.Errorf("%s: %w", path, err)
+	}
 	return usage, nil
 }
 
@@ -208,7 +236,12 @@ func (c *Core) Usage(path string) (usage Usage, err error) {
 func (c *Core) evictable(e *file) bool {
 	return e.exists() && e.Kind == wire.Kind_FILE && e.Saved.GetContent().GetSize() > 0 && e.folder.Member && !e.folder.Rebuilding &&
 		e.ShowsRemote() && len(c.queued[e.key]) == 0 && e.Draft == nil && e.Unsent == nil && !e.Saved.Fresh &&
-		!e.OnlyCopy && e.Link == 0 && !isRulesFile(e.Place) && !c.inUse(e) && c.keepOf(e) != entry.Keep_PINNED
+		!e.OnlyCopy && !c.hasOtherNames(e) && !isRulesFile(e.Place) && !c.inUse(e) && c.keepOf(e) != entry.Keep_PINNED
+}
+
+// hasOtherNames is false for a file whose hard links have all gone again.
+func (c *Core) hasOtherNames(e *file) bool {
+	return e.Link != 0 && slices.ContainsFunc(c.lastParts(linkTable.in(e.folder, e.Link)), func(id uint64) bool { return id != e.id })
 }
 
 // evict drops a file's bytes, and returns how many there were.
@@ -239,7 +272,7 @@ func (c *Core) evict(e *file) int64 {
 	if old.Partial && freed == 0 {
 		return 0
 	}
-	e.Saved = c.absent(old.Attributes, old.Content)
+	e.Saved, e.Link = c.absent(old.Attributes, old.Content), 0
 	e.Saved.Coming = old.Coming
 	e.Saved.CtimeNs, e.Saved.Foreign, e.Saved.BuiltOn, e.Saved.ArrivedNs = old.CtimeNs, old.Foreign, old.BuiltOn, old.ArrivedNs
 	c.save(e)
@@ -249,25 +282,12 @@ func (c *Core) evict(e *file) int64 {
 // onDemand reports whether a remote revision is kept on demand.
 // If not, the room for them is taken.
 func (c *Core) onDemand(e *file) bool {
-	size := int64(e.Remote.Content.GetSize())
-	if _, coming := c.reserved[e.key]; size == 0 || isRulesFile(e.Remote.Place) {
+	if _, coming := c.reserved[e.key]; e.Remote.Content.GetSize() == 0 || isRulesFile(e.Remote.Place) {
 		return false
 	} else if keep := c.keepOf(e); keep == entry.Keep_ON_DEMAND || keep == entry.Keep_PINNED || coming {
 		return keep == entry.Keep_ON_DEMAND
 	}
 	// A full disk never takes away a file that is here: it is kept while its download waits.
 	here := entry.StoredBytes(e.Entry)
-	return !c.reserve(e.key, size-here, here == 0)
-}
-
-// checkRoom refuses a large download that would fill the disk. The core is not locked.
-func (c *Core) checkRoom(t *transfer) error {
-	if t.want.GetSize() <= wire.MaxSmallBytes || t.shown == nil && !t.base.Manifest().Partial {
-		return nil
-	}
-	needed := min(t.want.Size, uint64(len(entry.ChangedBlocks(t.have, t.want)))*wire.BlockSize)
-	if space, err := c.cfg.Disk.Space(); err == nil && space.Free < needed+wire.BlockSize {
-		return fmt.Errorf("%d bytes are needed and %d are free: %w", needed, space.Free, syscall.ENOSPC)
-	}
-	return nil
+	return !c.reserve(e.key, c.weigh(e.Remote.Content)-here, here == 0)
 }

@@ -66,17 +66,8 @@ func (c *Core) continueInCopy(e *file, lost *op) {
 		!order.Continue(lost.Op, ops, (*op).request) || !c.couldShowWinner(e) || !c.isFree(e.folder, copied.Remote.Place) {
 		return
 	}
-	kept := e.CloneVT()
-	copied.Place, copied.Inode, copied.Saved, copied.Earlier = copied.Remote.Place, c.newID(), kept.Saved, kept.Earlier
-	copied.Agreed = &entry.Agreed{Parent: kept.Agreed.Parent, Place: copied.Place}
-	c.stampArrival(copied.Saved)
-	c.stamp(copied)
-	c.invalidate(copied, copied.Place)
-	c.noteSynced(e.folder, copied.Place)
-	c.reassign(ops, copied.key)
+	c.showSavesAs(e, copied, copied.Remote.Place)
 	c.caughtUp(copied)
-	c.save(e)
-	c.save(copied)
 }
 
 // couldShowWinner reports whether only its queued ops keep a file from other content. Two names may not stand for one file.
@@ -90,10 +81,10 @@ func (c *Core) isFree(f *folder, place *wire.Place) bool {
 	return c.get(key{f, place.Directory}).exists() && c.at(f, place) == nil && c.leaver(f, place) == nil
 }
 
-// reassign gives all of an entry's queued ops to another that has none.
+// reassign gives all of an entry's queued ops to another, after its own.
 func (c *Core) reassign(ops []*op, to key) {
 	delete(c.queued, ops[0].key())
-	c.queued[to] = ops
+	c.queued[to] = append(c.queued[to], ops...)
 	for _, o := range ops {
 		o.Entry = to.id
 		c.saveOp(o)

@@ -1,9 +1,11 @@
 package files
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"vouch/internal/device/entry"
@@ -21,6 +23,7 @@ type recording struct {
 	changedIn  map[spot]uint64 // The round in which sync changed a place, until a later one has made that durable.
 	durableOps uint64          // The last position in the queue that a round has synced.
 	halted     bool            // The last round failed, or left the index no room to spare.
+	refusal    atomic.Uintptr  // The errno of the last round, if it could not sync the index.
 	distrusted bool            // The next start would rebuild the index anyway.
 	// wellWritten exists while rounds succeed. Removing it works on a full disk too.
 	wellWritten marker.Marker
@@ -66,6 +69,7 @@ func (c *Core) syncIndex() error {
 	var ops uint64
 	c.locked(func() { c.round, ops = c.round+1, c.lastPosition })
 	err := c.index.Sync()
+	c.refusal.Store(uintptr(errnoOf(err)))
 	halted := err != nil || !c.index.Reserve()
 	c.locked(func() {
 		if err == nil {
@@ -76,6 +80,27 @@ func (c *Core) syncIndex() error {
 		c.setHalted(halted)
 	})
 	return err
+}
+
+func errnoOf(err error) syscall.Errno {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return syscall.ENOSPC
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return 0 // That passes, and the disk is well.
+	}
+	return syscall.EIO
+}
+
+// Refusal returns the error for a change that only the index would hold, while that
+// cannot be written, or zero. A full disk still takes deletions, which are what ends that.
+func (c *Core) Refusal(deletes bool) syscall.Errno {
+	if errno := syscall.Errno(c.refusal.Load()); errno != syscall.ENOSPC || !deletes {
+		return errno
+	}
+	return 0
 }
 
 func (c *Core) setHalted(halted bool) {

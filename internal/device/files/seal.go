@@ -150,6 +150,9 @@ func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, kn
 // setAside sends a node's draft to quarantine, and brings back the last finished save.
 func (c *Core) setAside(n *node, judged verdict.Verdict, reason string) {
 	entries := c.entriesOf(n)
+	if len(entries) == 0 {
+		return // It was deleted while the core was unlocked, and its draft goes with its node.
+	}
 	aside := &entry.Aside{Path: c.path(entries[0]), Reason: fmt.Sprintf("%s: %s", judged, reason)}
 	if judged == verdict.Held {
 		aside.Reason = "discarded: it was held because " + reason

@@ -4,16 +4,16 @@ import (
 	"math"
 	"time"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/wire"
 )
 
 const (
-	// Downloads leave this much of the disk, or a twentieth of a small one, for people's own saves.
-	maxReserveBytes = 2 << 30
-	rebalanceDelay  = time.Second
-	starvedDelay    = time.Minute
-	minGain         = 64 << 10
-	maxRemembered   = 1 << 16 // Files whose last use is known. The rest go by their modification time.
+	rebalanceDelay = time.Second
+	starvedDelay   = time.Minute
+	minGain        = 64 << 10
+	maxRemembered  = 1 << 16 // Files whose last use is known. The rest go by their modification time.
 )
 
 // space decides which files have their bytes on this disk.
@@ -25,14 +25,16 @@ type space struct {
 
 	reserved      map[key]int64 // For downloads under way.
 	reservedBytes int64
+	admitted      map[*transfer]int64 // The most that each large one takes.
 	lastUse       map[key]int64
 	starvations   uint64
-	tooLittle     int64 // No file that is starved would fit in this much room.
+	rekeeps       uint64 // Moves that changed what is kept. A walk may miss those that come during it.
+	tooLittle     int64  // No file that is starved would fit in this much room.
 	rebalance     signal
 }
 
 func newSpace(budget int64) space {
-	return space{evictor: newEvictor(), budget: budget, tooLittle: math.MinInt64, reserved: map[key]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
+	return space{evictor: newEvictor(), budget: budget, tooLittle: math.MinInt64, reserved: map[key]int64{}, admitted: map[*transfer]int64{}, lastUse: map[key]int64{}, rebalance: newSignal()}
 }
 
 // recordSpace ends each transaction.
@@ -85,18 +87,62 @@ func (c *Core) budgetRoom() int64 {
 	return c.budget - c.storedBytes - c.cached
 }
 
-func (c *Core) diskRoom() int64 {
-	disk, err := c.cfg.Disk.Space()
-	if err != nil {
-		return math.MaxInt64
+func (c *Core) diskRoom() int64 { return content.RoomOn(c.cfg.Disk).Spare() }
+
+// admitTransfer refuses a large download that does not fit beside those that are under way. The core is not locked.
+func (c *Core) admitTransfer(t *transfer) (err error) {
+	if t.want.GetSize() <= wire.MaxSmallBytes || t.shown == nil && !t.base.Manifest().Partial {
+		return nil
 	}
-	return int64(disk.Free) - int64(min(maxReserveBytes, disk.Total/20))
+	need := content.NeedToDownload(t.have, t.want)
+	if t.shown == nil {
+		cached := c.cachedBytes(uint64(t.base.Manifest().Body))
+		need = content.Need{Peak: need.Peak - cached, Growth: need.Growth - cached}
+	}
+	c.locked(func() {
+		room := content.RoomOn(c.cfg.Disk)
+		for other, peak := range c.admitted {
+			room.Free -= max(0, peak-other.fetched.Load())
+		}
+		if err = room.Admit(need); err == nil {
+			c.admitted[t] = need.Peak
+		}
+	})
+	return err
 }
 
 // worthAWalk is how much more room there must be before every file is looked at again.
 func (c *Core) worthAWalk() int64 { return max(minGain, c.budget/100) }
 
 func (c *Core) room() int64 { return min(c.budgetRoom(), c.diskRoom()) }
+
+// weigh returns the room that content is given. A budget counts holes, and a disk does not.
+func (c *Core) weigh(wanted *wire.Content) int64 {
+	if c.budget > 0 {
+		return int64(wanted.GetSize())
+	}
+	return content.BytesOf(wanted)
+}
+
+// reviewKeep hears of each changed entry, since what is kept follows from where a file is.
+func (c *Core) reviewKeep(e *file, old *entry.Entry) {
+	moved := old.Place != nil && old.Place.Directory != e.Place.GetDirectory()
+	switch {
+	case e.Place == nil || e.folder.Rebuilding:
+		return
+	case e.isDir():
+		if !moved || c.keepOf(e) == c.keepOf(c.get(key{e.folder, old.Place.Directory})) && c.get(key{e.folder, old.Place.Directory}).exists() {
+			return
+		}
+	case !e.Saved.GetPartial() || e.Saved.Coming || !moved && (old.Saved.GetBody() == e.Saved.Body || e.Unsent == nil && len(c.queued[e.key]) == 0):
+		return
+	}
+	if keep := c.keepOf(e); keep == entry.Keep_PINNED || keep != entry.Keep_ON_DEMAND && c.index.Get(evictedTable.in(e.folder)) != nil {
+		c.noteStarved()
+		c.tooLittle, c.rekeeps = math.MinInt64, c.rekeeps+1
+		c.rebalance.raise()
+	}
+}
 
 // reserve takes room for a download, if there is any.
 func (c *Core) reserve(k key, size int64, askDisk bool) bool {
@@ -134,6 +180,7 @@ func (c *Core) noteUse(e *file) {
 // spaceLoop keeps the stored bytes within the budget and the disk. It sleeps unless something presses.
 func (c *Core) spaceLoop() {
 	c.locked(c.recallParts)
+	c.quarantine.KeepSpare()
 	for c.ctx.Err() == nil {
 		select {
 		case <-time.After(rebalanceDelay):
@@ -159,9 +206,11 @@ func (c *Core) spaceLoop() {
 // refill downloads the files that were left on demand for lack of room, as far as
 // they fit now. It reports whether any still do not.
 func (c *Core) refill() (starved bool) {
-	var before uint64
+	var before, rekeeps uint64
 	hopeful := false
-	c.locked(func() { starved, before, hopeful = c.starved(), c.starvations, c.room() > c.tooLittle })
+	c.locked(func() {
+		starved, before, rekeeps, hopeful = c.starved(), c.starvations, c.rekeeps, c.room() > c.tooLittle
+	})
 	if !starved || !hopeful {
 		return starved
 	}
@@ -172,7 +221,7 @@ func (c *Core) refill() (starved bool) {
 				return
 			}
 			starved = true // Until a later pass finds it whole, so that a restart takes it up again.
-			if _, coming := c.wanted[e.key]; coming || c.keepOf(e) == entry.Keep_PINNED || c.reserve(e.key, int64(e.Saved.Content.GetSize()), true) {
+			if _, coming := c.wanted[e.key]; coming || c.keepOf(e) == entry.Keep_PINNED || c.reserve(e.key, c.weigh(e.Saved.Content), true) {
 				c.want(e.key, e.Saved.Content)
 				hopeful = true
 			}
@@ -182,7 +231,7 @@ func (c *Core) refill() (starved bool) {
 		if starved = starved || c.starvations != before; !starved {
 			c.index.Delete(starvedTable.key())
 		}
-		if c.tooLittle = math.MinInt64; starved && !hopeful {
+		if c.tooLittle = math.MinInt64; starved && !hopeful && c.rekeeps == rekeeps {
 			c.tooLittle = c.room() + c.worthAWalk()
 		}
 	})

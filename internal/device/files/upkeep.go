@@ -64,7 +64,7 @@ func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed)+len(c.undecided) > 0 || c.inDoubt() || c.halted
+	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed)+len(c.undecided)+len(c.defeats) > 0 || c.inDoubt() || c.halted
 }
 
 // retry has another go at whatever failed.
@@ -92,4 +92,5 @@ func (c *Core) retry() {
 	c.retryMarks()
 	c.retryHashing()
 	c.retryUndecided()
+	c.giveWayToWinners()
 }

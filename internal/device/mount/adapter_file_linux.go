@@ -52,10 +52,13 @@ func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out 
 }
 
 func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if node, _ := a.retrying.Load(in.Pid); node == in.NodeId {
+		a.core.AllowReopening(files.Node(in.NodeId))
+	}
 	handle, err := a.core.OpenFile(a.processes.Owner(in.Pid), files.Node(in.NodeId), int(in.Flags)&openFlags)
 	a.opened(out, in.Flags, handle)
 	if errors.Is(err, unix.ESTALE) {
-		a.retrying.Store(in.Pid, nil)
+		a.retrying.Store(in.Pid, in.NodeId)
 	} else {
 		a.retrying.Delete(in.Pid)
 	}

@@ -34,7 +34,7 @@ type adapter struct {
 	owner     fuse.Owner
 	names     lifetimes
 	send      func(message []byte) // To the kernel, at once.
-	// retrying holds the threads whose last open met a stale node.
+	// retrying holds the threads whose last open met a stale node, and that node.
 	retrying sync.Map
 	// minorVersion is the kernel's version of the protocol.
 	minorVersion atomic.Uint32

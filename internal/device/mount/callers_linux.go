@@ -26,6 +26,22 @@ func isOutsidersChange(header *fuse.InHeader) bool {
 	return false
 }
 
+// refusal fails a change of names or attributes that the disk cannot record, since a restart would undo it.
+func (a *adapter) refusal(header *fuse.InHeader) unix.Errno {
+	switch header.Opcode {
+	case opUnlink, opRmdir:
+		return a.core.Refusal(true)
+	case opSetattr:
+		if (*fuse.SetAttrIn)(unsafe.Pointer(header)).Valid&fuse.FATTR_SIZE != 0 {
+			return 0 // That is a draft's to record.
+		}
+		return a.core.Refusal(false)
+	case opMkdir, opMknod, opSymlink, opLink, opRename, opRename2, opSetxattr, opRemovexattr:
+		return a.core.Refusal(false)
+	}
+	return 0
+}
+
 // noteFailure tells the core of an error that a healthy disk would not have given. It dates from the request:
 // a read ahead can fail long after its program has given up on that file and begun another.
 func (a *adapter) noteFailure(request *fuse.InHeader, reply []byte, asked time.Time) {

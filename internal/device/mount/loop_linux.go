@@ -69,6 +69,7 @@ type loop struct {
 
 	locks     locks
 	transfers transfers
+	fetchers  fetchers
 	// unanswered counts the requests that the kernel may be counting towards maxBackground.
 	unanswered atomic.Int32
 
@@ -167,14 +168,18 @@ func (l *loop) serve(b buffer, size int) bool {
 		l.unanswered.Add(1)
 		defer l.noteAnswered()
 	}
-	l.count(header)
+	if l.count(header); mayFetch(header) {
+		l.fetchers.threads.Store(header.Unique, header.Pid)
+	}
 	switch header.Opcode {
 	case opInit:
 		l.adapter.minorVersion.Store((*fuse.InitIn)(unsafe.Pointer(header)).Minor)
 	case opInterrupt:
-		// Only a wait for a lock gives way. Go programs and shells are
-		// signalled all the time, and do not expect EINTR from a disk.
-		l.interruptLock((*fuse.InterruptIn)(unsafe.Pointer(header)).Unique)
+		// Only a wait for a lock gives way to a program that lives on. Go programs
+		// and shells are signalled all the time, and do not expect EINTR from a disk.
+		unique := (*fuse.InterruptIn)(unsafe.Pointer(header)).Unique
+		l.interruptLock(unique)
+		l.workers.Go(func() { l.freeIfKilled(unique) })
 		return true
 	case opSetlkw:
 		l.locks.expect(header.Unique)
@@ -221,10 +226,25 @@ func isSlow(header *fuse.InHeader) bool {
 
 // answer returns the reply, which is empty for a request that takes none.
 func (l *loop) answer(b buffer, size int, asked time.Time) []byte {
+	header := *(*fuse.InHeader)(unsafe.Pointer(&b.request()[0]))
+	reply := l.handle(b, size, asked)
+	if mayFetch(&header) && !l.fetchers.claim(header.Unique) {
+		l.dropAnswer(&header, reply)
+		return nil
+	}
+	return reply
+}
+
+func (l *loop) handle(b buffer, size int, asked time.Time) []byte {
 	request, reply := b.request()[:size], b.reply()
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	if isOutsidersChange(header) {
-		return bytesOf(&fuse.OutHeader{Length: outHeaderSize, Status: -int32(unix.EACCES), Unique: header.Unique})
+		return failure(header.Unique, unix.EACCES)
+	}
+	if errno := l.adapter.refusal(header); errno != 0 {
+		reply := failure(header.Unique, errno)
+		l.adapter.noteFailure(header, reply, asked)
+		return reply
 	}
 	switch header.Opcode {
 	case opGetlk, opSetlk, opSetlkw:

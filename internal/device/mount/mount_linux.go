@@ -66,7 +66,7 @@ func (m *Mount) Serve(core *files.Core) error {
 	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.Table, m.invalidator)); err != nil {
 		cancel()
 		close(m.closed)
-		return errors.Join(err, detach(m.dir), unix.Close(device))
+		return errors.Join(err, detach(realPath(m.dir)), unix.Close(device))
 	}
 	m.cancel = cancel
 	m.paths = newWalker(m.dir, core)
@@ -120,7 +120,7 @@ func (m *Mount) Close() error {
 	m.stopNotices()
 	if m.loop.awaitCloses(context.Background()) == nil {
 		m.loop.stop()
-		err = detach(m.dir)
+		err = detach(realPath(m.dir))
 	}
 	m.Free()
 	return errors.Join(err, m.loop.close())

@@ -18,7 +18,9 @@ func MayGoBack(e *entry.Entry) bool {
 
 // NoteOpened hears that a program has opened a revision whose bytes had yet to come.
 func NoteOpened(e *entry.Entry, opened *entry.Stored) {
-	e.OpenedNs = max(e.OpenedNs, opened.ArrivedNs)
+	if whole := e.LastWhole(); whole == nil || whole.ArrivedNs < opened.ArrivedNs { // They may have come while the open waited.
+		e.OpenedNs = max(e.OpenedNs, opened.ArrivedNs)
+	}
 }
 
 // NoteWhole takes the bytes of a revision that was replaced while they came. Without it, a

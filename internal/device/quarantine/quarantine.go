@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unicode/utf8"
@@ -66,6 +67,8 @@ type Store struct {
 
 	mu     sync.Mutex
 	random io.Reader
+
+	lacksSpare atomic.Bool
 }
 
 // New returns the quarantine of the state directory that state is rooted at.
@@ -165,15 +168,15 @@ func (s *Store) add(filePath, reason string, place func(kept string) error) (Ite
 	if extension := path.Ext(filePath); len(extension) <= maxExtension && utf8.ValidString(extension) {
 		kept += extension
 	}
-	if err := s.disk.Mkdir(root, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := s.mkdir(root); err != nil && !errors.Is(err, fs.ErrExist) {
 		return Item{}, err
 	}
-	if err := s.disk.Mkdir(dir, 0o700); err != nil {
+	if err := s.mkdir(dir); err != nil {
 		return Item{}, err
 	}
 	// The directory is durable before anything moves in, or a power cut could lose both.
-	err = errors.Join(s.describe(dir, filePath, reason), s.disk.SyncDir(dir), s.disk.SyncDir(root), s.disk.SyncDir("."))
-	if err == nil {
+	err = s.withSpare(func() error { return s.describe(dir, filePath, reason) })
+	if err = errors.Join(err, s.disk.SyncDir(dir), s.disk.SyncDir(root), s.disk.SyncDir(".")); err == nil {
 		err = place(kept)
 	}
 	if err != nil {
@@ -187,6 +190,10 @@ func (s *Store) add(filePath, reason string, place func(kept string) error) (Ite
 		return Item{}, err
 	}
 	return s.Get(id)
+}
+
+func (s *Store) mkdir(name string) error {
+	return s.withSpare(func() error { return s.disk.Mkdir(name, 0o700) })
 }
 
 func (s *Store) newID() (string, error) {
@@ -292,6 +299,9 @@ func (s *Store) Drop(id string) error {
 	}
 	if err := s.removeTree(path.Join(root, id)); err != nil {
 		return err
+	}
+	if s.lacksSpare.Load() {
+		defer s.KeepSpare()
 	}
 	return s.disk.SyncDir(root)
 }

@@ -1,0 +1,122 @@
+package content
+
+import (
+	"errors"
+	"os"
+
+	"vouch/internal/device/quarantine"
+	"vouch/internal/device/record"
+	"vouch/internal/disk"
+)
+
+// Where there is no room for a copy, pages are moved.
+
+// mustMove reports whether an overlay gives up each of its pages once its body durably has that.
+// An earlier edit that is not settled may yet be repeated over them, so it has to be tidied first. It needs v.mu.
+func (v *Version) mustMove(b *body) (bool, error) {
+	if !v.state.Overlay {
+		return false, nil
+	}
+	s, bytes := v.store, v.sideBytes()
+	if bytes <= blockSize || bytes <= RoomOn(s.cfg.Disk).Spare() {
+		return false, nil
+	}
+	if v.followsUnsettled(b) {
+		return false, s.checkFits(bytes)
+	}
+	return true, nil
+}
+
+func (v *Version) followsUnsettled(b *body) bool {
+	v.store.mu.Lock()
+	defer v.store.mu.Unlock()
+	for other := range b.versions {
+		if other != v && other.unsettled {
+			return true
+		}
+	}
+	return false
+}
+
+// mover frees a side's runs a block's worth at a time, each time after a sync of the body.
+type mover struct {
+	v      *Version
+	body   disk.File
+	copied []record.Run
+	bytes  int64
+}
+
+func (m *mover) noteCopied(run record.Run) error {
+	if m.copied, m.bytes = append(m.copied, run), m.bytes+run.End-run.Offset; m.bytes < blockSize {
+		return nil
+	}
+	if err := m.body.Sync(); err != nil {
+		return err
+	}
+	for _, run := range m.copied {
+		if side, err := m.v.side(run.Source).open(0); err == nil {
+			_ = side.PunchHole(run.Offset, run.End-run.Offset) // Tidy frees it otherwise.
+		}
+	}
+	m.copied, m.bytes = nil, 0
+	return nil
+}
+
+// readWritten reads a side's pages unverified. Those that an Apply has moved come from the body.
+func (v *Version) readWritten(source record.Source, p []byte, offset int64) (int, error) {
+	n, err := v.side(source).read(p, offset)
+	if !v.state.Overlay || !v.state.Applied {
+		return n, err
+	}
+	for at := 0; at < n && err == nil; at += pageSize {
+		page, start := p[at:min(at+pageSize, n)], offset+int64(at)
+		if v.state.Current.Match(start, page) {
+			continue
+		}
+		moved := make([]byte, len(page)) // A power cut may leave a page half freed.
+		if _, err = v.body.file.read(moved, start); isZero(page) || v.state.Current.Match(start, moved) {
+			copy(page, moved)
+		}
+	}
+	return n, err
+}
+
+// moveAside puts a draft's own pages in quarantine as they lie, which takes no room.
+// Of an overlay that keeps only the changes.
+func (d *Draft) moveAside(reason string) (quarantine.Item, error) {
+	v := d.v
+	if v.state.Overlay {
+		reason += quarantine.OnlyChangedBlocks
+	} else if sound, _ := v.copyVerified(nil, d.ReadAt); !sound {
+		reason += quarantine.Unsound
+	}
+	if err := v.gatherOnSideA(); err != nil {
+		return quarantine.Item{}, err
+	}
+	return v.store.cfg.Quarantine.Move(v.currentName().Path, reason, v.sides[0].name)
+}
+
+// gatherOnSideA changes no page that the draft reads.
+func (v *Version) gatherOnSideA() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	file, err := v.sides[0].open(os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	v.hasSide[0] = v.state.Overlay
+	layout := v.state.Current
+	for run := range layout.Runs(0, layout.Size) {
+		switch run.Source {
+		case record.SideA:
+		case record.SideB:
+			err = v.copyRun(file, run)
+		default:
+			err = file.PunchHole(run.Offset, pageCeiling(run.End)-run.Offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(file.Truncate(layout.Size), file.Sync())
+}

@@ -1,0 +1,85 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAColleaguesRevisionShowsWhileTheSaveThatLostToItIsQueued(t *testing.T) {
+	for n := range 16 {
+		isNew, savesAgain, restarts, large := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
+		t.Run(fmt.Sprint("new ", isNew, ", saves again ", savesAgain, ", restarts ", restarts, ", large ", large), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, editor := s.join("a"), s.join("b"), newEditor()
+				if !isNew {
+					b.write("doc", "first")
+					settle(b, a)
+					a.as(editor).read("doc")
+				}
+				a.disconnect()
+				a.connectWithoutUploads()
+				mine := noise(1, 6*megabyte)
+				if !large {
+					a.write("render", mine)
+					mine = "mine"
+				}
+				a.as(editor).write("doc", mine)
+				time.Sleep(time.Second)
+				b.write("doc", "theirs")
+				b.wait()
+				time.Sleep(6 * time.Second)
+				require.Equal(t, "theirs", briefly(a.read("doc")))
+				require.Contains(t, brieflyAll(a.tree()), briefly(mine), "the save is still at hand")
+				if savesAgain {
+					mine = "my last"
+					a.as(editor).write("doc", mine)
+					time.Sleep(6 * time.Second)
+					require.Equal(t, "theirs", a.read("doc"))
+				}
+				if restarts {
+					a.kill()
+					a.start()
+					a.connectWithoutUploads()
+				}
+				a.resumeUploads()
+				shown := requireSame(a, b)
+				delete(shown, "render")
+				require.Equal(t, "theirs", shown["doc"])
+				require.ElementsMatch(t, []string{"theirs", briefly(mine)}, brieflyAll(shown))
+				require.Len(t, a.Conflicts(), 1)
+				require.NoError(t, a.Audit())
+			})
+		})
+	}
+}
+
+func TestAQueuedSaveKeepsItsNameAgainstATouchOrEqualBytes(t *testing.T) {
+	for _, theirs := range []string{"first", "mine"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "first")
+			settle(b, a)
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.write("doc", "mine")
+			time.Sleep(time.Second)
+			b.write("doc", theirs)
+			time.Sleep(time.Minute)
+			require.Len(t, a.tree(), 2)
+			require.Equal(t, "mine", a.read("doc"))
+			a.resumeUploads()
+			require.Len(t, requireSame(a, b), 2)
+		})
+	}
+}
+
+func brieflyAll(files tree) (all []string) {
+	for _, text := range files {
+		all = append(all, briefly(text))
+	}
+	return all
+}
