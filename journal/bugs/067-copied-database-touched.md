@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `TestACopiedDatabaseWaitsForItsJournalThoughItIsTouched`.
+
+**Still open.** A journal that comes more than a second after its copier has gone quiet is too late (`TestACopiedDatabaseLeavesIfItsJournalComesLate`). SQLite's header changes only at a commit, so the
+bytes of a database in mid-transaction do not say so, and any fixed wait has an end. We weighed looking beside the copier's source, and did not try it: that reads another file system
+from inside a write, which can hang the mount, and misses archives and downloads.

@@ -1,0 +1,24 @@
+package files_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"vouch/internal/testbed/known"
+)
+
+func TestACopiedDatabaseLeavesIfItsJournalComesLate(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("db", databaseHeader+noise(1, 512-len(databaseHeader)))
+		time.Sleep(5 * time.Second)
+		a.write("db-journal", journalHeader+"old")
+		a.wait()
+		var fault error
+		if len(s.story()) > 0 {
+			fault = errors.New("the database left without its journal")
+		}
+		known.Fails(t, "without its journal", fault)
+	})
+}
