@@ -44,6 +44,7 @@ var slots = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), 6)/2))
 // oneShard stands in for the metadata servers.
 type oneShard struct {
 	cluster atomic.Pointer[wire.ClusterMap]
+	cutOff  atomic.Bool
 
 	mu       sync.Mutex
 	epoch    uint64
@@ -54,6 +55,7 @@ type oneShard struct {
 func (m *oneShard) Map() *wire.ClusterMap                              { return m.cluster.Load() }
 func (m *oneShard) FetchMap(context.Context) (*wire.ClusterMap, error) { return m.Map(), nil }
 func (m *oneShard) Run(ctx context.Context) error                      { <-ctx.Done(); return nil }
+func (m *oneShard) InTouch() bool                                      { return !m.cutOff.Load() }
 func (m *oneShard) Expire(context.Context, uint32) error               { return nil }
 
 func (m *oneShard) locked(do func()) {

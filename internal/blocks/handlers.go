@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/blocks/pack"
+	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -26,7 +27,12 @@ func (s *Server) Register(mux *rpc.Mux) {
 func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, Reply],
 	serve func(context.Context, *session, *Request) (*Reply, error),
 ) {
-	call.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Reply, error) {
+	call.Handle(mux, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Reply, error) {
+		if _, onlyStatus := any(request).(*wire.BlockStatusRequest); !onlyStatus {
+			if err := s.checkAdmin(conn); err != nil {
+				return nil, err
+			}
+		}
 		current, err := s.join()
 		if err != nil {
 			return nil, err
@@ -35,6 +41,14 @@ func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, 
 		reply, err := serve(ctx, current, request)
 		return reply, s.classify(err)
 	})
+}
+
+// checkAdmin keeps administrators from the blocks while this server would not hear of their removal.
+func (s *Server) checkAdmin(conn *rpc.Conn) error {
+	if conn.Peer().Role == identity.Admin && !s.meta.InTouch() {
+		return rpc.Errorf(rpc.Unavailable, "block server %s cannot reach the control group, so it cannot tell who is an administrator", s.cfg.Name)
+	}
+	return nil
 }
 
 // bind also ends ctx with the session, for calls that may wait on others.

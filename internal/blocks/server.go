@@ -29,6 +29,7 @@ import (
 type metadata interface {
 	collect.Metadata
 	Map() *wire.ClusterMap
+	InTouch() bool
 	Run(ctx context.Context) error
 }
 

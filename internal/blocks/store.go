@@ -19,6 +19,10 @@ const (
 
 // store checks blocks on their connection's goroutine, and the one that fsyncs them replies.
 func (s *Server) store(conn *rpc.Conn, request *wire.StoreBlocksRequest, reply func(*wire.ProbeReply, error)) {
+	if err := s.checkAdmin(conn); err != nil {
+		reply(nil, err)
+		return
+	}
 	blocks, bytes, err := parseBlocks(request)
 	if err != nil {
 		reply(nil, s.classify(err))

@@ -10,4 +10,4 @@
 
 **Cost.** Control format 3. Ids no longer show the order in which folders were made.
 
-**Test.** `TestAFolderNeverTakesTheIDOfOneThatWasLost`.
+**Test.** `TestAFolderNeverTakesTheIDOfOneThatWasLost`. `TestTwoDisksRolledBackTogetherLoseNothingInSilence` is marked as known to fail.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
@@ -31,6 +32,7 @@ type Client struct {
 	clusterMap atomic.Pointer[wire.ClusterMap]
 	learning   sync.Mutex    // Keeps the credentials' list of servers in step with the map.
 	selections atomic.Uint64 // Numbers the follows.
+	confirmed  moment        // The map, by a quorum.
 	life       context.Context
 	end        context.CancelFunc
 
@@ -95,7 +97,11 @@ func (c *Client) confirmMap() {
 	defer c.learning.Unlock()
 	m := c.Map()
 	c.cfg.Dialer.Credentials.ConfirmServers(m.ServerList(), m.Addresses(identity.Gateway))
+	c.confirmed.note()
 }
+
+// InTouch reports whether a quorum has lately confirmed the map, and so who has been removed. It allows for an election or two.
+func (c *Client) InTouch() bool { return c.confirmed.within(10 * time.Second) }
 
 // Shards lists the shards in a map.
 func Shards(m *wire.ClusterMap) []uint32 {

@@ -1,0 +1,37 @@
+package blocks
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
+	"vouch/internal/wire"
+)
+
+func TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	c.save(3, 100)
+	server := c.meta.Map().Servers[0]
+	c.meta.cutOff.Store(true)
+	_, err := c.peers.List(t.Context(), server, &wire.ListBlocksRequest{})
+	require.ErrorContains(t, err, "cannot reach the control group")
+	_, err = c.peers.Status(t.Context(), server, &wire.BlockStatusRequest{})
+	require.NoError(t, err)
+	c.requireReadable()
+	c.meta.cutOff.Store(false)
+	_, err = c.peers.List(t.Context(), server, &wire.ListBlocksRequest{})
+	require.NoError(t, err)
+}
+
+func TestAServerThatWouldNotHearOfARemovalServesNoGateway(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	key := keyOf(c.save(1, 100)[0])
+	c.meta.cutOff.Store(true)
+	var fault error
+	if _, err := c.client.GetBlock(t.Context(), key.Folder, key.Hash); err == nil {
+		fault = errors.New("a gateway that may have been removed read a block")
+	}
+	known.Fails(t, "may have been removed", fault)
+}
