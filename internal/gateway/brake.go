@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,18 +8,13 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/brake"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-const (
-	keptLooks       = 1 << 16
-	parallelRecalls = 16
-	recallPause     = 10 * time.Second
-)
+const keptLooks = 1 << 16
 
 // looks remembers what the blocks that this gateway stored look like, until their commits come.
 // Full blocks have their own list, since a large file's commit comes long after its first block.
@@ -64,12 +58,9 @@ type brakes struct {
 
 	mu      sync.Mutex
 	used    map[uint64]*wire.Brake
-	changes uint64 // Of the device's access, which changes with each decision on a stop.
-	harmed  bool   // Some commit here has counted.
-
-	recalling sync.Mutex
-	recalled  *access   // Under which the shards were last asked.
-	askAgain  time.Time // If some did not answer.
+	changes uint64  // Of the device's access, which changes with each decision on a stop.
+	harmed  bool    // Some commit here has counted.
+	recall  *recall // The latest.
 }
 
 // doubtful reports a commit that could do much harm.
@@ -120,55 +111,6 @@ func (b *brakes) keepTo(changes uint64) {
 	}
 }
 
-// recall asks the shards what a device has used in its folders, since neither it nor a gateway remembers
-// that through a restart. It asks once, and only for a device that has done harm or may be about to.
-func (s *Server) recall(ctx context.Context, d *device, commit *wire.ShardCommit) {
-	b, a := &d.brakes, d.current()
-	b.mu.Lock()
-	harmed := b.harmed
-	b.mu.Unlock()
-	if a == nil || len(a.grants) < 2 || !harmed && !doubtful(commit) {
-		return
-	}
-	b.recalling.Lock()
-	defer b.recalling.Unlock()
-	now := s.cfg.Clock()
-	if b.recalled == a && (b.askAgain.IsZero() || now.Before(b.askAgain)) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), brake.TurnPatience)
-	defer cancel()
-	var asking errgroup.Group
-	asking.SetLimit(parallelRecalls)
-	for _, grant := range a.grants {
-		asking.Go(func() error {
-			reply, err := s.meta.Brake(ctx, &wire.BrakeRequest{Folder: grant.Folder.Id, Device: d.peer.Name})
-			if reply.GetStop() != nil {
-				b.learn(a, grant.Folder.Id, &wire.Brake{Used: brake.Whole, LastNs: now.UnixNano()})
-			} else if reply.GetUsed() > 0 {
-				b.learn(a, grant.Folder.Id, &wire.Brake{Used: reply.Used, LastNs: reply.UsedNs})
-			}
-			return err
-		})
-	}
-	if b.recalled, b.askAgain = a, (time.Time{}); asking.Wait() != nil {
-		b.askAgain = now.Add(recallPause)
-	}
-}
-
-// learn is note for what may be older than a commit's answer.
-func (b *brakes) learn(a *access, folder uint64, used *wire.Brake) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if a.changes < b.changes {
-		return
-	}
-	if b.keepTo(a.changes); b.used == nil {
-		b.used = map[uint64]*wire.Brake{}
-	}
-	b.used[folder] = cmp.Or(b.used[folder], used)
-}
-
 func (b *brakes) note(folder uint64, used, nowNs int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -181,7 +123,7 @@ func (b *brakes) note(folder uint64, used, nowNs int64) {
 // propose adds to a commit what the brake needs, and gives it to the shard.
 func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 	commit.Looks = s.cache.looks.of(commit.Ops)
-	s.recall(ctx, d, commit)
+	s.recallHarm(d, commit)
 	defer d.brakes.takeTurn(commit)()
 	now := s.cfg.Clock().UnixNano()
 	commit.BrakeUsed = d.brakes.elsewhere(commit.Folder, d.changes.Load(), now, used)

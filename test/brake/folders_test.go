@@ -24,6 +24,7 @@ func TestHarmAddsUpAcrossFoldersThroughARestart(t *testing.T) {
 	scramble(d, "", 0, 60)
 	require.Zero(t, braked(d))
 	bed.Resume(2)
+	bed.Sync()
 	scramble(d, "../other", 0, 60)
 	bed.SyncOrBrake()
 	require.LessOrEqual(t, harmed(before, testbed.Tree(t, colleague.Mount)), 81)

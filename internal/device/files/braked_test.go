@@ -90,3 +90,20 @@ func TestDiscardingSomeChangesAndApprovingTheRestLosesNothing(t *testing.T) {
 		requireKept(sick, saved, requireSame(sick, colleague), before)
 	})
 }
+
+func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		sick := s.join("sick")
+		sick.wait()
+		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+		sick.write("a", "junk")
+		sick.wait()
+		sick.discardBraked("shared")
+		sick.cutPower(faultdisk.LoseSome)
+		sick.start()
+		ids := sick.Withdrawn(folderID)
+		require.Len(t, ids, wire.IDSize)
+		sick.HeardWithdrawn(folderID, ids)
+		require.Empty(t, sick.Withdrawn(folderID))
+	})
+}
