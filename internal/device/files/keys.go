@@ -47,7 +47,7 @@ const (
 	lockTable      table = 'L' // folder, directory, name → wire.Lock, as last heard of
 	patternsTable  table = 'P' // folder → the last good bytes of its list of files that lock
 	deferralTable  table = 'B' // folder → the wire.Deferral that it last met, if a discard may answer that
-	withdrawnTable table = 'W' // folder, op's id: discarded, and the servers have yet to hear of that
+	withdrawnTable table = 'Y' // folder, op's id: discarded, and the servers have yet to hear of that
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
 
