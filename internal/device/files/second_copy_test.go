@@ -26,6 +26,8 @@ type writingRoom struct {
 	members []*member
 	writers []*roomWriter
 	baseOf  map[string]string
+
+	isDawdling bool
 }
 
 type roomWriter struct {
@@ -47,6 +49,26 @@ func (r *writingRoom) pause() {
 	time.Sleep(pause)
 }
 
+// write may dawdle with the file open, while the other device saves.
+func (r *writingRoom) write(m *member, name, text string) bool {
+	f, err := m.tryOpen(name, overwrite)
+	if err != nil {
+		return false
+	}
+	if f.write(text); !r.isDawdling && r.random.IntN(3) == 0 {
+		r.t.Log("  dawdles")
+		r.isDawdling = true
+		if r.pause(); r.random.IntN(2) == 0 {
+			r.save(r.open(r.members[map[string]int{"a": 1}[m.name]]))
+			r.pause()
+		}
+		r.isDawdling = false
+		r.t.Log("  closes")
+	}
+	f.close()
+	return true
+}
+
 func (r *writingRoom) save(w *roomWriter) {
 	m, text := w.m.as(w.process), fmt.Sprint(w.m.name, len(r.baseOf))
 	spare, way := "doc.tmp"+text, r.random.IntN(4)
@@ -55,17 +77,17 @@ func (r *writingRoom) save(w *roomWriter) {
 	var saved bool
 	switch way {
 	case 0:
-		saved = m.tryWrite(roomDoc, text)
+		saved = r.write(m, roomDoc, text)
 	case 1:
-		saved = m.tryWrite(spare, text) && m.tryMove(spare, roomDoc, files.Replace)
+		saved = r.write(m, spare, text) && m.tryMove(spare, roomDoc, files.Replace)
 	case 2:
-		saved = m.tryWrite(spare, text) && m.tryMove(spare, roomDoc, files.Exchange)
+		saved = r.write(m, spare, text) && m.tryMove(spare, roomDoc, files.Exchange)
 		_ = m.tryRemoveAll(spare)
 	default:
 		spare = []string{"doc.bak", roomDoc + ".bak"}[r.random.IntN(2)] + text
 		if saved = m.tryMove(roomDoc, spare, files.Replace); saved {
 			time.Sleep(time.Duration(r.random.IntN(4)/2*r.random.IntN(12)) * 50 * time.Millisecond)
-			saved = m.tryWrite(roomDoc, text)
+			saved = r.write(m, roomDoc, text)
 			_ = m.tryRemoveAll(spare)
 		}
 	}
@@ -76,7 +98,7 @@ func (r *writingRoom) save(w *roomWriter) {
 
 func (r *writingRoom) step() {
 	m := r.members[r.random.IntN(len(r.members))]
-	switch roll := r.random.IntN(13); {
+	switch roll := r.random.IntN(14); {
 	case roll < 6:
 		r.save(r.writers[r.random.IntN(len(r.writers))])
 	case roll < 9:
@@ -88,6 +110,14 @@ func (r *writingRoom) step() {
 			require.NoError(r.t, m.disk.Destroy("index"))
 		}
 		m.comeBack()
+	case roll == 11 && m.online.Load():
+		r.t.Log(m.name, "lags")
+		m.disconnect()
+		m.connectWithoutUploads()
+		r.pause()
+		r.save(r.writers[r.random.IntN(len(r.writers))])
+		r.pause()
+		m.resumeUploads()
 	case roll == 10:
 		r.t.Log(m.name, "touches it")
 		_ = m.setAttr(roomDoc, files.Change{Mtime: new(time.Now())})
