@@ -12,9 +12,6 @@ import (
 
 func TestVimsBackupOutsideTheFolderIsNoReading(t *testing.T) {
 	need(t, "vim")
-	if testbed.AsUser() {
-		t.Skip("nothing shows a hidden program's backup")
-	}
 	for _, settings := range []string{"backupcopy=yes backupdir=$OUTSIDE//", "backupcopy=no backupdir=$OUTSIDE backupext=.bak"} {
 		t.Run(settings, func(t *testing.T) {
 			bed, a, b := pair(t)
@@ -78,9 +75,6 @@ sys.stdin.read()
 
 func TestAProgramKnowsWhatAChildReadsForIt(t *testing.T) {
 	need(t, "python3")
-	if testbed.AsUser() {
-		t.Skip("nothing shows where a hidden program's output goes")
-	}
 	bed, a, b := pair(t)
 	sh(t, b, "echo five | gzip >f")
 	bed.Sync()
@@ -101,14 +95,15 @@ func TestAProgramKnowsWhatAChildReadsForIt(t *testing.T) {
 
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
-	// Where descriptors are hidden, any of a script's commands may be reading for it.
-	ifHidden := map[string]string{"through a pipeline": "six\nsix mine", "only showed it": "six\ntwo"}
+	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.
+	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo", "hands it to a command": "five mine"}
 	for name, c := range map[string]struct{ before, after, want string }{
 		"regenerates":              {"echo one >f", "echo two >f", "two"},
 		"takes turns":              {`x=$(cat f); echo "$x" more >f`, `x=$(cat f); echo "$x" mine >f`, "six mine"},
 		"through a pipeline":       {"read x <f", `x=$(sort f | uniq); echo "$x" mine >f`, "six mine"},
 		"only showed it":           {"cat f >/dev/null", "echo two >f", "two"},
-		"runs another command":     {"x=$(cat f)", "echo two | dd status=none of=f", "two"},
+		"hands it to a command":    {"x=$(cat f)", `echo "$x" mine | dd status=none of=f`, conflict},
+		"runs another command":     {"cat f >/dev/null", "echo two | dd status=none of=f", "two"},
 		"saves what it had taken":  {"x=$(cat f)", `echo "$x" mine >f`, conflict},
 		"and only showed the next": {"x=$(cat f)", `cat f >/dev/null; echo "$x" mine >f`, conflict},
 	} {
@@ -118,8 +113,6 @@ func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 			bed.Sync()
 			if want, differs := ifHidden[name]; differs && testbed.AsUser() {
 				c.want = want
-			} else if name == "and only showed the next" && testbed.AsUser() {
-				t.Skip("with hidden descriptors, this looks the same as taking turns")
 			}
 			script := startSession(t, a, "bash", "echo answered")
 			script.do(c.before)

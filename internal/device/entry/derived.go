@@ -28,7 +28,12 @@ func ClaimOf(e *Entry) *wire.Place {
 
 // IsConflict reports a conflict copy that has not been given a name of its own.
 func IsConflict(e *Entry) bool {
-	return e.ConflictOf != 0 && bytes.Contains(e.Place.GetName(), []byte(" (conflict from "))
+	return e.ConflictOf != 0 && HasConflictName(e)
+}
+
+// HasConflictName reports a name that the servers or this device made up.
+func HasConflictName(e *Entry) bool {
+	return bytes.Contains(e.Place.GetName(), []byte(" (conflict from "))
 }
 
 // StoredBytes is the size of the revision that an entry has whole on this disk.

@@ -74,6 +74,9 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 	if parent.folder.full() {
 		return Attr{}, 0, syscall.EDQUOT
 	}
+	if c.refreshesSharedIndex(p, parent.folder, place) {
+		return Attr{}, 0, syscall.EEXIST
+	}
 	// The draft comes first, so that a full disk leaves no name behind.
 	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)})
 	if err != nil {

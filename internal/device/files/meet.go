@@ -30,6 +30,12 @@ func (c *Core) meet(program *seen.Program, e *file) {
 	}
 }
 
+// meetToChange is meet for a call that may destroy the file's content.
+func (c *Core) meetToChange(program *seen.Program, e *file) {
+	program.BeginChange(e.id)
+	c.meet(program, e)
+}
+
 // markAsTheirs has a file's content count as a colleague's, whoever wrote it.
 func (c *Core) markAsTheirs(e *file) {
 	e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content))

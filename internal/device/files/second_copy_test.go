@@ -3,6 +3,7 @@ package files_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -49,13 +50,9 @@ func (r *writingRoom) pause() {
 	time.Sleep(pause)
 }
 
-// write may dawdle with the file open, while the other device saves.
-func (r *writingRoom) write(m *member, name, text string) bool {
-	f, err := m.tryOpen(name, overwrite)
-	if err != nil {
-		return false
-	}
-	if f.write(text); !r.isDawdling && r.random.IntN(3) == 0 {
+// dawdle may pause in the midst of a save, while the other device saves.
+func (r *writingRoom) dawdle(m *member) bool {
+	if !r.isDawdling && r.random.IntN(3) == 0 {
 		r.t.Log("  dawdles")
 		r.isDawdling = true
 		if r.pause(); r.random.IntN(2) == 0 {
@@ -63,8 +60,18 @@ func (r *writingRoom) write(m *member, name, text string) bool {
 			r.pause()
 		}
 		r.isDawdling = false
-		r.t.Log("  closes")
+		r.t.Log("  goes on")
 	}
+	return true
+}
+
+func (r *writingRoom) write(m *member, name, text string) bool {
+	f, err := m.tryOpen(name, overwrite)
+	if err != nil {
+		return false
+	}
+	f.write(text)
+	r.dawdle(m)
 	f.close()
 	return true
 }
@@ -79,14 +86,14 @@ func (r *writingRoom) save(w *roomWriter) {
 	case 0:
 		saved = r.write(m, roomDoc, text)
 	case 1:
-		saved = r.write(m, spare, text) && m.tryMove(spare, roomDoc, files.Replace)
+		saved = r.write(m, spare, text) && r.dawdle(m) && m.tryMove(spare, roomDoc, files.Replace)
 	case 2:
-		saved = r.write(m, spare, text) && m.tryMove(spare, roomDoc, files.Exchange)
+		saved = r.write(m, spare, text) && r.dawdle(m) && m.tryMove(spare, roomDoc, files.Exchange)
 		_ = m.tryRemoveAll(spare)
 	default:
 		spare = []string{"doc.bak", roomDoc + ".bak"}[r.random.IntN(2)] + text
 		if saved = m.tryMove(roomDoc, spare, files.Replace); saved {
-			time.Sleep(time.Duration(r.random.IntN(4)/2*r.random.IntN(12)) * 50 * time.Millisecond)
+			r.dawdle(m)
 			saved = r.write(m, roomDoc, text)
 			_ = m.tryRemoveAll(spare)
 		}
@@ -159,5 +166,39 @@ func TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced(t *testing.T) {
 			}
 			current[text] = !revision.Deleted && !isSpare(name)
 		}
+	})
+}
+
+func TestAnEditorContinuesTheCopyThatItsOpenFileBecame(t *testing.T) {
+	for _, pause := range []time.Duration{100 * time.Millisecond, time.Minute} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "5")
+			settle(b, a)
+			editor := a.as(newEditor())
+			open := editor.open("doc", os.O_RDWR)
+			b.write("doc", "theirs")
+			settle(b, a)
+			open.write("mine").close()
+			time.Sleep(pause)
+			editor.replace("doc", "my last")
+			time.Sleep(time.Minute)
+			require.Equal(t, []string{"my last", "theirs"}, contents(requireSame(a, b)), pause)
+		})
+	}
+}
+
+func TestAnEditorContinuesItsCopyAfterAColleaguesVerySlowSave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := stage(s, "|")
+		editor := a.as(newEditor())
+		editor.read("d/A")
+		b.play("u d/A;s")
+		editor.write("d/A", "mine")
+		b.play("s;mv d/A d/A.bak;s;s;u d/A;s")
+		editor.write("d/A", "my last")
+		time.Sleep(time.Minute)
+		require.NotContains(t, contents(requireSame(a, b)), "mine")
+		require.Len(t, b.Conflicts(), 1)
 	})
 }

@@ -42,7 +42,8 @@ func (c *Core) noteMoved(e *file) {
 // isOrdinary reports whether a file has synced under a name that does not look temporary.
 func (c *Core) isOrdinary(e *file) bool {
 	born, _ := c.births.Peek(e.inode())
-	return e.Kind == wire.Kind_FILE && e.Agreed != nil && !born.unique && !settle.IsTemporary(string(e.Place.Name))
+	return e.Kind == wire.Kind_FILE && e.Agreed != nil && !born.unique &&
+		!settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(e.Agreed.Place.Name)) // An exchange parks it under another.
 }
 
 // judgeEdit runs with each edit, once the draft is there. It reports whether the draft's parent changed.
@@ -51,7 +52,8 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
 	}
 	harm := h.overwriting.Add(seen.Edit{Offset: change.offset, End: change.end, HasData: change.data != nil, Empties: change.empties}, int64(c.savedOf(n).GetContent().GetSize()))
-	if harm <= h.harm && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
+	isAdopted := n.work.author == nil && n.work.Parent != nil // Whatever it does to an orphan makes a conflict copy, for its next save to continue.
+	if harm <= h.harm && !isAdopted && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
 		return false
 	}
 	if r := c.rereadings[h]; p == 0 && r != nil {
@@ -67,7 +69,7 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 		program.Fill(t.Path)
 		parent = c.continuation(e.folder, program, t, harm, parent)
 	} else if e != nil {
-		if c.meet(program, e); harm != seen.Append {
+		if c.meetToChange(program, e); harm != seen.Append {
 			program.Create(c.targetOf(e))
 		}
 		if t := program.AsKnown(c.targetOf(e), c.formerPathsTo(n, e.Place, program)); program.Stale(t, harm) {
@@ -96,10 +98,16 @@ func (c *Core) continuation(f *folder, program *seen.Program, t seen.Target, har
 	if revision == (seen.ID{}) || harm != seen.Replace {
 		return otherwise
 	}
-	if e := c.get(key{f, file}); isOther && e != nil && (e.exists() || e.Alive()) && !entry.IsConflict(e.Entry) {
+	if e := c.get(key{f, file}); isOther && e != nil && (e.exists() || e.Alive()) && !c.wentToCopy(e, program.Known(t).Content) {
 		return otherwise
 	}
 	return revision[:]
+}
+
+// wentToCopy reports whether a save of a file has become a conflict copy, or is about to, as that of an adopted orphan is.
+func (c *Core) wentToCopy(e *file, saved seen.Sum) bool {
+	return entry.HasConflictName(e.Entry) ||
+		slices.ContainsFunc(c.conflictCopies(e.folder), func(copied *file) bool { return entry.VersionOf(copied.Saved).Content == saved })
 }
 
 // noteSaveBy is noteSave for a save that a program, if any, then knows.
@@ -120,7 +128,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 
 // guardDeletion runs before a program takes a file away. It reports whether the file will come back.
 func (c *Core) guardDeletion(p Process, e *file) bool {
-	if c.meet(c.seen.Program(p), e); e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
+	if c.meetToChange(c.seen.Program(p), e); e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
 		return false
 	}
 	e.Agreed = &entry.Agreed{Parent: noRevision, Place: e.Agreed.Place}
@@ -169,7 +177,7 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 	author, t := cmp.Or(born.author, mover), c.rivalOf(source, place)
 	for _, program := range []*seen.Program{author, mover} {
 		if replaces {
-			c.meet(program, heir)
+			c.meetToChange(program, heir)
 			t = c.targetOf(heir)
 		}
 		program.Create(t)

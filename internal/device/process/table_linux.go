@@ -154,6 +154,8 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	info.IsPlugIn = strings.Contains(executable, "/plug-ins/") || strings.Contains(executable, "/plugins/")
 	info.IsShell = finished.Command{Executable: nameOf(executable)}.IsShell()
 	info.IsVersionControl = isVersionControl(p, executable)
+	info.OnlyLooks = info.IsVersionControl && onlyLooks(argumentsOf(p))
+	info.BacksUp = backsUp(executable)
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
 	return info, true
 }

@@ -20,7 +20,8 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
-	isSketch bool // It was described for a lookup.
+	lastRead *Rereading // See Program.BeginChange.
+	isSketch bool       // It was described for a lookup.
 
 	gaps   Gaps
 	byPath map[uint64]*dated
@@ -29,6 +30,12 @@ type Program struct {
 
 // IsVersionControl is as in ProcessInfo, and false for nil.
 func (p *Program) IsVersionControl() bool { return p != nil && p.info.IsVersionControl }
+
+// OnlyLooks is as in ProcessInfo. It asks again, since a shell may just have become its last command.
+func (p *Program) OnlyLooks() bool {
+	info, _ := p.table.describe(p.process)
+	return info.OnlyLooks
+}
 
 // own returns p's record of the target. That of the path decides, unless it is of the same file as a later one.
 func (p *Program) own(t Target) (Record, bool) {
@@ -97,12 +104,15 @@ func recordOf(t Target, source Source) Record {
 // what the other reads itself. It never outdates the document that one holds: an editor runs git diff too.
 func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
+	p.lastRead = nil
 	p.put(t, recordOf(t, ByReading))
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
+		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
+			l.put(t, recordOf(t, ByReading))
 		case !knows && len(l.byPath) < MaxRecords/2:
 			l.put(t, recordOf(t, ByChild))
-		case knows && (old.Source == ByChild || l.substitutes):
+		case knows && old.Source == ByChild && !l.isGuess:
 			l.put(t, recordOf(t, old.Source))
 		}
 	}

@@ -44,6 +44,7 @@ func (p *Program) isShell() bool {
 type listener struct {
 	*Program
 	substitutes bool // It is a shell that surely does, as with $(cat f). That is how a shell reads.
+	isGuess     bool // It is a shell that only may. That can make it stale, and never brings it up to date.
 }
 
 // listeners returns the programs that take in p's output, directly or through shells, as in $(sort f | uniq).
@@ -54,16 +55,19 @@ func (p *Program) listeners() []listener {
 	const output = 1
 	p.heardBy = []listener{}
 	for q := p; q.parent != nil && (q == p || q.info.IsShell); q = q.parent {
-		switch pipe := q.descriptors()[output]; {
+		held := q.descriptors()
+		switch pipe := held[output]; {
+		case len(held) == 0 && q.info.Descriptors != nil && !q.parent.info.IsShell: // It is hidden, so its output may go anywhere.
+			p.heardBy = append(p.heardBy, listener{Program: q.parent})
 		case pipe == "" && q.parent.info.IsShell && q.info.Group != 0 && q.info.Group == q.parent.info.Group:
 			// A terminal's shell gives other commands a group of their own.
-			p.heardBy = append(p.heardBy, listener{Program: q.parent})
+			p.heardBy = append(p.heardBy, listener{Program: q.parent, isGuess: true})
 		case strings.HasPrefix(pipe, "socket:") && mayHoldPeer(q.parent.descriptors(), pipe):
 			p.heardBy = append(p.heardBy, listener{Program: q.parent})
 		case !strings.HasPrefix(pipe, "pipe:") && !strings.HasPrefix(pipe, "socket:"):
 			return p.heardBy
 		case holdsOtherEnd(q.parent.descriptors(), pipe):
-			p.heardBy = append(p.heardBy, listener{q.parent, q.parent.isShell()})
+			p.heardBy = append(p.heardBy, listener{Program: q.parent, substitutes: q.parent.isShell()})
 		}
 	}
 	return p.heardBy

@@ -51,7 +51,7 @@ func TestWhatAShellKnows(t *testing.T) {
 		"and then saved":              {[]step{reads(substituted, first), saves(script, first, ownOnFirst)}, script, true},
 		"and took in again":           {[]step{reads(script, first), reads(substituted, theirs)}, script, false},
 		"and only showed again":       {[]step{reads(substituted, first), reads(shown, theirs)}, script, true},
-		"its other commands":          {[]step{reads(substituted, first)}, shown, false},
+		"its other commands":          {[]step{reads(substituted, first)}, shown, true},
 		"a fork that is no shell now": {[]step{reads(becomesEditor, unrelated), execs, saves(becomesEditor, onlyOwn, onlyOwn)}, becomesEditor, true},
 	} {
 		m := newMachine()
@@ -103,7 +103,7 @@ func TestWhatAShellWithHiddenDescriptorsKnows(t *testing.T) {
 		stale bool
 	}{
 		"what a command read":            {[]step{reads(command, first)}, true},
-		"and read again":                 {[]step{reads(command, first), reads(command, theirs)}, false},
+		"and read again":                 {[]step{reads(command, first), reads(command, theirs)}, true},
 		"what a job read":                {[]step{reads(job, first)}, false},
 		"what a job read again":          {[]step{reads(command, first), reads(job, theirs)}, true},
 		"its own reading before a guess": {[]step{reads(script, first), reads(command, theirs)}, true},
@@ -130,5 +130,15 @@ func TestReadingForABackupIsNoReading(t *testing.T) {
 		p.Read(first)
 		p.Reread(theirs, "a.txt", 5).Reach(theirs.Version, 5, false)
 		require.Equal(t, stale, p.Stale(theirs, seen.Replace), open)
+	}
+}
+
+func TestAChildReadsForAParentThatMayHoldItsSocket(t *testing.T) {
+	for output, stale := range map[string]bool{"socket:[3]": true, "socket:[1]": false, "/dev/null": false} {
+		m := newMachine()
+		m.processes[editor] = seen.ProcessInfo{Stamp: 1, Descriptors: holding(map[int]string{1: "socket:[1]", 3: "socket:[2]"})}
+		m.processes[child] = seen.ProcessInfo{Stamp: 1, Parent: editor, Descriptors: holding(map[int]string{1: output})}
+		m.Program(child).Read(first)
+		require.Equal(t, stale, m.Program(editor).Stale(theirs, seen.Replace), output)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // maxGlance is more than a program reads to tell a file's type.
@@ -18,6 +19,7 @@ type Rereading struct {
 	size            int64
 	known           Record // Before the open.
 	readTo, askedTo int64  // The furthest end of any read, and of one that was surely the program's own.
+	readAt          int64
 	isBackup        bool
 }
 
@@ -66,6 +68,23 @@ func (r *Rereading) record() {
 		r.program.Glance(r.target)
 	default:
 		r.program.Read(r.target)
+		if r.program.info.BacksUp && len(r.program.descriptors()) == 0 {
+			r.program.lastRead, r.readAt = r, r.program.table.now()
+		}
+	}
+}
+
+// backupTime is more than passes between an editor's backup and its save, and less than a person takes to reload and save.
+const backupTime = int64(time.Second)
+
+// BeginChange runs before p's change to a file is judged. A hidden editor does not show where it sends
+// what it reads, so a reading that its save follows at once is taken back: it may have been for a backup.
+func (p *Program) BeginChange(file uint64) {
+	if r := p.lastRead; r != nil && r.target.File == file {
+		if p.lastRead = nil; p.table.now()-r.readAt < backupTime {
+			r.isBackup = true
+			p.Unread(r.target, r.known)
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ type ProcessInfo struct {
 	IsPlugIn         bool    // Its executable lies under a directory named plug-ins or plugins.
 	IsShell          bool
 	IsVersionControl bool    // It keeps what it replaces or deletes, as git does in a checkout.
+	OnlyLooks        bool    // It is a command of git that reports, such as status.
+	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsFork           bool    // It still runs the program of the process that started it.
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
