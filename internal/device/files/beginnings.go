@@ -1,5 +1,10 @@
 package files
 
+import (
+	"vouch/internal/device/settle"
+	"vouch/internal/wire"
+)
+
 // A script may build a file in several steps and then rename it. If the last step is unfinished,
 // what the earlier ones saved is only its beginning, which the new name has never shown.
 
@@ -13,6 +18,11 @@ func noteBeginning(e *file) {
 			saved.Beginning = true
 		}
 	}
+}
+
+// putsHeldInPlace reports the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
+func putsHeldInPlace(e *file, to *wire.Place) bool {
+	return e.Agreed != nil && e.Draft.GetHeld() != "" && settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(to.Name))
 }
 
 // dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.

@@ -153,6 +153,21 @@ func TestAHeldFileThatGetsAFreeNameShowsNothingThere(t *testing.T) {
 	})
 }
 
+func TestAHeldTemporaryFileThatWasSentShowsNothingUnderItsFinalName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc.tmp", "header")
+		time.Sleep(time.Minute)
+		a.open("doc.tmp", os.O_WRONLY|os.O_APPEND).atEnd().write(" half").die()
+		a.rename("doc.tmp", "doc")
+		settle(a, b)
+		require.Empty(t, b.tree())
+		require.NoError(t, a.Audit())
+		require.NoError(t, a.Accept("shared/doc"))
+		require.Equal(t, tree{"doc": "header half"}, requireSame(a, b))
+	})
+}
+
 func TestAHeldFilesBytesMadeAfreshAreNoCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
