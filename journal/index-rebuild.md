@@ -297,7 +297,9 @@ Halting is decided once a round, not by asking the index at each step, because a
 A device whose next start would rebuild anyway does not halt, since nothing that it shows can be taken back. That keeps a device usable that starts on an empty and full disk.
 The simulated disk reserves nothing, so the tests there take the halting path, and those on ext4 and xfs the reserve.
 
-## Still open: a rollback on a full disk
+## A rollback on a full disk
+
+This was [mended later](bugs/124-an-older-revision-showed-again.md).
 
 `TestRandomLossesOfTheIndexShowNothingOld -seed 500244` fails, and 1,000 other seeds passed. A revision of an evicted file arrives, the disk fills before the index is synced,
 a program reads the revision, and the index is then restored. No sync has moved the witness, so the start looks like one after a power cut, and the old revision shows again.

@@ -3,6 +3,7 @@ package content
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/record"
@@ -119,4 +120,16 @@ func (v *Version) gatherOnSideA() error {
 		}
 	}
 	return errors.Join(file.Truncate(layout.Size), file.Sync())
+}
+
+// LinkAside is SetAside for a whole, applied version on a disk with no room for a copy. The caller must then give up its body.
+func (v *Version) LinkAside(reason string) (quarantine.Item, error) {
+	defer v.Retain().Close()
+	if !v.isFlat() || !v.isCurrent() || v.body.partial.Load() {
+		return quarantine.Item{}, syscall.ENOSPC
+	}
+	if sound, _ := v.copyVerified(nil, v.ReadAt); !sound {
+		reason += quarantine.Unsound
+	}
+	return v.store.cfg.Quarantine.Link(v.currentName().Path, reason, Path(v.Manifest().Body))
 }

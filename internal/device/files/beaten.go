@@ -71,6 +71,8 @@ func (c *Core) giveWayToWinners() {
 		case slices.ContainsFunc(ops, func(o *op) bool { return o.Outcome != nil }):
 		case e.Remote == nil:
 			c.giveUpName(e, ops)
+		case !slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb != wire.Op_SET_ATTRIBUTES && o.Op.Verb != wire.Op_MOVE }):
+			c.takeContentBeneath(e, ops)
 		default:
 			c.giveUpFile(e, ops, lost)
 		}
@@ -104,6 +106,20 @@ func (c *Core) giveUpFile(e *file, ops []*op, lost defeat) {
 		c.showSavesAs(e, copied, copied.Place)
 	}
 	delete(c.defeats, e.key)
+}
+
+// takeContentBeneath shows new content in a file that was only moved or touched here. The servers will keep both changes.
+func (c *Core) takeContentBeneath(e *file, ops []*op) {
+	if !e.Alive() || e.Saved == nil || entry.SameContent(e.Saved.Content, e.Remote.Content) || e.Agreed == nil || e.Vacated() || e.Link != 0 ||
+		e.Draft != nil || e.Unsent != nil || e.AttributesUnsent || c.inUse(e) || c.isOffline(e.folder) || e.folder.Rebuilding {
+		return
+	}
+	if own := e.Saved.Attributes; c.replace(e) {
+		if slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb == wire.Op_SET_ATTRIBUTES }) {
+			e.Saved.Attributes = &wire.Attributes{Mode: own.GetMode(), Xattrs: own.GetXattrs(), MtimeNs: e.Remote.Attributes.GetMtimeNs()}
+		}
+		delete(c.defeats, e.key)
+	}
 }
 
 // copyEndingIn returns the conflict copy, committed or not, that an op with some parent would continue, or nil.

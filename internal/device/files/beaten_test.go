@@ -2,10 +2,13 @@ package files_test
 
 import (
 	"fmt"
+	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
 )
 
 func TestAColleaguesRevisionShowsWhileTheSaveThatLostToItIsQueued(t *testing.T) {
@@ -74,6 +77,46 @@ func TestAQueuedSaveKeepsItsNameAgainstATouchOrEqualBytes(t *testing.T) {
 			a.resumeUploads()
 			require.Len(t, requireSame(a, b), 2)
 		})
+	}
+}
+
+func TestAColleaguesRevisionShowsBeneathAQueuedMoveOrTouch(t *testing.T) {
+	for _, name := range []string{"doc", "moved"} {
+		for _, then := range []string{"nothing", "edit", "delete"} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				b.write("doc", "first")
+				settle(b, a)
+				a.disconnect()
+				a.connectWithoutUploads()
+				a.write("render", noise(1, 6*megabyte))
+				if name == "moved" {
+					a.rename("doc", name)
+				}
+				require.NoError(t, a.setAttr(name, files.Change{Mode: new(fs.FileMode(0o700))}))
+				time.Sleep(time.Second)
+				b.write("doc", "theirs")
+				time.Sleep(6 * time.Second)
+				require.Equal(t, "theirs", a.read(name))
+				want := tree{name: "theirs"}
+				switch then {
+				case "edit":
+					a.write(name, "mine")
+					want[name] = "mine"
+				case "delete":
+					a.remove(name)
+					clear(want)
+				}
+				a.resumeUploads()
+				shown := requireSame(a, b)
+				delete(shown, "render")
+				require.Equal(t, want, shown, "%s, then %s", name, then)
+				if attr, err := b.stat(name); err == nil {
+					require.EqualValues(t, 0o700, attr.Mode)
+				}
+				require.NoError(t, a.Audit())
+			})
+		}
 	}
 }
 

@@ -91,7 +91,7 @@ func Open(cfg Config) (*Core, error) {
 	if c.anchor, err = anchor.Open(cfg.Disk); err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
-	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), c.anchor.Found.Testimony()); err != nil {
+	if c.index, condition, err = index.Open(cfg.Disk, &c.mu, c.newID(), append(findReached(cfg.Disk), c.anchor.Found.Testimony())...); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	c.loadOrphanage()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -170,6 +171,7 @@ func (c *Core) rescue(f *folder, revisions []*wire.Revision) error {
 
 func (c *Core) keepStake(f *folder, s *stake) (err error) {
 	var version *content.Version
+	var alone bool // Nothing else uses its body.
 	c.locked(func() {
 		switch e := c.get(key{f, s.revision.File}); {
 		case !e.exists() || !entry.SameContent(atStake(e).GetContent(), s.content): // It has been saved or deleted here since.
@@ -179,16 +181,34 @@ func (c *Core) keepStake(f *folder, s *stake) (err error) {
 			c.notify(c.path(e), lostRevision+", and it was not stored on this device")
 		default:
 			version, err = c.openStored(e, atStake(e))
+			alone = !atStake(e).Fresh && e.Draft == nil && c.index.Get(sharedTable.key(atStake(e).Body)) == nil
 		}
 	})
 	if version != nil {
-		_, err = version.SetAside(rescuedReason)
+		if _, err = version.SetAside(rescuedReason); alone && errors.Is(err, syscall.ENOSPC) {
+			if _, err = version.LinkAside(rescuedReason); err == nil {
+				c.locked(func() { c.giveUpBody(c.get(key{f, s.revision.File}), uint64(version.Manifest().Body)) })
+			}
+		}
 		version.Close()
 	}
 	if err == nil {
 		c.locked(func() { c.takeRemote(f, s.revision) }) // At once, so that a snapshot which is taken again keeps no second copy.
 	}
 	return err
+}
+
+// giveUpBody leaves an entry without the bytes that quarantine now has, so that no revision is applied over them.
+func (c *Core) giveUpBody(e *file, body uint64) {
+	if e == nil || e.Saved.GetFresh() {
+		return
+	}
+	for _, stored := range e.Copies() {
+		if stored.Body == body {
+			stored.Body, stored.Record, stored.Version, stored.Partial = uint64(c.store.NewID()), nil, 0, true
+		}
+	}
+	c.save(e)
 }
 
 // createAnew takes a directory that the servers say they never had. It reports whether they are now to get it.

@@ -25,6 +25,7 @@ type file struct {
 	claimed   *wire.Place  // Its place in the claims map.
 	recorded  *entry.Entry // Its outline as of the last transaction, if known.
 	unsettled bool         // Its flag in the unsettled table, if recorded is set.
+	justFreed bool         // A rename has brought it into sync, and it has no op yet.
 	dirty     bool
 	onList    bool // It is on the ledger's todo list.
 }
@@ -51,6 +52,7 @@ type ledger struct {
 	todo    []*file                // Entries that may have something to publish or follow.
 	again   []*file                // To revisit once the entry in hand is off that list.
 	handed  map[spot]*entry.Stored // See handOver. It lasts until the todo list is empty.
+	staging *file                  // The directory whose rename waits for its files to be queued.
 	bodies  map[uint64]bodyUses
 	pending []func() // To run once the core is unlocked.
 }

@@ -32,6 +32,9 @@ func (e *file) onlySetsAttributes() bool {
 
 // tryToPublish reports whether a change is left that will go by itself. One that waits for a person does not count.
 func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
+	if e == c.staging {
+		return false
+	}
 	if c.dropBeginning(e); isPrivate(e.Unsent.GetParent()) {
 		c.divert(e)
 	}
@@ -69,6 +72,9 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 	delete(c.due, e.key)
 	if moves && c.leavesSync(e, e.Place) {
 		c.detach(e)
+		return false
+	}
+	if e.justFreed && verbs[0] == wire.Op_CREATE && c.publishStaged(e) {
 		return false
 	}
 	for _, verb := range verbs {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/index"
 	"vouch/internal/device/marker"
 	"vouch/internal/wire"
 )
@@ -18,6 +19,8 @@ import (
 
 var errUnrecorded = fmt.Errorf("it has changed, and the disk cannot record that: %w", syscall.EIO)
 
+const wellWrittenName = "files.current"
+
 type recording struct {
 	round      uint64          // Counts the syncs of the index that have begun.
 	changedIn  map[spot]uint64 // The round in which sync changed a place, until a later one has made that durable.
@@ -26,7 +29,8 @@ type recording struct {
 	refusal    atomic.Uintptr  // The errno of the last round, if it could not sync the index.
 	distrusted bool            // The next start would rebuild the index anyway.
 	// wellWritten exists while rounds succeed. Removing it works on a full disk too.
-	wellWritten marker.Marker
+	wellWritten   marker.Marker
+	reachedByName []index.Testimony // Guarded by roundMu.
 }
 
 // folderList stands for the mount's root, as a folder whose directory zero holds the others.
@@ -37,8 +41,8 @@ func listingOf(f *folder, directory uint64) spot { return spot{f, directory, ""}
 
 // loadRecording runs during recovery, with the core locked.
 func (c *Core) loadRecording(distrusted bool) {
-	wellWritten, surely := marker.Load(c.cfg.Disk, "files.current")
-	c.recording = recording{changedIn: map[spot]uint64{}, distrusted: distrusted, wellWritten: wellWritten}
+	wellWritten, surely := marker.Load(c.cfg.Disk, wellWrittenName)
+	c.recording = recording{changedIn: map[spot]uint64{}, distrusted: distrusted, wellWritten: wellWritten, reachedByName: findReached(c.cfg.Disk)}
 	for _, f := range c.all {
 		if !surely && !c.inDoubt() { // The index may lack the marks of what was done under files/.
 			c.mark(spot{folder: f}, true)
@@ -70,7 +74,7 @@ func (c *Core) syncIndex() error {
 	c.locked(func() { c.round, ops = c.round+1, c.lastPosition })
 	err := c.index.Sync()
 	c.refusal.Store(uintptr(errnoOf(err)))
-	halted := err != nil || !c.index.Reserve()
+	halted, shownUnsynced := err != nil || !c.index.Reserve(), false
 	c.locked(func() {
 		if err == nil {
 			maps.DeleteFunc(c.changedIn, func(_ spot, round uint64) bool { return round < c.round })
@@ -78,7 +82,9 @@ func (c *Core) syncIndex() error {
 			c.durableOps, c.distrusted = ops, false
 		}
 		c.setHalted(halted)
+		shownUnsynced = len(c.changedIn) > 0 && !c.distrusted
 	})
+	c.testifyByName(err == nil, shownUnsynced)
 	return err
 }
 

@@ -238,3 +238,51 @@ func TestChangesAreRefusedWhileTheIndexCannotBeWritten(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkThatARestoreLostIsKeptWithoutRoomForACopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		var r rigged
+		a, b := restoredWithout(s, 3, func(step string, b *member) {
+			if step == "monday" {
+				r = b.rig()
+			}
+		})
+		time.Sleep(time.Minute)
+		r.free.Store(2 * wire.BlockSize)
+		b.connect()
+		time.Sleep(time.Minute)
+		require.Equal(t, brief(lostWork), brief(b.keptAside()))
+		r.free.Store(150 * megabyte)
+		requireSame(a, b)
+		require.Equal(t, brief(lostWork), brief(b.keptAside()))
+		require.NoError(t, b.Audit())
+	})
+}
+
+func TestAnIndexFromABackupIsFoundOutThoughTheDiskWasFull(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "old")
+		settle(b, a)
+		_, err := a.Evict(a.full("doc"), nil)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		backup, err := a.disk.Snapshot("index")
+		require.NoError(t, err)
+		b.write("doc", "new")
+		for s.revisions()[0].Seq == s.revisions()[len(s.revisions())-1].Seq {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(5 * time.Millisecond) // It has arrived, and no round has synced that.
+		a.disk.Fill(0)
+		require.Equal(t, "new", a.read("doc"))
+		time.Sleep(time.Minute)
+		a.kill()
+		require.NoError(t, a.disk.Restore(backup))
+		a.start()
+		a.online.Store(true) // The servers give blocks, and no news.
+		text, _ := a.tryRead("doc")
+		a.online.Store(false)
+		require.NotEqual(t, "old", text)
+	})
+}

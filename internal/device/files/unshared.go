@@ -160,6 +160,7 @@ func (c *Core) noteRename(e *file, to *wire.Place) {
 		return
 	}
 	c.leaveName(e, e.Place)
+	e.justFreed = e.isDir()
 	for _, freed := range c.asSaved(e) {
 		if (all || freed.Saved.GetWasShared() && freed.Draft == nil) && !c.isLinkToPrivate(freed) {
 			freed.Ignored = false

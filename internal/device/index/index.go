@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,7 +78,7 @@ type Index struct {
 	witness disk.File
 	durable uint64 // Zero during a rewrite, and after one that failed.
 
-	testified atomic.Uint64
+	testified, flushed atomic.Uint64
 }
 
 // copyFile is one of the two copies, open for appending.
@@ -96,7 +97,7 @@ type copyFile struct {
 // Open loads the index. id, a random number, names this run and any new lineage. It fails with
 // ErrVersion, or if the disk cannot be read for now: an index taken for lost would send
 // unsent saves to quarantine. Damage shows in the condition, and a full disk at Sync.
-func Open(fsys disk.FS, guard sync.Locker, id uint64, told Testimony) (*Index, Condition, error) {
+func Open(fsys disk.FS, guard sync.Locker, id uint64, told ...Testimony) (*Index, Condition, error) {
 	x := &Index{disk: fsys, guard: guard, run: id, stamp: stamp{lineage: id}}
 	seen, err := readFrames(fsys, witnessName, readWitness)
 	if err != nil {
@@ -104,7 +105,7 @@ func Open(fsys disk.FS, guard sync.Locker, id uint64, told Testimony) (*Index, C
 	}
 	x.preceded = seen != nil
 	current := func(im *image) bool {
-		return !told.isAheadOf(im.stamp) && (seen == nil || im.follows(*seen))
+		return !slices.ContainsFunc(told, func(t Testimony) bool { return t.isAheadOf(im.stamp) }) && (seen == nil || im.follows(*seen))
 	}
 	best, err := readFrames(fsys, mainName, readImage)
 	if err != nil {
@@ -250,6 +251,8 @@ func (x *Index) flush() (flushed stamp) {
 	if x.main != nil && x.main.append(frames) != nil {
 		_ = x.main.Close()
 		x.main = nil
+	} else if x.main != nil {
+		x.flushed.Store(flushed.position)
 	}
 	return flushed
 }

@@ -11,8 +11,12 @@ import (
 type Testimony string
 
 // Testimony says how far the index is durable, or is empty until it has been synced. It never waits for the disk.
-func (x *Index) Testimony() Testimony {
-	position := x.testified.Load()
+func (x *Index) Testimony() Testimony { return x.testimonyOf(x.testified.Load()) }
+
+// Flushed says how far the index's file has been written, durably or not.
+func (x *Index) Flushed() Testimony { return x.testimonyOf(x.flushed.Load()) }
+
+func (x *Index) testimonyOf(position uint64) Testimony {
 	if position == 0 {
 		return ""
 	}
