@@ -39,6 +39,21 @@ func TestClocksThatAllJumpAheadExpireNothing(t *testing.T) {
 	for _, n := range c.nodes {
 		c.eventually(func() bool { return n.server.Ready() == nil }, "ready")
 	}
-	c.elapsed.Add(int64(90*day + time.Hour))
+	c.pass(210*day + time.Hour)
 	require.Equal(t, 1, retained())
+}
+
+// pass moves every clock on, once the replicas agree. Each counts running time from when it applied
+// the last command, so one that was a moment behind would miss all of it, and might lead next.
+func (c *cluster) pass(until time.Duration) {
+	c.eventually(func() bool {
+		seen := map[int64]bool{}
+		for _, n := range c.nodes {
+			if ns, hosted := n.server.StoredRunningNs(1); hosted {
+				seen[ns] = true
+			}
+		}
+		return len(seen) == 1
+	}, "every replica has applied the running clock")
+	c.elapsed.Store(int64(until))
 }

@@ -159,7 +159,7 @@ func TestRetentionNeedsAMajoritysClocks(t *testing.T) {
 				victim.skew.Store(int64(skew))
 				c.commit(folder, write(old, "new"))
 				retainedOn := func(days time.Duration) int {
-					c.elapsed.Store(int64(days * day))
+					c.pass(days * day)
 					require.NoError(t, c.admin.Expire(c.ctx, 1))
 					keys, _, err := c.admin.Retained(c.ctx, 1, wire.BlockKey{})
 					require.NoError(t, err)

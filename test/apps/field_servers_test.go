@@ -88,7 +88,8 @@ func TestField16ContentComesBackAsItsLastReferenceExpires(t *testing.T) {
 		first := a.History("old")[0].Revision
 		require.NoError(t, os.Remove(a.Path("old")))
 		a.Wait()
-		collectAll(bed) // The 90 days count from here.
+		collectAll(bed)         // The 90 days count from here.
+		time.Sleep(time.Second) // Followers count running time from when they apply the last expiry, and one may lead next.
 		skew.Add(int64(91 * 24 * time.Hour))
 		collected := make(chan collect.Report, 1)
 		go func() { collected <- collectAll(bed) }()

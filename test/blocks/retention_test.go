@@ -78,6 +78,7 @@ func TestBlocksAreKeptForNinetyDaysAfterTheirReplacement(t *testing.T) {
 	}
 	// stored collects on a day, with no grace period, and returns what is left.
 	stored := func(on int64, contents ...string) (left []string) {
+		time.Sleep(time.Second) // Followers count running time from when they apply the last expiry, and one may lead next.
 		days.Store(on)
 		_, err := admin.Collector().Whole(ctx, 0)
 		require.NoError(t, err)

@@ -17,6 +17,15 @@ func (c *cluster) wipe(indexes ...int) {
 	}
 }
 
+// never watches for two seconds. Unlike require.Never, it leaves no check running when it returns.
+func (c *cluster) never(happened func() bool) {
+	c.t.Helper()
+	for range 40 {
+		require.False(c.t, happened())
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 // recoverWith overrides the gate of some running servers until they all serve.
 func (c *cluster) recoverWith(indexes ...int) {
 	var names []string
@@ -89,7 +98,7 @@ func TestSettingsThatNeverStartedCountAsLostDisks(t *testing.T) {
 		_, err := c.host(i).Override("m0", "m1")
 		require.NoError(t, err)
 	}
-	require.Never(t, func() bool { return c.host(0).Leader(0) != "" }, 2*time.Second, 50*time.Millisecond)
+	c.never(func() bool { return c.host(0).Leader(0) != "" })
 	c.stopAll()
 	c.start(0, 1, 2)
 	c.awaitProblem(2, "a majority lost their disks (m0, m1)")
@@ -133,7 +142,7 @@ func TestAGroupMovesOnlyToAServerThatReadsItsFormat(t *testing.T) {
 	c.awaitReady(0, 1, 2)
 	c.move(0, "m0", "m1", "m3")
 	c.awaitProblem(3, "waiting to be added")
-	require.Never(t, func() bool { return len(c.host(3).Status()[0].Voters) > 0 }, 2*time.Second, 50*time.Millisecond)
+	c.never(func() bool { return len(c.host(3).Status()[0].Voters) > 0 })
 	c.servers[3].stop()
 	c.servers[3].cfg.ControlFormat = 2
 	c.start(3)
