@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
 )
 
 // ways are how a program saves a document that it holds.
@@ -144,8 +146,10 @@ func TestTheTemporaryFileOfARewriteStays(t *testing.T) {
 			f, cat := shell.open(name, overwrite), shell.child()
 			text := cat.read("passwords")
 			require.NoError(t, a.Write(t.Context(), cat.process, f.handle, []byte(text), 0))
+			require.NoError(t, a.Flush(f.handle, files.Closer{Process: cat.process}))
 			f.seek(6).write(" 2").close()
 			requireNoLeak(a, b)
+			require.Equal(t, 1, a.Status().Unshared, name)
 			a.rename(name, "passwords")
 			cat.write("index.tmpl", "1")
 			cat.write("staging.yml", "2")
