@@ -13,3 +13,9 @@
 **Cost.** Each such save makes another local copy, until the program reads the file again. Offline, the shared file is absent until the device reconnects.
 
 **Tests.** `TestAnIgnoredFileStaysWhenASyncedOneTakesItsName`, `TestAnIgnoredFileStaysWhenAnotherWriterOfItIsKilled`.
+
+**What the seeded test found.** `TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision` leaked in over twenty of 150 seeds after the first fix, which knew an ignored file only by the entry that a program's record named.
+Deleting or moving a file rewrites that record, and the ignored entry may be gone. So an ignored file now has a revision of its own in such records, and a save that is renamed to a free name is judged before its program learns of it.
+
+**Still open.** Two seeds of 1,500 leaked when last tried. In both, an editor saves several times by moving the file away, after a synced file has taken the name. Package `seen` clears the revision on such a move; the client remembers the file apart from that, but not across a restart (seed 1318). Seed 523 was not traced.
+`TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate` shows both.

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 )
 
 // keeper works on ignored files, and does nothing that the manual says shares one.
@@ -165,40 +167,60 @@ func meddle(b *member, random *rand.Rand) {
 }
 
 func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision(t *testing.T) {
-	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
-		a, b := s.join("a"), s.join("b")
-		b.write(rulesName, "env\n*.key\nprivate/*\n/app/notes\n")
-		b.mkdir("private")
-		b.mkdir("app")
-		settle(b, a)
-		k := &keeper{member: a, random: random, editors: map[string]files.Process{}}
-		for range 150 {
-			switch name, roll := somePath(a, random), random.IntN(40); {
-			case roll < 16:
-				k.step(name)
-			case roll < 22 && len(k.editors) > 0:
-				k.save(pick(random, slices.Sorted(maps.Keys(k.editors))...))
-			case roll < 24 && len(k.open) > 0:
-				k.write(k.open[0])
-				k.end(k.open[0], finished.Status{})
-				k.open = k.open[1:]
-			case roll < 35:
-				meddle(b, random)
-			case roll < 36:
-				k.suffer()
-			default:
-				a.connect()
-				time.Sleep(pick(random, time.Second, 10*time.Second))
-			}
-			synctest.Wait()
+	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) { require.NoError(t, keepSecrets(t, s, random)) })
+}
+
+// In both, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
+func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testing.T) {
+	for _, seed := range []uint64{523, 1318} {
+		var fault error
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				s.seed = seed
+				fault = keepSecrets(t, s, rand.New(rand.NewPCG(seed, 0)))
+			})
+			known.Races(t, "were published", fault)
+		})
+	}
+}
+
+// keepSecrets returns an error if any left.
+func keepSecrets(t *testing.T, s *servers, random *rand.Rand) error {
+	a, b := s.join("a"), s.join("b")
+	b.write(rulesName, "env\n*.key\nprivate/*\n/app/notes\n")
+	b.mkdir("private")
+	b.mkdir("app")
+	settle(b, a)
+	k := &keeper{member: a, random: random, editors: map[string]files.Process{}}
+	for range 150 {
+		switch name, roll := somePath(a, random), random.IntN(40); {
+		case roll < 16:
+			k.step(name)
+		case roll < 22 && len(k.editors) > 0:
+			k.save(pick(random, slices.Sorted(maps.Keys(k.editors))...))
+		case roll < 24 && len(k.open) > 0:
+			k.write(k.open[0])
+			k.end(k.open[0], finished.Status{})
+			k.open = k.open[1:]
+		case roll < 35:
+			meddle(b, random)
+		case roll < 36:
+			k.suffer()
+		default:
+			a.connect()
+			time.Sleep(pick(random, time.Second, 10*time.Second))
 		}
-		for _, f := range k.open {
-			k.end(f, finished.Status{})
-		}
-		a.connect()
-		time.Sleep(time.Minute)
-		settle(a, b)
-		require.Empty(t, slices.DeleteFunc(s.story(), func(told string) bool { return !strings.Contains(told, "secret") }))
-		require.NoError(t, a.Audit())
-	})
+		synctest.Wait()
+	}
+	for _, f := range k.open {
+		k.end(f, finished.Status{})
+	}
+	a.connect()
+	time.Sleep(time.Minute)
+	settle(a, b)
+	require.NoError(t, a.Audit())
+	if leaks := slices.DeleteFunc(s.story(), func(told string) bool { return !strings.Contains(told, "secret") }); len(leaks) > 0 {
+		return fmt.Errorf("%q were published", leaks)
+	}
+	return nil
 }
