@@ -17,6 +17,28 @@ func (c *Core) noteDeparture(e *file) {
 	}
 }
 
+// A deletion is half of another change if its content goes on under another name, or its name with other content.
+// It then follows a directory's move as an edit does, which it says by claiming no position in the log.
+
+// passOn runs once an entry's content has been renamed over another file.
+func (c *Core) passOn(k key) {
+	if _, noted := c.deletedAfter[k]; noted {
+		c.deletedAfter[k] = 0
+	}
+}
+
+// noteRefill hears of each op that is queued.
+func (c *Core) noteRefill(o *op) {
+	at := spotOf(o.folder, o.Op.Place)
+	if o.Op.Verb == wire.Op_DELETE {
+		c.deletions[at] = o
+	} else if deletion := c.deletions[at]; deletion != nil && deletion.Op.SavedAfter != 0 && deletion.Op.Kind != wire.Kind_DIRECTORY {
+		deletion.Op = deletion.Op.CloneVT() // A commit may be on its way with the old one.
+		deletion.Op.SavedAfter = 0
+		c.saveOp(deletion)
+	}
+}
+
 // movesShownUpTo returns a position in the log up to which the moves of an entry, and of the directories above it, show here.
 func (c *Core) movesShownUpTo(e *file) uint64 {
 	upTo := max(e.folder.Cursor.GetSeq(), 1) // In the midst of a snapshot it is sure of no move. Zero would turn the rule off.

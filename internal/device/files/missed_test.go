@@ -163,3 +163,33 @@ func TestAFileThatAnOlderShardMadeALinkIsShownAsOne(t *testing.T) {
 		})
 	}
 }
+
+func TestADirectorysMoveBringsBackNothingThatWasReplacedOrCameLater(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps     string
+		moverLate bool
+		want      tree
+	}{
+		"a file that came and went": {"w d/lock;s;w d/lock;s;rm d/lock", false, tree{"e/f": "f", "e/g": "g"}},
+		"a rename over another":     {"mv d/f d/g", false, tree{"e/g": "f"}},
+		"a file written anew":       {"rm d/f;s;u d/f", false, tree{"e/f": unread, "e/g": "g"}},
+		"before the move arrives":   {"rm d/f;s;u d/f", true, tree{"e/f": unread, "e/g": "g"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				mover, other := s.join("a"), s.join("b")
+				mover.mkdir("d")
+				mover.write("d/f", "f")
+				mover.write("d/g", "g")
+				settle(mover, other)
+				late := map[bool]*member{false: other, true: mover}[c.moverLate]
+				late.disconnect()
+				mover.play("mv d e;s")
+				other.play(c.steps + ";s")
+				late.connect()
+				c.want["e"] = "/"
+				require.Equal(t, c.want, requireSame(mover, other))
+			})
+		})
+	}
+}

@@ -37,6 +37,7 @@ type outgoing struct {
 	outbox          *outbox.Outbox[*op]
 	due             map[key]settling
 	queued          map[key][]*op
+	deletions       map[spot]*op   // The last queued one of each name.
 	deletedAfter    map[key]uint64 // See noteDeparture.
 	borrowers       map[uint64][]*op
 	lastPosition    uint64
@@ -50,7 +51,7 @@ func newOutgoing() outgoing {
 	return outgoing{
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
-		outbox: outbox.New[*op](), withdrawals: outbox.NewSignal(), deletedAfter: map[key]uint64{},
+		outbox: outbox.New[*op](), withdrawals: outbox.NewSignal(), deletedAfter: map[key]uint64{}, deletions: map[spot]*op{},
 	}
 }
 
@@ -89,6 +90,7 @@ func (c *Core) admit(o *op) {
 	if ahead := c.queued[o.key()]; len(ahead) > 0 {
 		o.Op.Attributes = o.Op.Attributes.SharingXattrs(ahead[len(ahead)-1].Op.Attributes)
 	}
+	c.noteRefill(o)
 	o.folder.queue.Push(o)
 	c.queued[o.key()] = append(c.queued[o.key()], o)
 	// After a crash either the index or the store's journal may be the one that knows the hashes.
@@ -112,6 +114,9 @@ func (c *Core) drop(o *op) {
 	o.State = outbox.Gone
 	c.index.Delete(queueTable.in(o.folder, o.Position))
 	removeFrom(c.queued, o.key(), o)
+	if at := spotOf(o.folder, o.Op.Place); c.deletions[at] == o {
+		delete(c.deletions, at)
+	}
 	if o.tracked != nil {
 		o.tracked.ops--
 		c.reviewVersion(o.tracked)

@@ -135,6 +135,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	judged, wasStale := c.judgePlacing(p, e, heir, place), mover.Stale(from, seen.Replace)
 	if heir != nil {
 		c.births.Remove(e.inode())
+		defer c.passOn(e.key)
 		if e.Agreed != nil && from.Theirs != 0 { // A save that fills its name next is built on what it holds.
 			e = c.split(e)
 		}

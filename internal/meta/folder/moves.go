@@ -34,12 +34,25 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	}
 	for file := s.file; file != wire.RootDirectory; {
 		_, node := w.node(file)
-		if lastMoveNotBy(node.Moves, w.device) > op.SavedAfter {
+		if moved := lastMoveNotBy(node.Moves, w.device); moved > op.SavedAfter && moved > w.createdAt(s) {
 			return true
 		}
 		file = node.Directory
 	}
 	return false
+}
+
+// createdAt returns the position of a file's first revision, or zero if that is no longer kept. No earlier move carried it.
+func (v view) createdAt(s subject) uint64 {
+	oldest := s.head.Seq
+	kv.Scan(v, v.chainKey(s.file), v.chainKey(s.file).Number(oldest), func(key, _ []byte) bool {
+		oldest = kv.LastNumber(key)
+		return false
+	})
+	if v.entry(oldest).Replaces != 0 {
+		return 0
+	}
+	return oldest
 }
 
 // undeleted returns the revision by which a move brings a deleted file back, but for its place, or nil if it cannot.
@@ -60,9 +73,7 @@ func (w *writer) undeleted(op *wire.Op, s subject) *wire.Revision {
 }
 
 // standsIn reports whether the rival for a name makes it needless to bring a deleted file back there.
-func standsIn(rival, deleted, next *wire.Revision) bool {
-	if isDirectory(next) { // What comes back in it goes to the rival, which is right only if it was not moved.
-		return isDirectory(rival) && deleted.Place.EqualVT(next.Place)
-	}
-	return holds(rival, &wire.Op{Kind: next.Kind, Content: next.Content})
+// One that took the name in which the file was deleted has replaced it, as an edit would.
+func standsIn(rival, deleted, next *wire.Revision, op *wire.Op) bool {
+	return deleted.Place.EqualVT(op.Place) || !isDirectory(next) && holds(rival, &wire.Op{Kind: next.Kind, Content: next.Content})
 }

@@ -198,7 +198,7 @@ func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
 	}
 	next.Place = &wire.Place{Directory: w.open(op, way), Name: op.Place.Name}
 	switch rival := w.rival(next.Place); {
-	case rival != nil && !rival.Deleted && (rival.File == s.file || !s.alive() && standsIn(rival, s.head, next)):
+	case rival != nil && !rival.Deleted && (rival.File == s.file || !s.alive() && standsIn(rival, s.head, next, op)):
 		return w.unchanged(s, wire.Outcome_MERGED, ""), nil
 	case rival == nil:
 		if !bytes.Equal(next.Place.Name, s.head.Place.Name) {

@@ -198,14 +198,14 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 		for range 200 {
 			s.step()
 		}
-		kept, deleted := map[uint64]*wire.Content{}, map[uint64]bool{}
+		kept, undeleted, last := map[uint64]*wire.Content{}, map[uint64]bool{}, map[uint64]*wire.Revision{}
 		for _, r := range s.log {
 			if head := s.heads[r.File]; r.Device != "dev0" && !isDirectory(r) && !head.Deleted && slices.Equal(head.ContentId, r.Id) {
 				kept[r.File] = head.Content
-			} else if r.Device == "dev0" && deleted[r.File] && !r.Deleted { // Another's deletion stands once dev0's move is undone.
-				delete(kept, r.File)
+			} else if before := last[r.File]; r.Device == "dev0" && before.GetDeleted() && before.Device != "dev0" && slices.Equal(before.ContentId, r.ContentId) && kept[r.File] != nil {
+				undeleted[r.File] = true // By a move. The other's deletion stands once that is undone.
 			}
-			deleted[r.File] = r.Deleted
+			last[r.File] = r
 		}
 		touched := map[uint64]bool{}
 		for _, r := range s.log {
@@ -218,7 +218,7 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 		}
 		s.rewind(&wire.RewindRequest{Device: "dev0"})
 		for file, content := range kept {
-			require.True(t, !s.heads[file].Deleted && s.heads[file].Content.EqualVT(content))
+			require.True(t, s.heads[file].Deleted && undeleted[file] || !s.heads[file].Deleted && s.heads[file].Content.EqualVT(content))
 		}
 		s.rewind(&wire.RewindRequest{Path: []byte("n0"), ToTimeNs: s.log[len(s.log)/3].TimeNs})
 		s.latest = s.heads
