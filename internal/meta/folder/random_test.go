@@ -198,14 +198,16 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 		for range 200 {
 			s.step()
 		}
-		kept, undeleted, last := map[uint64]*wire.Content{}, map[uint64]bool{}, map[uint64]*wire.Revision{}
+		kept, deleted, buried := map[uint64]*wire.Content{}, map[uint64]bool{}, map[uint64]bool{}
 		for _, r := range s.log {
 			if head := s.heads[r.File]; r.Device != "dev0" && !isDirectory(r) && !head.Deleted && slices.Equal(head.ContentId, r.Id) {
 				kept[r.File] = head.Content
-			} else if before := last[r.File]; r.Device == "dev0" && before.GetDeleted() && before.Device != "dev0" && slices.Equal(before.ContentId, r.ContentId) && kept[r.File] != nil {
-				undeleted[r.File] = true // By a move. The other's deletion stands once that is undone.
 			}
-			last[r.File] = r
+			// Another's deletion stands once dev0's move is undone, unless a third has saved the file or brought it back since.
+			if r.Device != "dev0" && !isDirectory(r) && (deleted[r.File] != r.Deleted || slices.Equal(r.ContentId, r.Id)) {
+				buried[r.File] = r.Deleted
+			}
+			deleted[r.File] = r.Deleted
 		}
 		touched := map[uint64]bool{}
 		for _, r := range s.log {
@@ -218,7 +220,8 @@ func TestRandomPartialRewindsNeverEraseOthersEdits(t *testing.T) {
 		}
 		s.rewind(&wire.RewindRequest{Device: "dev0"})
 		for file, content := range kept {
-			require.True(t, s.heads[file].Deleted && undeleted[file] || !s.heads[file].Deleted && s.heads[file].Content.EqualVT(content))
+			require.Equal(t, buried[file], s.heads[file].Deleted)
+			require.True(t, buried[file] || s.heads[file].Content.EqualVT(content))
 		}
 		s.rewind(&wire.RewindRequest{Path: []byte("n0"), ToTimeNs: s.log[len(s.log)/3].TimeNs})
 		s.latest = s.heads
