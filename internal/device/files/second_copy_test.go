@@ -202,3 +202,22 @@ func TestAnEditorContinuesItsCopyAfterAColleaguesVerySlowSave(t *testing.T) {
 		require.Len(t, b.Conflicts(), 1)
 	})
 }
+
+func TestASaveDoesNotFollowAMovedFileForAnUnrelatedCopyOfItsBytes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.write("other", "0")
+		b.play("w other;md d")
+		b.write("d/doc", "0")
+		b.wait()
+		a.connect()
+		settle(a, b)
+		editor := a.as(newEditor())
+		editor.read("d/doc")
+		b.play("mv d e;md d;u d/doc")
+		settle(b, a)
+		editor.write("d/doc", "mine")
+		require.Equal(t, "0", requireSame(a, b)["e/doc"])
+	})
+}

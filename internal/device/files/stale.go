@@ -106,8 +106,9 @@ func (c *Core) continuation(f *folder, program *seen.Program, t seen.Target, har
 
 // wentToCopy reports whether a save of a file has become a conflict copy, or is about to, as that of an adopted orphan is.
 func (c *Core) wentToCopy(e *file, saved seen.Sum) bool {
-	return entry.HasConflictName(e.Entry) ||
-		slices.ContainsFunc(c.conflictCopies(e.folder), func(copied *file) bool { return entry.VersionOf(copied.Saved).Content == saved })
+	return entry.HasConflictName(e.Entry) || slices.ContainsFunc(c.conflictCopies(e.folder), func(copied *file) bool {
+		return copied.ConflictOf == e.id && entry.VersionOf(copied.Saved).Content == saved
+	})
 }
 
 // noteSaveBy is noteSave for a save that a program, if any, then knows.
