@@ -17,7 +17,7 @@ import (
 // its opposite, to the other names that it can come by: links, conflict copies and synced files' names.
 
 // privateParent is the revision that a program knows of an ignored file, and so the parent of a save that goes on from one. No op ever has it.
-var privateParent = bytes.Repeat([]byte{0xff}, wire.IDSize)
+var privateParent = seen.Private[:]
 
 func isPrivate(parent []byte) bool { return bytes.Equal(parent, privateParent) }
 
@@ -27,24 +27,12 @@ const maxRecent = 4096
 // recent says which programs last did what to an entry.
 type recent struct {
 	leftBy, privatelySavedBy *simplelru.LRU[key, *seen.Program]
-	knownPrivate             *simplelru.LRU[key, struct{}]
 }
 
 func newRecent() (r recent) {
 	r.leftBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil) // It only fails for a bad size.
 	r.privatelySavedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
-	r.knownPrivate, _ = simplelru.NewLRU[key, struct{}](maxRecent, nil)
 	return r
-}
-
-// noteKnown runs whenever a program may learn of an entry. One that moves or deletes a
-// file forgets its revision, but not which file it was, and may still hold its text.
-func (r *recent) noteKnown(e *file) {
-	if e.isPrivate() {
-		r.knownPrivate.Add(e.key, struct{}{})
-	} else if e.Agreed != nil {
-		r.knownPrivate.Remove(e.key)
-	}
 }
 
 // isPrivate is true of what stays here until a person says otherwise.
@@ -65,9 +53,8 @@ func (c *Core) draftMayLeave(n *node) bool {
 // knowsPrivate reports whether what a program knows at a target is an ignored file that has not been shared since.
 func (c *Core) knowsPrivate(program *seen.Program, f *folder, t seen.Target) bool {
 	known := program.Known(t)
-	k := key{f, known.RevisionOf}
-	e, wasPrivate := c.get(k), isPrivate(known.Revision[:]) || c.knownPrivate.Contains(k)
-	return e.isPrivate() && e.exists() || wasPrivate && (e == nil || !e.exists() && e.Agreed == nil && !e.Alive())
+	e := c.get(key{f, known.RevisionOf})
+	return e.isPrivate() && e.exists() || isPrivate(known.Revision[:]) && (e == nil || !e.exists() && e.Agreed == nil && !e.Alive())
 }
 
 // editsPrivately runs before each edit, and reports whether the draft must stay here whatever its file does.

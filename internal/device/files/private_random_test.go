@@ -170,16 +170,20 @@ func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision(t *testing.T) {
 	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) { require.NoError(t, keepSecrets(t, s, random)) })
 }
 
-// In both, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
+// In each, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
 func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testing.T) {
-	for _, seed := range []uint64{523, 1318} {
+	for seed, isOpen := range map[uint64]bool{380: false, 1109: false, 1318: false, 523: true} {
 		var fault error
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				s.seed = seed
 				fault = keepSecrets(t, s, rand.New(rand.NewPCG(seed, 0)))
 			})
-			known.Races(t, "were published", fault)
+			if isOpen {
+				known.Races(t, "were published", fault)
+			} else {
+				require.NoError(t, fault)
+			}
 		})
 	}
 }

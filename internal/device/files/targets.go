@@ -20,7 +20,7 @@ func (c *Core) targetOf(e *file) seen.Target {
 	if copy(t.Revision[:], e.Agreed.GetParent()); e.Unsent != nil {
 		copy(t.Revision[:], e.Unsent.Op)
 	}
-	if c.noteKnown(e); e.isPrivate() {
+	if e.isPrivate() {
 		copy(t.Revision[:], privateParent)
 	}
 	for ; e != nil; e = c.parent(e) {

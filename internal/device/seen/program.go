@@ -159,7 +159,7 @@ func (p *Program) Delete(t Target) (undo bool) {
 	if undo = p.Stale(t, Replace) && r.Deleted != t.Theirs; undo {
 		r.Deleted = t.Theirs
 	} else {
-		r.Revision = ID{} // If that became a conflict copy, it goes with the file.
+		r.endCopy() // If that became a conflict copy, it goes with the file.
 	}
 	informant.put(t, r)
 	return undo
@@ -228,7 +228,7 @@ func (p *Program) KeepCopy(from, to Target) {
 
 func (p *Program) endCopy(path uint64) {
 	if left := p.byPath[path]; left != nil {
-		left.Revision = ID{}
+		left.endCopy()
 		p.table.log(p.recordEntry(left))
 		if latest := p.byFile[left.File]; latest != nil && latest != left { // A file's latest record is the one logged last.
 			p.table.log(p.recordEntry(latest))

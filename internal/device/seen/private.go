@@ -1,0 +1,13 @@
+package seen
+
+import "bytes"
+
+// Private is the revision of an ignored file, which has none on the servers.
+var Private = ID(bytes.Repeat([]byte{0xff}, len(ID{})))
+
+// endCopy has the next save follow no revision. A program that has read an ignored file still holds its text.
+func (r *Record) endCopy() {
+	if r.Revision != Private {
+		r.Revision = ID{}
+	}
+}
