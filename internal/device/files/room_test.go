@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/files"
+	"vouch/internal/device/quarantine"
 	"vouch/internal/disk"
 	"vouch/internal/sim/faultdisk"
 	"vouch/internal/wire"
@@ -248,10 +250,20 @@ func TestWorkThatARestoreLostIsKeptWithoutRoomForACopy(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Minute)
+		inodeOf := func(name string) uint64 {
+			info, err := b.fs.Lstat(strings.TrimPrefix(name, b.fs.Path("")+"/"))
+			require.NoError(t, err)
+			inode, _ := content.StatOf(info)
+			return inode
+		}
+		large := inodeOf("files/shared/large")
 		r.free.Store(2 * wire.BlockSize)
 		b.connect()
 		time.Sleep(time.Minute)
 		require.Equal(t, brief(lostWork), brief(b.keptAside()))
+		items, err := b.Quarantine().List()
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(items, func(item quarantine.Item) bool { return inodeOf(item.File) == large }), "it was copied")
 		r.free.Store(150 * megabyte)
 		requireSame(a, b)
 		require.Equal(t, brief(lostWork), brief(b.keptAside()))
