@@ -144,7 +144,7 @@ func TestTheCheckerCatchesEachBrokenBuild(t *testing.T) {
 			"internal/device/record/sums.go", "if Sum(PageOf(data, i)) != s[first+i] {", "if i < 0 {",
 		}},
 		{check.InOrder, "a catch-up is out of order", small(0, `{ at = "0.5s", kind = "offline", count = 2, lasts = "1.5s" }`), edit{
-			"internal/link/subscribe.go", "last := fresh[len(fresh)-1]", "last := fresh[len(fresh)-1]; slices.Reverse(fresh[:len(fresh)-1])",
+			"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; slices.Reverse(fresh[:len(fresh)-1])",
 		}},
 		{check.Retention, "collection ignores references", small(0, `{ at = "3s", kind = "gc" }`), edit{
 			"internal/meta/folder/blocks.go", ".references(key.Hash) == 0 {", ".references(key.Hash) <= 1 {",

@@ -31,7 +31,7 @@ func TestContentThatComesLongAfterItsNewsBreaksPromiseFour(t *testing.T) {
 	// Updates come at once but bare, and a device's first fetch takes 14 s.
 	const get = "func (c *Client) Get(ctx context.Context, request *wire.GetBlockRequest, size int) (*wire.Block, error) {"
 	binary := build(t,
-		edit{"internal/link/subscribe.go", "last := fresh[len(fresh)-1]", "last := fresh[len(fresh)-1]; update.Blocks = nil"},
+		edit{"internal/link/subscribe.go", "update.Revisions, update.After = fresh, s.cursor", "update.Revisions, update.After = fresh, s.cursor; update.Blocks = nil"},
 		edit{"internal/link/calls.go", get, get + " firstFetch();"},
 		edit{"internal/link/link.go", "type Config struct {", "var firstFetch = sync.OnceFunc(func() { time.Sleep(14 * time.Second) })\ntype Config struct {"},
 	)
