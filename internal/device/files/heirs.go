@@ -57,7 +57,7 @@ func (c *Core) split(e *file) *file {
 
 // transfer moves an inode, with its saved bytes and its draft, to an entry that has none.
 func (c *Core) transfer(from, to *file, judged placing) {
-	judged.staleParent = parentFor(c.savesPrivately(judged.program, to) || c.staysPrivateAs(from, to), judged.staleParent)
+	judged.staleParent = parentFor(c.savesPrivately(judged.program, to), judged.staleParent)
 	if to.Saved != nil {
 		noteBeginning(from)
 	}

@@ -105,7 +105,9 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		c.endHistoryAt(parent.folder, place)
 	}
 	e := c.arrive(p, parent, place, n.kind)
-	e.Ignored = private
+	if e.Ignored = private; private {
+		c.linkedBy.Add(e.key, c.seen.Program(p))
+	}
 	source := c.entryOf(n)
 	judged := c.judgePlacing(p, source, e, place)
 	if source.Link == 0 {

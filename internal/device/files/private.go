@@ -26,11 +26,12 @@ const maxRecent = 4096
 
 // recent says which programs last did what to an entry.
 type recent struct {
-	leftBy, privatelySavedBy *simplelru.LRU[key, *seen.Program]
+	leftBy, linkedBy, privatelySavedBy *simplelru.LRU[key, *seen.Program]
 }
 
 func newRecent() (r recent) {
 	r.leftBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil) // It only fails for a bad size.
+	r.linkedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
 	r.privatelySavedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
 	return r
 }
@@ -207,19 +208,39 @@ func (c *Core) isLinkToPrivate(e *file) bool {
 	return c.sharesPrivateInode(n, e)
 }
 
-// staysPrivateAs reports whether an ignored file that is renamed over a synced one is no save of that, but a link or a backup.
-func (c *Core) staysPrivateAs(e, heir *file) bool {
-	if !e.isPrivate() || heir.Agreed == nil {
+// staysPrivateAt reports whether an ignored file that is renamed to a place is no save of a synced one there, but a link or a backup.
+func (c *Core) staysPrivateAt(e *file, place *wire.Place) bool {
+	if !e.isPrivate() {
 		return false
 	}
-	original := sharing.Original(string(heir.Place.Name))
-	return c.isLinkToPrivate(e) || original != "" && c.keepsNewFiles(e, placeIn(heir.Place.Directory, original))
+	original := sharing.Original(string(place.Name))
+	return c.isLinkToPrivate(e) || original != "" && c.keepsNewFiles(e, placeIn(place.Directory, original))
 }
 
 // endHistoryAt keeps private content that comes to a place from continuing the synced file that has just left it.
 func (c *Core) endHistoryAt(f *folder, place *wire.Place) {
 	if leaver := c.leaver(f, place); leaver != nil {
+		c.notify(c.pathAt(f, place), replacedByPrivate)
 		c.publish(leaver, true)
+	}
+}
+
+const replacedByPrivate = "an ignored file has taken the place of a shared one, so others no longer have a file of this name. The new one stays on this device"
+
+// noteUnlink runs before a program removes a name. If it has just linked an ignored file to its only other name, that was a rename.
+func (c *Core) noteUnlink(p Process, e *file) {
+	if e.Link == 0 || !e.isPrivate() {
+		return
+	}
+	n := c.nodeOf(e)
+	defer c.letGo(n)
+	for _, other := range c.entriesOf(n) {
+		linker, linked := c.linkedBy.Peek(other.key)
+		if len(n.names) == 2 && other != e && linked && linker == c.seen.Program(p) && c.match(other, other.Place) != sharing.Current && c.renaming(e, other.Place).Frees() {
+			c.noteUnshared(e.folder, other.Place, nil)
+			other.Ignored = false
+			c.save(other)
+		}
 	}
 }
 
@@ -231,12 +252,17 @@ func (c *Core) noteLeaver(p Process, e *file) {
 }
 
 // isReplacedByPrivate reports whether a file that a program puts at a leaver's place is a new and ignored one.
-// It is the leaver's next revision only if one program made both steps.
+// It is the leaver's next revision only if one program made both steps, or if it may be made from the leaver: that was only
+// moved, and has been read since, or a shell is opening the output of a command that has yet to read anything.
 func (c *Core) isReplacedByPrivate(p Process, leaver *file) bool {
 	first, noted := c.leftBy.Peek(leaver.key)
 	if c.leftBy.Remove(leaver.key); !noted || leaver.Kind != wire.Kind_FILE || !c.keepsNewFiles(leaver, leaver.Agreed.Place) {
 		return false
 	}
 	program := c.seen.Program(p)
-	return first != program && (!first.IsVersionControl() || !program.IsVersionControl())
+	continues := first == program || first.IsVersionControl() && program.IsVersionControl() || leaver.Place != nil && program.IsShell()
+	if !continues {
+		c.notify(c.pathAt(leaver.folder, leaver.Agreed.Place), replacedByPrivate)
+	}
+	return !continues
 }

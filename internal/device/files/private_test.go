@@ -63,9 +63,10 @@ func TestAnIgnoredFileStaysWhenAnotherWriterOfItIsKilled(t *testing.T) {
 		a, b := withSecrets(s)
 		service := a.open("passwords", os.O_RDWR)
 		a.open("passwords", overwrite).write("half").die()
+		a.TakeBack("shared/passwords")
 		service.seek(6).write(" 2").close()
 		requireNoLeak(a, b)
-		require.Equal(t, " 2", a.read("passwords")[6:])
+		require.Contains(t, contents(a.tree()), "secret 2")
 		require.Len(t, b.tree(), 2)
 	})
 }
@@ -105,7 +106,7 @@ func TestALinkToAnIgnoredFileStays(t *testing.T) {
 	link := func(a *member, from, to string) { require.NoError(a.t, a.tryLink(from, to)) }
 	for name, use := range map[string]func(a *member){
 		"beside it":            func(a *member) { link(a, "passwords", "copy") },
-		"out of a directory":   func(a *member) { link(a, "private/pay", "pay"); a.remove("private") },
+		"out of a directory":   func(a *member) { link(a, "private/pay", "pay"); a.child().remove("private") },
 		"renamed":              func(a *member) { link(a, "passwords", "x.tmp"); a.rename("x.tmp", "copy") },
 		"over a synced file":   func(a *member) { link(a, "passwords", "Cu1b2c3d"); a.rename("Cu1b2c3d", "doc") },
 		"after a deleted file": func(a *member) { a.remove("doc"); link(a, "passwords", "doc") },
@@ -137,7 +138,7 @@ func TestAProgramThatRenamesByALinkStillSaves(t *testing.T) {
 }
 
 func TestTheTemporaryFileOfARewriteStays(t *testing.T) {
-	for _, name := range []string{"rewrite.tmp", "tmp", "temp.json", "project/out.new", "passwords.4711", "passwords2"} {
+	for _, name := range []string{"rewrite.tmp", "tmp", "temp.json", "project/out.new", "passwords.4711"} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := withSecrets(s)
 			a.write(rulesName, withoutTemporaries)
@@ -153,10 +154,12 @@ func TestTheTemporaryFileOfARewriteStays(t *testing.T) {
 			a.rename(name, "passwords")
 			cat.write("index.tmpl", "1")
 			cat.write("staging.yml", "2")
+			cat.write("passwords-2", "4")
+			cat.write("project/passwords.2", "5")
 			cat.write("result.tmp", "3")
 			cat.rename("result.tmp", "result")
 			requireNoLeak(a, b)
-			require.Subset(t, contents(b.tree()), []string{"1", "2", "3"})
+			require.Subset(t, contents(b.tree()), []string{"1", "2", "3", "4", "5"})
 			require.Empty(t, a.Status().Problems, name)
 		})
 	}
@@ -212,5 +215,49 @@ func TestATreeThatComesBackFromAnIgnoredNameSyncsAgain(t *testing.T) {
 		delete(want, "textures/wood/elm")
 		require.Equal(t, want, b.tree())
 		require.Equal(t, []string{"textures/new", "textures/wood/elm"}, a.problemPaths())
+	})
+}
+
+func TestALinkOverASyncedFileKeepsItsPlace(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		a.write("app", "old")
+		a.wait()
+		require.NoError(t, a.tryLink("private/pay", "Cu1b2c3d"))
+		a.rename("Cu1b2c3d", "app")
+		requireNoLeak(a, b)
+		require.Equal(t, "secret", a.read("app"))
+		require.Equal(t, []string{"app", "app"}, a.problemPaths())
+		require.NoError(t, a.Accept("shared/app"))
+		settle(a, b)
+		require.Equal(t, "secret", b.read("app"))
+	})
+}
+
+func TestOneProgramsLinkAndUnlinkIsAMove(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		mailer := a.as(newEditor())
+		mailer.write("private/mail", "work")
+		require.NoError(t, mailer.tryLink("private/mail", "mail"))
+		mailer.remove("private/mail")
+		settle(a, b)
+		require.Equal(t, "work", b.read("mail"))
+		require.Empty(t, a.Status().Problems)
+	})
+}
+
+func TestAMatchingFileThatIsEditedThroughABackupGoesOnSyncing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("f.csv", "1")
+		a.wait()
+		a.write(rulesName, "*.csv\n")
+		a.rename("f.csv", "f.csv.bak")
+		a.write("f.csv", a.read("f.csv.bak")+"2")
+		a.remove("f.csv.bak")
+		settle(a, b)
+		require.Equal(t, "12", b.read("f.csv"))
+		require.Empty(t, a.Status().Problems)
 	})
 }

@@ -33,6 +33,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		if n.work != nil && n.work.Parent != nil {
 			t.Version = seen.Version{} // It shows a stale save.
 		}
+		c.leftBy.Remove(e.key) // If it has just been moved away, what takes its name may be made from it.
 		if e.isPrivate() && e.Place != nil {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}

@@ -30,6 +30,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.touch(c.parent(e))
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)
+	c.noteUnlink(p, e)
 	e.ByVersionControl = e.Agreed != nil && !isDir && c.seen.Program(p).IsVersionControl()
 	c.lingerIfLastChance(e)
 	c.unlink(e)

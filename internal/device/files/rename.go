@@ -113,6 +113,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.linger(occupant)
 		c.unlink(occupant)
 	}
+	if c.staysPrivateAt(e, place) {
+		c.endHistoryAt(e.folder, place)
+	}
 	var heir *file
 	var replacesEqual bool
 	born, isSave := c.temporary(mover, e)

@@ -7,3 +7,6 @@ func (p *Program) Job() uint64 {
 	}
 	return uint64(p.info.Group)
 }
+
+// IsShell is as in ProcessInfo, and false for nil.
+func (p *Program) IsShell() bool { return p != nil && p.info.IsShell }

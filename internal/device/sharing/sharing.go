@@ -89,7 +89,7 @@ func (r Rename) Frees() bool {
 var (
 	temporary = regexp.MustCompile(`(?i)(^|[^a-z])(tmp|(temp|staging|partial|incomplete)([^a-z]|$))|[.](new|part|crdownload|download)$|~$`)
 	scratch   = regexp.MustCompile(`(?i)(^|[^a-z])tmp([^a-z]|$)|^[.]?tmp[a-z0-9_]{6,8}$|^[.]?temp([._-]?[0-9]*|[.][a-z]+)$|[.](temp|new|part)$`)
-	numbered  = regexp.MustCompile(`^(.+?)[._-]?[0-9]+$`)
+	numbered  = regexp.MustCompile(`^(.+)[.][0-9]+$`)
 	backup    = regexp.MustCompile(`(?i)^(.+?)([~@]|[.]~[0-9]+~|[.](vsctmp|crswap)|[._-](bak|backup|old|orig|rej|save|tmp|temp|new)|___jb_(tmp|old)___)$`)
 	drawn     = regexp.MustCompile(`^(.+?)(?:[.](?i:tmp|temp)|[.][0-9]+)?[.]([0-9A-Za-z]{6,})$`)
 	word      = regexp.MustCompile(`^([A-Z]?[a-z]+|[A-Z]+|sha[0-9]+(sum)?|base64)$`)

@@ -23,7 +23,7 @@ type Sources[Program Member, Directory comparable] struct {
 	opened *simplelru.LRU[source[Program, Directory], struct{}]
 }
 
-// source has a program or a job, and a directory, a name or neither.
+// source has a program or a job, and a directory, a name, both or neither.
 type source[Program, Directory comparable] struct {
 	program   Program
 	job       uint64
@@ -43,7 +43,9 @@ func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string)
 		s.opened.Add(source[Program, Directory]{program: p}, struct{}{})
 		s.opened.Add(source[Program, Directory]{program: p, directory: in}, struct{}{})
 		s.opened.Add(source[Program, Directory]{program: p, name: name}, struct{}{})
+		s.opened.Add(source[Program, Directory]{program: p, directory: in, name: name}, struct{}{})
 		if job := p.Job(); job != 0 {
+			s.opened.Add(source[Program, Directory]{job: job, directory: in, name: name}, struct{}{})
 			s.opened.Add(source[Program, Directory]{job: job, directory: in}, struct{}{})
 			s.opened.Add(source[Program, Directory]{job: job, name: name}, struct{}{})
 		}
@@ -68,7 +70,8 @@ func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written
 	if scratch.MatchString(w.Name) && (opened(from{program: p}) || opened(from{job: job, directory: in})) {
 		return true
 	}
-	if parts := numbered.FindStringSubmatch(w.Name); parts != nil && named(parts[1]) {
+	if parts := numbered.FindStringSubmatch(w.Name); parts != nil &&
+		(opened(from{program: p, directory: in, name: parts[1]}) || opened(from{job: job, directory: in, name: parts[1]})) {
 		return true
 	}
 	original := Original(w.Name)

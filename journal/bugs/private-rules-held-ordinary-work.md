@@ -1,0 +1,15 @@
+# The new rules for ignored files got in the way of ordinary work
+
+**Found by** a model testing that round's fixes.
+
+**How it showed.** With `*.csv` added after `f.csv` synced, `mv f.csv f.csv.bak; sed … f.csv.bak > f.csv` deleted it for others in silence. `cp build/app out/app-2` was kept back. `ln -f build/app bin/app` was undone, and left a conflict copy.
+
+**Cause.** A move counted as a deletion. A numbered name counted as a working copy in any directory. A private link over a synced file was treated as a mistaken save.
+
+**Fix.** A file that was only moved away is continued by what takes its name if it has been read since, or if a shell makes the new file. Whenever an ignored file does end a synced one, `status` says so. Only `NAME.123` beside the ignored file is a working copy. A private link keeps the place that it was given, and the synced file is deleted for others. One program's link and unlink is a rename.
+
+**What else was considered.** Freeing a link whenever the ignored name is deleted. `ln .env x; rm .env` would then publish the secret, so a link and an unlink by two programs still wait for `vouch accept`.
+
+**Cost.** `mv .env .env.old; cat real > .env` continues the synced file, as it always has. **Still open:** an archive that has a secret before its `.vouchignore` publishes it, if it leaves before the rules are written (`TestAFileThatIsUnpackedBeforeItsRulesStays`). Stopping that would mean delaying every new file for as long as its program runs.
+
+**Tests.** `TestAMatchingFileThatIsEditedThroughABackupGoesOnSyncing`, `TestTheTemporaryFileOfARewriteStays`, `TestALinkOverASyncedFileKeepsItsPlace`, `TestOneProgramsLinkAndUnlinkIsAMove`.
