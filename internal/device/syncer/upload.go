@@ -77,7 +77,7 @@ func (s *Sender) upload(ctx context.Context, upload *outbox.Upload) error {
 			<-released
 			count(theirs[i])
 		}
-		if err := round.Wait(); err != nil {
+		if err := round.Wait(); err != nil || upload.IsEarly() { // What another has claimed needs no head start.
 			return err
 		}
 		pending, ask = theirs, true
