@@ -17,6 +17,5 @@
 **What the seeded test found.** `TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision` leaked in over twenty of 150 seeds after the first fix, which knew an ignored file only by the entry that a program's record named.
 Deleting or moving a file rewrites that record, and the ignored entry may be gone. So an ignored file now has a revision of its own in such records, and a save that is renamed to a free name is judged before its program learns of it.
 Three seeds of 1,500 then leaked because a move or a deletion cleared that revision. Remembering the file in memory instead did not outlast a restart, so `seen` now keeps the revision.
-
-**Still open.** Seed 523 leaks, and was not traced. Its editor saves several times, by renames and by moving the file away, after a synced file has taken the name of an ignored one that had hard links and a held draft.
-`TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate` has all four seeds.
+Two more leaked because what the editor knew of the synced file under its backup name overrode what it knew at the path. With that mended, 6,000 seeds pass.
+`TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate` keeps those five.

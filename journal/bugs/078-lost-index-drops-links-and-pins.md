@@ -8,6 +8,6 @@
 
 **Fix.** Links and directories under `files/` that the rules ignore are adopted like ignored files. Each `pin` and `unpin` leaves an empty file under `pins/`, from which a rebuild restores the choice.
 
-**Cost.** A pin made by an earlier release is not recorded until it is made again. **Still open:** a state that is put back from a backup drops edits in place that were unsent, and a lost index drops the last seconds' moves, without a word. Neither was attempted.
+**Cost.** A pin made by an earlier release is not recorded until it is made again. **Still open:** a state that is put back from a backup drops edits in place that were unsent, and a lost index drops the last seconds' moves, without a word. Neither was attempted. `TestAMoveJustBeforeTheIndexIsLostIsKeptOrReported` shows the second.
 
 **Tests.** `TestARebuildKeepsIgnoredLinksAndEmptyDirectories`, `TestARebuildKeepsPins`.

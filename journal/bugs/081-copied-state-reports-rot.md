@@ -8,6 +8,6 @@
 
 **Fix.** The mirror remembers what the spots of each round held before, and a plain file with such content is removed like a link. Only that round excuses it, so an old revision put there later is still a stray.
 
-**Cost.** A crash between a change and its round still quarantines that one file. The campaign's seed 91000008, in the same row, was not traced.
+**Cost.** A crash between a change and its round still quarantines that one file. The campaign's seed 91000008, in the same row, was replayed four times with no violation, so it was not traced. The campaign may have changed what that seed draws.
 
 **Tests.** `TestFilesThatWereCopiedWithoutTheirLinksAreNoStrays`.

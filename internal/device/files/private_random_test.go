@@ -17,7 +17,6 @@ import (
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
 	"vouch/internal/sim/faultdisk"
-	"vouch/internal/testbed/known"
 )
 
 // keeper works on ignored files, and does nothing that the manual says shares one.
@@ -172,18 +171,12 @@ func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision(t *testing.T) {
 
 // In each, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
 func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testing.T) {
-	for seed, isOpen := range map[uint64]bool{380: false, 1109: false, 1318: false, 523: true} {
-		var fault error
+	for _, seed := range []uint64{380, 523, 1109, 1318, 1815} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				s.seed = seed
-				fault = keepSecrets(t, s, rand.New(rand.NewPCG(seed, 0)))
+				require.NoError(t, keepSecrets(t, s, rand.New(rand.NewPCG(seed, 0))))
 			})
-			if isOpen {
-				known.Races(t, "were published", fault)
-			} else {
-				require.NoError(t, fault)
-			}
 		})
 	}
 }

@@ -11,3 +11,6 @@ func (r *Record) endCopy() {
 		r.Revision = ID{}
 	}
 }
+
+// holdsPrivate reports a record of an ignored file whose path another has taken. What the program does to that other elsewhere does not outdate it.
+func (r *Record) holdsPrivate() bool { return r.Revision == Private && r.RevisionOf != r.File }

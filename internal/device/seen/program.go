@@ -43,7 +43,7 @@ func (p *Program) own(t Target) (Record, bool) {
 		return Record{}, false
 	}
 	there := p.byPath[t.Path]
-	if latest := p.byFile[t.File]; latest != nil && (there == nil || there.File == t.File) {
+	if latest := p.byFile[t.File]; latest != nil && (there == nil || there.File == t.File && !there.holdsPrivate()) {
 		r := latest.Record
 		if there != nil && there.Source == ByReading { // A later save by another path does not undo a reading.
 			r.Source = ByReading
