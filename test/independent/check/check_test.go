@@ -126,6 +126,18 @@ func (s *story) resurface(kind record.FaultKind) {
 	s.log[len(s.log)-1].Time = at(62)
 }
 
+// outliveRot has dev1's save rot unsent before a wait, and reach the history only after a fault at second 61.
+func (s *story) outliveRot(kind record.FaultKind) {
+	s.save("dev1", 50, 5, second, later)
+	s.add("dev1", 50.2, record.Event{Fault: &record.Fault{Kind: record.Kill, Detail: record.BackedUp}})
+	s.fault("dev1", 50.5, record.Rot)
+	s.wait("dev1", 51)
+	s.wait("dev2", 52)
+	s.read("dev2", 53, second)
+	s.fault("dev1", 61, kind)
+	s.revise("r4", "r2", name, later)
+}
+
 // bringBack has an editor on dev2 outlive an old disk, and delete the conflict copy that was made there around second 4.
 func (s *story) bringBack(backup float64) {
 	s.add("dev2", backup, record.Event{Fault: &record.Fault{Kind: record.Kill, Detail: record.BackedUp}})
@@ -266,6 +278,7 @@ func TestHonestRecordsPass(t *testing.T) {
 		"a new file is lost unsent":        func(s *story) { s.loseFile(content.Absent) },
 		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
 		"an old disk has a lost save":      func(s *story) { s.resurface(record.OldDisk) },
+		"an old disk has a rotten save":    func(s *story) { s.outliveRot(record.OldDisk) },
 		"edits follow a slow move":         (*story).follow,
 		"a name with no trace, offline":    func(s *story) { s.forget(record.Unlink) },
 		"a power cut before fsync":         crashAfterSave(record.PowerCut, false),
@@ -356,6 +369,17 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.revise("r4", "r2", name, later)
 			s.wait("dev1", 32)
 			s.command("dev2", 33, record.Command{Name: "status", Status: &record.Status{}})
+		}},
+		{"a wait leaves a rotten save for later", AfterWait, func(s *story) { s.outliveRot(record.Kill) }},
+		{"a wait leaves a sound save to an old disk", AfterWait, func(s *story) {
+			s.outliveRot(record.OldDisk)
+			s.events = slices.DeleteFunc(s.events, func(e record.Event) bool { return e.Fault != nil && e.Fault.Kind == record.Rot })
+		}},
+		{"a wait misses a save that an old disk brought back", AfterWait, func(s *story) {
+			s.outliveRot(record.OldDisk)
+			s.wait("dev1", 62)
+			s.wait("dev2", 63)
+			s.read("dev2", 64, second)
 		}},
 		{"a lost index hides a file", AfterWait, func(s *story) { s.fault("dev1", 50, record.NoIndex); s.read("dev1", 51, content.Absent) }},
 		{"an old index takes a file back", InOrder, func(s *story) { s.fault("dev2", 50, record.OldIndex); s.read("dev2", 51, first) }},

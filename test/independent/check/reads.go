@@ -336,12 +336,28 @@ func (c *checker) acknowledgments() map[*revision]time.Time {
 			bound = earliest(shown[r.shape], bound)
 			sent := c.settled(save.Node, save.End)
 			if save.succeeded() && save.Save.Path == r.name && !c.struck(save.Node, setBack, save.Start, sent) {
-				bound = earliest(sent, bound)
+				bound = earliest(c.vouched(save, sent), bound)
 			}
 		}
 		times[r] = bound
 	}
 	return times
+}
+
+// vouched is when a wait vouched for a save that is in the history, given the first to return after it.
+// That one may have given the save up as rotten, and an old disk then brings back the sound bytes to be sent.
+func (f *facts) vouched(save *event, first time.Time) time.Time {
+	if f.rotted(save.Node, save.Save.Path, f.firstUnsent(save), first) {
+		var backup time.Time
+		for _, e := range f.faultsOf[save.Node] {
+			if e.Fault.Detail == record.BackedUp {
+				backup = e.Start
+			} else if e.Fault.Kind == record.OldDisk && backup.After(save.Start) && backup.Before(first) {
+				return f.settled(save.Node, e.End)
+			}
+		}
+	}
+	return first
 }
 
 // earliest is the earlier time, where a zero first one is unknown.
