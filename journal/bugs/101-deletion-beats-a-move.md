@@ -6,7 +6,7 @@
 - **Fix:** each node keeps the position of its last move, and of the last by another device. A deletion says how much of the log its author showed when the name went, and is dropped if the file or a directory above it was moved since.
   A move of a deleted file or directory brings it back. A device that learns of a deletion beneath a directory that it is moving moves that entry too.
 - **What failed:** the first version undid every deletion beneath a moved directory. A model that tested it got git's `index.lock` back, and half of a `mv`. A move now keeps only files older than itself, and a deletion that is half of a rename or a replacement follows it.
-- **What is left:** work that is sent again after a restore does not say what it had seen. If the mover is the one offline, the source of a colleague's rename over another file comes back as a duplicate. So do the old files of a directory that was deleted and made again.
+- **What is left:** if the mover is the one offline, the source of a colleague's rename over another file comes back as a duplicate. So do the old files of a directory that was deleted and made again.
 - **What was rejected:** having the shard revive a moved directory's contents. That is one command whose work grows with the tree or the log.
 - **Cost:** shard format 5. Renaming a directory now undoes any deletion in it that races the rename. What a directory's move brings back follows in a later commit, from an upgraded mover. A file whose history was dropped cannot come back, and `status` says so.
 - **Tests:** `TestADeletionNeverBeatsAMoveThatItHadNotSeen`, `TestADeletionHasNotSeenAMoveThatArrivesWhileItSettles`, `TestADeletionIsDroppedIfItMissedAMoveAbove`, `TestAMoveUndoesADeletionThatCameFirst`, `TestAnOpWhoseParentHasExpiredUndoesNoMoveOrAttribute`.

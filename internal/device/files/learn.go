@@ -130,7 +130,11 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		return err
 	}
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
-	c.locked(func() { c.beginSnapshot(f, cursor, diverged) })
+	across := crossing{to: cursor.Seq}
+	c.locked(func() {
+		across.from = f.Cursor.GetSeq()
+		c.beginSnapshot(f, cursor, diverged)
+	})
 	defer c.locked(func() {
 		c.snapshots[f]--
 		c.announceChange()
@@ -170,7 +174,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		}
 	})
 	if diverged {
-		if deletions, err = c.sendAgain(f, last, deletions); err != nil {
+		if deletions, err = c.sendAgain(f, across, last, deletions); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,13 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 		}
 		return
 	}
-	if !revision.Deleted || len(c.queued) == 0 || f.RolledBack || !e.Alive() || e.Agreed == nil || e.Vacated() || e.Unsent != nil || c.isMoving(e) {
+	if revision.Deleted && !f.RolledBack {
+		c.moveIfCarried(e)
+	}
+}
+
+func (c *Core) moveIfCarried(e *file) {
+	if len(c.queued) == 0 || !e.Alive() || e.Agreed == nil || e.Vacated() || e.Unsent != nil || c.isMoving(e) {
 		return
 	}
 	for above := c.parent(e); above != nil; above = c.parent(above) {

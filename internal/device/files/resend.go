@@ -25,7 +25,9 @@ func (c *Core) workOn(k key) resend.Work {
 func (c *Core) noteWork(e *file, revision *wire.Revision) {
 	if revision.Device == c.cfg.Device {
 		work := c.workOn(e.key).After(e.Remote, revision)
-		work.VersionControl = len(c.queued[e.key]) > 0 && c.queued[e.key][0].Op.VersionControl
+		ops := c.queued[e.key]
+		work.VersionControl = len(ops) > 0 && ops[0].Op.VersionControl
+		work.Half = len(ops) > 0 && ops[0].Op.Verb == wire.Op_DELETE && ops[0].Op.SavedAfter == 0
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
 	}
 }
@@ -110,10 +112,10 @@ func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
 	return work
 }
 
-// splitOwn sets apart those of a snapshot's revisions that may undo this device's work.
+// splitOwn sets apart those of a snapshot's revisions that may undo this device's work, or bear on its deletions and moves.
 func (c *Core) splitOwn(f *folder, revisions []*wire.Revision) (own, others []*wire.Revision) {
 	inChunks(c, revisions, func(revision *wire.Revision) {
-		if c.workAgainst(f, revision).Seq != 0 {
+		if c.workAgainst(f, revision).Seq != 0 || c.movesDirectoryUnseen(f, revision) {
 			own = append(own, revision)
 		} else {
 			others = append(others, revision)
@@ -124,15 +126,16 @@ func (c *Core) splitOwn(f *folder, revisions []*wire.Revision) (own, others []*w
 
 // sendAgain queues this device's work that the servers have lost. It takes the revisions that
 // splitOwn set apart and the snapshot's deletions, and returns those that are still to be taken.
-func (c *Core) sendAgain(f *folder, own, deletions []*wire.Revision) ([]*wire.Revision, error) {
-	gone, _ := c.splitOwn(f, deletions)
+func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revision) ([]*wire.Revision, error) {
+	gone, others := c.splitOwn(f, deletions)
+	gone = append(gone, c.beneathOwnMoves(f, others, slices.Concat(own, gone))...)
 	var files []*resend.File
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(8)
 	for _, head := range slices.Concat(own, gone) {
 		file := &resend.File{ID: head.File, Device: c.cfg.Device}
 		c.locked(func() { file.Work = c.workAgainst(f, head) })
-		if files = append(files, file); !head.Deleted && file.SeeOnly(head) {
+		if files = append(files, file); !head.Deleted && (file.Work.Seq == 0 || file.SeeOnly(head)) {
 			continue
 		}
 		group.Go(func() error {
@@ -163,7 +166,9 @@ func (c *Core) sendAgain(f *folder, own, deletions []*wire.Revision) ([]*wire.Re
 	c.publishDue(true)
 	c.locked(func() {
 		if !f.Rebuilding { // Its index cannot say what is this device's.
-			c.queueFirst(f, c.planResending(f, files, absent))
+			c.findMissedMoves(f, &across, own, files)
+			c.queueFirst(f, across, c.planResending(f, files, absent))
+			c.carryDeleted(f, files)
 		}
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { e := c.get(key{f, d.File}); return e == nil || !e.Alive() })
 	})
@@ -177,6 +182,7 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 		}
 		return nil
 	}
+	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
 			e := c.get(key{f, file.ID})
@@ -210,7 +216,7 @@ func (c *Core) storesChanges(e *file, base *wire.Content) bool {
 }
 
 // queueFirst puts lost work ahead of what was done on top of it.
-func (c *Core) queueFirst(f *folder, plan resend.Plan) {
+func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 	for id, parent := range plan.Parents {
 		c.rebase(c.get(key{f, id}), parent)
 	}
@@ -219,15 +225,21 @@ func (c *Core) queueFirst(f *folder, plan resend.Plan) {
 	f.queue.Ops = nil
 	for _, o := range later {
 		delete(c.queued, o.key())
+		delete(c.deletions, spotOf(f, o.Op.Place)) // Earlier work does not refill its name.
 	}
 	for _, step := range plan.Steps {
-		c.queueStep(f, step)
+		c.queueStep(f, across, step)
 	}
 	for _, o := range later {
 		c.index.Delete(queueTable.in(f, o.Position))
 		o.Position = c.nextTurn()
 		o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
+		if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
+			o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
+			o.Op.SavedAfter = c.seenAcross(f, across, o.Op)
+		}
 		c.saveOp(o)
+		c.noteRefill(o)
 	}
 	if f.resent = c.lastPosition; len(plan.Steps) > 0 {
 		c.cfg.Logger.Warn("the servers went back to an earlier state, so this device's work since is sent again", "folder", f.Name, "changes", len(plan.Steps))
@@ -248,7 +260,7 @@ func (c *Core) rebase(e *file, parent []byte) {
 	c.bypass(e, &wire.Op{Id: lost, Parent: parent})
 }
 
-func (c *Core) queueStep(f *folder, step resend.Step) {
+func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 	queued, e := &entry.Queued{Op: step.Op, Entry: step.Op.File, From: step.From}, c.get(key{f, step.Op.File})
 	if step.Op.Kind == wire.Kind_FILE && (step.Op.Verb == wire.Op_CREATE || step.Op.Verb == wire.Op_WRITE) {
 		queued.Blocks = entry.ChangedBlocks(step.Base, step.Op.Content)
@@ -256,6 +268,11 @@ func (c *Core) queueStep(f *folder, step resend.Step) {
 	}
 	k, versionControl := key{f, queued.Entry}, step.Op.VersionControl
 	c.push(f, queued, 0)
+	if step.Op.Verb == wire.Op_DELETE {
+		if step.Op.SavedAfter = 0; !step.Half {
+			step.Op.SavedAfter = c.seenAcross(f, across, step.Op)
+		}
+	}
 	// That took the mark of a later change, which gets it back. The brake is to judge this op as it did the first time.
 	versionControl, step.Op.VersionControl = step.Op.VersionControl, versionControl
 	if c.saveOp(c.queued[k][len(c.queued[k])-1]); e != nil {

@@ -42,6 +42,21 @@ func (f *File) SeeOnly(head *wire.Revision) bool {
 	return enough
 }
 
+// LostWork reports whether the servers lack the work, but have what it was built on.
+func (f *File) LostWork() bool { return !f.kept && f.base != nil }
+
+// MovedThere reports whether the servers have moved the file since what the work was built on.
+func (f *File) MovedThere() bool {
+	return alive(f.base) && alive(f.head) && !f.head.Place.EqualVT(f.base.Place)
+}
+
+// DeletedThere reports whether another device has deleted the file on the servers.
+func (f *File) DeletedThere() bool { return f.head.GetDeleted() && f.head.Device != f.Device }
+
+func (f *File) movedHere() bool {
+	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place)
+}
+
 // change is what is to be done about a File.
 type change struct {
 	*File
@@ -71,8 +86,10 @@ func (f *File) decide() change {
 	}
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.
-		c.moves = f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && f.head.Place.EqualVT(f.base.Place)
+		c.moves = f.movedHere() && !f.MovedThere()
 		c.setsAttributes = shared && !c.writes && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
+	} else if alive(f.base) && f.DeletedThere() { // A deletion never beats a move. An edit brings the file back by itself.
+		c.moves = f.movedHere() && !c.writes
 	}
 	c.rebases = c.creates || c.writes || f.base != nil && (wrote || shared)
 	return c

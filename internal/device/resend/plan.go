@@ -23,6 +23,8 @@ type Step struct {
 	Op   *wire.Op
 	From *wire.Place   // The place that it frees, if any.
 	Base *wire.Content // What the servers have of the file.
+	// Half is Work.Half, for a deletion.
+	Half bool
 }
 
 // Plan is all that a device sends again in one folder.
@@ -55,7 +57,7 @@ func Make(files []*File, tree Tree) Plan {
 		}
 	}
 	for _, c := range p.all {
-		if (c.moves || emptiedLate[c.ID]) && wanted[nameOf(c.head.Place)] {
+		if (c.moves || emptiedLate[c.ID]) && alive(c.head) && wanted[nameOf(c.head.Place)] {
 			p.op(c, wire.Op_MOVE, &wire.Place{Directory: c.head.Place.Directory, Name: []byte(order.AsideName(c.ID))}, 2)
 		}
 	}
@@ -197,7 +199,7 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		Id: opID(c.Work.Revision[:], step), Verb: verb, File: c.ID, Parent: p.parent(c), Kind: cmp.Or(c.Last, c.head).Kind, Place: place,
 		VersionControl: c.Work.VersionControl,
 	}
-	s := Step{Op: op, Base: c.Base()}
+	s := Step{Op: op, Base: c.Base(), Half: c.Work.Half}
 	switch verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
 		if op.Attributes, op.Content = c.Last.Attributes, c.Last.Content; verb == wire.Op_CREATE {

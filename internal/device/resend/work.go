@@ -27,6 +27,7 @@ type Work struct {
 	Deleted, VersionControl bool
 
 	WroteSeq uint64 // The position at which Content was made. Earlier releases did not store it.
+	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 }
 
 // Encode returns what the index stores.
