@@ -3,5 +3,9 @@ package issues
 import "vouch/internal/testbed/known"
 
 var open = []issue{
-	{"restarted-block-server-copies-garbage-back", "copies", known.Races},
+	{"git-pull-drops-a-pushed-commit", "her commit and its file are gone", known.Fails},
+	{"copied-state-runs-twice-unnoticed", "both machines got one lock", known.Fails},
+	{"offline-takes-file-away", "reading the file gives EIO", known.Races},
+	{"marker-shows-before-a-database-being-read", "DONE shows, but the catalogue", known.Fails},
+	{"restarted-block-server-copies-garbage-back", "back on the servers that had freed them", known.Races},
 }
