@@ -11,7 +11,7 @@ A folder's blocks in flight follow what it has lately finished, folders and file
 
 **What failed.** A start of three blocks, and then one of 12 MiB, cost a burst of 2 MiB saves a round trip more. So it is 16 MiB, and halves once the link has proved slow.
 
-**Cost.** One folder has at most 16 blocks in flight, where two of its files had 20, and a large upload takes a few round trips to get there. Under a download limit below 4 MiB a device keeps one connection,
+**Cost.** A device may have 24 blocks in flight, where it had 20, and a large upload takes a few round trips to get there. Under a download limit below 4 MiB a device keeps one connection,
 and fetches what would have come inline.
 
 **Tests.** `TestADownloadLimitHoldsUpNoNews` and `TestLargeUploadsLeaveAnotherFolderItsShare` (`device/syncer`), `TestADeviceWithALowLimitIsSentNoLargeContentUnasked` (`gateway`).

@@ -8,10 +8,10 @@ import (
 	"vouch/internal/wire"
 )
 
-// These bound the blocks in flight, and so the memory that uploads take. No folder may have them all.
+// These bound the blocks in flight, and so the memory that uploads take. No folder may have them all,
+// and no file all of its folder's, so a short one is never stuck behind a long one.
 const (
-	allSlots    = 20
-	folderSlots = 16
+	allSlots, folderSlots, fileSlots = 24, 20, 16
 	// A folder may have leastBytes in flight, and a block more for each that it has finished in the last slotSpan. So those take about
 	// that long on any link. It has half after a block that took longer, which leaves other folders two of the four bulk connections.
 	leastBytes, slotSpan = 4 * wire.BlockSize, 2 * time.Second
@@ -23,26 +23,31 @@ type slots struct {
 	files   lines[[2]uint64]
 	folders lines[uint64]
 
-	mu     sync.Mutex
-	shares map[uint64]*share // By folder.
+	mu       sync.Mutex
+	shares   map[uint64]*share // By folder.
+	returned sync.Cond
 }
 
 type share struct {
 	taken, bytes int
+	byFile       map[uint64]int
 	slow         bool
 	finished     []time.Time   // The last few.
 	freed        chan struct{} // Wakes the first in the folder's line.
 }
 
 func newSlots() *slots {
-	return &slots{all: make(chan struct{}, allSlots), shares: map[uint64]*share{}}
+	s := &slots{all: make(chan struct{}, allSlots), shares: map[uint64]*share{}}
+	s.returned.L = &s.mu
+	return s
 }
 
 func (s *slots) take(folder, file uint64, bytes int) (giveBack func()) {
 	defer s.files.join([2]uint64{folder, file})()
+	own := s.shareOf(folder)
+	s.awaitFile(own, file)
 	defer s.folders.join(folder)()
-	own, taken := s.tryShare(folder, bytes)
-	for ; !taken; _, taken = s.tryShare(folder, bytes) {
+	for !s.tryShare(own, file, bytes) {
 		<-own.freed
 	}
 	s.all <- struct{}{}
@@ -52,6 +57,10 @@ func (s *slots) take(folder, file uint64, bytes int) (giveBack func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		own.taken, own.bytes, own.slow = own.taken-1, own.bytes-bytes, time.Since(began) > slotSpan
+		if own.byFile[file]--; own.byFile[file] == 0 {
+			delete(own.byFile, file)
+		}
+		s.returned.Broadcast()
 		own.finished = append(own.finished[max(len(own.finished)-folderSlots, 0):], time.Now())
 		select {
 		case own.freed <- struct{}{}:
@@ -60,13 +69,27 @@ func (s *slots) take(folder, file uint64, bytes int) (giveBack func()) {
 	}
 }
 
-func (s *slots) tryShare(folder uint64, bytes int) (own *share, taken bool) {
+func (s *slots) shareOf(folder uint64) *share {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if own = s.shares[folder]; own == nil {
-		own = &share{freed: make(chan struct{}, 1)}
-		s.shares[folder] = own
+	if s.shares[folder] == nil {
+		s.shares[folder] = &share{byFile: map[uint64]int{}, freed: make(chan struct{}, 1)}
 	}
+	return s.shares[folder]
+}
+
+// awaitFile comes before the folder's line, which a file at its limit must not hold up.
+func (s *slots) awaitFile(own *share, file uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for own.byFile[file] >= fileSlots {
+		s.returned.Wait()
+	}
+}
+
+func (s *slots) tryShare(own *share, file uint64, bytes int) (taken bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	own.finished = slices.DeleteFunc(own.finished, func(at time.Time) bool { return time.Since(at) > slotSpan })
 	room := leastBytes + len(own.finished)*wire.BlockSize
 	if own.slow {
@@ -74,8 +97,9 @@ func (s *slots) tryShare(folder uint64, bytes int) (own *share, taken bool) {
 	}
 	if taken = own.taken < folderSlots && own.bytes < room; taken {
 		own.taken, own.bytes = own.taken+1, own.bytes+bytes
+		own.byFile[file]++
 	}
-	return own, taken
+	return taken
 }
 
 // lines lets one goroutine at a time go on for each key, in the order that they came. The zero value is ready.

@@ -12,18 +12,18 @@ import (
 	"vouch/internal/wire"
 )
 
-func TestBlocksInFlightAreBoundedAndNoFolderHasThemAll(t *testing.T) {
+func TestBlocksInFlightAreBoundedAndNoFileOrFolderHasThemAll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, answered := newSlots(), make(chan struct{})
 		var puts sync.WaitGroup
 		var begun atomic.Int32
-		flyingWith := func(folder uint64) int {
-			for range 100 { // The link is fast.
-				s.take(folder, 1, wire.BlockSize)()
-			}
-			for file := range uint64(100) {
+		for i := range uint64(100) { // The link is fast.
+			s.take(1+i%2, 1, wire.BlockSize)()
+		}
+		flyingWith := func(folder, file uint64) int {
+			for range 100 {
 				puts.Go(func() {
-					defer s.take(folder, file%2, wire.BlockSize)()
+					defer s.take(folder, file, wire.BlockSize)()
 					begun.Add(1)
 					<-answered
 				})
@@ -31,12 +31,14 @@ func TestBlocksInFlightAreBoundedAndNoFolderHasThemAll(t *testing.T) {
 			synctest.Wait()
 			return int(begun.Load())
 		}
-		long, both := flyingWith(1), flyingWith(2)
+		long, both, all := flyingWith(1, 1), flyingWith(1, 2), flyingWith(2, 1)
 		close(answered)
 		puts.Wait()
-		require.Equal(t, []int{folderSlots, allSlots}, []int{long, both})
+		require.Equal(t, []int{fileSlots, folderSlots, allSlots}, []int{long, both, all})
 		require.Greater(t, both, long)
+		require.Greater(t, all, both)
 		require.Empty(t, s.files.last)
+		require.Empty(t, s.shares[1].byFile)
 	})
 }
 
