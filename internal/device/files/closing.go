@@ -100,13 +100,14 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 	defer n.writing.Unlock()
 	var w *work
 	c.locked(func() {
-		if n.work != nil && c.noteClose(h, closer) {
+		copied := n.work != nil && c.isCopy(n)
+		if n.work != nil && !copied && c.noteClose(h, closer) {
 			w = n.work
 			c.noteMark(h)
 		}
 	})
 	if w == nil {
-		return nil
+		return nil // The Sync has reported any write that failed.
 	}
 	// Attributes and the name may have changed since the Sync.
 	return content.AsErrno(together(w.draft.Mark, func() error {
@@ -172,7 +173,7 @@ func (c *Core) noteClose(h *handle, closer Closer) bool {
 	})
 	unspoiled := w.failure == "" && len(w.refused) == 0 && w.ended.Outcome == finished.Finished && !w.StaysHeld()
 	return wrote && w.isSynced() && unspoiled && h.use.Commits(finished.ID(closer.Process)) &&
-		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && len(c.heldLike(n)) == 0
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n)
 }
 
 // noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.

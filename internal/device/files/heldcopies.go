@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"vouch/internal/device/content"
-	"vouch/internal/device/held"
 )
 
 // heldLike lists the held drafts that a node's draft may be a copy of.
@@ -18,19 +17,19 @@ func (c *Core) heldLike(n *node) (like []*content.Draft) {
 	return like
 }
 
-// holdIfCopy runs on a draft whose writers are gone. The caller holds n.writing, and the core is unlocked meanwhile.
-func (c *Core) holdIfCopy(n *node) {
+// isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
+func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, c.heldLike(n)
 	if len(like) == 0 || c.staysHere(c.entryOf(n)) {
-		return
+		return false
 	}
 	w.ending = true
 	c.unlock()
 	copied := slices.ContainsFunc(like, func(other *content.Draft) bool { return c.sameBytes(w.draft, other) })
 	c.mu.Lock()
-	if w.ending = false; copied {
-		w.ended = w.ended.Worse(held.Copied)
-	}
+	w.ending = false
+	c.announceChange()
+	return copied
 }
 
 func (c *Core) sameBytes(a, b *content.Draft) bool {

@@ -25,8 +25,8 @@ func (c *Core) conclude(n *node, accepted bool) error {
 	defer c.letGo(n)
 	w := n.work
 	isOver := func() bool { return w != nil && n.work == w && n.orphan == nil && (accepted || !c.writersRemain(n)) }
-	if isOver() && !accepted {
-		c.holdIfCopy(n)
+	if isOver() && !accepted && c.isCopy(n) {
+		w.ended = w.ended.Worse(held.Copied)
 	}
 	if !isOver() || !accepted && !c.judge(n) {
 		return nil

@@ -89,7 +89,7 @@ func (h *history) Commits(id ID) bool {
 	}
 	for _, p := range h.programs {
 		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true}).Outcome != Finished
-		if doubtful {
+		if doubtful && !p.directs { // As in the verdict, or a crash would hold a save that is sent without one.
 			return false
 		}
 	}

@@ -409,6 +409,22 @@ func TestOnlyAPurposefulCloseCommitsASyncedFile(t *testing.T) {
 	require.False(t, play(t, "a writes, ab closes").use.Commits(idOf("ab")))
 }
 
+func TestAParentsErrorKeepsACloseFromCommittingOnlyIfItEndedTheInput(t *testing.T) {
+	for story, want := range map[string]bool{
+		"p directs, a writes, p misreads, a closes":                true,
+		"p directs, a writes, p closes, p misreads, a closes":      true,
+		"p directs, a writes, p misreads, a fails, a closes":       false,
+		"p directs, a writes, p misreads, p disconnects, a closes": false,
+	} {
+		w := play(t, "p feeds")
+		w.statuses[idOf("a")].Parent = idOf("p")
+		for step := range strings.SplitSeq(story, ", ") {
+			w.step(strings.Fields(step))
+		}
+		require.Equal(t, want, w.use.Commits(idOf("a")), story)
+	}
+}
+
 func TestChildrenThatCameAndWentCostNothing(t *testing.T) {
 	for _, child := range []string{"N writes, N ends 0", "N writes, N closes, N drops 0", "N writes, N ends TERM", "N closes", "N ends hidden, N drops 0"} {
 		w := play(t, "a closes")
