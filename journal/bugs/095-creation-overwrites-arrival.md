@@ -8,3 +8,5 @@
 - **What failed:** describing a process at its first failed lookup took a version manager's launcher for a shell after it had become Python. Such a description is now redone at the next other call.
 - **Cost:** every failed lookup is a round trip to the client, as it already was on Linux 6.19 to 7.1. The last 32,768 absent paths are kept, in memory only. A path whose directory was absent, and a listing, are not counted.
 - **Test:** `TestAProgramThatFoundNoFileReplacesNoneThatCameSince`.
+- **Left open:** a model testing the fix found two other routes, which `test/issues` shows. Neither was tried. If the directory was absent too, the failed lookup is of the directory; binding all beneath it would give conflict copies to a build that regenerates `out/`.
+  And `shutil.copy` looks its destination up several times, which is just what a script does that has waited for the file.
