@@ -25,3 +25,8 @@ var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)
 
 // backsUp reports an editor that may copy a file just before it saves that.
 func backsUp(executable string) bool { return editorsThatBackUp.MatchString(path.Base(executable)) }
+
+var viewers = regexp.MustCompile(`^(cat|less|more|bat|batcat|nl)$`)
+
+// isViewer reports a program whose output is the text that it reads.
+func isViewer(executable string) bool { return viewers.MatchString(path.Base(executable)) }

@@ -155,7 +155,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	info.IsShell = finished.Command{Executable: nameOf(executable)}.IsShell()
 	info.IsVersionControl = isVersionControl(p, executable)
 	info.OnlyLooks = info.IsVersionControl && onlyLooks(argumentsOf(p))
-	info.BacksUp = backsUp(executable)
+	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
 	return info, true
 }

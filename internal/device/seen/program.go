@@ -106,6 +106,7 @@ func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
 	p.lastRead = nil
 	p.put(t, recordOf(t, ByReading))
+	p.noteViewing(t)
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.

@@ -73,6 +73,24 @@ func (p *Program) listeners() []listener {
 	return p.heardBy
 }
 
+// noteViewing frees a shell's commands from its older reading once its person has viewed the target: they choose what
+// replaces it. The shell's own writes stay bound. A script, which gives its commands no group of their own, has nobody to choose.
+func (p *Program) noteViewing(t Target) {
+	const output = 1
+	shell := p.parent
+	if !p.info.IsViewer || shell == nil || !shell.info.IsShell || p.info.Group == 0 || p.info.Group == shell.info.Group {
+		return
+	}
+	r, _ := shell.own(t)
+	if r.Source != ByReading || r.covers(t.Version, Replace) {
+		return
+	}
+	if to := p.descriptors()[output]; strings.HasPrefix(to, "/dev/pts/") || strings.HasPrefix(to, "/dev/tty") {
+		r.Source = ByChild
+		shell.put(t, r)
+	}
+}
+
 // holdsOtherEnd tells a program that made a pipe from one that only writes to it too.
 func holdsOtherEnd(held map[int]string, pipe string) bool {
 	const output, firstOwn = 1, 3

@@ -23,6 +23,7 @@ type ProcessInfo struct {
 	IsVersionControl bool    // It keeps what it replaces or deletes, as git does in a checkout.
 	OnlyLooks        bool    // It is a command of git that reports, such as status.
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
+	IsViewer         bool    // It puts what it reads before a person, as a pager does.
 	IsFork           bool    // It still runs the program of the process that started it.
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
