@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/held"
 )
 
 // SyncWrite follows a synchronous write. No Sync through that handle says that the file is complete: the kernel sends some by itself.
@@ -173,7 +174,7 @@ func (c *Core) noteClose(h *handle, closer Closer) bool {
 	})
 	unspoiled := w.failure == "" && len(w.refused) == 0 && w.ended.Outcome == finished.Finished && !w.StaysHeld()
 	return wrote && w.isSynced() && unspoiled && h.use.Commits(finished.ID(closer.Process)) &&
-		!othersWrite && n.orphan == nil && !c.hasHotJournal(n)
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && !c.isMadeFromHeld(h)
 }
 
 // noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.
@@ -182,7 +183,9 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	if !h.wrote && !h.writable() {
 		return false
 	}
-	w.ended = w.ended.Worse(verdict)
+	if w.ended = w.ended.Worse(verdict); c.isMadeFromHeld(h) {
+		w.ended = w.ended.Worse(held.Derived)
+	}
 	w.turn = h.use.keptTurn()
 	if c.noteLeaving(h, verdict); !n.beingWritten() {
 		w.endRefused()

@@ -37,9 +37,10 @@ type work struct {
 	synced                 bool
 	fsyncs                 finished.Fsyncs
 
-	opener Process // Of the handle that wrote last.
-	plain  bool    // It had a write that was not of mapped pages.
-	ending bool    // conclude is at work on it, with the core unlocked.
+	opener  Process // Of the handle that wrote last.
+	lastUse *use    // The same.
+	plain   bool    // It had a write that was not of mapped pages.
+	ending  bool    // conclude is at work on it, with the core unlocked.
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
 	rewound bool
 }

@@ -160,6 +160,7 @@ func (c *Core) addHandle(p Process, n *node, flags int) (Handle, *handle) {
 	c.lastHandle++
 	c.handles[c.lastHandle] = h
 	n.handles = append(n.handles, h)
+	c.noteHeldInputs(h)
 	return c.lastHandle, h
 }
 

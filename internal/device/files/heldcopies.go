@@ -2,16 +2,87 @@ package files
 
 import (
 	"bytes"
-	"slices"
+	"maps"
+	"os"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/held"
 )
 
-// heldLike lists the held drafts that a node's draft may be a copy of.
-func (c *Core) heldLike(n *node) (like []*content.Draft) {
-	for other := range c.working {
-		if other != n && other.work.draft != nil && other.work.MayBeCopiedAs(other.work.draft.Size(), n.work.draft.Size()) {
-			like = append(like, other.work.draft)
+// A save is held if its program wrote it while reading a held file, or if it has the bytes of one that its job has read.
+
+// noteHeldInputs runs at each open, and pairs the readers of held files with the files that are open for writing.
+func (c *Core) noteHeldInputs(h *handle) {
+	maps.DeleteFunc(c.readHeld, func(n *node, w *work) bool { return n.work != w || w.Held == "" })
+	if w := h.node.work; w != nil && w.StaysHeld() && h.access() != os.O_WRONLY {
+		c.readHeld[h.node] = w
+		w.NoteRead(c.place(h.opener))
+		for n := range c.working {
+			for _, output := range n.handles {
+				c.pairHeldInput(h, output)
+			}
+		}
+	}
+	for n := range c.readHeld {
+		for _, input := range n.handles {
+			c.pairHeldInput(input, h)
+		}
+		c.placeWriter(h)
+	}
+}
+
+func (c *Core) pairHeldInput(input, output *handle) {
+	if output.use == nil || output.node == input.node || !input.node.work.StaysHeld() {
+		return
+	}
+	if c.placeWriter(output); input.writable() || !output.use.released.IsZero() || output.flushed && !output.use.MayGoOn() {
+		return
+	}
+	if input.flushed { // The release of either may be on its way.
+		watch := c.cfg.Processes.Watch(input.opener)
+		defer watch.Close()
+		if !watch.MayHaveOpen(input.node.inode) {
+			return
+		}
+	}
+	// A repository that lacked some of its own files would be damaged for everyone.
+	if info, _ := c.cfg.Processes.Describe(input.opener); !info.IsVersionControl {
+		output.use.NoteHeldInput(finished.ID(input.opener))
+	}
+}
+
+func (c *Core) placeWriter(h *handle) {
+	if h.use != nil && h.use.writer.Line == nil {
+		h.use.writer = c.place(h.opener)
+	}
+}
+
+func (c *Core) place(p Process) held.Program {
+	const ancestors = 3
+	info, _ := c.cfg.Processes.Describe(p)
+	program := held.Program{Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group)}
+	for info.Parent > 1 && len(program.Line) <= ancestors {
+		program.Line = append(program.Line, finished.ID(info.Parent))
+		info, _ = c.cfg.Processes.Describe(info.Parent)
+	}
+	return program
+}
+
+func (c *Core) isMadeFromHeld(h *handle) bool {
+	return h.use != nil && h.wrote && h.use.IsMadeFromHeld(c.describeSave(h)) && !c.staysHere(c.entryOf(h.node))
+}
+
+// heldLike lists the held drafts that a node's draft may be a copy of. An empty one that replaces nothing is a copy of none.
+func (c *Core) heldLike(n *node) (like []*work) {
+	u := n.work.lastUse
+	if u == nil || u.writer.Line == nil || n.work.draft.Size() == 0 && c.savedOf(n).GetContent().GetSize() == 0 {
+		return nil
+	}
+	for other, w := range c.readHeld {
+		if other != n && other.work == w && w.draft != nil && w.draft.Size() == n.work.draft.Size() && w.MayHaveReached(u.writer, !u.ChecksItsInput()) {
+			like = append(like, w)
 		}
 	}
 	return like
@@ -19,31 +90,35 @@ func (c *Core) heldLike(n *node) (like []*content.Draft) {
 
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
-	w, like := n.work, c.heldLike(n)
+	w, like := n.work, map[*content.Draft]entry.Recovery{}
+	for _, other := range c.heldLike(n) {
+		like[other.draft] = other.Recovery
+	}
 	if len(like) == 0 || c.staysHere(c.entryOf(n)) {
 		return false
 	}
 	w.ending = true
 	c.unlock()
-	copied := slices.ContainsFunc(like, func(other *content.Draft) bool { return c.sameBytes(w.draft, other) })
+	maps.DeleteFunc(like, func(other *content.Draft, _ entry.Recovery) bool { return c.differ(w.draft, other) })
 	c.mu.Lock()
 	w.ending = false
 	c.announceChange()
-	return copied
+	for _, recovery := range like {
+		w.NoteCopyOf(recovery)
+	}
+	return len(like) > 0
 }
 
-func (c *Core) sameBytes(a, b *content.Draft) bool {
+// differ is false for what cannot be read, as when the original has just been deleted: that is doubt.
+func (c *Core) differ(a, b *content.Draft) bool {
 	const step = 256 << 10
 	ours, theirs := make([]byte, step), make([]byte, step)
 	for offset := int64(0); offset < a.Size(); offset += step {
 		n, errA := a.ReadAt(withoutFetch(c.ctx), ours, offset)
 		m, errB := b.ReadAt(withoutFetch(c.ctx), theirs, offset)
-		if errA != nil || errB != nil {
-			return offset > 0 // As when the original is deleted. It was the same as far as could be told.
-		}
-		if !bytes.Equal(ours[:n], theirs[:m]) {
-			return false
+		if errA == nil && errB == nil && !bytes.Equal(ours[:n], theirs[:m]) {
+			return true
 		}
 	}
-	return true
+	return false
 }

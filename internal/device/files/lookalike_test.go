@@ -15,8 +15,9 @@ func TestASyncedSaveAsLongAsAHeldFileOutlastsAPowerCutUnlessItIsACopy(t *testing
 				a, b := s.join("a"), s.join("b")
 				a.program().open("first", overwrite).write("frame").closeAndExit(1)
 				a.wait()
-				require.Equal(t, "frame", a.read("first"))
-				a.program().open("next", overwrite).write(text).sync().closeDuplicate() // The release has yet to come.
+				reader := a.program()
+				require.Equal(t, "frame", reader.read("first"))
+				reader.open("next", overwrite).write(text).sync().closeDuplicate() // The release has yet to come.
 				a.cutPower(faultdisk.LoseEverything)
 				a.start()
 				a.connect()

@@ -7,7 +7,7 @@ import (
 )
 
 // A close after a sync marks a draft, so that it is a finished save even if the client stops at once.
-// But only the release shows that it was the last close, and so the mark may have to be taken back.
+// But it may not be its authors' last close, and so the mark may have to be taken back.
 
 // releaseDelay is how long after the last close its release may come.
 const releaseDelay = 500 * time.Millisecond
@@ -25,7 +25,7 @@ func (c *Core) noteMark(h *handle) {
 	u.stopTimer()
 	u.outlived = time.AfterFunc(releaseDelay, func() {
 		c.locked(func() {
-			if !c.closed && n.work == w && u.outlived != nil {
+			if !c.closed && n.work == w && u.outlived != nil && u.MayGoOn() {
 				c.unmark(h)
 			}
 		})
@@ -52,7 +52,9 @@ func (w *work) endsWithFsync(u *use) bool { return w.isSynced() && w.fsyncs.EndA
 
 // noteEnding takes a close that does not mark the draft.
 func (c *Core) noteEnding(h *handle, closer Closer) {
-	if status := closer.Status; status.State != finished.Running && (status.State != finished.Exited || status.Code != 0) {
+	status := closer.Status
+	failed := status.State != finished.Running && (status.State != finished.Exited || status.Code != 0)
+	if failed && h.use.IsAuthor(finished.ID(closer.Process)) {
 		c.unmark(h)
 	}
 }

@@ -26,7 +26,7 @@ func (h *handle) describe(change edit) held.Edit {
 	}
 	return held.Edit{
 		Kind: kind, Span: held.Span{Start: change.offset, End: change.end}, Size: h.node.work.draft.Size(),
-		ReadWrite: h.access() == os.O_RDWR, Continues: h.wrote, Alone: !h.node.beingWritten(),
+		ReadWrite: h.access() == os.O_RDWR, AddsOnly: h.flags&os.O_APPEND != 0, Continues: h.wrote, Alone: !h.node.beingWritten(),
 	}
 }
 
@@ -34,6 +34,7 @@ func (h *handle) describe(change edit) held.Edit {
 func (c *Core) noteEdit(p Process, h *handle, change edit) bool {
 	w, described := h.node.work, h.describe(change)
 	if h.use != nil {
+		w.lastUse = h.use
 		described.Writer = h.use.Writer(finished.ID(p))
 	}
 	w.plain = w.plain || p != 0 && change.data != nil
@@ -84,9 +85,6 @@ func (c *Core) disclaimJournals(e *file) {
 // noteOpening runs before a file is opened.
 func (c *Core) noteOpening(h *handle) error {
 	n, e := h.node, c.entryOf(h.node)
-	if n.work != nil && h.access() != os.O_WRONLY {
-		n.work.NoteRead()
-	}
 	if e == nil || !h.writable() {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/held"
 )
 
 // use is what package finished knows of a handle's programs.
@@ -21,6 +22,7 @@ type use struct {
 	closed, released time.Time
 	turn             uint64 // Kept for its save from its release until it is judged.
 	ending           sync.Once
+	writer           held.Program // Its opener, once any held file has been read.
 }
 
 type programs struct {
@@ -28,10 +30,12 @@ type programs struct {
 	awaited  map[Handle]*handle
 	awaiting bool
 	misled   finished.Errors
+	// readHeld are the held drafts that programs have opened to read.
+	readHeld map[*node]*work
 }
 
 func newPrograms() programs {
-	return programs{awaited: map[Handle]*handle{}, misled: finished.Errors{}}
+	return programs{awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}}
 }
 
 // NoteError hears that a read or another call that a process made some time ago has failed through the fault of this device.
@@ -87,15 +91,22 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 	if u == nil || w == nil || !h.wrote && (!w.mapped || h.access() != os.O_RDWR) || u.committed == w.changes+1 {
 		return finished.Verdict{}
 	}
+	save := c.describeSave(h)
+	save.Waited = waited
+	return u.Judge(save, c.cfg.Stopwatch())
+}
+
+func (c *Core) describeSave(h *handle) finished.Save {
+	u, w := h.use, h.node.work
 	save := finished.Save{
 		Size: w.draft.Size(), SizeBefore: int64(c.savedOf(h.node).GetContent().GetSize()), Synced: w.endsWithFsync(u),
-		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED, Waited: waited,
+		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED,
 		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0,
 	}
 	if e := c.entryOf(h.node); e != nil {
 		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0
 	}
-	return u.Judge(save, c.cfg.Stopwatch())
+	return save
 }
 
 // postponeRelease keeps a released handle until its programs can be judged. The core is locked.
@@ -161,7 +172,7 @@ func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 	awaited, nodes := maps.Clone(c.awaited), subjects()
 	for _, h := range awaited {
 		if h.node.work != nil && slices.ContainsFunc(nodes, func(n *node) bool {
-			return n != nil && n.work != nil && slices.Contains(c.heldLike(h.node), n.work.draft)
+			return n != nil && n.work != nil && slices.Contains(c.heldLike(h.node), n.work)
 		}) {
 			nodes = append(nodes, h.node) // It must be compared while its original is there.
 		} else if mover == 0 && h.use.OutlastsRename() {

@@ -35,8 +35,11 @@ func ScriptOf(arguments []string) string {
 			return arguments[i+1]
 		case inlineCode.MatchString(word):
 			return ""
-		case word != "" && !strings.HasPrefix(word, "-"):
+		case word == "" || strings.HasPrefix(word, "-"):
+		case strings.Contains(word, "node_modules/"): // Only there is an installed tool run by a name with an extension.
 			return strings.TrimSuffix(path.Base(word), path.Ext(word))
+		default:
+			return path.Base(word)
 		}
 	}
 	return ""
@@ -80,11 +83,22 @@ func init() {
 	}
 }
 
-func (c Command) answers(code int) bool { return slices.Contains(answers[c.Name], code) }
+// compiled are the tools that are never scripts, and whose names a person's own script may have.
+var compiled = strings.Fields("diff cmp git patch merge expr grep rg ag tidy go make tar unzip gzip xz rsync")
+
+// tool is its name, unless it is only a namesake.
+func (c Command) tool() string {
+	if slices.Contains(compiled, c.Name) && (IsInterpreter(c.Executable) || c.IsShell()) {
+		return ""
+	}
+	return c.Name
+}
+
+func (c Command) answers(code int) bool { return slices.Contains(answers[c.tool()], code) }
 
 // builds reports a program whose output is the log of the commands that it runs.
 func (c Command) builds() bool {
-	return slices.Contains([]string{"make", "gmake", "ninja", "cmake", "ctest", "cargo", "mvn", "gradle", "tox", "nox", "pytest", "prove"}, c.Name)
+	return slices.Contains([]string{"make", "gmake", "ninja", "cmake", "ctest", "cargo", "mvn", "gradle", "tox", "nox", "pytest", "prove"}, c.tool())
 }
 
 func (c Command) compiles() bool {

@@ -32,8 +32,10 @@ func (p *program) leftStump(save Save) bool {
 // cannot be seen, it shows as a second descriptor of the file.
 func (h *history) isLog(p *program, save Save) bool {
 	isBuilds := slices.ContainsFunc(h.ancestors(p), func(job *program) bool { return job.command.builds() })
-	return h.takesErrors || (isBuilds || strings.HasSuffix(save.Name, ".log")) && !h.midLine || h.errorsHidden && !h.mapped && h.closedTwice(p)
+	return h.takesErrors || (isBuilds || save.isNamedLog()) && !h.midLine || h.errorsHidden && !h.mapped && h.closedTwice(p)
 }
+
+func (s Save) isNamedLog() bool { return strings.HasSuffix(s.Name, ".log") }
 
 func (h *history) closedTwice(p *program) bool {
 	if p.firstWrite != 0 {
@@ -74,8 +76,9 @@ func (h *history) lastStep(p *program) (last *program) {
 func (p *program) isSubshell() bool { return p.forked && p.command.IsShell() }
 
 // cutInput reports a feeder whose failure was the end of the writer's input.
-func (h *history) cutInput(p *program) bool {
+func (h *history) cutInput(p *program, save Save) bool {
 	// A subshell's last test may only have been false. A command that ended too soon to be seen looks the same.
 	isFalse := p.status.Code == 1 && p.isSubshell()
-	return p.endedInput && p.status.failed() && !p.mergesErrors && !isFalse && !p.command.answers(p.status.Code) && !h.stopsReading
+	isLog := p.mergesErrors || save.isNamedLog() && !h.midLine
+	return p.endedInput && p.status.failed() && !isLog && !isFalse && !p.command.answers(p.status.Code) && !h.stopsReading
 }

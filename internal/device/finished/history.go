@@ -20,6 +20,9 @@ type history struct {
 	stopsReading bool // One of its feeders may end the input of its own accord.
 	sources      []ID // Those that its writers are forks of. They may read what it is made from.
 	misreadAfar  bool // One of those could not.
+
+	heldReaders  []ID
+	hasHeldInput bool // One of those opened, wrote or fed it.
 }
 
 type program struct {

@@ -216,7 +216,7 @@ func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	case p.directs:
 	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
 		return undecided
-	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p):
+	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p, save):
 		return starved
 	}
 	return Verdict{}

@@ -12,8 +12,10 @@ type Watch interface {
 	Status() Status
 	// Feeders returns new watches of the programs that write the pipeline which this one reads.
 	Feeders() map[ID]Watch
-	// AwaitsMount tells a call to a file system like this one from other sleep.
-	AwaitsMount() bool
+	// IsOccupied tells rest from a wait for a file system like this one, or an interpreter's for its own threads.
+	IsOccupied() bool
+	// MayHaveOpen is false if it is known to have no descriptor of a file.
+	MayHaveOpen(inode uint64) bool
 	// IsDirected reports whether its parent is one of those, and still has the pipe open.
 	IsDirected() bool
 	// ErrorsGoTo returns the inode of its standard error.
@@ -34,8 +36,11 @@ func (s Steady) Status() Status { return Status(s) }
 // Feeders implements Watch.
 func (Steady) Feeders() map[ID]Watch { return nil }
 
-// AwaitsMount implements Watch.
-func (Steady) AwaitsMount() bool { return false }
+// IsOccupied implements Watch.
+func (Steady) IsOccupied() bool { return false }
+
+// MayHaveOpen implements Watch.
+func (Steady) MayHaveOpen(uint64) bool { return true }
 
 // IsDirected implements Watch.
 func (Steady) IsDirected() bool { return false }
@@ -106,6 +111,7 @@ func (u *Use) Wrote(id ID, data []byte) {
 	u.midLine = len(data) > 0 && !strings.ContainsRune(textEndings, rune(data[len(data)-1]))
 	if first := u.wrote(id); first {
 		u.watchWriter(id)
+		u.traceHeldInput()
 		u.hearNews()
 		writer := u.find(id)
 		writer.catches = writer.status.Catches
@@ -192,6 +198,21 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 	}
 }
 
+// IsAuthor reports a program that may be making the file, unlike a child that only inherited it.
+func (u *Use) IsAuthor(id ID) bool {
+	p := u.find(id)
+	return u.mapped || p != nil && (p == u.opener() || p.firstWrite != 0 || p.delegated)
+}
+
+// MayGoOn reports whether an author may still have the file, after a close that was not the last.
+func (u *Use) MayGoOn() bool {
+	u.hearNews()
+	return u.mapped || slices.ContainsFunc(u.programs, func(p *program) bool {
+		watch := u.watches[p.id]
+		return u.IsAuthor(p.id) && !p.status.hasEnded() && (watch == nil || watch.MayHaveOpen(u.inode))
+	})
+}
+
 // Judge weighs a use that changed the file, once its last descriptor and mapping are gone.
 func (u *Use) Judge(save Save, now time.Time) Verdict {
 	if !u.isLeftBehind() {
@@ -201,7 +222,7 @@ func (u *Use) Judge(save Save, now time.Time) Verdict {
 	for _, p := range u.programs {
 		// That question is dear, and most saves are decided before they have waited.
 		if watch := u.watches[p.id]; watch != nil && save.Waited > 0 && !p.movedOn && !p.status.Busy && p.status.State == Running {
-			p.status.Busy = watch.AwaitsMount()
+			p.status.Busy = watch.IsOccupied()
 		}
 		p.noteRest(now)
 	}

@@ -1,6 +1,7 @@
 package finished
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,10 +33,11 @@ type watch struct {
 	status *Status
 }
 
-func (w watch) Status() Status    { return *w.status }
-func (w watch) AwaitsMount() bool { return w.calling }
-func (w watch) IsDirected() bool  { return w.directed }
-func (w watch) Close()            { w.watching-- }
+func (w watch) Status() Status          { return *w.status }
+func (w watch) IsOccupied() bool        { return w.calling }
+func (w watch) MayHaveOpen(uint64) bool { return true }
+func (w watch) IsDirected() bool        { return w.directed }
+func (w watch) Close()                  { w.watching-- }
 
 const inode = 7
 
@@ -283,6 +285,8 @@ var stories = map[string]struct {
 	"the producer times out":           {"p feeds, a writes, p drops 124, a ends 0", starved},
 	"it closes its output first":       {"p feeds, a writes, p shuts, a ends 0, release, p drops 1", starved},
 	"a build's log goes through tee":   {"p feeds, p merges, a writes, p drops 2, a ends 0", finished},
+	"a log by name goes through tee":   {"named t.log, p feeds, a writes, p drops 1, a ends 0", finished},
+	"half a line of that":              {"named t.log, p feeds, a streams, p drops 1, a ends 0", starved},
 	"a loop's last test is false":      {"p feeds, p runs bash, p forked, a writes, p drops 1, a ends 0", finished},
 	"head cuts the producer off":       {"p feeds, q feeds, q runs head, a writes, q drops 0, p drops 1, a ends 0", finished},
 	"a fork's origin cannot read":      {"o originates, a runs rsync, a forked, o misreads, a writes, a closes, a drops 0", misled},
@@ -361,7 +365,10 @@ var stories = map[string]struct {
 // judge gives a program that stays the second look which shows it at rest, unless its fsync must spare it that.
 func (w *world) judge(want Verdict) Verdict {
 	verdict := w.use.Judge(w.save, w.now)
-	if verdict == undecided && want != undecided && (!w.save.Synced || len(w.errors) > 0) {
+	stays := slices.ContainsFunc(w.use.programs, func(p *program) bool {
+		return w.use.isResponsible(p) && p.status.State == Running && !p.movedOn
+	})
+	if verdict == undecided && want != undecided && stays && (!w.save.Synced || len(w.errors) > 0) {
 		return w.use.Judge(w.save, w.now.Add(rest))
 	}
 	return verdict

@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/finished"
 )
 
 // Why a database is held, when no program is to blame.
@@ -19,17 +18,14 @@ const (
 	ForStray   = "it was opened beside a SQLite journal that was made for another database, and may be corrupt"
 )
 
-// Copied is the verdict on a save that has the bytes of a held file.
-var Copied = finished.Verdict{Outcome: finished.Doubtful, Reason: "it is a copy of a file that is held"}
-
 // Record is a draft's description, with what the index need not keep of it.
 type Record struct {
 	*entry.Draft // Nothing else shares it.
 
-	edited  bool // In this run of the client.
-	resumed bool // Held, and since then only appended to, or opened whole by SQLite.
-	read    bool // Since it was held.
-	saves   Span // Where finished saves have written since the last copy.
+	edited  bool      // In this run of the client.
+	resumed bool      // Held, and since then only appended to, or opened whole by SQLite.
+	readers []Program // The latest, since it was held.
+	saves   Span      // Where finished saves have written since the last copy.
 	copied  int64
 }
 
@@ -54,6 +50,7 @@ type Edit struct {
 	Writer    string // The program's name, if it has one.
 	Size      int64  // Of the draft until now.
 	ReadWrite bool   // The handle can read too, as SQLite's can.
+	AddsOnly  bool   // It was opened to append.
 	Continues bool   // It has changed this draft before.
 	Alone     bool   // No open handle has.
 	// InTransaction is whether an open journal protects the edit. It matters only if MayBeJournaled.
@@ -80,7 +77,7 @@ func (r *Record) NoteEdit(e Edit) bool {
 		appends := e.Kind == Write && e.Start >= e.Size && !r.InPlace
 		forJournal := recovery != entry.Recovery_UNRECOVERABLE || r.Held == ForStray || r.Held == ForJournal
 		recovers := r.recovers(e)
-		r.Appended = appends && !forJournal && !recovers && (r.resumed || e.Alone && (e.Size == 0 || e.Writer == string(r.Writer)))
+		r.Appended = appends && !forJournal && !recovers && (r.resumed || e.Alone && r.mayFinish(e))
 		r.resumed = recovers || r.Appended
 	}
 	if r.MayBeJournaled() && r.Journals(e) {
@@ -97,6 +94,15 @@ func (r *Record) NoteEdit(e Edit) bool {
 		r.Writer = []byte(e.Writer)
 	}
 	return renamed || recovery != r.Recovery || builtOn != r.BuiltOn || appended != r.Appended
+}
+
+// mayFinish reports an append by the program that left the draft. Nobody is known to have
+// left an empty one, which takes a program that writes it from the start.
+func (r *Record) mayFinish(e Edit) bool {
+	if e.Size == 0 {
+		return !e.AddsOnly
+	}
+	return e.Writer == string(r.Writer)
 }
 
 // recovers reports whether an edit to a held draft is SQLite's, which has found it whole or with its journal.
@@ -147,14 +153,6 @@ func (r *Record) NoteInterrupted(journal database.Journal, synced bool) {
 
 // Hold runs when a draft's writers have gone and left it unfinished.
 func (r *Record) Hold(reason string) { r.Held, r.resumed, r.Unmarked = reason, false, true }
-
-// NoteRead runs when a program opens the draft and could read it.
-func (r *Record) NoteRead() { r.read = r.read || r.Held != "" }
-
-// MayBeCopiedAs reports whether a save could be a copy of the draft, and not its bytes made afresh.
-func (r *Record) MayBeCopiedAs(size, savedSize int64) bool {
-	return r.read && r.StaysHeld() && size > 0 && size == savedSize
-}
 
 // StaysHeld reports whether the draft was held, and nothing since has made it whole.
 func (r *Record) StaysHeld() bool {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -78,6 +79,17 @@ func (w *watch) ErrorsGoTo() (inode uint64, known bool) {
 	defer w.table.mu.Unlock()
 	inode, err := strconv.ParseUint(statusField(w.table.read(fmt.Sprintf("/proc/%d/fdinfo/2", w.id)), "ino"), 10, 64)
 	return inode, err == nil
+}
+
+// MayHaveOpen asks no file system anything. It needs the right to trace the process.
+func (w *watch) MayHaveOpen(inode uint64) bool {
+	directory := fmt.Sprintf("/proc/%d/fdinfo/", w.id)
+	descriptors, err := os.ReadDir(directory)
+	return err != nil || slices.ContainsFunc(descriptors, func(fd fs.DirEntry) bool {
+		info, err := os.ReadFile(directory + fd.Name())
+		number := statusField(info, "ino")
+		return !errors.Is(err, fs.ErrNotExist) && (number == "" || number == strconv.FormatUint(inode, 10))
+	})
 }
 
 func (w *watch) Origins() (origins []finished.ID) {

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -115,11 +116,13 @@ func (w *watch) look() finished.Status {
 // awaitsMount is where in the kernel a thread waits for a FUSE server.
 const awaitsMount = "request_wait_answer"
 
-// AwaitsMount needs the right to trace the process.
-func (w *watch) AwaitsMount() bool {
+// IsOccupied needs the right to trace the process.
+func (w *watch) IsOccupied() bool {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	return string(w.table.read(fmt.Sprintf("/proc/%d/wchan", w.id))) == awaitsMount
+	channel := string(w.table.read(fmt.Sprintf("/proc/%d/wchan", w.id)))
+	// After an exception, an interpreter joins its threads before it exits.
+	return channel == awaitsMount || strings.Contains(channel, "futex") && finished.IsInterpreter(w.command.Executable)
 }
 
 func (w *watch) ending(leader threadStat) finished.Status {

@@ -1,0 +1,32 @@
+package finished
+
+import "slices"
+
+// What a program writes while it reads a held file is made from that, however the program ends.
+
+// maxReaders bounds what a file that stays open for days keeps of other programs.
+const maxReaders = 64
+
+// NoteHeldInput notes that a program has had a held file open for reading while this one was open. It may only write later.
+func (h *history) NoteHeldInput(reader ID) {
+	if !slices.Contains(h.heldReaders, reader) {
+		h.heldReaders = append(h.heldReaders[max(0, len(h.heldReaders)+1-maxReaders):], reader)
+	}
+	h.traceHeldInput()
+}
+
+// traceHeldInput runs before any of the programs can be forgotten.
+func (h *history) traceHeldInput() {
+	h.hasHeldInput = h.hasHeldInput || slices.ContainsFunc(h.programs, func(p *program) bool {
+		return (p == h.opener() || p.firstWrite != 0 || p.feeds) && slices.Contains(h.heldReaders, p.id)
+	})
+}
+
+// IsMadeFromHeld leaves out a log and a database, which have a life of their own, and
+// what rsync writes: that reads the file it replaces, and checks the result against its source.
+func (h *history) IsMadeFromHeld(save Save) bool {
+	return h.hasHeldInput && !h.takesErrors && !save.isNamedLog() && !save.Journaled && !h.ChecksItsInput()
+}
+
+// ChecksItsInput reports an opener whose own reads are no source of what it writes.
+func (h *history) ChecksItsInput() bool { return h.opener().command.keepsStumps() }

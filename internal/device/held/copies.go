@@ -1,0 +1,49 @@
+package held
+
+import (
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
+)
+
+// The verdicts on a save that comes of a held file.
+var (
+	Copied  = finished.Verdict{Outcome: finished.Doubtful, Reason: "it is a copy of a file that is held"}
+	Derived = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was made from a file that is held"}
+)
+
+// Program is a process, and its place among others.
+type Program struct {
+	Line  []finished.ID // Itself, and then its nearest ancestors.
+	Group finished.ID   // A shell at a prompt makes one for each command line.
+}
+
+// worksWith reports programs that may hand bytes on: one and its ancestor, or two steps of one pipeline or script.
+func (p Program) worksWith(other Program) bool {
+	siblings := len(p.Line) > 1 && len(other.Line) > 1 && p.Line[1] == other.Line[1]
+	return p.Group == other.Group && (siblings || slices.Contains(p.Line, other.Line[0]) || slices.Contains(other.Line, p.Line[0]))
+}
+
+const maxReaders = 256
+
+// NoteRead runs when a program opens a draft that is held, and could read it.
+func (r *Record) NoteRead(reader Program) {
+	r.readers = slices.DeleteFunc(r.readers, func(p Program) bool { return p.Line[0] == reader.Line[0] })
+	r.readers = append(r.readers[max(0, len(r.readers)+1-maxReaders):], reader)
+}
+
+// MayHaveReached reports whether a writer could have got the draft's bytes from it, and not made them afresh.
+// Its own reads count only if it takes them on trust.
+func (r *Record) MayHaveReached(writer Program, trusts bool) bool {
+	return r.StaysHeld() && slices.ContainsFunc(r.readers, func(p Program) bool {
+		return p.worksWith(writer) && (trusts || p.Line[0] != writer.Line[0])
+	})
+}
+
+// NoteCopyOf lets the journal that would mend a database mend its copy.
+func (r *Record) NoteCopyOf(original entry.Recovery) {
+	if original == entry.Recovery_NEEDS_JOURNAL {
+		r.Recovery = original
+	}
+}

@@ -1,0 +1,86 @@
+package apps
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+)
+
+func TestWhatIsMadeFromAHeldFileIsHeld(t *testing.T) {
+	need(t, "dash", "gzip")
+	bed, a, b := pair(t)
+	good := map[string]string{}
+	for _, name := range []string{"copied", "poured", "appended", "edited", "dump.gz", "sorted"} {
+		a.Write(name, goodText)
+		good[name] = goodText
+	}
+	bed.Sync()
+	sh(t, a, `for f in empty appended; do dash -c 'exit 143' >$f || true; done
+		for f in edited dump; do dash -c 'echo b; echo a; exit 143' >$f || true; done`)
+	bed.Sync()
+	sh(t, a, `cp empty copied; dash -c 'cat empty >poured; sort dump >sorted'; echo footer >>appended; sed -i 1d edited; gzip -f dump`)
+	bed.Sync()
+	require.Equal(t, good, contents(t, b))
+}
+
+func TestReadingAHeldFileHoldsNoOtherWork(t *testing.T) {
+	need(t, "dash", "rsync", "git")
+	bed, a, b := pair(t)
+	sh(t, a, `mkdir from; echo 1 >from/a; echo 1 >from/z; for f in report count from/m mirrored; do dash -c 'echo 0; exit 143' >$f || true; done`)
+	bed.Sync()
+	sh(t, a, `cat report count; cp -r from to; wc count >seen.log; git init -q; git add count; git commit -qm one`)
+	sh(t, a, `echo 0 >$OUTSIDE/whole; cp $OUTSIDE/whole new; mv new report; dd if=$OUTSIDE/whole conv=fsync of=status; rsync -I $OUTSIDE/whole mirrored`)
+	bed.Sync()
+	for name, want := range map[string]string{"report": "0\n", "status": "0\n", "mirrored": "0\n", "to/a": "1\n", "to/z": "1\n"} {
+		require.Equal(t, want, b.Read(name), name)
+	}
+	sh(t, b, `git fsck`)
+	require.Equal(t, 3, a.Status().Held)
+}
+
+func TestSQLiteReleasesTheCopyOfADatabaseThatItRecovers(t *testing.T) {
+	need(t, "sqlite3", "python3")
+	bed, a, b := pair(t)
+	sql(t, a, `mkdir copy; fill app.db delete; crash app.db`)
+	bed.Sync()
+	sh(t, a, `cp app.db app.db-journal copy`)
+	bed.Sync()
+	require.NoFileExists(t, b.Path("copy/app.db"))
+	sql(t, a, `sqlite3 copy/app.db 'insert into t values(1, 0)'`)
+	bed.Sync()
+	require.Equal(t, "ok kept 1", sql(t, b, "rows copy/app.db"))
+}
+
+func TestAnFsyncedSaveSurvivesThoughIdleChildrenInheritedIt(t *testing.T) {
+	need(t, "python3")
+	if testbed.AsUser() {
+		t.Skip("seeing a program's descriptors takes the right to trace")
+	}
+	bed, a, b := pair(t)
+	a.Write("doc", "old")
+	bed.Sync()
+	program := shell(t, a.Path("."), `exec python3 -c '
+import os, time
+with open("doc", "w") as f:
+    os.fork() or (os.read(0, 1), os._exit(0))
+    dismissed = os.fork() or time.sleep(60)
+    f.write("new"); f.flush(); os.fsync(f.fileno())
+os.kill(dismissed, 15); os.wait(); print(flush=True); os.wait()'`)
+	input, err := program.StdinPipe()
+	require.NoError(t, err)
+	saved, err := program.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, program.Start())
+	_, err = saved.Read(make([]byte, 1))
+	require.NoError(t, err)
+	time.Sleep(time.Second) // Past the time in which a release is expected.
+	bed.Kill("dev1")
+	require.NoError(t, input.Close())
+	require.NoError(t, program.Wait())
+	bed.Restart("dev1")
+	bed.Sync()
+	require.Equal(t, "new", b.Read("doc"))
+}
