@@ -1,0 +1,187 @@
+package files_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+	"vouch/internal/testbed/known"
+)
+
+func TestTextThatPassesBetweenChildrenOverwritesNothingUnread(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "first")
+		settle(b, a)
+		script := a.as(newEditor())
+		reader := script.child()
+		outside := reader.read("doc") // As in a file under /tmp.
+		ended.Store(reader.process, true)
+		b.write("doc", unread)
+		settle(b, a)
+		script.child().write("doc", outside+" and mine")
+		var fault error
+		if !slices.Contains(contents(requireSame(a, b)), unread) {
+			fault = errors.New("the colleague's save was overwritten")
+		}
+		known.Fails(t, "was overwritten", fault)
+	})
+}
+
+func TestASlowMoveAwaySaveShowsNoGap(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor := a.as(newEditor())
+		editor.write("doc", "first")
+		settle(a, b)
+		editor.rename("doc", "doc~")
+		time.Sleep(slowly)
+		_, err := b.tryRead("doc")
+		editor.write("doc", "second")
+		editor.remove("doc~")
+		require.Equal(t, tree{"doc": "second"}, requireSame(a, b))
+		known.Fails(t, "no such file", err)
+	})
+}
+
+func TestAnOfflineMoveOfADirectoryBringsBackNoRenamedFile(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.play("md d;w d/A;w d/B")
+		settle(b, a)
+		a.disconnect()
+		a.rename("d", "e")
+		b.rename("d/A", "d/B")
+		b.wait()
+		a.connect()
+		var fault error
+		if got := requireSame(a, b); got["e/A"] != "" {
+			fault = fmt.Errorf("the file came back as a duplicate: %v", got)
+		}
+		known.Fails(t, "as a duplicate", fault)
+	})
+}
+
+func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.connectWithoutUploads()
+		a.write("render", noise(1, 5*megabyte))
+		time.Sleep(time.Second)
+		a.write("note", "small")
+		var fault error
+		if time.Sleep(11 * time.Second); b.tree()["note"] == "" {
+			fault = errors.New("the save was late")
+		}
+		known.Fails(t, "the save was late", fault)
+	})
+}
+
+func TestAFileThatWasPeekedAtInMidDownloadIsWholeOffline(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, _ := midDownload(s)
+		a.open("data", os.O_RDONLY).glance().close()
+		a.disconnect()
+		_, err := a.tryRead("data")
+		known.Fails(t, "input/output error", err)
+	})
+}
+
+func TestADirectoryThatIsMadeAgainDuringAMoveAboveItStaysEmpty(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.play("md top;md top/d;w top/d/old")
+		settle(b, a)
+		b.disconnect()
+		b.play("rm top/d;s;md top/d;w top/d/new")
+		a.rename("top", "moved")
+		a.wait()
+		b.connect()
+		var fault error
+		if got := requireSame(a, b); got["moved/d/old"] != "" && got["moved/d/new"] != "" {
+			fault = fmt.Errorf("the old files came back among the new: %v", got)
+		}
+		known.Fails(t, "came back among the new", fault)
+	})
+}
+
+func TestAMarkerShowsNoSoonerThanADatabaseThatIsOpenHere(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		page := noise(1, 509-len(databaseHeader))
+		b.write("db", databaseHeader+page+"old")
+		settle(b, a)
+		viewer := a.as(newEditor()).open("db", os.O_RDWR).glance()
+		defer viewer.close()
+		b.write("db", databaseHeader+page+"new")
+		b.wait()
+		b.write("DONE", "ok")
+		b.wait()
+		time.Sleep(time.Minute)
+		var fault error
+		if got := a.tree(); got["DONE"] != "" && got["db"] == databaseHeader+page+"old" {
+			fault = errors.New("the marker showed first")
+		}
+		known.Fails(t, "showed first", fault)
+	})
+}
+
+func TestARecordingThatItsTimeLimitEndsIsSent(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		recorder := a.program()
+		recorder.open("out", overwrite).write("all that was wanted").end(files.Closer{Process: recorder.process, Status: finished.KilledBy(finished.Terminate)})
+		var fault error
+		if time.Sleep(time.Minute); len(s.story()) == 0 && slices.Contains(a.problemPaths(), "out") {
+			fault = errors.New("the good save is held")
+		}
+		known.Fails(t, "is held", fault)
+	})
+}
+
+func TestAMarkerShowsNoSoonerThanASaveThatIsHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		job := a.as(newEditor())
+		job.child().open("out", overwrite).write("half").die()
+		job.write("DONE", "ok")
+		time.Sleep(time.Minute)
+		var fault error
+		if got := b.tree(); got["DONE"] != "" && got["out"] == "" {
+			fault = errors.New("the marker showed first")
+		}
+		known.Fails(t, "showed first", fault)
+	})
+}
+
+func TestSmallAppendsTakeLittleRoomOnTheServers(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const size = 64 << 10
+		a := s.join("a")
+		a.write("log", noise(1, size))
+		for range 10 {
+			a.wait()
+			a.open("log", os.O_WRONLY|os.O_APPEND).write("a line\n").close()
+		}
+		a.wait()
+		stored := 0
+		s.mu.Lock()
+		for _, block := range s.blocks {
+			stored += len(block)
+		}
+		s.mu.Unlock()
+		var fault error
+		if stored > 2*size {
+			fault = fmt.Errorf("each append stores its block again: %d bytes in all", stored)
+		}
+		known.Fails(t, "stores its block again", fault)
+	})
+}
