@@ -164,6 +164,7 @@ func (c *Core) unlock() {
 	c.countBodies()
 	c.recordSpace()
 	c.dirty = nil
+	c.watchers.endTransaction()
 	if len(c.loaded) > maxLoaded {
 		c.loaded = map[key]*file{}
 	}

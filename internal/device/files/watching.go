@@ -1,7 +1,7 @@
 package files
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"vouch/internal/device/watch"
@@ -11,14 +11,14 @@ import (
 // watchers exists only while somebody watches.
 type watchers struct {
 	queues []*watch.Queue
-	states map[key]watch.State // Of the entries that this transaction has saved.
+	states map[key]watch.State // Of the entries that this transaction has saved, or found a path through.
 }
 
 // Watch adds every later change to a queue, until stop.
 func (c *Core) Watch(queue *watch.Queue) (stop func()) {
 	c.locked(func() {
 		if c.watchers == nil {
-			c.watchers = &watchers{}
+			c.watchers = &watchers{states: map[key]watch.State{}}
 		}
 		c.watchers.queues = append(c.watchers.queues, queue)
 	})
@@ -32,37 +32,98 @@ func (c *Core) Watch(queue *watch.Queue) (stop func()) {
 	}
 }
 
-// tellWatchers begins each save of an entry, so it sees every change, in the order in which they were made.
-func (c *Core) tellWatchers(e *file) {
-	w := c.watchers
-	if w == nil || e.isRoot() {
-		return
-	}
-	if len(c.dirty) == 0 || w.states == nil {
+func (w *watchers) endTransaction() {
+	if w != nil && len(w.states) > 0 {
 		w.states = map[key]watch.State{}
 	}
-	before, known := w.states[e.key]
+}
+
+// told returns an entry as the lines so far have left it.
+func (c *Core) told(k key) watch.State {
+	w := c.watchers
+	state, known := w.states[k]
 	if !known {
-		before = watch.StateOf(c.peek(e.key))
+		state = watch.StateOf(c.peek(k))
+		w.states[k] = state
 	}
-	after := watch.StateOf(e.Entry)
-	w.states[e.key] = after
-	for _, verb := range watch.Between(before, after, e.Kind) {
-		change := watch.Change{Verb: verb, Path: c.syncedPath(e.folder, cmp.Or(after.Place, before.Place)), Kind: e.Kind, Device: watch.Author(e.Entry, verb)}
-		if verb == watch.Move {
-			change.From = c.syncedPath(e.folder, before.Place)
+	return state
+}
+
+// toldPath is empty for a place that readers do not have, as in a directory that they were told has gone.
+func (c *Core) toldPath(f *folder, place *wire.Place) string {
+	path := ""
+	for depth := 0; place != nil && depth <= 2*wire.MaxDepth; depth++ {
+		if path = "/" + string(place.Name) + path; place.Directory == wire.RootDirectory {
+			return f.Name + path
 		}
-		if len(c.queued[e.key]) > 0 { // An entry with ops does not follow the servers.
-			change.Device = c.cfg.Device
+		place = c.told(key{f, place.Directory}).Whereabouts()
+	}
+	return ""
+}
+
+// tellWatchers begins each save of an entry, so it sees every change, in the order in which they were made.
+func (c *Core) tellWatchers(e *file) {
+	if c.watchers == nil || e.isRoot() {
+		return
+	}
+	before, after := c.told(e.key), watch.StateOf(e.Entry)
+	verbs := watch.Between(before, after, e.Kind)
+	if len(verbs) == 0 {
+		c.watchers.states[e.key] = after
+		return
+	}
+	from := c.toldPath(e.folder, before.Place)
+	c.watchers.states[e.key] = after
+	to := c.toldPath(e.folder, after.Place)
+	for _, change := range watch.Lines(verbs, from, to, e.Kind) {
+		c.tell(e, change)
+		if change.Verb == watch.Mkdir && (before.Place != nil || before.Whereabouts() == nil) {
+			c.tellContents(e, to)
 		}
-		for _, queue := range w.queues {
-			if change.From != change.Path { // Its directory has merged with another.
-				queue.Add(change)
+	}
+}
+
+// tellContents lists what a directory brings with it from outside the readers' list.
+func (c *Core) tellContents(directory *file, path string) {
+	children := c.children(directory.key)
+	for _, id := range slices.Sorted(maps.Values(directory.folder.vacated[directory.id])) {
+		if leaver := c.get(key{directory.folder, id}); leaver.Place.GetDirectory() != directory.id {
+			children = append(children, leaver)
+		}
+	}
+	for _, child := range children {
+		if place := c.told(child.key).Place; place != nil && place.Directory == directory.id {
+			change := watch.Arrival(path+"/"+string(place.Name), child.Kind)
+			if c.tell(child, change); child.isDir() {
+				c.tellContents(child, change.Path)
 			}
 		}
 	}
 }
 
-func (c *Core) syncedPath(f *folder, place *wire.Place) string {
-	return f.Name + "/" + c.pathWithin(f, place, func(e *file) *wire.Place { return cmp.Or(e.Agreed.GetPlace(), whereabouts(e)) })
+func (c *Core) tell(e *file, change watch.Change) {
+	change.Device = watch.Author(e.Entry, change.Verb)
+	if len(c.queued[e.key]) > 0 { // An entry with ops does not follow the servers.
+		change.Device = c.cfg.Device
+		// The kernel may have yet to finish the program's call. A notice waits for that, and lines wait for notices.
+		if n := c.byEntry[key{e.folder, e.Place.GetDirectory()}]; n != nil {
+			c.cfg.Kernel.InvalidateName(n.id, ".")
+		}
+	}
+	for _, queue := range c.watchers.queues {
+		queue.Add(change)
+	}
+}
+
+// passListing has an entry that is about to take another's place go on as that one, so that neither gets a line.
+func (c *Core) passListing(survivor, e *file) {
+	if c.watchers == nil {
+		return
+	}
+	if c.told(survivor.key).Whereabouts() == nil {
+		state := c.told(e.key)
+		c.watchers.states[survivor.key] = state
+		state.Succeeded = true
+		c.watchers.states[e.key] = state
+	}
 }

@@ -3,6 +3,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/wire"
@@ -32,21 +33,25 @@ type Change struct {
 // local save make the one line that they make on every other device, and files that stay here make none.
 type State struct {
 	Place *wire.Place // Nil if it is not synced.
+	// Succeeded says that another entry goes on in its place.
+	Succeeded bool
 
 	parent                   []byte
 	content                  *wire.Content
 	attributes               *wire.Attributes
 	unsent, attributesUnsent bool
-	named                    bool // It has a name here.
-	merging                  bool // It is about to go on as another entry.
+	here                     *wire.Place
 }
+
+// Whereabouts is the place through which the paths beneath a directory run.
+func (s State) Whereabouts() *wire.Place { return cmp.Or(s.Place, s.here) }
 
 // StateOf takes nil for an entry that does not exist.
 func StateOf(e *entry.Entry) State {
 	return State{
 		Place: e.GetAgreed().GetPlace(), parent: e.GetAgreed().GetParent(),
 		content: e.GetSaved().GetContent(), attributes: e.GetSaved().GetAttributes(),
-		unsent: e.GetUnsent() != nil, attributesUnsent: e.GetAttributesUnsent(), named: e.GetPlace() != nil, merging: e.GetLanded() != 0,
+		unsent: e.GetUnsent() != nil, attributesUnsent: e.GetAttributesUnsent(), here: e.GetPlace(),
 	}
 }
 
@@ -61,7 +66,7 @@ func Author(e *entry.Entry, verb Verb) string {
 // Between returns what happened to an entry from one state to the next, in order.
 func Between(before, after State, kind wire.Kind) (verbs []Verb) {
 	switch {
-	case after.Place == nil && (before.Place == nil || after.named || before.merging):
+	case after.Place == nil && (before.Place == nil || after.here != nil || before.Succeeded):
 		return nil
 	case after.Place == nil:
 		return []Verb{Delete}
@@ -81,4 +86,33 @@ func Between(before, after State, kind wire.Kind) (verbs []Verb) {
 		verbs = append(verbs, Attributes)
 	}
 	return verbs
+}
+
+// Arrival is the line that adds a path to a reader's list.
+func Arrival(path string, kind wire.Kind) Change {
+	if kind == wire.Kind_DIRECTORY {
+		return Change{Verb: Mkdir, Path: path, Kind: kind}
+	}
+	return Change{Verb: Write, Path: path, Kind: kind}
+}
+
+// Lines words what happened to an entry for readers who had it at one path and must have it at another.
+// An empty path is outside their list.
+func Lines(verbs []Verb, from, to string, kind wire.Kind) (lines []Change) {
+	switch {
+	case from == "" && to == "":
+		return nil
+	case from == "":
+		return []Change{Arrival(to, kind)}
+	case to == "":
+		return []Change{{Verb: Delete, Path: from, Kind: kind}}
+	}
+	for _, verb := range verbs {
+		if verb != Move {
+			lines = append(lines, Change{Verb: verb, Path: to, Kind: kind})
+		} else if from != to { // Otherwise its directory has merged with another.
+			lines = append(lines, Change{Verb: Move, Path: to, From: from, Kind: kind})
+		}
+	}
+	return lines
 }

@@ -33,7 +33,7 @@ func TestWhatAChangeToAnEntryIs(t *testing.T) {
 		"delete, then save":   {[]step{func(e *entry.Entry) { e.Place = nil }, func(e *entry.Entry) { e.Place = here; save(e) }, agree}, []Verb{Write}},
 		"a move and a save":   {[]step{func(e *entry.Entry) { e.Place = there }, save, agree}, []Verb{Move, Write}},
 		"a deletion":          {[]step{withdraw}, []Verb{Delete}},
-		"a merge":             {[]step{func(e *entry.Entry) { e.Landed = 9 }, withdraw}, nil},
+		"gone before a merge": {[]step{func(e *entry.Entry) { e.Landed = 9 }, withdraw}, []Verb{Delete}},
 		"a refusal":           {[]step{func(e *entry.Entry) { e.Agreed = nil }}, nil},
 	} {
 		e := &entry.Entry{Place: here, Saved: &entry.Stored{Content: &wire.Content{Size: 1}}}
