@@ -190,6 +190,9 @@ func (d *Demo) enrolDevices(ctx context.Context) error {
 		group.Go(func() error {
 			membership := &wire.Membership{Folder: Folder, Device: name, Permission: wire.Permission_WRITE}
 			tokens, err := admin.AddDevices(ctx, []string{name}, time.Hour, []*wire.Membership{membership})
+			if rpc.CodeOf(err) == rpc.Exists { // An earlier run ended before it had saved the answer.
+				tokens, err = admin.AddDevicesAgain(ctx, []string{name}, time.Hour, []*wire.Membership{membership})
+			}
 			if err != nil {
 				return err
 			}

@@ -138,11 +138,7 @@ func (d *Device) open(cfg Config) error {
 	d.syncer.Start(listening{d.core, d.discardOrders}, d.core, d.settings.Paused)
 	d.closers = append(d.closers, func() error { d.Pause(); d.locks.Stop(); return nil })
 	if d.mount != nil {
-		if err := mount.Clear(d.state, d.mountDir); err != nil {
-			return err
-		}
-		d.hidden = hiddenBy(d.mountDir)
-		if err := d.mount.Serve(d.core); err != nil {
+		if err := d.mountAlone(); err != nil {
 			return err
 		}
 		d.closers = append(d.closers, d.mount.Close)

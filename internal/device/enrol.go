@@ -29,14 +29,21 @@ func Enrol(ctx context.Context, token, stateDir, mountDir string, diskBudget int
 	if err := errors.Join(stateErr, mountErr); err != nil {
 		return err
 	}
-	var settings Settings
 	var oldKey ed25519.PublicKey
 	if old, loadErr := identity.LoadCredentials(state); loadErr == nil {
 		oldKey = old.Peer().Key
-		settings, err = keptSettings(state, mount, old, parsed)
-	} else if err = checkHeir(state, ownerOf(parsed.Credentials)); err == nil {
-		settings, err = firstSettings(state, mount, parsed)
+		err = ownerOf(old).admits(state, ownerOf(parsed.Credentials))
+	} else {
+		err = checkHeir(state, ownerOf(parsed.Credentials))
 	}
+	if err != nil {
+		return err
+	}
+	settingsFor := firstSettings
+	if oldKey != nil || hasRun(state) {
+		settingsFor = keptSettings
+	}
+	settings, err := settingsFor(state, mount, parsed)
 	if err != nil {
 		return err
 	}
@@ -77,14 +84,15 @@ func firstSettings(state, mount string, token identity.Token) (Settings, error) 
 	return settings, errors.Join(os.MkdirAll(state, 0o700), os.Chmod(state, 0o700), os.MkdirAll(mount, 0o700))
 }
 
-// keptSettings refuses another device's token.
-func keptSettings(state, mount string, old *identity.Credentials, token identity.Token) (Settings, error) {
-	if err := ownerOf(old).admits(state, ownerOf(token.Credentials)); err != nil {
-		return Settings{}, err
-	}
+// keptSettings is for a device that enrols again. If its settings are lost, it gets the defaults.
+func keptSettings(state, mount string, token identity.Token) (Settings, error) {
 	settings, err := LoadSettings(state)
+	if errors.Is(err, ErrNotEnrolled) {
+		settings = Settings{Version: settingsVersion, Mount: mount, Gateways: token.Gateways}
+		return settings, settings.check(state)
+	}
 	if err == nil && settings.Mount != mount {
-		err = fmt.Errorf("the device %s is mounted on %s: leave out --mount, and to move it edit %s", old.Peer().Name, settings.Mount, SettingsFile)
+		err = fmt.Errorf("the device in %s is mounted on %s: leave out --mount, and to move it edit %s", state, settings.Mount, SettingsFile)
 	}
 	settings.Gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Gateways, token.Gateways))))
 	return settings, err
