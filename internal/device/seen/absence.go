@@ -65,12 +65,17 @@ func (p *Program) Fill(path uint64) {
 
 // Create runs before p writes over the target. If p found no file there, or a shell that it works
 // for did, as in `[ -e f ] || cp template f`, it is stale on what has come since.
+// A search outweighs what the searcher's ancestors have read, as a read of its own would.
 func (p *Program) Create(t Target) {
 	misses, _ := p.table.misses.Peek(t.Path)
 	binds := func(m *miss) bool {
-		return t.Arrived > m.at && (m.program == p || !m.found && p.worksForShell(m.program))
+		if t.Arrived <= m.at || m.program != p && (m.found || !p.worksForShell(m.program)) {
+			return false
+		}
+		informant, _ := p.informantBelow(m.program.parent, t)
+		return informant == nil
 	}
-	if t.Theirs != 0 && slices.ContainsFunc(misses, binds) && !p.Knows(t) {
+	if t.Theirs != 0 && slices.ContainsFunc(misses, binds) {
 		p.put(t, Record{})
 	}
 	p.Fill(t.Path)

@@ -133,8 +133,11 @@ func Responsible(author, mover *Program, t Target) *Program {
 
 // informant returns the program whose knowledge of the target p acts on, or nil: p itself, or else its nearest ancestor
 // that has read the file. The record is empty if it was not kept.
-func (p *Program) informant(t Target) (*Program, Record) {
-	for q := p; q != nil; q = q.parent {
+func (p *Program) informant(t Target) (*Program, Record) { return p.informantBelow(nil, t) }
+
+// informantBelow leaves out one of p's ancestors, and all above it.
+func (p *Program) informantBelow(ancestor *Program, t Target) (*Program, Record) {
+	for q := p; q != ancestor; q = q.parent {
 		if r, knows := q.own(t); knows && (q == p || r.Source == ByReading || q.mayHaveKnown(t, false)) {
 			return q, r
 		} else if !knows && q == p && q.mayHaveKnown(t, true) {
