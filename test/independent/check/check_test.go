@@ -415,6 +415,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.save("dev2", 0, 5, content.Absent, later)
 			s.revise("r4", "r2", name, later)
 		}},
+		{"a new file replaces one that arrived since its writer looked", KnownParent, func(s *story) {
+			s.save("dev1", 50, 5, second, later)
+			s.revise("r4", "r2", name, later)
+			s.save("dev2", 61, 6, content.Absent, "0000000000000006*4").Save.Opened = at(45)
+			s.revise("r5", "r4", name, "0000000000000006*4")
+		}},
 		{"a draft is thrown away", SetAside, func(s *story) { s.quarantine = nil }},
 		{"an item leaves quarantine", SetAside, func(s *story) {
 			s.command("dev2", 6, record.Command{Name: "quarantine", Quarantine: []record.Item{{ID: "q0", Shape: first}}})

@@ -63,7 +63,7 @@ func (c *checker) replacedUnread(save *event) bool {
 }
 
 // foundNothing reports whether save's writer found no file, and r was there by the time it wrote.
-// Having read nothing, it takes whatever is there.
+// It may then take its own device's file, but not a colleague's that has plainly arrived since.
 func (c *checker) foundNothing(save *event, r *revision) bool {
 	// A touch is a later revision of bytes that were there already.
 	for r.parent != nil && r.parent.shape == r.shape && r.parent.name == r.name {
@@ -71,7 +71,20 @@ func (c *checker) foundNothing(save *event, r *revision) bool {
 	}
 	earlier := c.author[r.shape]
 	there := r.Time.Before(save.End.Add(c.skew)) || earlier != nil && earlier.Node == save.Node && earlier.Start.Before(save.Start)
-	return there && slices.Contains(c.lineage(save), content.Absent)
+	return there && slices.Contains(c.lineage(save), content.Absent) && (earlier == nil || earlier.Node == save.Node || c.mayHaveHidden(save, r))
+}
+
+// mayHaveHidden reports whether something other than a late arrival may be why save's writer found no file, or the client may
+// have forgotten that it did: r was removed on that device, or replaced by an unsent change, or the client restarted.
+func (c *checker) mayHaveHidden(save *event, r *revision) bool {
+	if save.Save.Base != content.Absent || save.Save.Pattern == record.Accept || record.IsLeaf(save.Save.Path) ||
+		c.struck(save.Node, crashes, save.Save.Opened, c.settled(save.Node, save.End)) {
+		return true
+	}
+	since := c.lastWait(save.Node, save.Save.Opened)
+	return slices.ContainsFunc(c.family[record.Family(save.Save.Path)], func(e *event) bool {
+		return e != save && e.Node == save.Node && e.Start.Before(save.Start) && (e.End.After(since) || slices.Contains(c.lineage(e), r.shape))
+	})
 }
 
 func renamed(name string) string { return record.Family(name) + record.RenamedMark }
