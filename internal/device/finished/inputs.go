@@ -18,7 +18,14 @@ func (h *history) NoteHeldInput(reader ID) {
 // traceHeldInput runs before any of the programs can be forgotten.
 func (h *history) traceHeldInput() {
 	h.hasHeldInput = h.hasHeldInput || slices.ContainsFunc(h.programs, func(p *program) bool {
-		return (p == h.opener() || p.firstWrite != 0 || p.feeds) && slices.Contains(h.heldReaders, p.id)
+		return (p == h.opener() || p.firstWrite != 0) && slices.Contains(h.heldReaders, p.id)
+	})
+}
+
+// traceHeldFeeders runs at a close, since only that tells a producer from a parent that directs the writer.
+func (h *history) traceHeldFeeders() {
+	h.hasHeldInput = h.hasHeldInput || slices.ContainsFunc(h.programs, func(p *program) bool {
+		return p.feeds && !p.directs && slices.Contains(h.heldReaders, p.id)
 	})
 }
 

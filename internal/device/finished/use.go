@@ -191,6 +191,7 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		last := errors[p.id]
 		p.failed, p.misread = p.failed || isSince(last.failed, since), p.misread || isSince(last.misread, since)
 	}
+	u.traceHeldFeeders()
 	u.forget(u.fedToTheEnd)
 	const few = 8
 	if len(u.watches) > few {
