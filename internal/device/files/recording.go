@@ -103,10 +103,10 @@ func errnoOf(err error) syscall.Errno {
 // Refusal returns the error for a change that only the index would hold, while that
 // cannot be written, or zero. A full disk still takes deletions, which are what ends that.
 func (c *Core) Refusal(deletes bool) syscall.Errno {
-	if errno := syscall.Errno(c.refusal.Load()); errno != syscall.ENOSPC || !deletes {
-		return errno
+	if errno := syscall.Errno(c.refusal.Load()); errno == 0 || errno == syscall.ENOSPC && deletes {
+		return 0
 	}
-	return 0
+	return errnoOf(c.index.Sync()) // The next round may be a second away, and the disk well again.
 }
 
 func (c *Core) setHalted(halted bool) {

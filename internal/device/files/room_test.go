@@ -235,6 +235,7 @@ func TestChangesAreRefusedWhileTheIndexCannotBeWritten(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.Equal(t, []syscall.Errno{errno, ofDeletion}, []syscall.Errno{a.Refusal(false), a.Refusal(true)})
 			a.disk.Heal()
+			require.Zero(t, a.Refusal(false), "before the next round")
 			time.Sleep(time.Minute)
 			require.Zero(t, a.Refusal(false))
 		})
