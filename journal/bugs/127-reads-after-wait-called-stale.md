@@ -19,3 +19,7 @@ Every other sign counts as before. On the same record the rule judges the same 1
 
 **Tests:** `TestHonestRecordsPass`, "an old disk has a rotten save", failed before. Three new cases of `TestDoctoredRecordsFail` show that a stale read is still
 caught with no old disk, with no rot, and after the save has come back.
+
+**A twin:** a new run of seed 7108 broke "a save replaces only what its writer read" with the same faults. Of two unsent saves the first was lost to rot and the second sent, and an old disk
+then brought the first back as a conflict copy. The checker knows that case, but looked for the old disk before the revision's own time. It now looks before its acknowledgment.
+The test's revision had a time that no real one has. It now has that of its save, and "a save overtakes the one beneath it" still fails without an old disk.

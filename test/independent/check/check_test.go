@@ -123,7 +123,7 @@ func (s *story) resurface(kind record.FaultKind) {
 	s.revise("r4", "r2", name, later)
 	s.fault("dev1", 61, kind)
 	s.revise("r5", "", "a (conflict from dev1).bin", skipped)
-	s.log[len(s.log)-1].Time = at(62)
+	s.log[len(s.log)-1].Time = at(49) // A revision bears the time of its save.
 }
 
 // outliveRot has dev1's save rot unsent before a wait, and reach the history only after a fault at second 61.
