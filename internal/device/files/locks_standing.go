@@ -65,11 +65,18 @@ func (c *Core) standing(subject locks.File) (s locks.Standing) {
 // AwaitHead implements locks.Files.
 func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole bool) error {
 	if whole {
-		if _, err := c.AwaitShown(ctx, head); err != nil {
-			return err
-		}
 		var k key
-		c.locked(func() { k = key{c.folderWithID(head.Folder), head.File} })
+		var refusal error
+		if err := c.until(ctx, func() bool {
+			if k = (key{c.folderWithID(head.Folder), head.File}); k.folder == nil || !k.folder.Member {
+				refusal = errUnknownFolder
+				return true
+			}
+			// A revision that does not fit stays behind until a person makes room.
+			return c.hasShown(k, head.Seq) || k.folder.Cursor.GetSeq() >= head.Seq && isComing(c.get(k)) && errors.Is(c.stalled[k], syscall.ENOSPC)
+		}); err != nil || refusal != nil {
+			return cmp.Or(err, refusal)
+		}
 		_, err := c.awaitWhole(ctx, k, func(int64) {})
 		return err
 	}

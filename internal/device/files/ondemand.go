@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/device/report"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
@@ -236,7 +237,16 @@ func (c *Core) Usage(path string) (usage Usage, err error) {
 func (c *Core) evictable(e *file) bool {
 	return e.exists() && e.Kind == wire.Kind_FILE && e.Saved.GetContent().GetSize() > 0 && e.folder.Member && !e.folder.Rebuilding &&
 		e.ShowsRemote() && len(c.queued[e.key]) == 0 && e.Draft == nil && e.Unsent == nil && !e.Saved.Fresh &&
-		!e.OnlyCopy && !c.hasOtherNames(e) && !isRulesFile(e.Place) && !c.inUse(e) && c.keepOf(e) != entry.Keep_PINNED
+		!e.OnlyCopy && !c.hasOtherNames(e) && !isRulesFile(e.Place) && !c.inUse(e) && !c.keepsBytes(e)
+}
+
+// keepsBytes reports whether a pin or a lock forbids eviction. A lock keeps only a file that is whole or whose rest fits,
+// since reading any other would fill the disk for good.
+func (c *Core) keepsBytes(e *file) bool {
+	if c.keepOf(e) != entry.Keep_PINNED {
+		return false
+	}
+	return !e.Saved.Partial || c.chosenFor(e) == entry.Keep_PINNED || content.BytesOf(e.Saved.Content)-c.cachedBytes(e.Saved.Body) <= c.diskRoom()
 }
 
 // hasOtherNames is false for a file whose hard links have all gone again.

@@ -45,15 +45,19 @@ func (c *Core) AwaitShown(ctx context.Context, request *wire.AwaitRequest) (*wir
 			refusal = errUnknownFolder
 			return true
 		}
-		k := key{f, request.File}
-		behind, isBehind := c.incoming[k]
-		if f.Cursor.GetSeq() < request.Seq || isBehind && behind.seq <= request.Seq && !c.excused(k) {
+		if !c.hasShown(key{f, request.File}, request.Seq) {
 			return false
 		}
 		reply.SavedAgoNs = int64(c.ownSaves.age(f.Id, request.Seq))
 		return true
 	})
 	return reply, cmp.Or(err, refusal)
+}
+
+// hasShown reports whether an entry has caught up with a revision, or waits for a person.
+func (c *Core) hasShown(k key, seq uint64) bool {
+	behind, isBehind := c.incoming[k]
+	return k.folder.Cursor.GetSeq() >= seq && (!isBehind || behind.seq > seq || c.excused(k))
 }
 
 // Lag judges a long backlog by a sample.
