@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -167,7 +168,10 @@ func TestStaleEditorMakesOneConflictCopy(t *testing.T) {
 				require.Len(t, copies, 1)
 				require.Equal(t, map[string]string{"notes.md": "six\n", copies[0]: want}, contents(t, b))
 			}
-			editor.do("edit!\ncall append('$', 'seven')\nwrite")
+			if editor.do("edit!"); testbed.AsUser() { // A hidden editor's reading passes for a backup if its save follows faster than a person's would.
+				time.Sleep(2 * time.Second)
+			}
+			editor.do("call append('$', 'seven')\nwrite")
 			editor.quit("quit!")
 			require.Len(t, settle(t, bed), 2)
 			require.Equal(t, "six\nseven\n", b.Read("notes.md"))
