@@ -205,6 +205,7 @@ func (m *Op) CloneVT() *Op {
 	r.Sum = m.Sum
 	r.VersionControl = m.VersionControl
 	r.Surroundings = m.Surroundings
+	r.ShownAsCopy = m.ShownAsCopy
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -619,6 +620,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.Surroundings != that.Surroundings {
+		return false
+	}
+	if this.ShownAsCopy != that.ShownAsCopy {
 		return false
 	}
 	if this.Resumed != that.Resumed {
@@ -1268,6 +1272,18 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ShownAsCopy {
+		i--
+		if m.ShownAsCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Surroundings != 0 {
 		i -= 8
@@ -1928,6 +1944,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Surroundings != 0 {
 		n += 10
+	}
+	if m.ShownAsCopy {
+		n += 3
 	}
 	if m.Resumed {
 		n += 3
@@ -3499,6 +3518,26 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Surroundings = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownAsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShownAsCopy = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
@@ -5726,6 +5765,26 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Surroundings = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShownAsCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShownAsCopy = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)

@@ -6,7 +6,7 @@
 
 **Cause.** A file followed the servers only once its own ops had been answered, and those leave in order.
 
-**Fix.** A save that is known to have lost, and is still queued after 3 s, is shown under a conflict name here (`files/beaten.go`). Its ops do not change, so the servers decide as before, and the entry merges with the copy that they make. That also holds for a new file whose name was taken, and for a stale program's later saves, which go on in the same copy. A touch or equal bytes are no defeat. A file that was only moved or touched here takes the new content beneath its ops.
+**Fix.** A save that is known to have lost, and is still queued after 3 s, is shown under a conflict name here (`files/beaten.go`). The servers still decide, and the entry merges with the copy that they make. That also holds for a new file whose name was taken, and for a stale program's later saves, which go on in the same copy. A touch or equal bytes are no defeat. A file that was only moved or touched here takes the new content beneath its ops.
 
 **Tried, and left.** Letting the lost op overtake the queue would break the order of saves, and not help when the large upload is the contested file. The first form left a second copy when an editor saved a new file again, until the moved entry was marked as a conflict copy. A defeat is kept in memory, so a restart in those 3 s forgets it. A file that was deleted here, or both moved and saved, still waits.
 

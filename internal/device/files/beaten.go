@@ -7,11 +7,12 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
+	"vouch/internal/device/outbox"
 	"vouch/internal/wire"
 )
 
 // A save that has lost its race keeps its file's name until the servers say so, which is usually at once. If its
-// commit has to wait, it moves to a conflict name here, so that the winner is not late. Its ops stay as they are.
+// commit has to wait, it moves to a conflict name here, so that the winner is not late. The servers are told, so that they make it a copy too.
 
 const beatenPatience = 3 * time.Second
 
@@ -68,7 +69,7 @@ func (c *Core) giveWayToWinners() {
 		case !e.exists() || len(ops) == 0 && e.Unsent == nil && e.Draft == nil:
 			delete(c.defeats, k)
 		case time.Since(lost.since) < beatenPatience || len(ops) == 0 || !k.folder.queue.MaySend() || e.Landed != 0:
-		case slices.ContainsFunc(ops, func(o *op) bool { return o.Outcome != nil }):
+		case slices.ContainsFunc(ops, func(o *op) bool { return o.Outcome != nil || o.State == outbox.Sent }):
 		case e.Remote == nil:
 			c.giveUpName(e, ops)
 		case !slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb != wire.Op_SET_ATTRIBUTES && o.Op.Verb != wire.Op_MOVE }):
@@ -146,9 +147,16 @@ func (c *Core) showSavesAs(e, copied *file, place *wire.Place) {
 	c.stamp(copied)
 	c.invalidate(copied, place)
 	c.noteSynced(e.folder, place)
+	c.keepApart(ops[0])
 	c.reassign(ops, copied.key)
 	c.save(e)
 	c.save(copied)
+}
+
+// keepApart stops a save from merging with the winner, where what is done to its copy would follow it.
+func (c *Core) keepApart(o *op) {
+	o.Op.ShownAsCopy = true
+	c.saveOp(o)
 }
 
 // giveUpName moves a new file aside for the one that the servers have under its name.
@@ -161,6 +169,7 @@ func (c *Core) giveUpName(e *file, ops []*op) {
 	if first := ops[0].Op; first.Verb == wire.Op_CREATE && first.Place.EqualVT(e.Place) && order.OnlyEdit(ops[1:], (*op).request) && differFrom(ops, winner.Remote) &&
 		e.Kind == wire.Kind_FILE && e.Draft == nil && e.Unsent == nil && !e.Vacated() && c.finishing[e.key] == 0 && !c.inUse(e) {
 		e.ConflictOf = winner.id
+		c.keepApart(ops[0])
 		c.displace(e)
 		delete(c.defeats, e.key)
 	}

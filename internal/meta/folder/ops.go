@@ -98,6 +98,11 @@ func holds(r *wire.Revision, op *wire.Op) bool {
 		bytes.Equal(r.Content.GetLinkTarget(), op.Content.GetLinkTarget())
 }
 
+// merges reports whether a save that lost to a revision is the same save.
+func (w *writer) merges(op *wire.Op, winner *wire.Revision) bool {
+	return holds(winner, op) && (w.format < 5 || !op.ShownAsCopy)
+}
+
 func written(op *wire.Op, file uint64) *wire.Revision {
 	r := &wire.Revision{Id: op.Id, File: file, Kind: op.Kind, Attributes: op.Attributes, ContentId: op.Id}
 	if !isDirectory(r) {
@@ -110,7 +115,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	switch {
 	case !s.alive():
 		return w.create(op, s)
-	case s.stale() && holds(s.head, op):
+	case s.stale() && w.merges(op, s.head):
 		return w.merge(op, s.head), nil
 	case s.stale() && !w.missedOnlyMerges(s), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
@@ -144,7 +149,7 @@ func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
 		return w.add(s.head, next), nil
 	}
 	switch {
-	case !rival.Deleted && holds(rival, op):
+	case !rival.Deleted && w.merges(op, rival):
 		if s.head == nil {
 			kv.Save(w.tx, w.nodeKey(s.file), &wire.TreeNode{AliasOf: rival.File})
 		}

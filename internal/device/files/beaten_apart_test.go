@@ -1,0 +1,36 @@
+package files_test
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			if !isNew {
+				b.write("doc", "first")
+				settle(b, a)
+			}
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.write("doc", "fixed")
+			time.Sleep(time.Second)
+			b.write("doc", "half fixed")
+			b.wait()
+			time.Sleep(6 * time.Second)
+			b.write("doc", "fixed")
+			b.wait()
+			a.write(path.Base(a.Conflicts()[0].Path), "a draft")
+			a.resumeUploads()
+			shown := requireSame(a, b)
+			delete(shown, "render")
+			require.Equal(t, tree{"doc": "fixed", "doc (conflict from a": "a draft"}, withoutDates(shown))
+		})
+	}
+}
