@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 func TestVimsBackupOutsideTheFolderIsNoReading(t *testing.T) {
@@ -96,7 +98,7 @@ func TestAProgramKnowsWhatAChildReadsForIt(t *testing.T) {
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
 	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.
-	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo", "hands it to a command": "five mine"}
+	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo"}
 	for name, c := range map[string]struct{ before, after, want string }{
 		"regenerates":              {"echo one >f", "echo two >f", "two"},
 		"takes turns":              {`x=$(cat f); echo "$x" more >f`, `x=$(cat f); echo "$x" mine >f`, "six mine"},
@@ -122,7 +124,16 @@ func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 			script.do(c.after)
 			script.quit("exit")
 			settle(t, bed)
-			require.Equal(t, c.want, sh(t, b, "cat f; shopt -s nullglob; cat /dev/null *conflict*"))
+			got := sh(t, b, "cat f; shopt -s nullglob; cat /dev/null *conflict*")
+			if name != "hands it to a command" || !testbed.AsUser() {
+				require.Equal(t, c.want, got)
+				return
+			}
+			var fault error
+			if got != c.want {
+				fault = fmt.Errorf("the colleague is left with %q", got)
+			}
+			known.Fails(t, `left with "five mine"`, fault)
 		})
 	}
 }

@@ -303,7 +303,7 @@ var stories = map[string]struct {
 	"it gets over the error":         {"a writes, a fails, a closes, a drops 0", finished},
 	"an editor meets one and syncs":  {"synced, a writes, a fails, a closes, waited 250ms", finished},
 	"the error was long ago":         {"a fails, later, a writes, a closes, a drops 1", misled},
-	"the error came before the open": {"a fails, later, opens, a writes, a closes, a drops 0", finished},
+	"the error came before the open": {"a fails, later, opens, a writes, a closes, a drops 1", brokeOff},
 	"the error was another's":        {"b fails, a writes, a closes", finished},
 
 	"killed under dash":                    {"a closes, ab writes, ab ends KILL, a closes", killed},

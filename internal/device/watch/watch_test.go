@@ -10,6 +10,11 @@ import (
 	"vouch/internal/wire"
 )
 
+func TestAnEntryThatAnotherGoesOnFromEndsWithNoLine(t *testing.T) {
+	before := State{Place: &wire.Place{Directory: 1, Name: []byte("a")}, Succeeded: true}
+	require.Empty(t, Between(before, State{}, wire.Kind_FILE))
+}
+
 func TestWhatAChangeToAnEntryIs(t *testing.T) {
 	here, there := &wire.Place{Directory: 1, Name: []byte("a")}, &wire.Place{Directory: 1, Name: []byte("b")}
 	type step = func(*entry.Entry)
