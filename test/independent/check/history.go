@@ -148,8 +148,7 @@ func (c *checker) resurfaced(base, save *event) bool {
 		return slices.IndexFunc(c.log, func(r *revision) bool { return r.shape == e.Save.Result })
 	}
 	early, late := first(save), first(base)
-	return early >= 0 && early < late && c.acknowledged[c.log[late]].Before(never) &&
-		c.struck(base.Node, []record.FaultKind{record.OldDisk}, c.log[early].Time.Add(-c.skew), c.acknowledged[c.log[late]].Add(c.skew))
+	return early >= 0 && early < late && c.struck(base.Node, []record.FaultKind{record.OldDisk}, c.log[early].Time.Add(-c.skew), c.acknowledged[c.log[late]].Add(c.skew))
 }
 
 func (c *checker) checkHistory() {
