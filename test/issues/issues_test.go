@@ -1,4 +1,4 @@
-// Package issues shows the README's known issues on the real programs. Each script starts a cluster of its
+// Package issues shows the README's known issues, and some fixed ones, on the real programs. Each script starts a cluster of its
 // own, prints its verdict last, and exits 0 only if Vouch is right. CONTROL=1 leaves its trigger out.
 package issues
 
@@ -26,9 +26,15 @@ type issue struct {
 	mark           func(testing.TB, string, error)
 }
 
-func TestKnownIssuesStillShow(t *testing.T) {
+func TestScriptsFindOnlyTheKnownIssues(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the scripts mount disks and make network namespaces, which needs root")
+	}
+	for _, script := range fixed {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, run(t, script))
+		})
 	}
 	for _, issue := range open {
 		t.Run(issue.script, func(t *testing.T) {
