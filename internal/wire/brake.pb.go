@@ -399,8 +399,9 @@ type BrakeRequest struct {
 	ApprovedNs *int64                 `protobuf:"fixed64,6,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"` // With APPROVE: how far that goes, on the device's clock.
 	// Ids of ops that the device has discarded, joined. A copy of one that is still on its way will be dropped.
 	Withdrawn     []byte `protobuf:"bytes,7,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	Forget        bool   `protobuf:"varint,8,opt,name=forget,proto3" json:"forget,omitempty"` // With DISCARDED: the name goes to another device, so its count goes too, stopped or not.
-	Id            []byte `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`         // With SET_THRESHOLD: random, so that a late copy does not undo a later one.
+	Forget        bool   `protobuf:"varint,8,opt,name=forget,proto3" json:"forget,omitempty"`                            // With DISCARDED: the name goes to another device, so its count goes too, stopped or not.
+	VoidTicket    bool   `protobuf:"varint,41,opt,name=void_ticket,json=voidTicket,proto3" json:"void_ticket,omitempty"` // A commit has been refused for now: see CommitRequest.ticket.
+	Id            []byte `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                    // With SET_THRESHOLD: random, so that a late copy does not undo a later one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +488,13 @@ func (x *BrakeRequest) GetWithdrawn() []byte {
 func (x *BrakeRequest) GetForget() bool {
 	if x != nil {
 		return x.Forget
+	}
+	return false
+}
+
+func (x *BrakeRequest) GetVoidTicket() bool {
+	if x != nil {
+		return x.VoidTicket
 	}
 	return false
 }
@@ -702,7 +710,7 @@ const file_brake_proto_rawDesc = "" +
 	"\f_approved_ns\"F\n" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
-	"\adevices\x18\x02 \x03(\tR\adevices\"\xf7\x02\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\"\x98\x03\n" +
 	"\fBrakeRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12,\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x18.vouch.BrakeRequest.VerbR\x04verb\x12\x16\n" +
@@ -712,7 +720,9 @@ const file_brake_proto_rawDesc = "" +
 	"\vapproved_ns\x18\x06 \x01(\x10H\x00R\n" +
 	"approvedNs\x88\x01\x01\x12\x1c\n" +
 	"\twithdrawn\x18\a \x01(\fR\twithdrawn\x12\x16\n" +
-	"\x06forget\x18\b \x01(\bR\x06forget\x12\x0e\n" +
+	"\x06forget\x18\b \x01(\bR\x06forget\x12\x1f\n" +
+	"\vvoid_ticket\x18) \x01(\bR\n" +
+	"voidTicket\x12\x0e\n" +
 	"\x02id\x18\x14 \x01(\fR\x02id\"V\n" +
 	"\x04Verb\x12\a\n" +
 	"\x03ASK\x10\x00\x12\v\n" +

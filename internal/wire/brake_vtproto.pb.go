@@ -97,6 +97,7 @@ func (m *BrakeRequest) CloneVT() *BrakeRequest {
 	r.Threshold = m.Threshold
 	r.StopNs = m.StopNs
 	r.Forget = m.Forget
+	r.VoidTicket = m.VoidTicket
 	if rhs := m.ApprovedNs; rhs != nil {
 		tmpVal := *rhs
 		r.ApprovedNs = &tmpVal
@@ -328,6 +329,9 @@ func (this *BrakeRequest) EqualVT(that *BrakeRequest) bool {
 		return false
 	}
 	if string(this.Id) != string(that.Id) {
+		return false
+	}
+	if this.VoidTicket != that.VoidTicket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +672,18 @@ func (m *BrakeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoidTicket {
+		i--
+		if m.VoidTicket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
 		copy(dAtA[i:], m.Id)
@@ -1006,6 +1022,9 @@ func (m *BrakeRequest) SizeVT() (n int) {
 	l = len(m.Id)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VoidTicket {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1891,6 +1910,26 @@ func (m *BrakeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Id = []byte{}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidTicket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidTicket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3076,6 +3115,26 @@ func (m *BrakeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Id = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidTicket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VoidTicket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -444,7 +444,9 @@ type CommitRequest struct {
 	Number uint32 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
 	// The positions of the ops whose blocks, inherited ones apart, the servers have written or read again for this save.
 	// Those are looked up and stamped, and not read once more. So the proof outlasts any gateway.
-	Uploaded      []uint32         `protobuf:"varint,8,rep,packed,name=uploaded,proto3" json:"uploaded,omitempty"`
+	Uploaded []uint32 `protobuf:"varint,8,rep,packed,name=uploaded,proto3" json:"uploaded,omitempty"`
+	// The last that a reply gave, or zero. A refusal for now voids it, so no copy that is still on its way is taken later.
+	Ticket        *uint64          `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
 	BrakeUsed     map[uint64]int64 `protobuf:"bytes,40,rep,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // What replies said of other folders, which other gateways may serve, less what has drained since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -543,6 +545,13 @@ func (x *CommitRequest) GetUploaded() []uint32 {
 	return nil
 }
 
+func (x *CommitRequest) GetTicket() uint64 {
+	if x != nil && x.Ticket != nil {
+		return *x.Ticket
+	}
+	return 0
+}
+
 func (x *CommitRequest) GetBrakeUsed() map[uint64]int64 {
 	if x != nil {
 		return x.BrakeUsed
@@ -557,6 +566,7 @@ type CommitReply struct {
 	Stored        bool                   `protobuf:"varint,3,opt,name=stored,proto3" json:"stored,omitempty"`                         // The inline blocks that are not missing need not come again.
 	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`                       // This gateway keeps a series in order.
 	Unlimited     bool                   `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"`                   // The folder has no quota, so no upload can take the room that an earlier one needs.
+	Ticket        uint64                 `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`                        // If set, nothing refuses the commit now, and it is to be sent again with this.
 	BrakeUsed     int64                  `protobuf:"varint,40,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // How much of its threshold the device has used in this folder, if the commit counted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -625,6 +635,13 @@ func (x *CommitReply) GetUnlimited() bool {
 		return x.Unlimited
 	}
 	return false
+}
+
+func (x *CommitReply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 func (x *CommitReply) GetBrakeUsed() int64 {
@@ -1984,7 +2001,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
-	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\x9d\x03\n" +
+	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xc5\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
@@ -1994,19 +2011,22 @@ const file_gateway_proto_rawDesc = "" +
 	"\brestored\x18\x0f \x01(\x04H\x00R\brestored\x88\x01\x01\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
 	"\x06number\x18\a \x01(\rR\x06number\x12\x1a\n" +
-	"\buploaded\x18\b \x03(\rR\buploaded\x12B\n" +
+	"\buploaded\x18\b \x03(\rR\buploaded\x12\x1b\n" +
+	"\x06ticket\x18) \x01(\x04H\x01R\x06ticket\x88\x01\x01\x12B\n" +
 	"\n" +
 	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x1a<\n" +
 	"\x0eBrakeUsedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\v\n" +
-	"\t_restored\"\xc2\x01\n" +
+	"\t_restoredB\t\n" +
+	"\a_ticket\"\xda\x01\n" +
 	"\vCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\fR\amissing\x12\x16\n" +
 	"\x06stored\x18\x03 \x01(\bR\x06stored\x12\x18\n" +
 	"\aordered\x18\x04 \x01(\bR\aordered\x12\x1c\n" +
-	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\x1d\n" +
+	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\x16\n" +
+	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1d\n" +
 	"\n" +
 	"brake_used\x18( \x01(\x03R\tbrakeUsed\"\x95\x01\n" +
 	"\x0eMissingRequest\x12\x16\n" +

@@ -209,6 +209,10 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 		copy(tmpContainer, rhs)
 		r.Uploaded = tmpContainer
 	}
+	if rhs := m.Ticket; rhs != nil {
+		tmpVal := *rhs
+		r.Ticket = &tmpVal
+	}
 	if rhs := m.BrakeUsed; rhs != nil {
 		tmpContainer := make(map[uint64]int64, len(rhs))
 		for k, v := range rhs {
@@ -235,6 +239,7 @@ func (m *CommitReply) CloneVT() *CommitReply {
 	r.Stored = m.Stored
 	r.Ordered = m.Ordered
 	r.Unlimited = m.Unlimited
+	r.Ticket = m.Ticket
 	r.BrakeUsed = m.BrakeUsed
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
@@ -1076,6 +1081,9 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 			return false
 		}
 	}
+	if p, q := this.Ticket, that.Ticket; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1122,6 +1130,9 @@ func (this *CommitReply) EqualVT(that *CommitReply) bool {
 		return false
 	}
 	if this.BrakeUsed != that.BrakeUsed {
+		return false
+	}
+	if this.Ticket != that.Ticket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2268,6 +2279,13 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ticket != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Ticket))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.BrakeUsed) > 0 {
 		for k := range m.BrakeUsed {
 			v := m.BrakeUsed[k]
@@ -2395,6 +2413,13 @@ func (m *CommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ticket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.BrakeUsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BrakeUsed))
@@ -3926,6 +3951,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.Ticket != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Ticket))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3957,6 +3985,9 @@ func (m *CommitReply) SizeVT() (n int) {
 	}
 	if m.BrakeUsed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BrakeUsed))
+	}
+	if m.Ticket != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5790,6 +5821,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BrakeUsed[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ticket = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5984,6 +6035,25 @@ func (m *CommitReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BrakeUsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10538,6 +10608,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BrakeUsed[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ticket = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10729,6 +10819,25 @@ func (m *CommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BrakeUsed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

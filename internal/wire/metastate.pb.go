@@ -345,6 +345,7 @@ type FolderState struct {
 	Usage         *Usage                 `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"` // Unset until format 4 touches the folder.
 	Locks         *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
 	Brakes        *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
+	HasTickets    bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"` // Until some device's has been voided, all are zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +429,58 @@ func (x *FolderState) GetBrakes() *FolderBrakes {
 	return nil
 }
 
+func (x *FolderState) GetHasTickets() bool {
+	if x != nil {
+		return x.HasTickets
+	}
+	return false
+}
+
+// Ticket is what a device's commits in a folder must carry.
+type Ticket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_metastate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_metastate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_metastate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ticket) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type LogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      *Revision              `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -442,7 +495,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_metastate_proto_msgTypes[4]
+	mi := &file_metastate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +507,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[4]
+	mi := &file_metastate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +520,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{4}
+	return file_metastate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEntry) GetRevision() *Revision {
@@ -532,7 +585,7 @@ type TreeNode struct {
 
 func (x *TreeNode) Reset() {
 	*x = TreeNode{}
-	mi := &file_metastate_proto_msgTypes[5]
+	mi := &file_metastate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +597,7 @@ func (x *TreeNode) String() string {
 func (*TreeNode) ProtoMessage() {}
 
 func (x *TreeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[5]
+	mi := &file_metastate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +610,7 @@ func (x *TreeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeNode.ProtoReflect.Descriptor instead.
 func (*TreeNode) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{5}
+	return file_metastate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TreeNode) GetSeq() uint64 {
@@ -642,7 +695,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +707,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[6]
+	mi := &file_metastate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +720,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{6}
+	return file_metastate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Moves) GetLast() uint64 {
@@ -710,7 +763,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +775,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[7]
+	mi := &file_metastate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +788,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{7}
+	return file_metastate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Memo) GetResult() Outcome_Result {
@@ -817,7 +870,7 @@ type ControlCommand struct {
 
 func (x *ControlCommand) Reset() {
 	*x = ControlCommand{}
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +882,7 @@ func (x *ControlCommand) String() string {
 func (*ControlCommand) ProtoMessage() {}
 
 func (x *ControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[8]
+	mi := &file_metastate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +895,7 @@ func (x *ControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCommand.ProtoReflect.Descriptor instead.
 func (*ControlCommand) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{8}
+	return file_metastate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlCommand) GetFormat() uint32 {
@@ -954,7 +1007,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1019,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[9]
+	mi := &file_metastate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1032,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{9}
+	return file_metastate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recovery) GetEra() uint64 {
@@ -1010,7 +1063,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_metastate_proto_msgTypes[10]
+	mi := &file_metastate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1075,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[10]
+	mi := &file_metastate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1088,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_metastate_proto_rawDescGZIP(), []int{10}
+	return file_metastate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlState) GetFormat() uint32 {
@@ -1090,7 +1143,7 @@ type Scouting_Found struct {
 
 func (x *Scouting_Found) Reset() {
 	*x = Scouting_Found{}
-	mi := &file_metastate_proto_msgTypes[11]
+	mi := &file_metastate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1155,7 @@ func (x *Scouting_Found) String() string {
 func (*Scouting_Found) ProtoMessage() {}
 
 func (x *Scouting_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_metastate_proto_msgTypes[11]
+	mi := &file_metastate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1228,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\breleased\x18\a \x01(\x04R\breleased\x12\x1c\n" +
 	"\tforgotten\x18\b \x01(\x04R\tforgotten\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\t \x01(\x03R\trunningNs\"\x94\x02\n" +
+	"running_ns\x18\t \x01(\x03R\trunningNs\"\xb5\x02\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +
@@ -1183,7 +1236,11 @@ const file_metastate_proto_rawDesc = "" +
 	"\x0fexpired_time_ns\x18\x04 \x01(\x03R\rexpiredTimeNs\x12\"\n" +
 	"\x05usage\x18( \x01(\v2\f.vouch.UsageR\x05usage\x12(\n" +
 	"\x05locks\x18< \x01(\v2\x12.vouch.FolderLocksR\x05locks\x12+\n" +
-	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\"\xb5\x01\n" +
+	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\x12\x1f\n" +
+	"\vhas_tickets\x18Q \x01(\bR\n" +
+	"hasTickets\" \n" +
+	"\x06Ticket\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"\xb5\x01\n" +
 	"\bLogEntry\x12+\n" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
@@ -1258,70 +1315,71 @@ func file_metastate_proto_rawDescGZIP() []byte {
 	return file_metastate_proto_rawDescData
 }
 
-var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_metastate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_metastate_proto_goTypes = []any{
 	(*ShardCommand)(nil),       // 0: vouch.ShardCommand
 	(*Scouting)(nil),           // 1: vouch.Scouting
 	(*ShardState)(nil),         // 2: vouch.ShardState
 	(*FolderState)(nil),        // 3: vouch.FolderState
-	(*LogEntry)(nil),           // 4: vouch.LogEntry
-	(*TreeNode)(nil),           // 5: vouch.TreeNode
-	(*Moves)(nil),              // 6: vouch.Moves
-	(*Memo)(nil),               // 7: vouch.Memo
-	(*ControlCommand)(nil),     // 8: vouch.ControlCommand
-	(*Recovery)(nil),           // 9: vouch.Recovery
-	(*ControlState)(nil),       // 10: vouch.ControlState
-	(*Scouting_Found)(nil),     // 11: vouch.Scouting.Found
-	(*ShardCommit)(nil),        // 12: vouch.ShardCommit
-	(*UsageCommand)(nil),       // 13: vouch.UsageCommand
-	(*LockRequest)(nil),        // 14: vouch.LockRequest
-	(*BrakeRequest)(nil),       // 15: vouch.BrakeRequest
-	(*Cursor)(nil),             // 16: vouch.Cursor
-	(*Usage)(nil),              // 17: vouch.Usage
-	(*FolderLocks)(nil),        // 18: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 19: vouch.FolderBrakes
-	(*Revision)(nil),           // 20: vouch.Revision
-	(Outcome_Result)(0),        // 21: vouch.Outcome.Result
-	(*Attributes)(nil),         // 22: vouch.Attributes
-	(*ClusterMap)(nil),         // 23: vouch.ClusterMap
-	(*Change)(nil),             // 24: vouch.Change
-	(*CertificateRequest)(nil), // 25: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 26: vouch.IncidentReport
-	(*AuditNote)(nil),          // 27: vouch.AuditNote
-	(*MassChanges)(nil),        // 28: vouch.MassChanges
-	(*Sightings)(nil),          // 29: vouch.Sightings
-	(*TrustChange)(nil),        // 30: vouch.TrustChange
-	(*Subject)(nil),            // 31: vouch.Subject
-	(*Totals)(nil),             // 32: vouch.Totals
+	(*Ticket)(nil),             // 4: vouch.Ticket
+	(*LogEntry)(nil),           // 5: vouch.LogEntry
+	(*TreeNode)(nil),           // 6: vouch.TreeNode
+	(*Moves)(nil),              // 7: vouch.Moves
+	(*Memo)(nil),               // 8: vouch.Memo
+	(*ControlCommand)(nil),     // 9: vouch.ControlCommand
+	(*Recovery)(nil),           // 10: vouch.Recovery
+	(*ControlState)(nil),       // 11: vouch.ControlState
+	(*Scouting_Found)(nil),     // 12: vouch.Scouting.Found
+	(*ShardCommit)(nil),        // 13: vouch.ShardCommit
+	(*UsageCommand)(nil),       // 14: vouch.UsageCommand
+	(*LockRequest)(nil),        // 15: vouch.LockRequest
+	(*BrakeRequest)(nil),       // 16: vouch.BrakeRequest
+	(*Cursor)(nil),             // 17: vouch.Cursor
+	(*Usage)(nil),              // 18: vouch.Usage
+	(*FolderLocks)(nil),        // 19: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 20: vouch.FolderBrakes
+	(*Revision)(nil),           // 21: vouch.Revision
+	(Outcome_Result)(0),        // 22: vouch.Outcome.Result
+	(*Attributes)(nil),         // 23: vouch.Attributes
+	(*ClusterMap)(nil),         // 24: vouch.ClusterMap
+	(*Change)(nil),             // 25: vouch.Change
+	(*CertificateRequest)(nil), // 26: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 27: vouch.IncidentReport
+	(*AuditNote)(nil),          // 28: vouch.AuditNote
+	(*MassChanges)(nil),        // 29: vouch.MassChanges
+	(*Sightings)(nil),          // 30: vouch.Sightings
+	(*TrustChange)(nil),        // 31: vouch.TrustChange
+	(*Subject)(nil),            // 32: vouch.Subject
+	(*Totals)(nil),             // 33: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
-	12, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
+	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
 	1,  // 1: vouch.ShardCommand.scouting:type_name -> vouch.Scouting
-	13, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
-	14, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
-	15, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	11, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	16, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
-	16, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
-	17, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
-	18, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	19, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	20, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
-	6,  // 12: vouch.TreeNode.moves:type_name -> vouch.Moves
-	21, // 13: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	22, // 14: vouch.Memo.had:type_name -> vouch.Attributes
-	23, // 15: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	24, // 16: vouch.ControlCommand.change:type_name -> vouch.Change
-	25, // 17: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	26, // 18: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	27, // 19: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	28, // 20: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	29, // 21: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	9,  // 22: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	30, // 23: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	31, // 24: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	23, // 25: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	32, // 26: vouch.ControlState.totals:type_name -> vouch.Totals
+	14, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
+	15, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
+	16, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
+	12, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	17, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
+	17, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
+	18, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
+	19, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	20, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	21, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 12: vouch.TreeNode.moves:type_name -> vouch.Moves
+	22, // 13: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	23, // 14: vouch.Memo.had:type_name -> vouch.Attributes
+	24, // 15: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	25, // 16: vouch.ControlCommand.change:type_name -> vouch.Change
+	26, // 17: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	27, // 18: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	28, // 19: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	29, // 20: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	30, // 21: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 22: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	31, // 23: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	32, // 24: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	24, // 25: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	33, // 26: vouch.ControlState.totals:type_name -> vouch.Totals
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -1341,14 +1399,14 @@ func file_metastate_proto_init() {
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()
-	file_metastate_proto_msgTypes[11].OneofWrappers = []any{}
+	file_metastate_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metastate_proto_rawDesc), len(file_metastate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type ShardCommit struct {
 	SentNs        int64                  `protobuf:"fixed64,6,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`          // As in CommitRequest.
 	Looks         []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
 	BrakeUsed     int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
+	Ticket        *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +125,13 @@ func (x *ShardCommit) GetBrakeUsed() int64 {
 	return 0
 }
 
+func (x *ShardCommit) GetTicket() uint64 {
+	if x != nil && x.Ticket != nil {
+		return *x.Ticket
+	}
+	return 0
+}
+
 type ShardCommitReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -134,6 +142,7 @@ type ShardCommitReply struct {
 	Deferral      *Deferral `protobuf:"bytes,4,opt,name=deferral,proto3" json:"deferral,omitempty"`    // Nothing was committed or remembered.
 	Unlimited     bool      `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota.
 	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`         // Set if the commit counted against the device.
+	Ticket        uint64    `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`      // As in CommitReply. Nothing was committed or remembered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +217,13 @@ func (x *ShardCommitReply) GetBrake() *Brake {
 		return x.Brake
 	}
 	return nil
+}
+
+func (x *ShardCommitReply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 // Deferral refuses a device's work for now. The device keeps it, and asks again.
@@ -1230,7 +1246,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\"\xdc\x01\n" +
+	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\"\x84\x02\n" +
 	"\vShardCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1b\n" +
@@ -1240,14 +1256,17 @@ const file_shard_proto_rawDesc = "" +
 	"\asent_ns\x18\x06 \x01(\x10R\x06sentNs\x12\x14\n" +
 	"\x05looks\x18\x0e \x03(\x06R\x05looks\x12\x1d\n" +
 	"\n" +
-	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\"\xe1\x01\n" +
+	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\x12\x1b\n" +
+	"\x06ticket\x18) \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +
+	"\a_ticket\"\xf9\x01\n" +
 	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
 	"\bdeferral\x18\x04 \x01(\v2\x0f.vouch.DeferralR\bdeferral\x12\x1c\n" +
 	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\"\n" +
-	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\"<\n" +
+	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\x12\x16\n" +
+	"\x06ticket\x18) \x01(\x04R\x06ticket\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"I\n" +
@@ -1388,6 +1407,7 @@ func file_shard_proto_init() {
 	file_model_proto_init()
 	file_brake_proto_init()
 	file_locks_proto_init()
+	file_shard_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

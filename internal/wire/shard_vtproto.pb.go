@@ -48,6 +48,10 @@ func (m *ShardCommit) CloneVT() *ShardCommit {
 		copy(tmpContainer, rhs)
 		r.Looks = tmpContainer
 	}
+	if rhs := m.Ticket; rhs != nil {
+		tmpVal := *rhs
+		r.Ticket = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +73,7 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 	r.Deferral = m.Deferral.CloneVT()
 	r.Unlimited = m.Unlimited
 	r.Brake = m.Brake.CloneVT()
+	r.Ticket = m.Ticket
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
 		for k, v := range rhs {
@@ -522,6 +527,9 @@ func (this *ShardCommit) EqualVT(that *ShardCommit) bool {
 	if this.BrakeUsed != that.BrakeUsed {
 		return false
 	}
+	if p, q := this.Ticket, that.Ticket; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -568,6 +576,9 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if !this.Brake.EqualVT(that.Brake) {
+		return false
+	}
+	if this.Ticket != that.Ticket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1143,6 +1154,13 @@ func (m *ShardCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ticket != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Ticket))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.BrakeUsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BrakeUsed))
 		i--
@@ -1231,6 +1249,13 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ticket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Brake != nil {
 		size, err := m.Brake.MarshalToSizedBufferVT(dAtA[:i])
@@ -2255,6 +2280,9 @@ func (m *ShardCommit) SizeVT() (n int) {
 	if m.BrakeUsed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BrakeUsed))
 	}
+	if m.Ticket != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Ticket))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2287,6 +2315,9 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 	if m.Brake != nil {
 		l = m.Brake.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ticket != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2891,6 +2922,26 @@ func (m *ShardCommit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ticket = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3107,6 +3158,25 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5539,6 +5609,26 @@ func (m *ShardCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ticket = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5755,6 +5845,25 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+			}
+			m.Ticket = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticket |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
