@@ -563,6 +563,7 @@ type DeleteBlocksRequest struct {
 	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"` // All of one shard.
 	Floor         uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	GraceNs       int64                  `protobuf:"varint,3,opt,name=grace_ns,json=graceNs,proto3" json:"grace_ns,omitempty"` // Also spare copies stored or stamped this recently.
+	History       *HistoryMark           `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`                 // The one in which these are garbage.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +617,13 @@ func (x *DeleteBlocksRequest) GetGraceNs() int64 {
 		return x.GraceNs
 	}
 	return 0
+}
+
+func (x *DeleteBlocksRequest) GetHistory() *HistoryMark {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 type DeleteBlocksReply struct {
@@ -1182,7 +1190,7 @@ var File_blocks_proto protoreflect.FileDescriptor
 
 const file_blocks_proto_rawDesc = "" +
 	"\n" +
-	"\fblocks.proto\x12\x05vouch\"A\n" +
+	"\fblocks.proto\x12\x05vouch\x1a\rhistory.proto\"A\n" +
 	"\x12StoreBlocksRequest\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.vouch.StampedBlockR\x06blocks\"j\n" +
 	"\fStampedBlock\x12\x10\n" +
@@ -1225,11 +1233,12 @@ const file_blocks_proto_rawDesc = "" +
 	"\tStoreMark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05small\x18\x02 \x01(\x04R\x05small\x12\x14\n" +
-	"\x05large\x18\x03 \x01(\x04R\x05large\"Z\n" +
+	"\x05large\x18\x03 \x01(\x04R\x05large\"\x88\x01\n" +
 	"\x13DeleteBlocksRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x19\n" +
-	"\bgrace_ns\x18\x03 \x01(\x03R\agraceNs\"+\n" +
+	"\bgrace_ns\x18\x03 \x01(\x03R\agraceNs\x12,\n" +
+	"\ahistory\x18\x04 \x01(\v2\x12.vouch.HistoryMarkR\ahistory\"+\n" +
 	"\x11DeleteBlocksReply\x12\x16\n" +
 	"\x06copies\x18\x01 \x01(\x04R\x06copies\")\n" +
 	"\x11ListBlocksRequest\x12\x14\n" +
@@ -1317,21 +1326,23 @@ var file_blocks_proto_goTypes = []any{
 	(*BlockStatusReply)(nil),    // 16: vouch.BlockStatusReply
 	(*RepairState)(nil),         // 17: vouch.RepairState
 	(*RepairState_Peer)(nil),    // 18: vouch.RepairState.Peer
+	(*HistoryMark)(nil),         // 19: vouch.HistoryMark
 }
 var file_blocks_proto_depIdxs = []int32{
 	3,  // 0: vouch.StoreBlocksRequest.blocks:type_name -> vouch.StampedBlock
 	1,  // 1: vouch.ProbeRequest.depth:type_name -> vouch.ProbeRequest.Depth
 	0,  // 2: vouch.ProbeReply.states:type_name -> vouch.CopyState
 	8,  // 3: vouch.ProbeReply.mark:type_name -> vouch.StoreMark
-	8,  // 4: vouch.BlockStatusRequest.seen:type_name -> vouch.StoreMark
-	8,  // 5: vouch.BlockStatusReply.mark:type_name -> vouch.StoreMark
-	18, // 6: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
-	8,  // 7: vouch.RepairState.Peer.seen:type_name -> vouch.StoreMark
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	19, // 4: vouch.DeleteBlocksRequest.history:type_name -> vouch.HistoryMark
+	8,  // 5: vouch.BlockStatusRequest.seen:type_name -> vouch.StoreMark
+	8,  // 6: vouch.BlockStatusReply.mark:type_name -> vouch.StoreMark
+	18, // 7: vouch.RepairState.peers:type_name -> vouch.RepairState.Peer
+	8,  // 8: vouch.RepairState.Peer.seen:type_name -> vouch.StoreMark
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_blocks_proto_init() }
@@ -1339,6 +1350,7 @@ func file_blocks_proto_init() {
 	if File_blocks_proto != nil {
 		return
 	}
+	file_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

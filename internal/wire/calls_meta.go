@@ -43,6 +43,9 @@ var (
 	MetaSelect   = rpc.NewCall[SelectRequest, Empty](218, "meta.select", metaFolderUser...)
 	MetaFind     = rpc.NewCall[FindRequest, FindReply](219, "meta.find", identity.Admin)
 
+	// MetaWitness goes to the control group's leader too.
+	MetaWitness = rpc.NewCall[WitnessRequest, WitnessReply](227, "meta.witness", metaAnyNode...)
+
 	MetaEpoch        = rpc.NewCall[ShardRequest, EpochReply](220, "meta.epoch", metaAnyNode...)
 	MetaRaiseFloor   = rpc.NewCall[ShardRequest, EpochReply](221, "meta.raise-floor", metaCollector...)
 	MetaExpire       = rpc.NewCall[ShardRequest, Empty](222, "meta.expire", metaCollector...)

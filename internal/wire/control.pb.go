@@ -176,6 +176,7 @@ type Server struct {
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         Server_State           `protobuf:"varint,5,opt,name=state,proto3,enum=vouch.Server_State" json:"state,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Empty for one from before keys were listed, until the first rotation.
+	Awaited       bool                   `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`                     // A metadata server that gets no groups until it has answered. The control group fills this in.
 	AddedBy       string                 `protobuf:"bytes,60,opt,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`      // The control group fills this in.
 	NextKey       []byte                 `protobuf:"bytes,61,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`      // As good as public_key, while the server changes over to it.
 	unknownFields protoimpl.UnknownFields
@@ -252,6 +253,13 @@ func (x *Server) GetPublicKey() []byte {
 		return x.PublicKey
 	}
 	return nil
+}
+
+func (x *Server) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 func (x *Server) GetAddedBy() string {
@@ -2937,7 +2945,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x05vouch\x1a\fbackup.proto\x1a\vtrust.proto\"\x81\x02\n" +
+	"\rcontrol.proto\x12\x05vouch\x1a\fbackup.proto\x1a\vtrust.proto\"\x9b\x02\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -2945,7 +2953,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12)\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x13.vouch.Server.StateR\x05state\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x06 \x01(\fR\tpublicKey\x12\x19\n" +
+	"public_key\x18\x06 \x01(\fR\tpublicKey\x12\x18\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\x12\x19\n" +
 	"\badded_by\x18< \x01(\tR\aaddedBy\x12\x19\n" +
 	"\bnext_key\x18= \x01(\fR\anextKey\"!\n" +
 	"\x05State\x12\n" +

@@ -30,6 +30,7 @@ func (m *Server) CloneVT() *Server {
 	r.Address = m.Address
 	r.Zone = m.Zone
 	r.State = m.State
+	r.Awaited = m.Awaited
 	r.AddedBy = m.AddedBy
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1118,6 +1119,9 @@ func (this *Server) EqualVT(that *Server) bool {
 		return false
 	}
 	if string(this.PublicKey) != string(that.PublicKey) {
+		return false
+	}
+	if this.Awaited != that.Awaited {
 		return false
 	}
 	if this.AddedBy != that.AddedBy {
@@ -2660,6 +2664,16 @@ func (m *Server) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.PublicKey) > 0 {
 		i -= len(m.PublicKey)
@@ -5250,6 +5264,9 @@ func (m *Server) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Awaited {
+		n += 2
+	}
 	l = len(m.AddedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6477,6 +6494,26 @@ func (m *Server) UnmarshalVT(dAtA []byte) error {
 				m.PublicKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddedBy", wireType)
@@ -13027,6 +13064,26 @@ func (m *Server) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PublicKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddedBy", wireType)

@@ -37,6 +37,7 @@ type ShardCommand struct {
 	ForgetReleased uint64                 `protobuf:"varint,8,opt,name=forget_released,json=forgetReleased,proto3" json:"forget_released,omitempty"`
 	Scouting       *Scouting              `protobuf:"bytes,9,opt,name=scouting,proto3" json:"scouting,omitempty"`
 	RunningNs      int64                  `protobuf:"varint,10,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"` // Moves the shard's running clock on to this.
+	Reign          uint64                 `protobuf:"fixed64,20,opt,name=reign,proto3" json:"reign,omitempty"`                         // As in HistoryMark.
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
@@ -140,6 +141,13 @@ func (x *ShardCommand) GetScouting() *Scouting {
 func (x *ShardCommand) GetRunningNs() int64 {
 	if x != nil {
 		return x.RunningNs
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
 	}
 	return 0
 }
@@ -862,6 +870,8 @@ type ControlCommand struct {
 	Sightings     *Sightings             `protobuf:"bytes,10,opt,name=sightings,proto3" json:"sightings,omitempty"`
 	Replicate     bool                   `protobuf:"varint,11,opt,name=replicate,proto3" json:"replicate,omitempty"` // Give each group as many replicas as the servers allow.
 	Recovery      *Recovery              `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Reign         uint64                 `protobuf:"fixed64,20,opt,name=reign,proto3" json:"reign,omitempty"`     // As in HistoryMark.
+	Answered      []string               `protobuf:"bytes,21,rep,name=answered,proto3" json:"answered,omitempty"` // With replicate: servers that are no longer awaited.
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -978,6 +988,20 @@ func (x *ControlCommand) GetReplicate() bool {
 func (x *ControlCommand) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *ControlCommand) GetAnswered() []string {
+	if x != nil {
+		return x.Answered
 	}
 	return nil
 }
@@ -1189,7 +1213,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xd9\x03\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xef\x03\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1205,7 +1229,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\bscouting\x18\t \x01(\v2\x0f.vouch.ScoutingR\bscouting\x12\x1d\n" +
 	"\n" +
 	"running_ns\x18\n" +
-	" \x01(\x03R\trunningNs\x12)\n" +
+	" \x01(\x03R\trunningNs\x12\x14\n" +
+	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12)\n" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\"\xa5\x01\n" +
@@ -1273,7 +1298,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\xbb\x04\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\xed\x04\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1287,7 +1312,9 @@ const file_metastate_proto_rawDesc = "" +
 	"\tsightings\x18\n" +
 	" \x01(\v2\x10.vouch.SightingsR\tsightings\x12\x1c\n" +
 	"\treplicate\x18\v \x01(\bR\treplicate\x12+\n" +
-	"\brecovery\x18\f \x01(\v2\x0f.vouch.RecoveryR\brecovery\x12(\n" +
+	"\brecovery\x18\f \x01(\v2\x0f.vouch.RecoveryR\brecovery\x12\x14\n" +
+	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12\x1a\n" +
+	"\banswered\x18\x15 \x03(\tR\banswered\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +

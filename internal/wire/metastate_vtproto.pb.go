@@ -35,6 +35,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.ForgetReleased = m.ForgetReleased
 	r.Scouting = m.Scouting.CloneVT()
 	r.RunningNs = m.RunningNs
+	r.Reign = m.Reign
 	r.Usage = m.Usage.CloneVT()
 	r.Lock = m.Lock.CloneVT()
 	r.Brake = m.Brake.CloneVT()
@@ -301,8 +302,14 @@ func (m *ControlCommand) CloneVT() *ControlCommand {
 	r.Sightings = m.Sightings.CloneVT()
 	r.Replicate = m.Replicate
 	r.Recovery = m.Recovery.CloneVT()
+	r.Reign = m.Reign
 	r.Trust = m.Trust.CloneVT()
 	r.Caller = m.Caller.CloneVT()
+	if rhs := m.Answered; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Answered = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -406,6 +413,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 		return false
 	}
 	if this.RunningNs != that.RunningNs {
+		return false
+	}
+	if this.Reign != that.Reign {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
@@ -777,6 +787,18 @@ func (this *ControlCommand) EqualVT(that *ControlCommand) bool {
 	if !this.Recovery.EqualVT(that.Recovery) {
 		return false
 	}
+	if this.Reign != that.Reign {
+		return false
+	}
+	if len(this.Answered) != len(that.Answered) {
+		return false
+	}
+	for i, vx := range this.Answered {
+		vy := that.Answered[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if !this.Trust.EqualVT(that.Trust) {
 		return false
 	}
@@ -920,6 +942,14 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.Reign != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reign))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.RunningNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningNs))
@@ -1710,6 +1740,25 @@ func (m *ControlCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if len(m.Answered) > 0 {
+		for iNdEx := len(m.Answered) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Answered[iNdEx])
+			copy(dAtA[i:], m.Answered[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Answered[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.Reign != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reign))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1994,6 +2043,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 	}
 	if m.RunningNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunningNs))
+	}
+	if m.Reign != 0 {
+		n += 10
 	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
@@ -2324,6 +2376,15 @@ func (m *ControlCommand) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Reign != 0 {
+		n += 10
+	}
+	if len(m.Answered) > 0 {
+		for _, s := range m.Answered {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Trust != nil {
 		l = m.Trust.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2640,6 +2701,16 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+			}
+			m.Reign = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reign = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
@@ -4863,6 +4934,48 @@ func (m *ControlCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+			}
+			m.Reign = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reign = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Answered = append(m.Answered, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trust", wireType)
@@ -5556,6 +5669,16 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+			}
+			m.Reign = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reign = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
@@ -7777,6 +7900,52 @@ func (m *ControlCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Recovery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+			}
+			m.Reign = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reign = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Answered = append(m.Answered, stringValue)
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {

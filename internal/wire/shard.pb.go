@@ -735,6 +735,7 @@ func (x *CommitBatch) GetCommits() []*ShardCommit {
 type CommitBatchReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*ShardCommitReply    `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Mark          *HistoryMark           `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +773,13 @@ func (*CommitBatchReply) Descriptor() ([]byte, []int) {
 func (x *CommitBatchReply) GetReplies() []*ShardCommitReply {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *CommitBatchReply) GetMark() *HistoryMark {
+	if x != nil {
+		return x.Mark
 	}
 	return nil
 }
@@ -1246,7 +1254,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\"\x84\x02\n" +
+	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\"\x84\x02\n" +
 	"\vShardCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1b\n" +
@@ -1302,9 +1310,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fversion_control\x18P \x01(\bR\x0eversionControl\"Q\n" +
 	"\vCommitBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommits\x18\x02 \x03(\v2\x12.vouch.ShardCommitR\acommits\"E\n" +
+	"\acommits\x18\x02 \x03(\v2\x12.vouch.ShardCommitR\acommits\"m\n" +
 	"\x10CommitBatchReply\x121\n" +
-	"\areplies\x18\x01 \x03(\v2\x17.vouch.ShardCommitReplyR\areplies\"$\n" +
+	"\areplies\x18\x01 \x03(\v2\x17.vouch.ShardCommitReplyR\areplies\x12&\n" +
+	"\x04mark\x18\x02 \x01(\v2\x12.vouch.HistoryMarkR\x04mark\"$\n" +
 	"\fShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\"\n" +
 	"\n" +
@@ -1378,6 +1387,7 @@ var file_shard_proto_goTypes = []any{
 	(*Cursor)(nil),           // 22: vouch.Cursor
 	(*Revision)(nil),         // 23: vouch.Revision
 	(*LockNews)(nil),         // 24: vouch.LockNews
+	(*HistoryMark)(nil),      // 25: vouch.HistoryMark
 }
 var file_shard_proto_depIdxs = []int32{
 	19, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
@@ -1391,12 +1401,13 @@ var file_shard_proto_depIdxs = []int32{
 	24, // 8: vouch.FolderCommit.locks:type_name -> vouch.LockNews
 	0,  // 9: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
 	1,  // 10: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
-	18, // 11: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	25, // 11: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
+	18, // 12: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1406,6 +1417,7 @@ func file_shard_proto_init() {
 	}
 	file_model_proto_init()
 	file_brake_proto_init()
+	file_history_proto_init()
 	file_locks_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
