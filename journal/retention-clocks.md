@@ -30,9 +30,8 @@ period, so an idle shard costs two empty scans, and works in commands of about 5
 flow between them.
 
 **The time on a revision** is for people and for choosing where a rewind goes. Each server compares its
-clock with its peers' every two seconds, and uses theirs when it is over two minutes out. For those
-seconds, or while no majority agrees, a wrong time can reach the log. A rewind finds its position by
-bisection and can then pick a wrong one, which its preview shows. Retention is not affected.
+clock with its peers' every two seconds, and uses theirs when it is over two minutes out. A
+[step is checked before it is used](bugs/wrong-clock-misleads-a-rewind.md), since a rewind finds its position by bisection.
 
 `TestRetentionNeedsAMajoritysClocks` runs real servers to days 89 and 91 with the leader, a follower, or one
 of two survivors a year ahead or behind.

@@ -68,7 +68,7 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 // compose makes one shard's command.
 func (s *Server) compose(calls []commitCall) []byte {
 	shard := calls[0].Shard
-	command := &wire.ShardCommand{Format: s.commandFormat(shard), TimeNs: s.now().UnixNano()}
+	command := &wire.ShardCommand{Format: s.commandFormat(shard), TimeNs: s.commitTime().UnixNano()}
 	for _, call := range calls {
 		command.Commits = append(command.Commits, call.Commits...)
 	}

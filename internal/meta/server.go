@@ -10,7 +10,6 @@ import (
 	"math"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,8 +42,7 @@ type Server struct {
 	outgoing rpc.Gatherer
 	// mapConfirmed is closed once a quorum has vouched for the map.
 	mapConfirmed chan struct{}
-	// clockError is what to add to this server's clock, in nanoseconds.
-	clockError atomic.Int64
+	clock        checkedClock
 
 	mu     sync.Mutex
 	shards map[uint32]*shardMachine

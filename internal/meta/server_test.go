@@ -191,16 +191,16 @@ func TestRetentionNeedsAMajoritysClocks(t *testing.T) {
 	}
 }
 
-func TestAWrongLeaderClockIsOutvotedOnRevisions(t *testing.T) {
+func TestNoRevisionHasTheTimeOfOneWrongClock(t *testing.T) {
 	c := newCluster(t, 1)
 	folder := c.newFolder("shared")
-	c.shardLeader().skew.Store(int64(365 * day))
-	c.eventually(func() bool {
-		outcome := c.commit(folder, create("a"+fmt.Sprint(time.Now().UnixNano()), "x"))
+	for i, skew := range []time.Duration{365 * day, 0, -day, day, 0} {
+		c.shardLeader().skew.Store(int64(skew))
+		outcome := c.commit(folder, create(fmt.Sprint("f", i), "x"))
 		history, err := c.gateway.History(c.ctx, &wire.HistoryRequest{Folder: folder, Revision: outcome.Revision})
 		require.NoError(t, err)
-		return time.Until(time.Unix(0, history.Revisions[0].TimeNs)).Abs() < time.Hour
-	}, "a corrected time")
+		require.WithinDuration(t, time.Now(), time.Unix(0, history.Revisions[0].TimeNs), time.Hour)
+	}
 }
 
 func TestEnrolmentRenewalAndRevocation(t *testing.T) {

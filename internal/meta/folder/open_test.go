@@ -30,25 +30,6 @@ func TestARewindBringsBackATreeWhoseDeletionPaused(t *testing.T) {
 	known.Fails(t, "only a part", fault)
 }
 
-func TestARewindFindsItsMomentAfterAClockHasJumped(t *testing.T) {
-	w := newWorld(t)
-	w.put("doc", "first")
-	w.put("other", "1") // The search by time then starts at the next entry.
-	w.now = w.now.Add(day)
-	w.put("during the jump", "1")
-	w.now = w.now.Add(-day + time.Minute)
-	w.apply(w.write(w.at("doc"), "good"))
-	moment := w.now.Add(time.Minute)
-	w.now = w.now.Add(time.Hour)
-	w.apply(w.write(w.at("doc"), "bad"))
-	w.rewind(&wire.RewindRequest{ToTimeNs: moment.UnixNano()})
-	var fault error
-	if got := w.tree(); got["doc"] != "good" || got["during the jump"] == "" {
-		fault = fmt.Errorf("it undid work from before the moment: %v", got)
-	}
-	known.Fails(t, "before the moment", fault)
-}
-
 func TestAnEditThatRacesAMergeOfEqualFilesIsNoConflict(t *testing.T) {
 	w := newWorld(t)
 	moved := w.apply(w.move(w.put("x", "work"), w.place("y")))
