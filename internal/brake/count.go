@@ -47,6 +47,7 @@ type Event struct {
 	Noise   bool  // It creates a file of noise.
 	SavedNs int64 // By the shard's clock.
 	DatedNs int64 // By the device's, or zero.
+	SweptNs int64 // When the sweep began that leads up to it, or zero.
 }
 
 // Commit is a commit's events, in order.
@@ -54,8 +55,9 @@ type Commit struct {
 	Events    []Event
 	NowNs     int64
 	Threshold uint32
-	Elsewhere int64  // What the device has used in other folders.
-	Format    uint32 // The shard command's.
+	Elsewhere int64       // What the device has used in other folders.
+	Format    uint32      // The shard command's.
+	Sweep     *wire.Sweep // The device's, before the commit.
 }
 
 // Used returns how much of its threshold a device has used at a time.
@@ -92,6 +94,9 @@ func Count(before *wire.Brake, c Commit) *wire.Brake {
 	}
 	refused.State, refused.StateNs, refused.LastNs, refused.Cleared = wire.Brake_STOPPED, c.NowNs, c.NowNs, false
 	refused.ForScrambling, refused.BeganNs, refused.FirstNs = b.Scrambled*uint32(Scrambled) > b.Destroyed, b.BeganNs, b.FirstNs
+	if Through(refused) == 0 && c.Sweep != nil && c.Sweep.LatestNs >= refused.BeganNs {
+		refused.Destroyed = c.Sweep.Files
+	}
 	return refused
 }
 
@@ -142,7 +147,11 @@ func add(b *wire.Brake, e Event, c Commit) bool {
 	} else {
 		b.Destroyed++
 	}
-	b.BeganNs, b.FirstNs = min(cmp.Or(b.BeganNs, e.SavedNs), e.SavedNs), min(cmp.Or(b.FirstNs, e.SavedNs), e.SavedNs)
+	began := e.SavedNs
+	if e.SweptNs > b.StateNs { // One that was under way at the last decision was decided on.
+		began = min(began, e.SweptNs)
+	}
+	b.BeganNs, b.FirstNs = min(cmp.Or(b.BeganNs, began), began), min(cmp.Or(b.FirstNs, began), began)
 	return true
 }
 

@@ -24,7 +24,7 @@ func (d *device) do(n int, gap time.Duration, event func(*Event)) int {
 		d.now, d.files = d.now+int64(gap), d.files+1
 		e := Event{File: d.files * 0x9e3779b97f4a7c15, SavedNs: d.now, DatedNs: d.now}
 		event(&e)
-		if d.Brake = Count(d.Brake, Commit{[]Event{e}, d.now, DefaultThreshold, d.elsewhere, 5}); Stopped(d.Brake) {
+		if d.Brake = Count(d.Brake, Commit{[]Event{e}, d.now, DefaultThreshold, d.elsewhere, 5, nil}); Stopped(d.Brake) {
 			return i
 		}
 	}

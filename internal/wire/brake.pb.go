@@ -134,7 +134,7 @@ func (x BrakeRequest_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BrakeRequest_Verb.Descriptor instead.
 func (BrakeRequest_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{2, 0}
+	return file_brake_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Brake is what one device has lately destroyed in one folder, and what came of it.
@@ -341,6 +341,7 @@ type FolderBrakes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Threshold     uint32                 `protobuf:"varint,1,opt,name=threshold,proto3" json:"threshold,omitempty"` // Zero is the default.
 	Devices       []string               `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`      // Those that are not just counting.
+	Sweeps        []*Sweep               `protobuf:"bytes,3,rep,name=sweeps,proto3" json:"sweeps,omitempty"`        // The latest few, oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +390,82 @@ func (x *FolderBrakes) GetDevices() []string {
 	return nil
 }
 
+func (x *FolderBrakes) GetSweeps() []*Sweep {
+	if x != nil {
+		return x.Sweeps
+	}
+	return nil
+}
+
+// Sweep is an unbroken series of one device's removals, whether or not they count as harm. Times are of saves.
+type Sweep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	BeganNs       int64                  `protobuf:"varint,2,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
+	LatestNs      int64                  `protobuf:"varint,3,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`
+	Files         uint32                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_brake_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_brake_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_brake_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sweep) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Sweep) GetBeganNs() int64 {
+	if x != nil {
+		return x.BeganNs
+	}
+	return 0
+}
+
+func (x *Sweep) GetLatestNs() int64 {
+	if x != nil {
+		return x.LatestNs
+	}
+	return 0
+}
+
+func (x *Sweep) GetFiles() uint32 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
 type BrakeRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Folder     uint64                 `protobuf:"varint,1,opt,name=folder,proto3" json:"folder,omitempty"`
@@ -408,7 +485,7 @@ type BrakeRequest struct {
 
 func (x *BrakeRequest) Reset() {
 	*x = BrakeRequest{}
-	mi := &file_brake_proto_msgTypes[2]
+	mi := &file_brake_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +497,7 @@ func (x *BrakeRequest) String() string {
 func (*BrakeRequest) ProtoMessage() {}
 
 func (x *BrakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[2]
+	mi := &file_brake_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +510,7 @@ func (x *BrakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrakeRequest.ProtoReflect.Descriptor instead.
 func (*BrakeRequest) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{2}
+	return file_brake_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BrakeRequest) GetFolder() uint64 {
@@ -518,7 +595,7 @@ type BrakeReply struct {
 
 func (x *BrakeReply) Reset() {
 	*x = BrakeReply{}
-	mi := &file_brake_proto_msgTypes[3]
+	mi := &file_brake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +607,7 @@ func (x *BrakeReply) String() string {
 func (*BrakeReply) ProtoMessage() {}
 
 func (x *BrakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[3]
+	mi := &file_brake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +620,7 @@ func (x *BrakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrakeReply.ProtoReflect.Descriptor instead.
 func (*BrakeReply) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{3}
+	return file_brake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BrakeReply) GetStop() *Brake {
@@ -584,7 +661,7 @@ type StopsRequest struct {
 
 func (x *StopsRequest) Reset() {
 	*x = StopsRequest{}
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +673,7 @@ func (x *StopsRequest) String() string {
 func (*StopsRequest) ProtoMessage() {}
 
 func (x *StopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +686,7 @@ func (x *StopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopsRequest.ProtoReflect.Descriptor instead.
 func (*StopsRequest) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{4}
+	return file_brake_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StopsRequest) GetShard() uint32 {
@@ -636,7 +713,7 @@ type Stops struct {
 
 func (x *Stops) Reset() {
 	*x = Stops{}
-	mi := &file_brake_proto_msgTypes[5]
+	mi := &file_brake_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +725,7 @@ func (x *Stops) String() string {
 func (*Stops) ProtoMessage() {}
 
 func (x *Stops) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[5]
+	mi := &file_brake_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +738,7 @@ func (x *Stops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stops.ProtoReflect.Descriptor instead.
 func (*Stops) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{5}
+	return file_brake_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stops) GetStops() []*Brake {
@@ -707,10 +784,16 @@ const file_brake_proto_rawDesc = "" +
 	"\n" +
 	"DISCARDING\x10\x03\x12\r\n" +
 	"\tDISCARDED\x10\x04B\x0e\n" +
-	"\f_approved_ns\"F\n" +
+	"\f_approved_ns\"l\n" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
-	"\adevices\x18\x02 \x03(\tR\adevices\"\x98\x03\n" +
+	"\adevices\x18\x02 \x03(\tR\adevices\x12$\n" +
+	"\x06sweeps\x18\x03 \x03(\v2\f.vouch.SweepR\x06sweeps\"m\n" +
+	"\x05Sweep\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x19\n" +
+	"\bbegan_ns\x18\x02 \x01(\x03R\abeganNs\x12\x1b\n" +
+	"\tlatest_ns\x18\x03 \x01(\x03R\blatestNs\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\rR\x05files\"\x98\x03\n" +
 	"\fBrakeRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12,\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x18.vouch.BrakeRequest.VerbR\x04verb\x12\x16\n" +
@@ -757,27 +840,29 @@ func file_brake_proto_rawDescGZIP() []byte {
 }
 
 var file_brake_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_brake_proto_goTypes = []any{
 	(Brake_State)(0),       // 0: vouch.Brake.State
 	(BrakeRequest_Verb)(0), // 1: vouch.BrakeRequest.Verb
 	(*Brake)(nil),          // 2: vouch.Brake
 	(*FolderBrakes)(nil),   // 3: vouch.FolderBrakes
-	(*BrakeRequest)(nil),   // 4: vouch.BrakeRequest
-	(*BrakeReply)(nil),     // 5: vouch.BrakeReply
-	(*StopsRequest)(nil),   // 6: vouch.StopsRequest
-	(*Stops)(nil),          // 7: vouch.Stops
+	(*Sweep)(nil),          // 4: vouch.Sweep
+	(*BrakeRequest)(nil),   // 5: vouch.BrakeRequest
+	(*BrakeReply)(nil),     // 6: vouch.BrakeReply
+	(*StopsRequest)(nil),   // 7: vouch.StopsRequest
+	(*Stops)(nil),          // 8: vouch.Stops
 }
 var file_brake_proto_depIdxs = []int32{
 	0, // 0: vouch.Brake.state:type_name -> vouch.Brake.State
-	1, // 1: vouch.BrakeRequest.verb:type_name -> vouch.BrakeRequest.Verb
-	2, // 2: vouch.BrakeReply.stop:type_name -> vouch.Brake
-	2, // 3: vouch.Stops.stops:type_name -> vouch.Brake
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: vouch.FolderBrakes.sweeps:type_name -> vouch.Sweep
+	1, // 2: vouch.BrakeRequest.verb:type_name -> vouch.BrakeRequest.Verb
+	2, // 3: vouch.BrakeReply.stop:type_name -> vouch.Brake
+	2, // 4: vouch.Stops.stops:type_name -> vouch.Brake
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_brake_proto_init() }
@@ -786,14 +871,14 @@ func file_brake_proto_init() {
 		return
 	}
 	file_brake_proto_msgTypes[0].OneofWrappers = []any{}
-	file_brake_proto_msgTypes[2].OneofWrappers = []any{}
+	file_brake_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_brake_proto_rawDesc), len(file_brake_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,6 @@ Each was found by a model that read a fix and tried to break it. None has been t
 
 | Fault | Cause, from reading | Lead | Script |
 |---|---|---|---|
-| `discard --undo` leaves package directories deleted. New with [the brake's exemption](117-brake-stops-installs-and-passes-sed.md), which stays because such files can be installed again | Their deletions are no events, so the undo begins after them | Let them date a run without counting | `undo-leaves-what-was-deleted-under-site-packages` |
 | Files purged after a lossless recovery come back. New with [the rule for expired positions](023-restore-and-expiry-erase-work.md), which stays because the old fault erased work | The witness that a position survived expires too | Keep each folder's head at each recovery for good | `purge-after-a-recover-that-lost-nothing-is-undone` |
 | Two devices get one path's lock | `lock` awaits the queue only for a file that the servers do not know | Await a queued move too | `two-devices-lock-one-path-behind-a-queued-rename` |
 | A listed file with a queued rename cannot be opened for writing | `AwaitHead` asks for the servers' place as well as their content | Ask for the content only | `a-listed-file-with-a-queued-rename-cannot-be-opened` |

@@ -37,12 +37,17 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 		b = brake.Resume(before, w.timeNs, w.horizon(before, commit), oldest)
 	}
 	if !brake.Stopped(b) {
-		if events := w.events(commit); len(events) > 0 {
+		swept := brake.SweepOf(w.folder.Brakes, w.device)
+		events, sweep := w.events(commit, swept)
+		if sweep != swept {
+			w.folder.Brakes = brake.WithSweep(w.folder.Brakes, w.device, sweep, w.timeNs)
+		}
+		if len(events) > 0 {
 			if before == nil {
 				before = w.brake(w.device)
 			}
 			b = brake.Count(cmp.Or(b, before), brake.Commit{
-				Events: events, NowNs: w.timeNs, Threshold: brake.Threshold(w.folder.Brakes.GetThreshold()), Elsewhere: commit.BrakeUsed, Format: w.format,
+				Events: events, NowNs: w.timeNs, Threshold: brake.Threshold(w.folder.Brakes.GetThreshold()), Elsewhere: commit.BrakeUsed, Format: w.format, Sweep: swept,
 			})
 		}
 	}
@@ -75,12 +80,14 @@ func (w *writer) rewinds(op *wire.Op) bool {
 	return op.GetOrigin() != nil && (len(hashes) < wire.HashSize || w.references(wire.Hash(hashes)) > 0)
 }
 
-func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
+// events returns what the brake takes an interest in, and the device's sweep after the commit.
+func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []brake.Event, _ *wire.Sweep) {
 	formatted := map[string]bool{} // The names at which the commit has so far created a known format.
 	dated := false                 // Only the first deletion can begin a run.
 	loses := map[string]bool{}     // By op.
 	for i, op := range commit.Ops {
 		if op.GetKind() == wire.Kind_DIRECTORY || op.GetPlace() == nil {
+			_, sweep = w.sweep(sweep, op, false)
 			continue
 		}
 		file := op.File
@@ -89,10 +96,12 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 			lost, follows := loses[string(op.Parent)]
 			lost = lost || !follows && s.alive() && s.stale() && !w.missedOnlyMerges(s) && !holds(s.head, op)
 			if file, loses[string(op.Id)] = s.file, lost; lost { // It is dropped, or becomes a conflict copy.
+				_, sweep = w.sweep(sweep, op, false)
 				continue
 			}
 		}
 		if op.VersionControl {
+			sweep = nil
 			continue
 		}
 		e := brake.Event{File: file, Deletes: op.Verb == wire.Op_DELETE, DatedNs: op.SavedNs}
@@ -113,6 +122,11 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 				e.Harm = w.harm(op, brake.Accompany, e.File, after)
 			}
 		}
+		spared := e.Harm == brake.Destroyed && w.format >= 5 && w.installed(w.head(e.File))
+		if spared {
+			e.Harm = brake.None
+		}
+		e.SweptNs, sweep = w.sweep(sweep, op, spared)
 		if (e.Harm != brake.None || e.Noise) && !w.rewinds(op) && w.memo(op.Id) == nil {
 			if e.SavedNs = w.saveTime(op); e.Deletes && w.format >= 5 && !dated {
 				e.SavedNs, dated = min(e.SavedNs, w.replacedAt(op, e.SavedNs, commit.Ops)), true
@@ -120,7 +134,27 @@ func (w *writer) events(commit *wire.ShardCommit) (events []brake.Event) {
 			events = append(events, e)
 		}
 	}
-	return events
+	return events, sweep
+}
+
+// sweep returns when the sweep began that leads up to an op, and the sweep after it. Anything but a removal ends one, so undoing it loses no work.
+// A directory's times change with each removal in it, and say nothing.
+func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (beganNs int64, after *wire.Sweep) {
+	empties := op.GetVerb() == wire.Op_WRITE && op.Content != nil && op.Content.Size == 0
+	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !w.rewinds(op)
+	if w.format < 5 || op == nil || before == nil && !removes {
+		return 0, nil
+	}
+	savedNs := w.saveTime(op)
+	if brake.Continues(before, savedNs) {
+		beganNs = before.BeganNs
+	}
+	if removes {
+		after = brake.Sweep(before, w.device, savedNs)
+	} else if op.Kind == wire.Kind_DIRECTORY && op.Verb == wire.Op_SET_ATTRIBUTES {
+		after = before
+	}
+	return beganNs, after
 }
 
 // replacedAt returns when the device began to replace a file that it deletes: when it saved
@@ -175,11 +209,7 @@ func (w *writer) harm(op *wire.Op, verb brake.Verb, file uint64, after brake.Con
 	if verb == brake.Replace && sameStart(old.Revision.Content, op.Content) {
 		change.Before.Look, change.After.Look = brake.Unchanged, brake.Unchanged
 	}
-	harm := brake.Judge(change)
-	if harm == brake.Destroyed && w.format >= 5 && w.installed(old.Revision) {
-		return brake.None
-	}
-	return harm
+	return brake.Judge(change)
 }
 
 // installed reports whether a file is in a directory that a package manager or an interpreter fills, and can fill again.
@@ -273,7 +303,7 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	switch {
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD && s.isRepeat(v, request.Id):
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD:
-		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices()}
+		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices(), Sweeps: state.Brakes.GetSweeps()}
 		kv.Save(s.tx, v.table(folderTag), state)
 		s.Brake.Threshold = brake.Threshold(request.Threshold)
 	case request.Forget:

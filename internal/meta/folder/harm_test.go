@@ -3,9 +3,11 @@ package folder
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/brake"
 	"vouch/internal/wire"
 )
 
@@ -36,6 +38,37 @@ func TestInstalledPackagesMayBeReplacedButNotScrambled(t *testing.T) {
 		})...)
 		require.Equal(t, wire.Braked, w.looking("dev3", noiseLook, w.rewrites()...))
 		require.Equal(t, want, w.looking("dev2", 0, w.deletions()...))
+	}
+}
+
+func TestHarmBeginsWithTheRemovalsThatLedUpToIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		author, directory string
+		between           func(w *world)
+		undone            bool
+	}{
+		"installed packages":  {"dev1", "node_modules", func(*world) {}, true},
+		"one's own files":     {"dev2", "mine", func(*world) {}, true},
+		"a colleague's save":  {"dev2", "mine", func(w *world) { w.put("theirs", "x") }, true},
+		"but not past a save": {"dev2", "mine", func(w *world) { w.commit("dev2", w.create(w.place("work"), "x")) }, false},
+		"or a pause":          {"dev2", "mine", func(w *world) { w.now = w.now.Add(time.Minute) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := brakeWorld(t)
+			w.put(c.directory)
+			first := c.directory + "/first"
+			w.commit(c.author, w.create(w.place(first), "1"))
+			w.mark()
+			w.commit("dev2", w.on(w.at(first), wire.Op_DELETE))
+			w.now = w.now.Add(time.Second)
+			c.between(w)
+			w.now = w.now.Add(time.Second)
+			require.Equal(t, wire.Braked, w.looking("dev2", 0, w.deletions()...))
+			stop := w.decide(&wire.BrakeRequest{Verb: wire.BrakeRequest_DISCARDED}).Stop
+			require.Equal(t, c.undone, brake.Through(stop) > 0)
+			w.undo("dev2", stop.BeganNs-1)
+			require.Equal(t, c.undone, w.tree()[first] == "1")
+		})
 	}
 }
 
