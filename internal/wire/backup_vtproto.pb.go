@@ -31,6 +31,15 @@ func (m *Restore) CloneVT() *Restore {
 		copy(tmpBytes, rhs)
 		r.Backup = tmpBytes
 	}
+	if rhs := m.LostKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.LostKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,6 +206,15 @@ func (this *Restore) EqualVT(that *Restore) bool {
 	}
 	if this.FolderBase != that.FolderBase {
 		return false
+	}
+	if len(this.LostKeys) != len(that.LostKeys) {
+		return false
+	}
+	for i, vx := range this.LostKeys {
+		vy := that.LostKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -378,6 +396,15 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostKeys) > 0 {
+		for iNdEx := len(m.LostKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LostKeys[iNdEx])
+			copy(dAtA[i:], m.LostKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.FolderBase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FolderBase))
@@ -689,6 +716,12 @@ func (m *Restore) SizeVT() (n int) {
 	if m.FolderBase != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FolderBase))
 	}
+	if len(m.LostKeys) > 0 {
+		for _, b := range m.LostKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -895,6 +928,38 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostKeys = append(m.LostKeys, make([]byte, postIndex-iNdEx))
+			copy(m.LostKeys[len(m.LostKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1635,6 +1700,37 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostKeys = append(m.LostKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

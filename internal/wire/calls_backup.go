@@ -14,3 +14,12 @@ var (
 	MetaLoad      = rpc.NewCall[LoadRequest, Empty](323, "meta.load", identity.Admin)
 	NextLoadChunk = rpc.NewCall[Empty, RaftSnapshotChunk](324, "next load chunk", identity.Meta).Bulk()
 )
+
+// The calls by which restrictions outlast a restore.
+var (
+	DeviceRestrictions = rpc.NewCall[Empty, SignedRestrictions](330, "restrictions", identity.Gateway).Bulk()
+	MetaReimpose       = rpc.NewCall[SignedRestrictions, Empty](331, "meta.reimpose", identity.Gateway).Bulk()
+)
+
+// GatewayTwin finds a copy of a state directory that runs beside the original.
+var GatewayTwin = rpc.NewCall[TwinRequest, TwinReply](332, "twin", identity.Gateway)

@@ -168,6 +168,55 @@ func (Change_Keep) EnumDescriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{7, 0}
 }
 
+type Restriction_Kind int32
+
+const (
+	Restriction_MEMBERSHIP Restriction_Kind = 0
+	Restriction_FREEZE     Restriction_Kind = 1
+	Restriction_REVOCATION Restriction_Kind = 2
+)
+
+// Enum value maps for Restriction_Kind.
+var (
+	Restriction_Kind_name = map[int32]string{
+		0: "MEMBERSHIP",
+		1: "FREEZE",
+		2: "REVOCATION",
+	}
+	Restriction_Kind_value = map[string]int32{
+		"MEMBERSHIP": 0,
+		"FREEZE":     1,
+		"REVOCATION": 2,
+	}
+)
+
+func (x Restriction_Kind) Enum() *Restriction_Kind {
+	p := new(Restriction_Kind)
+	*p = x
+	return p
+}
+
+func (x Restriction_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Restriction_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[3].Descriptor()
+}
+
+func (Restriction_Kind) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[3]
+}
+
+func (x Restriction_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Restriction_Kind.Descriptor instead.
+func (Restriction_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{11, 0}
+}
+
 type Server struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -882,6 +931,7 @@ type AccessReply struct {
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Frozen        bool                   `protobuf:"varint,80,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	MemberCounts  []*MemberCount         `protobuf:"bytes,40,rep,name=member_counts,json=memberCounts,proto3" json:"member_counts,omitempty"` // In order of folder id, and only for the first few hundred grants.
+	Restrictions  *SignedRestrictions    `protobuf:"bytes,90,opt,name=restrictions,proto3" json:"restrictions,omitempty"`                     // Unset by an older build.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +1001,219 @@ func (x *AccessReply) GetMemberCounts() []*MemberCount {
 	return nil
 }
 
+func (x *AccessReply) GetRestrictions() *SignedRestrictions {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+// Restriction is an administrator's decision that took something from a device.
+type Restriction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Kind          Restriction_Kind       `protobuf:"varint,2,opt,name=kind,proto3,enum=vouch.Restriction_Kind" json:"kind,omitempty"`
+	Folder        uint64                 `protobuf:"varint,3,opt,name=folder,proto3" json:"folder,omitempty"`                               // Of a membership,
+	Permission    Permission             `protobuf:"varint,4,opt,name=permission,proto3,enum=vouch.Permission" json:"permission,omitempty"` // and what is left of that.
+	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`                                      // The one that is revoked.
+	Restored      uint64                 `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                           // As in Grant. With the version, it orders decisions across histories.
+	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	TimeNs        int64                  `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Restriction) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Restriction) GetKind() Restriction_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Restriction_MEMBERSHIP
+}
+
+func (x *Restriction) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Restriction) GetPermission() Permission {
+	if x != nil {
+		return x.Permission
+	}
+	return Permission_NONE
+}
+
+func (x *Restriction) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Restriction) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Restriction) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Restriction) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+type Restrictions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Restriction         `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restrictions) Reset() {
+	*x = Restrictions{}
+	mi := &file_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restrictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restrictions) ProtoMessage() {}
+
+func (x *Restrictions) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
+func (*Restrictions) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Restrictions) GetAll() []*Restriction {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+// SignedRestrictions is what a device keeps for the cluster, and hands back after a restore or a recovery.
+type SignedRestrictions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restored      uint64                 `protobuf:"varint,1,opt,name=restored,proto3" json:"restored,omitempty"`        // As in Grant.
+	Restrictions  []byte                 `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"` // An encoded Restrictions: the device's own, and those in its folders.
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`       // The authority's, of those bytes, unless there are none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedRestrictions) Reset() {
+	*x = SignedRestrictions{}
+	mi := &file_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedRestrictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedRestrictions) ProtoMessage() {}
+
+func (x *SignedRestrictions) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedRestrictions.ProtoReflect.Descriptor instead.
+func (*SignedRestrictions) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SignedRestrictions) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *SignedRestrictions) GetRestrictions() []byte {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+func (x *SignedRestrictions) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // MemberCount is how many members a folder has, up to 1,000.
 type MemberCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -963,7 +1226,7 @@ type MemberCount struct {
 
 func (x *MemberCount) Reset() {
 	*x = MemberCount{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1238,7 @@ func (x *MemberCount) String() string {
 func (*MemberCount) ProtoMessage() {}
 
 func (x *MemberCount) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1251,7 @@ func (x *MemberCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberCount.ProtoReflect.Descriptor instead.
 func (*MemberCount) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberCount) GetFolder() uint64 {
@@ -1025,7 +1288,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1300,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1313,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRequest) GetAfterVersion() uint64 {
@@ -1086,7 +1349,7 @@ type WatchReply struct {
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1361,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1374,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchReply) GetVersion() uint64 {
@@ -1154,7 +1417,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1429,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1442,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CertificateRequest) GetPublicKey() []byte {
@@ -1213,7 +1476,7 @@ type CertificateReply struct {
 
 func (x *CertificateReply) Reset() {
 	*x = CertificateReply{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1488,7 @@ func (x *CertificateReply) String() string {
 func (*CertificateReply) ProtoMessage() {}
 
 func (x *CertificateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1501,7 @@ func (x *CertificateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReply.ProtoReflect.Descriptor instead.
 func (*CertificateReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertificateReply) GetCertificate() []byte {
@@ -1271,7 +1534,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1546,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1559,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Incident) GetId() []byte {
@@ -1357,7 +1620,7 @@ type IncidentReport struct {
 
 func (x *IncidentReport) Reset() {
 	*x = IncidentReport{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1632,7 @@ func (x *IncidentReport) String() string {
 func (*IncidentReport) ProtoMessage() {}
 
 func (x *IncidentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1645,7 @@ func (x *IncidentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentReport.ProtoReflect.Descriptor instead.
 func (*IncidentReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncidentReport) GetIncidents() []*Incident {
@@ -1403,7 +1666,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1678,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1691,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateRequest) GetGroup() uint32 {
@@ -1457,7 +1720,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1732,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1745,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateReply) GetLeader() string {
@@ -1522,7 +1785,7 @@ type TunnelRequest struct {
 
 func (x *TunnelRequest) Reset() {
 	*x = TunnelRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1797,7 @@ func (x *TunnelRequest) String() string {
 func (*TunnelRequest) ProtoMessage() {}
 
 func (x *TunnelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1810,7 @@ func (x *TunnelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelRequest.ProtoReflect.Descriptor instead.
 func (*TunnelRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TunnelRequest) GetAddress() string {
@@ -1566,7 +1829,7 @@ type TunnelBytes struct {
 
 func (x *TunnelBytes) Reset() {
 	*x = TunnelBytes{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1841,7 @@ func (x *TunnelBytes) String() string {
 func (*TunnelBytes) ProtoMessage() {}
 
 func (x *TunnelBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1854,7 @@ func (x *TunnelBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelBytes.ProtoReflect.Descriptor instead.
 func (*TunnelBytes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TunnelBytes) GetData() []byte {
@@ -1617,7 +1880,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1892,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1905,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRequest) GetPage() []byte {
@@ -1698,7 +1961,7 @@ type DeviceList struct {
 
 func (x *DeviceList) Reset() {
 	*x = DeviceList{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1973,7 @@ func (x *DeviceList) String() string {
 func (*DeviceList) ProtoMessage() {}
 
 func (x *DeviceList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1986,7 @@ func (x *DeviceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceList.ProtoReflect.Descriptor instead.
 func (*DeviceList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeviceList) GetDevices() []*Device {
@@ -1760,7 +2023,7 @@ type DeviceRecord struct {
 
 func (x *DeviceRecord) Reset() {
 	*x = DeviceRecord{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2035,7 @@ func (x *DeviceRecord) String() string {
 func (*DeviceRecord) ProtoMessage() {}
 
 func (x *DeviceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2048,7 @@ func (x *DeviceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceRecord.ProtoReflect.Descriptor instead.
 func (*DeviceRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeviceRecord) GetSighting() *Sighting {
@@ -1826,7 +2089,7 @@ type FolderList struct {
 
 func (x *FolderList) Reset() {
 	*x = FolderList{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2101,7 @@ func (x *FolderList) String() string {
 func (*FolderList) ProtoMessage() {}
 
 func (x *FolderList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2114,7 @@ func (x *FolderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderList.ProtoReflect.Descriptor instead.
 func (*FolderList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FolderList) GetFolders() []*Folder {
@@ -1878,7 +2141,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2153,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2166,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberList) GetMembers() []*Membership {
@@ -1930,7 +2193,7 @@ type IncidentList struct {
 
 func (x *IncidentList) Reset() {
 	*x = IncidentList{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2205,7 @@ func (x *IncidentList) String() string {
 func (*IncidentList) ProtoMessage() {}
 
 func (x *IncidentList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2218,7 @@ func (x *IncidentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentList.ProtoReflect.Descriptor instead.
 func (*IncidentList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IncidentList) GetIncidents() []*Incident {
@@ -1982,7 +2245,7 @@ type AuditList struct {
 
 func (x *AuditList) Reset() {
 	*x = AuditList{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2257,7 @@ func (x *AuditList) String() string {
 func (*AuditList) ProtoMessage() {}
 
 func (x *AuditList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2270,7 @@ func (x *AuditList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditList.ProtoReflect.Descriptor instead.
 func (*AuditList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditList) GetEntries() []*AuditEntry {
@@ -2037,7 +2300,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2312,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2325,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -2105,7 +2368,7 @@ type AuditNote struct {
 
 func (x *AuditNote) Reset() {
 	*x = AuditNote{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2380,7 @@ func (x *AuditNote) String() string {
 func (*AuditNote) ProtoMessage() {}
 
 func (x *AuditNote) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2393,7 @@ func (x *AuditNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditNote.ProtoReflect.Descriptor instead.
 func (*AuditNote) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditNote) GetAction() string {
@@ -2167,7 +2430,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2442,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2455,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Overview) GetTotals() *Totals {
@@ -2237,7 +2500,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2512,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2525,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Totals) GetDevices() uint64 {
@@ -2321,7 +2584,7 @@ type DeviceHealth struct {
 
 func (x *DeviceHealth) Reset() {
 	*x = DeviceHealth{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2596,7 @@ func (x *DeviceHealth) String() string {
 func (*DeviceHealth) ProtoMessage() {}
 
 func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2609,7 @@ func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceHealth.ProtoReflect.Descriptor instead.
 func (*DeviceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeviceHealth) GetDevice() string {
@@ -2400,7 +2663,7 @@ type Alarms struct {
 
 func (x *Alarms) Reset() {
 	*x = Alarms{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2675,7 @@ func (x *Alarms) String() string {
 func (*Alarms) ProtoMessage() {}
 
 func (x *Alarms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2688,7 @@ func (x *Alarms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarms.ProtoReflect.Descriptor instead.
 func (*Alarms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Alarms) GetLosing() uint64 {
@@ -2490,7 +2753,7 @@ type MassChange struct {
 
 func (x *MassChange) Reset() {
 	*x = MassChange{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2765,7 @@ func (x *MassChange) String() string {
 func (*MassChange) ProtoMessage() {}
 
 func (x *MassChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2778,7 @@ func (x *MassChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChange.ProtoReflect.Descriptor instead.
 func (*MassChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MassChange) GetDevice() string {
@@ -2555,7 +2818,7 @@ type MassChanges struct {
 
 func (x *MassChanges) Reset() {
 	*x = MassChanges{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2830,7 @@ func (x *MassChanges) String() string {
 func (*MassChanges) ProtoMessage() {}
 
 func (x *MassChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2843,7 @@ func (x *MassChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChanges.ProtoReflect.Descriptor instead.
 func (*MassChanges) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MassChanges) GetDevices() []*MassChange {
@@ -2603,7 +2866,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2878,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2891,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sighting) GetDevice() string {
@@ -2668,7 +2931,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2943,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2956,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sightings) GetSightings() []*Sighting {
@@ -2715,7 +2978,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2990,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +3003,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ActivityRequest) GetDevice() string {
@@ -2775,7 +3038,7 @@ type ActivityReply struct {
 
 func (x *ActivityReply) Reset() {
 	*x = ActivityReply{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3050,7 @@ func (x *ActivityReply) String() string {
 func (*ActivityReply) ProtoMessage() {}
 
 func (x *ActivityReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3063,7 @@ func (x *ActivityReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReply.ProtoReflect.Descriptor instead.
 func (*ActivityReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ActivityReply) GetDevices() []*Activity {
@@ -2843,7 +3106,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3118,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3131,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Activity) GetDevice() string {
@@ -3019,13 +3282,38 @@ const file_control_proto_rawDesc = "" +
 	"\vChangeReply\x12'\n" +
 	"\afolders\x18\x01 \x03(\v2\r.vouch.FolderR\afolders\"'\n" +
 	"\rAccessRequest\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\"\xc5\x01\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\"\x84\x02\n" +
 	"\vAccessReply\x12%\n" +
 	"\x06device\x18\x01 \x01(\v2\r.vouch.DeviceR\x06device\x12$\n" +
 	"\x06grants\x18\x02 \x03(\v2\f.vouch.GrantR\x06grants\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06frozen\x18P \x01(\bR\x06frozen\x127\n" +
-	"\rmember_counts\x18( \x03(\v2\x12.vouch.MemberCountR\fmemberCounts\"[\n" +
+	"\rmember_counts\x18( \x03(\v2\x12.vouch.MemberCountR\fmemberCounts\x12=\n" +
+	"\frestrictions\x18Z \x01(\v2\x19.vouch.SignedRestrictionsR\frestrictions\"\xb2\x02\n" +
+	"\vRestriction\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12+\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x17.vouch.Restriction.KindR\x04kind\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\x04R\x06folder\x121\n" +
+	"\n" +
+	"permission\x18\x04 \x01(\x0e2\x11.vouch.PermissionR\n" +
+	"permission\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\x04R\brestored\x12\x18\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ns\x18\b \x01(\x03R\x06timeNs\"2\n" +
+	"\x04Kind\x12\x0e\n" +
+	"\n" +
+	"MEMBERSHIP\x10\x00\x12\n" +
+	"\n" +
+	"\x06FREEZE\x10\x01\x12\x0e\n" +
+	"\n" +
+	"REVOCATION\x10\x02\"4\n" +
+	"\fRestrictions\x12$\n" +
+	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\"r\n" +
+	"\x12SignedRestrictions\x12\x1a\n" +
+	"\brestored\x18\x01 \x01(\x04R\brestored\x12\"\n" +
+	"\frestrictions\x18\x02 \x01(\fR\frestrictions\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"[\n" +
 	"\vMemberCount\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x1a\n" +
@@ -3202,103 +3490,111 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_control_proto_goTypes = []any{
 	(Permission)(0),            // 0: vouch.Permission
 	(Server_State)(0),          // 1: vouch.Server.State
 	(Change_Keep)(0),           // 2: vouch.Change.Keep
-	(*Server)(nil),             // 3: vouch.Server
-	(*Group)(nil),              // 4: vouch.Group
-	(*ClusterMap)(nil),         // 5: vouch.ClusterMap
-	(*Folder)(nil),             // 6: vouch.Folder
-	(*Grant)(nil),              // 7: vouch.Grant
-	(*Device)(nil),             // 8: vouch.Device
-	(*Membership)(nil),         // 9: vouch.Membership
-	(*Change)(nil),             // 10: vouch.Change
-	(*ChangeReply)(nil),        // 11: vouch.ChangeReply
-	(*AccessRequest)(nil),      // 12: vouch.AccessRequest
-	(*AccessReply)(nil),        // 13: vouch.AccessReply
-	(*MemberCount)(nil),        // 14: vouch.MemberCount
-	(*WatchRequest)(nil),       // 15: vouch.WatchRequest
-	(*WatchReply)(nil),         // 16: vouch.WatchReply
-	(*CertificateRequest)(nil), // 17: vouch.CertificateRequest
-	(*CertificateReply)(nil),   // 18: vouch.CertificateReply
-	(*Incident)(nil),           // 19: vouch.Incident
-	(*IncidentReport)(nil),     // 20: vouch.IncidentReport
-	(*LocateRequest)(nil),      // 21: vouch.LocateRequest
-	(*LocateReply)(nil),        // 22: vouch.LocateReply
-	(*TunnelRequest)(nil),      // 23: vouch.TunnelRequest
-	(*TunnelBytes)(nil),        // 24: vouch.TunnelBytes
-	(*ListRequest)(nil),        // 25: vouch.ListRequest
-	(*DeviceList)(nil),         // 26: vouch.DeviceList
-	(*DeviceRecord)(nil),       // 27: vouch.DeviceRecord
-	(*FolderList)(nil),         // 28: vouch.FolderList
-	(*MemberList)(nil),         // 29: vouch.MemberList
-	(*IncidentList)(nil),       // 30: vouch.IncidentList
-	(*AuditList)(nil),          // 31: vouch.AuditList
-	(*AuditEntry)(nil),         // 32: vouch.AuditEntry
-	(*AuditNote)(nil),          // 33: vouch.AuditNote
-	(*Overview)(nil),           // 34: vouch.Overview
-	(*Totals)(nil),             // 35: vouch.Totals
-	(*DeviceHealth)(nil),       // 36: vouch.DeviceHealth
-	(*Alarms)(nil),             // 37: vouch.Alarms
-	(*MassChange)(nil),         // 38: vouch.MassChange
-	(*MassChanges)(nil),        // 39: vouch.MassChanges
-	(*Sighting)(nil),           // 40: vouch.Sighting
-	(*Sightings)(nil),          // 41: vouch.Sightings
-	(*ActivityRequest)(nil),    // 42: vouch.ActivityRequest
-	(*ActivityReply)(nil),      // 43: vouch.ActivityReply
-	(*Activity)(nil),           // 44: vouch.Activity
-	nil,                        // 45: vouch.ActivityRequest.ClearedNsEntry
-	(*Trust)(nil),              // 46: vouch.Trust
-	(*Restore)(nil),            // 47: vouch.Restore
+	(Restriction_Kind)(0),      // 3: vouch.Restriction.Kind
+	(*Server)(nil),             // 4: vouch.Server
+	(*Group)(nil),              // 5: vouch.Group
+	(*ClusterMap)(nil),         // 6: vouch.ClusterMap
+	(*Folder)(nil),             // 7: vouch.Folder
+	(*Grant)(nil),              // 8: vouch.Grant
+	(*Device)(nil),             // 9: vouch.Device
+	(*Membership)(nil),         // 10: vouch.Membership
+	(*Change)(nil),             // 11: vouch.Change
+	(*ChangeReply)(nil),        // 12: vouch.ChangeReply
+	(*AccessRequest)(nil),      // 13: vouch.AccessRequest
+	(*AccessReply)(nil),        // 14: vouch.AccessReply
+	(*Restriction)(nil),        // 15: vouch.Restriction
+	(*Restrictions)(nil),       // 16: vouch.Restrictions
+	(*SignedRestrictions)(nil), // 17: vouch.SignedRestrictions
+	(*MemberCount)(nil),        // 18: vouch.MemberCount
+	(*WatchRequest)(nil),       // 19: vouch.WatchRequest
+	(*WatchReply)(nil),         // 20: vouch.WatchReply
+	(*CertificateRequest)(nil), // 21: vouch.CertificateRequest
+	(*CertificateReply)(nil),   // 22: vouch.CertificateReply
+	(*Incident)(nil),           // 23: vouch.Incident
+	(*IncidentReport)(nil),     // 24: vouch.IncidentReport
+	(*LocateRequest)(nil),      // 25: vouch.LocateRequest
+	(*LocateReply)(nil),        // 26: vouch.LocateReply
+	(*TunnelRequest)(nil),      // 27: vouch.TunnelRequest
+	(*TunnelBytes)(nil),        // 28: vouch.TunnelBytes
+	(*ListRequest)(nil),        // 29: vouch.ListRequest
+	(*DeviceList)(nil),         // 30: vouch.DeviceList
+	(*DeviceRecord)(nil),       // 31: vouch.DeviceRecord
+	(*FolderList)(nil),         // 32: vouch.FolderList
+	(*MemberList)(nil),         // 33: vouch.MemberList
+	(*IncidentList)(nil),       // 34: vouch.IncidentList
+	(*AuditList)(nil),          // 35: vouch.AuditList
+	(*AuditEntry)(nil),         // 36: vouch.AuditEntry
+	(*AuditNote)(nil),          // 37: vouch.AuditNote
+	(*Overview)(nil),           // 38: vouch.Overview
+	(*Totals)(nil),             // 39: vouch.Totals
+	(*DeviceHealth)(nil),       // 40: vouch.DeviceHealth
+	(*Alarms)(nil),             // 41: vouch.Alarms
+	(*MassChange)(nil),         // 42: vouch.MassChange
+	(*MassChanges)(nil),        // 43: vouch.MassChanges
+	(*Sighting)(nil),           // 44: vouch.Sighting
+	(*Sightings)(nil),          // 45: vouch.Sightings
+	(*ActivityRequest)(nil),    // 46: vouch.ActivityRequest
+	(*ActivityReply)(nil),      // 47: vouch.ActivityReply
+	(*Activity)(nil),           // 48: vouch.Activity
+	nil,                        // 49: vouch.ActivityRequest.ClearedNsEntry
+	(*Trust)(nil),              // 50: vouch.Trust
+	(*Restore)(nil),            // 51: vouch.Restore
 }
 var file_control_proto_depIdxs = []int32{
 	1,  // 0: vouch.Server.state:type_name -> vouch.Server.State
-	3,  // 1: vouch.ClusterMap.servers:type_name -> vouch.Server
-	4,  // 2: vouch.ClusterMap.groups:type_name -> vouch.Group
-	46, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
-	47, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
-	6,  // 5: vouch.Grant.folder:type_name -> vouch.Folder
+	4,  // 1: vouch.ClusterMap.servers:type_name -> vouch.Server
+	5,  // 2: vouch.ClusterMap.groups:type_name -> vouch.Group
+	50, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
+	51, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
+	7,  // 5: vouch.Grant.folder:type_name -> vouch.Folder
 	0,  // 6: vouch.Grant.permission:type_name -> vouch.Permission
 	0,  // 7: vouch.Membership.permission:type_name -> vouch.Permission
-	3,  // 8: vouch.Change.put_servers:type_name -> vouch.Server
-	8,  // 9: vouch.Change.add_devices:type_name -> vouch.Device
-	9,  // 10: vouch.Change.memberships:type_name -> vouch.Membership
+	4,  // 8: vouch.Change.put_servers:type_name -> vouch.Server
+	9,  // 9: vouch.Change.add_devices:type_name -> vouch.Device
+	10, // 10: vouch.Change.memberships:type_name -> vouch.Membership
 	2,  // 11: vouch.Change.keep:type_name -> vouch.Change.Keep
-	6,  // 12: vouch.ChangeReply.folders:type_name -> vouch.Folder
-	8,  // 13: vouch.AccessReply.device:type_name -> vouch.Device
-	7,  // 14: vouch.AccessReply.grants:type_name -> vouch.Grant
-	14, // 15: vouch.AccessReply.member_counts:type_name -> vouch.MemberCount
-	5,  // 16: vouch.WatchReply.map:type_name -> vouch.ClusterMap
-	5,  // 17: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
-	19, // 18: vouch.IncidentReport.incidents:type_name -> vouch.Incident
-	5,  // 19: vouch.LocateReply.map:type_name -> vouch.ClusterMap
-	8,  // 20: vouch.DeviceList.devices:type_name -> vouch.Device
-	27, // 21: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
-	40, // 22: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
-	36, // 23: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
-	38, // 24: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
-	6,  // 25: vouch.FolderList.folders:type_name -> vouch.Folder
-	9,  // 26: vouch.MemberList.members:type_name -> vouch.Membership
-	19, // 27: vouch.IncidentList.incidents:type_name -> vouch.Incident
-	32, // 28: vouch.AuditList.entries:type_name -> vouch.AuditEntry
-	35, // 29: vouch.Overview.totals:type_name -> vouch.Totals
-	36, // 30: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
-	37, // 31: vouch.Overview.alarms:type_name -> vouch.Alarms
-	36, // 32: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	38, // 33: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	44, // 34: vouch.MassChange.folders:type_name -> vouch.Activity
-	38, // 35: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	40, // 36: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	45, // 37: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	44, // 38: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 12: vouch.ChangeReply.folders:type_name -> vouch.Folder
+	9,  // 13: vouch.AccessReply.device:type_name -> vouch.Device
+	8,  // 14: vouch.AccessReply.grants:type_name -> vouch.Grant
+	18, // 15: vouch.AccessReply.member_counts:type_name -> vouch.MemberCount
+	17, // 16: vouch.AccessReply.restrictions:type_name -> vouch.SignedRestrictions
+	3,  // 17: vouch.Restriction.kind:type_name -> vouch.Restriction.Kind
+	0,  // 18: vouch.Restriction.permission:type_name -> vouch.Permission
+	15, // 19: vouch.Restrictions.all:type_name -> vouch.Restriction
+	6,  // 20: vouch.WatchReply.map:type_name -> vouch.ClusterMap
+	6,  // 21: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
+	23, // 22: vouch.IncidentReport.incidents:type_name -> vouch.Incident
+	6,  // 23: vouch.LocateReply.map:type_name -> vouch.ClusterMap
+	9,  // 24: vouch.DeviceList.devices:type_name -> vouch.Device
+	31, // 25: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
+	44, // 26: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
+	40, // 27: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
+	42, // 28: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
+	7,  // 29: vouch.FolderList.folders:type_name -> vouch.Folder
+	10, // 30: vouch.MemberList.members:type_name -> vouch.Membership
+	23, // 31: vouch.IncidentList.incidents:type_name -> vouch.Incident
+	36, // 32: vouch.AuditList.entries:type_name -> vouch.AuditEntry
+	39, // 33: vouch.Overview.totals:type_name -> vouch.Totals
+	40, // 34: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
+	41, // 35: vouch.Overview.alarms:type_name -> vouch.Alarms
+	40, // 36: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
+	42, // 37: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	48, // 38: vouch.MassChange.folders:type_name -> vouch.Activity
+	42, // 39: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	44, // 40: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	49, // 41: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	48, // 42: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3313,8 +3609,8 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   43,
+			NumEnums:      4,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,13 +26,15 @@ const (
 // HelloRequest opens a device's main connection, or an extra one. Bulk connections send none.
 // It is sent again if it changes.
 type HelloRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Narrow        bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"` // The device's link is slow, so updates should carry little content.
-	Homes         bool                   `protobuf:"varint,40,opt,name=homes,proto3" json:"homes,omitempty"`  // It follows each folder at its home.
-	Extra         bool                   `protobuf:"varint,41,opt,name=extra,proto3" json:"extra,omitempty"`  // This connection is to such a home, and the main one is elsewhere.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Build          string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Narrow         bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"`                                              // The device's link is slow, so updates should carry little content.
+	Homes          bool                   `protobuf:"varint,40,opt,name=homes,proto3" json:"homes,omitempty"`                                               // It follows each folder at its home.
+	Extra          bool                   `protobuf:"varint,41,opt,name=extra,proto3" json:"extra,omitempty"`                                               // This connection is to such a home, and the main one is elsewhere.
+	RestrictionsOf *uint64                `protobuf:"varint,90,opt,name=restrictions_of,json=restrictionsOf,proto3,oneof" json:"restrictions_of,omitempty"` // The `restored` of the restrictions that the device keeps, if it has any.
+	Instance       uint64                 `protobuf:"fixed64,91,opt,name=instance,proto3" json:"instance,omitempty"`                                        // Differs among copies of one state directory. Zero if unknown.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
@@ -93,6 +95,125 @@ func (x *HelloRequest) GetExtra() bool {
 	return false
 }
 
+func (x *HelloRequest) GetRestrictionsOf() uint64 {
+	if x != nil && x.RestrictionsOf != nil {
+		return *x.RestrictionsOf
+	}
+	return 0
+}
+
+func (x *HelloRequest) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+// TwinRequest asks whether a device is connected, and answers, as another instance.
+type TwinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Instance      uint64                 `protobuf:"fixed64,3,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TwinRequest) Reset() {
+	*x = TwinRequest{}
+	mi := &file_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TwinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TwinRequest) ProtoMessage() {}
+
+func (x *TwinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TwinRequest.ProtoReflect.Descriptor instead.
+func (*TwinRequest) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TwinRequest) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *TwinRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *TwinRequest) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+type TwinReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TwinReply) Reset() {
+	*x = TwinReply{}
+	mi := &file_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TwinReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TwinReply) ProtoMessage() {}
+
+func (x *TwinReply) ProtoReflect() protoreflect.Message {
+	mi := &file_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TwinReply.ProtoReflect.Descriptor instead.
+func (*TwinReply) Descriptor() ([]byte, []int) {
+	return file_gateway_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TwinReply) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Welcome is pushed after a hello, and again whenever it changes.
 type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -101,13 +222,14 @@ type Welcome struct {
 	TimeNs        int64                  `protobuf:"fixed64,10,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`           // By the gateway's clock.
 	Listed        *ClusterMap            `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`                            // Only the gateways, by name and key, draining ones too.
 	SameAccess    bool                   `protobuf:"varint,4,opt,name=same_access,json=sameAccess,proto3" json:"same_access,omitempty"` // The device's access has not changed since the last welcome on this connection.
+	Restrictions  *SignedRestrictions    `protobuf:"bytes,90,opt,name=restrictions,proto3" json:"restrictions,omitempty"`               // If set, to be kept instead of the last.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_gateway_proto_msgTypes[1]
+	mi := &file_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +241,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[1]
+	mi := &file_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +254,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{1}
+	return file_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Welcome) GetGrants() []*Grant {
@@ -170,6 +292,13 @@ func (x *Welcome) GetSameAccess() bool {
 	return false
 }
 
+func (x *Welcome) GetRestrictions() *SignedRestrictions {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
 // MoveAdvice asks a device to try another gateway: this one is draining, has
 // lost touch with a shard, or has more than its share.
 type MoveAdvice struct {
@@ -183,7 +312,7 @@ type MoveAdvice struct {
 
 func (x *MoveAdvice) Reset() {
 	*x = MoveAdvice{}
-	mi := &file_gateway_proto_msgTypes[2]
+	mi := &file_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +324,7 @@ func (x *MoveAdvice) String() string {
 func (*MoveAdvice) ProtoMessage() {}
 
 func (x *MoveAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[2]
+	mi := &file_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +337,7 @@ func (x *MoveAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveAdvice.ProtoReflect.Descriptor instead.
 func (*MoveAdvice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{2}
+	return file_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveAdvice) GetAddress() string {
@@ -236,7 +365,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_gateway_proto_msgTypes[3]
+	mi := &file_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +377,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[3]
+	mi := &file_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +390,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{3}
+	return file_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubscribeRequest) GetSubscriptions() []*Subscription {
@@ -288,7 +417,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_gateway_proto_msgTypes[4]
+	mi := &file_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +429,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[4]
+	mi := &file_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +442,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{4}
+	return file_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscription) GetFolder() uint64 {
@@ -350,7 +479,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +491,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[5]
+	mi := &file_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +504,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{5}
+	return file_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Update) GetFolder() uint64 {
@@ -454,7 +583,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +595,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[6]
+	mi := &file_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +608,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{6}
+	return file_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitRequest) GetFolder() uint64 {
@@ -574,7 +703,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +715,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[7]
+	mi := &file_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +728,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{7}
+	return file_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitReply) GetOutcomes() []*Outcome {
@@ -666,7 +795,7 @@ type MissingRequest struct {
 
 func (x *MissingRequest) Reset() {
 	*x = MissingRequest{}
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +807,7 @@ func (x *MissingRequest) String() string {
 func (*MissingRequest) ProtoMessage() {}
 
 func (x *MissingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[8]
+	mi := &file_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +820,7 @@ func (x *MissingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingRequest.ProtoReflect.Descriptor instead.
 func (*MissingRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{8}
+	return file_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MissingRequest) GetFolder() uint64 {
@@ -740,7 +869,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +881,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[9]
+	mi := &file_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +894,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{9}
+	return file_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeepRequest) GetFolder() uint64 {
@@ -791,7 +920,7 @@ type MissingReply struct {
 
 func (x *MissingReply) Reset() {
 	*x = MissingReply{}
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +932,7 @@ func (x *MissingReply) String() string {
 func (*MissingReply) ProtoMessage() {}
 
 func (x *MissingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[10]
+	mi := &file_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +945,7 @@ func (x *MissingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingReply.ProtoReflect.Descriptor instead.
 func (*MissingReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{10}
+	return file_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MissingReply) GetHashes() []byte {
@@ -840,7 +969,7 @@ type PutBlockRequest struct {
 
 func (x *PutBlockRequest) Reset() {
 	*x = PutBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +981,7 @@ func (x *PutBlockRequest) String() string {
 func (*PutBlockRequest) ProtoMessage() {}
 
 func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[11]
+	mi := &file_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +994,7 @@ func (x *PutBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBlockRequest.ProtoReflect.Descriptor instead.
 func (*PutBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{11}
+	return file_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutBlockRequest) GetFolder() uint64 {
@@ -912,7 +1041,7 @@ type Incoming struct {
 
 func (x *Incoming) Reset() {
 	*x = Incoming{}
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1053,7 @@ func (x *Incoming) String() string {
 func (*Incoming) ProtoMessage() {}
 
 func (x *Incoming) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[12]
+	mi := &file_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1066,7 @@ func (x *Incoming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incoming.ProtoReflect.Descriptor instead.
 func (*Incoming) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{12}
+	return file_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Incoming) GetFolder() uint64 {
@@ -995,7 +1124,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1136,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[13]
+	mi := &file_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1149,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{13}
+	return file_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBlockRequest) GetFolder() uint64 {
@@ -1069,7 +1198,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1210,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[14]
+	mi := &file_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1223,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{14}
+	return file_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Wanted) GetFolder() uint64 {
@@ -1122,7 +1251,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1263,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[15]
+	mi := &file_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1276,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{15}
+	return file_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Interest) GetAdded() []uint64 {
@@ -1176,7 +1305,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1317,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[16]
+	mi := &file_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1330,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{16}
+	return file_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Relay) GetFolder() uint64 {
@@ -1240,7 +1369,7 @@ type Carry struct {
 
 func (x *Carry) Reset() {
 	*x = Carry{}
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1381,7 @@ func (x *Carry) String() string {
 func (*Carry) ProtoMessage() {}
 
 func (x *Carry) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[17]
+	mi := &file_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1394,7 @@ func (x *Carry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carry.ProtoReflect.Descriptor instead.
 func (*Carry) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{17}
+	return file_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Carry) GetFolder() uint64 {
@@ -1319,7 +1448,7 @@ type CarryReply struct {
 
 func (x *CarryReply) Reset() {
 	*x = CarryReply{}
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1460,7 @@ func (x *CarryReply) String() string {
 func (*CarryReply) ProtoMessage() {}
 
 func (x *CarryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[18]
+	mi := &file_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1473,7 @@ func (x *CarryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarryReply.ProtoReflect.Descriptor instead.
 func (*CarryReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{18}
+	return file_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CarryReply) GetFull() bool {
@@ -1369,7 +1498,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1510,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[19]
+	mi := &file_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1523,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{19}
+	return file_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Standing) GetFreshGroups() []uint32 {
@@ -1452,7 +1581,7 @@ type GatewayStatsRequest struct {
 
 func (x *GatewayStatsRequest) Reset() {
 	*x = GatewayStatsRequest{}
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1593,7 @@ func (x *GatewayStatsRequest) String() string {
 func (*GatewayStatsRequest) ProtoMessage() {}
 
 func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[20]
+	mi := &file_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1606,7 @@ func (x *GatewayStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatsRequest.ProtoReflect.Descriptor instead.
 func (*GatewayStatsRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{20}
+	return file_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayStatsRequest) GetLimit() uint32 {
@@ -1522,7 +1651,7 @@ type GatewayStats struct {
 
 func (x *GatewayStats) Reset() {
 	*x = GatewayStats{}
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1663,7 @@ func (x *GatewayStats) String() string {
 func (*GatewayStats) ProtoMessage() {}
 
 func (x *GatewayStats) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[21]
+	mi := &file_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1676,7 @@ func (x *GatewayStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStats.ProtoReflect.Descriptor instead.
 func (*GatewayStats) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{21}
+	return file_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayStats) GetConnectedDevices() uint32 {
@@ -1639,7 +1768,7 @@ type TimedSave struct {
 
 func (x *TimedSave) Reset() {
 	*x = TimedSave{}
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1780,7 @@ func (x *TimedSave) String() string {
 func (*TimedSave) ProtoMessage() {}
 
 func (x *TimedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[22]
+	mi := &file_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1793,7 @@ func (x *TimedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimedSave.ProtoReflect.Descriptor instead.
 func (*TimedSave) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{22}
+	return file_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimedSave) GetSave() uint64 {
@@ -1700,7 +1829,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1841,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[23]
+	mi := &file_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1854,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{23}
+	return file_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AwaitRequest) GetFolder() uint64 {
@@ -1758,7 +1887,7 @@ type AwaitReply struct {
 
 func (x *AwaitReply) Reset() {
 	*x = AwaitReply{}
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1899,7 @@ func (x *AwaitReply) String() string {
 func (*AwaitReply) ProtoMessage() {}
 
 func (x *AwaitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[24]
+	mi := &file_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1912,7 @@ func (x *AwaitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitReply.ProtoReflect.Descriptor instead.
 func (*AwaitReply) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{24}
+	return file_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitReply) GetSavedAgoNs() int64 {
@@ -1805,7 +1934,7 @@ type ConnectedDevice struct {
 
 func (x *ConnectedDevice) Reset() {
 	*x = ConnectedDevice{}
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1946,7 @@ func (x *ConnectedDevice) String() string {
 func (*ConnectedDevice) ProtoMessage() {}
 
 func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[25]
+	mi := &file_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1959,7 @@ func (x *ConnectedDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectedDevice.ProtoReflect.Descriptor instead.
 func (*ConnectedDevice) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{25}
+	return file_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConnectedDevice) GetDevice() string {
@@ -1872,7 +2001,7 @@ type Lag struct {
 
 func (x *Lag) Reset() {
 	*x = Lag{}
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2013,7 @@ func (x *Lag) String() string {
 func (*Lag) ProtoMessage() {}
 
 func (x *Lag) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[26]
+	mi := &file_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2026,7 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lag.ProtoReflect.Descriptor instead.
 func (*Lag) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{26}
+	return file_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lag) GetFiles() uint32 {
@@ -1924,7 +2053,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_gateway_proto_msgTypes[27]
+	mi := &file_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2065,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_gateway_proto_msgTypes[27]
+	mi := &file_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2078,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_gateway_proto_rawDescGZIP(), []int{27}
+	return file_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Histogram) GetUpperBoundsS() []float64 {
@@ -1970,12 +2099,21 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"h\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"\xc6\x01\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
 	"\x05homes\x18( \x01(\bR\x05homes\x12\x14\n" +
-	"\x05extra\x18) \x01(\bR\x05extra\"\xb0\x01\n" +
+	"\x05extra\x18) \x01(\bR\x05extra\x12,\n" +
+	"\x0frestrictions_of\x18Z \x01(\x04H\x00R\x0erestrictionsOf\x88\x01\x01\x12\x1a\n" +
+	"\binstance\x18[ \x01(\x06R\binstanceB\x12\n" +
+	"\x10_restrictions_of\"S\n" +
+	"\vTwinRequest\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
+	"\binstance\x18\x03 \x01(\x06R\binstance\"%\n" +
+	"\tTwinReply\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xef\x01\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x17\n" +
@@ -1983,7 +2121,8 @@ const file_gateway_proto_rawDesc = "" +
 	" \x01(\x10R\x06timeNs\x12)\n" +
 	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\x12\x1f\n" +
 	"\vsame_access\x18\x04 \x01(\bR\n" +
-	"sameAccess\"B\n" +
+	"sameAccess\x12=\n" +
+	"\frestrictions\x18Z \x01(\v2\x19.vouch.SignedRestrictionsR\frestrictions\"B\n" +
 	"\n" +
 	"MoveAdvice\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -2146,72 +2285,76 @@ func file_gateway_proto_rawDescGZIP() []byte {
 	return file_gateway_proto_rawDescData
 }
 
-var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_gateway_proto_goTypes = []any{
 	(*HelloRequest)(nil),        // 0: vouch.HelloRequest
-	(*Welcome)(nil),             // 1: vouch.Welcome
-	(*MoveAdvice)(nil),          // 2: vouch.MoveAdvice
-	(*SubscribeRequest)(nil),    // 3: vouch.SubscribeRequest
-	(*Subscription)(nil),        // 4: vouch.Subscription
-	(*Update)(nil),              // 5: vouch.Update
-	(*CommitRequest)(nil),       // 6: vouch.CommitRequest
-	(*CommitReply)(nil),         // 7: vouch.CommitReply
-	(*MissingRequest)(nil),      // 8: vouch.MissingRequest
-	(*KeepRequest)(nil),         // 9: vouch.KeepRequest
-	(*MissingReply)(nil),        // 10: vouch.MissingReply
-	(*PutBlockRequest)(nil),     // 11: vouch.PutBlockRequest
-	(*Incoming)(nil),            // 12: vouch.Incoming
-	(*GetBlockRequest)(nil),     // 13: vouch.GetBlockRequest
-	(*Wanted)(nil),              // 14: vouch.Wanted
-	(*Interest)(nil),            // 15: vouch.Interest
-	(*Relay)(nil),               // 16: vouch.Relay
-	(*Carry)(nil),               // 17: vouch.Carry
-	(*CarryReply)(nil),          // 18: vouch.CarryReply
-	(*Standing)(nil),            // 19: vouch.Standing
-	(*GatewayStatsRequest)(nil), // 20: vouch.GatewayStatsRequest
-	(*GatewayStats)(nil),        // 21: vouch.GatewayStats
-	(*TimedSave)(nil),           // 22: vouch.TimedSave
-	(*AwaitRequest)(nil),        // 23: vouch.AwaitRequest
-	(*AwaitReply)(nil),          // 24: vouch.AwaitReply
-	(*ConnectedDevice)(nil),     // 25: vouch.ConnectedDevice
-	(*Lag)(nil),                 // 26: vouch.Lag
-	(*Histogram)(nil),           // 27: vouch.Histogram
-	nil,                         // 28: vouch.CommitRequest.BrakeUsedEntry
-	(*Grant)(nil),               // 29: vouch.Grant
-	(*ClusterMap)(nil),          // 30: vouch.ClusterMap
-	(*Cursor)(nil),              // 31: vouch.Cursor
-	(*Revision)(nil),            // 32: vouch.Revision
-	(*Block)(nil),               // 33: vouch.Block
-	(*LockNews)(nil),            // 34: vouch.LockNews
-	(*Op)(nil),                  // 35: vouch.Op
-	(*Outcome)(nil),             // 36: vouch.Outcome
+	(*TwinRequest)(nil),         // 1: vouch.TwinRequest
+	(*TwinReply)(nil),           // 2: vouch.TwinReply
+	(*Welcome)(nil),             // 3: vouch.Welcome
+	(*MoveAdvice)(nil),          // 4: vouch.MoveAdvice
+	(*SubscribeRequest)(nil),    // 5: vouch.SubscribeRequest
+	(*Subscription)(nil),        // 6: vouch.Subscription
+	(*Update)(nil),              // 7: vouch.Update
+	(*CommitRequest)(nil),       // 8: vouch.CommitRequest
+	(*CommitReply)(nil),         // 9: vouch.CommitReply
+	(*MissingRequest)(nil),      // 10: vouch.MissingRequest
+	(*KeepRequest)(nil),         // 11: vouch.KeepRequest
+	(*MissingReply)(nil),        // 12: vouch.MissingReply
+	(*PutBlockRequest)(nil),     // 13: vouch.PutBlockRequest
+	(*Incoming)(nil),            // 14: vouch.Incoming
+	(*GetBlockRequest)(nil),     // 15: vouch.GetBlockRequest
+	(*Wanted)(nil),              // 16: vouch.Wanted
+	(*Interest)(nil),            // 17: vouch.Interest
+	(*Relay)(nil),               // 18: vouch.Relay
+	(*Carry)(nil),               // 19: vouch.Carry
+	(*CarryReply)(nil),          // 20: vouch.CarryReply
+	(*Standing)(nil),            // 21: vouch.Standing
+	(*GatewayStatsRequest)(nil), // 22: vouch.GatewayStatsRequest
+	(*GatewayStats)(nil),        // 23: vouch.GatewayStats
+	(*TimedSave)(nil),           // 24: vouch.TimedSave
+	(*AwaitRequest)(nil),        // 25: vouch.AwaitRequest
+	(*AwaitReply)(nil),          // 26: vouch.AwaitReply
+	(*ConnectedDevice)(nil),     // 27: vouch.ConnectedDevice
+	(*Lag)(nil),                 // 28: vouch.Lag
+	(*Histogram)(nil),           // 29: vouch.Histogram
+	nil,                         // 30: vouch.CommitRequest.BrakeUsedEntry
+	(*Grant)(nil),               // 31: vouch.Grant
+	(*ClusterMap)(nil),          // 32: vouch.ClusterMap
+	(*SignedRestrictions)(nil),  // 33: vouch.SignedRestrictions
+	(*Cursor)(nil),              // 34: vouch.Cursor
+	(*Revision)(nil),            // 35: vouch.Revision
+	(*Block)(nil),               // 36: vouch.Block
+	(*LockNews)(nil),            // 37: vouch.LockNews
+	(*Op)(nil),                  // 38: vouch.Op
+	(*Outcome)(nil),             // 39: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
-	29, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
-	30, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
-	4,  // 2: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	31, // 3: vouch.Subscription.after:type_name -> vouch.Cursor
-	32, // 4: vouch.Update.revisions:type_name -> vouch.Revision
-	33, // 5: vouch.Update.blocks:type_name -> vouch.Block
-	31, // 6: vouch.Update.after:type_name -> vouch.Cursor
-	34, // 7: vouch.Update.locks:type_name -> vouch.LockNews
-	35, // 8: vouch.CommitRequest.ops:type_name -> vouch.Op
-	33, // 9: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	28, // 10: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	36, // 11: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	33, // 12: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	33, // 13: vouch.Relay.blocks:type_name -> vouch.Block
-	12, // 14: vouch.Relay.incoming:type_name -> vouch.Incoming
-	33, // 15: vouch.Carry.blocks:type_name -> vouch.Block
-	25, // 16: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	25, // 17: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	27, // 18: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	22, // 19: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	31, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
+	32, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
+	33, // 2: vouch.Welcome.restrictions:type_name -> vouch.SignedRestrictions
+	6,  // 3: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
+	34, // 4: vouch.Subscription.after:type_name -> vouch.Cursor
+	35, // 5: vouch.Update.revisions:type_name -> vouch.Revision
+	36, // 6: vouch.Update.blocks:type_name -> vouch.Block
+	34, // 7: vouch.Update.after:type_name -> vouch.Cursor
+	37, // 8: vouch.Update.locks:type_name -> vouch.LockNews
+	38, // 9: vouch.CommitRequest.ops:type_name -> vouch.Op
+	36, // 10: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	30, // 11: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	39, // 12: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	36, // 13: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	36, // 14: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 15: vouch.Relay.incoming:type_name -> vouch.Incoming
+	36, // 16: vouch.Carry.blocks:type_name -> vouch.Block
+	27, // 17: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	27, // 18: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	29, // 19: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 20: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -2222,14 +2365,15 @@ func file_gateway_proto_init() {
 	file_model_proto_init()
 	file_locks_proto_init()
 	file_control_proto_init()
-	file_gateway_proto_msgTypes[6].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[0].OneofWrappers = []any{}
+	file_gateway_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gateway_proto_rawDesc), len(file_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

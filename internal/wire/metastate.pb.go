@@ -41,6 +41,7 @@ type ShardCommand struct {
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
+	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"` // With commits: that of the group's log. Each recovery begins a later one.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -173,6 +174,13 @@ func (x *ShardCommand) GetBrake() *BrakeRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // Scouting saves replicas lookups that the leader has already made. It never
 // changes what a command does.
 type Scouting struct {
@@ -247,6 +255,8 @@ type ShardState struct {
 	Released       uint64                 `protobuf:"varint,7,opt,name=released,proto3" json:"released,omitempty"`                                  // The last position in the queue of released blocks.
 	Forgotten      uint64                 `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	RunningNs      int64                  `protobuf:"varint,9,opt,name=running_ns,json=runningNs,proto3" json:"running_ns,omitempty"` // A clock that was set once, and moves only as fast as servers run.
+	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                             // As in the last command that had one.
+	Fork           uint64                 `protobuf:"varint,91,opt,name=fork,proto3" json:"fork,omitempty"`                           // The id of the last Fork: a restore's number, or a recovery's era.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -344,6 +354,20 @@ func (x *ShardState) GetRunningNs() int64 {
 	return 0
 }
 
+func (x *ShardState) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ShardState) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
 type FolderState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *Cursor                `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -353,6 +377,7 @@ type FolderState struct {
 	Usage         *Usage                 `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"` // Unset until format 4 touches the folder.
 	Locks         *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
 	Brakes        *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
+	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                              // Those that a revision has followed, oldest first.
 	HasTickets    bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"` // Until some device's has been voided, all are zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -433,6 +458,13 @@ func (x *FolderState) GetLocks() *FolderLocks {
 func (x *FolderState) GetBrakes() *FolderBrakes {
 	if x != nil {
 		return x.Brakes
+	}
+	return nil
+}
+
+func (x *FolderState) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
 	}
 	return nil
 }
@@ -872,6 +904,7 @@ type ControlCommand struct {
 	Recovery      *Recovery              `protobuf:"bytes,12,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Reign         uint64                 `protobuf:"fixed64,20,opt,name=reign,proto3" json:"reign,omitempty"`     // As in HistoryMark.
 	Answered      []string               `protobuf:"bytes,21,rep,name=answered,proto3" json:"answered,omitempty"` // With replicate: servers that are no longer awaited.
+	Reimpose      *Restrictions          `protobuf:"bytes,90,opt,name=reimpose,proto3" json:"reimpose,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -1002,6 +1035,13 @@ func (x *ControlCommand) GetReign() uint64 {
 func (x *ControlCommand) GetAnswered() []string {
 	if x != nil {
 		return x.Answered
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetReimpose() *Restrictions {
+	if x != nil {
+		return x.Reimpose
 	}
 	return nil
 }
@@ -1213,7 +1253,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xef\x03\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\x81\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1233,7 +1273,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12)\n" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
-	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\"\xa5\x01\n" +
+	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
+	"\x03era\x18Z \x01(\x04R\x03era\"\xa5\x01\n" +
 	"\bScouting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\fR\x06absent\x12+\n" +
@@ -1241,7 +1282,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05Found\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"\x91\x02\n" +
+	"\x06_value\"\xb7\x02\n" +
 	"\n" +
 	"ShardState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
@@ -1253,7 +1294,9 @@ const file_metastate_proto_rawDesc = "" +
 	"\breleased\x18\a \x01(\x04R\breleased\x12\x1c\n" +
 	"\tforgotten\x18\b \x01(\x04R\tforgotten\x12\x1d\n" +
 	"\n" +
-	"running_ns\x18\t \x01(\x03R\trunningNs\"\xb5\x02\n" +
+	"running_ns\x18\t \x01(\x03R\trunningNs\x12\x10\n" +
+	"\x03era\x18Z \x01(\x04R\x03era\x12\x12\n" +
+	"\x04fork\x18[ \x01(\x04R\x04fork\"\xd8\x02\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +
@@ -1261,7 +1304,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x0fexpired_time_ns\x18\x04 \x01(\x03R\rexpiredTimeNs\x12\"\n" +
 	"\x05usage\x18( \x01(\v2\f.vouch.UsageR\x05usage\x12(\n" +
 	"\x05locks\x18< \x01(\v2\x12.vouch.FolderLocksR\x05locks\x12+\n" +
-	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\x12\x1f\n" +
+	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\x12!\n" +
+	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12\x1f\n" +
 	"\vhas_tickets\x18Q \x01(\bR\n" +
 	"hasTickets\" \n" +
 	"\x06Ticket\x12\x16\n" +
@@ -1298,7 +1342,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\xed\x04\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\x9e\x05\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1314,7 +1358,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\treplicate\x18\v \x01(\bR\treplicate\x12+\n" +
 	"\brecovery\x18\f \x01(\v2\x0f.vouch.RecoveryR\brecovery\x12\x14\n" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12\x1a\n" +
-	"\banswered\x18\x15 \x03(\tR\banswered\x12(\n" +
+	"\banswered\x18\x15 \x03(\tR\banswered\x12/\n" +
+	"\breimpose\x18Z \x01(\v2\x13.vouch.RestrictionsR\breimpose\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +
@@ -1365,19 +1410,21 @@ var file_metastate_proto_goTypes = []any{
 	(*Usage)(nil),              // 18: vouch.Usage
 	(*FolderLocks)(nil),        // 19: vouch.FolderLocks
 	(*FolderBrakes)(nil),       // 20: vouch.FolderBrakes
-	(*Revision)(nil),           // 21: vouch.Revision
-	(Outcome_Result)(0),        // 22: vouch.Outcome.Result
-	(*Attributes)(nil),         // 23: vouch.Attributes
-	(*ClusterMap)(nil),         // 24: vouch.ClusterMap
-	(*Change)(nil),             // 25: vouch.Change
-	(*CertificateRequest)(nil), // 26: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 27: vouch.IncidentReport
-	(*AuditNote)(nil),          // 28: vouch.AuditNote
-	(*MassChanges)(nil),        // 29: vouch.MassChanges
-	(*Sightings)(nil),          // 30: vouch.Sightings
-	(*TrustChange)(nil),        // 31: vouch.TrustChange
-	(*Subject)(nil),            // 32: vouch.Subject
-	(*Totals)(nil),             // 33: vouch.Totals
+	(*Fork)(nil),               // 21: vouch.Fork
+	(*Revision)(nil),           // 22: vouch.Revision
+	(Outcome_Result)(0),        // 23: vouch.Outcome.Result
+	(*Attributes)(nil),         // 24: vouch.Attributes
+	(*ClusterMap)(nil),         // 25: vouch.ClusterMap
+	(*Change)(nil),             // 26: vouch.Change
+	(*CertificateRequest)(nil), // 27: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 28: vouch.IncidentReport
+	(*AuditNote)(nil),          // 29: vouch.AuditNote
+	(*MassChanges)(nil),        // 30: vouch.MassChanges
+	(*Sightings)(nil),          // 31: vouch.Sightings
+	(*Restrictions)(nil),       // 32: vouch.Restrictions
+	(*TrustChange)(nil),        // 33: vouch.TrustChange
+	(*Subject)(nil),            // 34: vouch.Subject
+	(*Totals)(nil),             // 35: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1391,27 +1438,29 @@ var file_metastate_proto_depIdxs = []int32{
 	18, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
 	19, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
 	20, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	21, // 11: vouch.LogEntry.revision:type_name -> vouch.Revision
-	7,  // 12: vouch.TreeNode.moves:type_name -> vouch.Moves
-	22, // 13: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	23, // 14: vouch.Memo.had:type_name -> vouch.Attributes
-	24, // 15: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	25, // 16: vouch.ControlCommand.change:type_name -> vouch.Change
-	26, // 17: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	27, // 18: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	28, // 19: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	29, // 20: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	30, // 21: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	10, // 22: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	31, // 23: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	32, // 24: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	24, // 25: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	33, // 26: vouch.ControlState.totals:type_name -> vouch.Totals
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 11: vouch.FolderState.forks:type_name -> vouch.Fork
+	22, // 12: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 13: vouch.TreeNode.moves:type_name -> vouch.Moves
+	23, // 14: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	24, // 15: vouch.Memo.had:type_name -> vouch.Attributes
+	25, // 16: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	26, // 17: vouch.ControlCommand.change:type_name -> vouch.Change
+	27, // 18: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	28, // 19: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	29, // 20: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	30, // 21: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	31, // 22: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 23: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	32, // 24: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
+	33, // 25: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	34, // 26: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	25, // 27: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	35, // 28: vouch.ControlState.totals:type_name -> vouch.Totals
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }

@@ -137,7 +137,7 @@ func (x Op_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Verb.Descriptor instead.
 func (Op_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{6, 0}
+	return file_model_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Outcome_Result int32
@@ -192,7 +192,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{7, 0}
+	return file_model_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Content is a file's bytes, cut at multiples of BlockSize, or a link's target.
@@ -442,6 +442,7 @@ type Revision struct {
 	SavedNs       int64                  `protobuf:"fixed64,20,opt,name=saved_ns,json=savedNs,proto3" json:"saved_ns,omitempty"`          // When it was saved, if that was earlier. These do not grow along the log.
 	Origin        *Origin                `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`                             // Set if a rewind made it.
 	Resumed       bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                          // As in its op.
+	Fork          uint64                 `protobuf:"varint,90,opt,name=fork,proto3" json:"fork,omitempty"`                                // Set on the folder's first revision after a Fork, to its id.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +589,66 @@ func (x *Revision) GetResumed() bool {
 	return false
 }
 
+func (x *Revision) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+// Fork is where a restore or a recovery went on with a folder's log. Any history that it gave up shares no more than that.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"` // The last position that it kept.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_model_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_model_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_model_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fork) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Fork) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Origin says whose work a rewind brings back: for each aspect of the file, the
 // position of the earlier revision that it is taken from. Zero is none.
 type Origin struct {
@@ -603,7 +664,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_model_proto_msgTypes[5]
+	mi := &file_model_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +676,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[5]
+	mi := &file_model_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +689,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{5}
+	return file_model_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Origin) GetContent() uint64 {
@@ -699,7 +760,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +772,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +785,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{6}
+	return file_model_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Op) GetId() []byte {
@@ -861,7 +922,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +934,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +947,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{7}
+	return file_model_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetOp() []byte {
@@ -944,7 +1005,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1017,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1030,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{8}
+	return file_model_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1007,7 +1068,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1080,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1093,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{9}
+	return file_model_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Block) GetHash() []byte {
@@ -1076,7 +1137,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1149,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1162,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{10}
+	return file_model_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Patch) GetBase() []byte {
@@ -1135,7 +1196,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1208,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1221,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{11}
+	return file_model_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Range) GetOffset() uint32 {
@@ -1185,7 +1246,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1258,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1271,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{12}
+	return file_model_proto_rawDescGZIP(), []int{13}
 }
 
 var File_model_proto protoreflect.FileDescriptor
@@ -1233,7 +1294,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"9\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xe1\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xf5\x03\n" +
 	"\bRevision\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1255,7 +1316,11 @@ const file_model_proto_rawDesc = "" +
 	"conflictOf\x12\x19\n" +
 	"\bsaved_ns\x18\x14 \x01(\x10R\asavedNs\x12%\n" +
 	"\x06origin\x18\x15 \x01(\v2\r.vouch.OriginR\x06origin\x12\x18\n" +
-	"\aresumed\x182 \x01(\bR\aresumed\"z\n" +
+	"\aresumed\x182 \x01(\bR\aresumed\x12\x12\n" +
+	"\x04fork\x18Z \x01(\x04R\x04fork\"(\n" +
+	"\x04Fork\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"z\n" +
 	"\x06Origin\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x04R\acontent\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
@@ -1343,7 +1408,7 @@ func file_model_proto_rawDescGZIP() []byte {
 }
 
 var file_model_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_model_proto_goTypes = []any{
 	(Kind)(0),           // 0: vouch.Kind
 	(Op_Verb)(0),        // 1: vouch.Op.Verb
@@ -1353,14 +1418,15 @@ var file_model_proto_goTypes = []any{
 	(*Xattr)(nil),       // 5: vouch.Xattr
 	(*Place)(nil),       // 6: vouch.Place
 	(*Revision)(nil),    // 7: vouch.Revision
-	(*Origin)(nil),      // 8: vouch.Origin
-	(*Op)(nil),          // 9: vouch.Op
-	(*Outcome)(nil),     // 10: vouch.Outcome
-	(*Cursor)(nil),      // 11: vouch.Cursor
-	(*Block)(nil),       // 12: vouch.Block
-	(*Patch)(nil),       // 13: vouch.Patch
-	(*Range)(nil),       // 14: vouch.Range
-	(*Empty)(nil),       // 15: vouch.Empty
+	(*Fork)(nil),        // 8: vouch.Fork
+	(*Origin)(nil),      // 9: vouch.Origin
+	(*Op)(nil),          // 10: vouch.Op
+	(*Outcome)(nil),     // 11: vouch.Outcome
+	(*Cursor)(nil),      // 12: vouch.Cursor
+	(*Block)(nil),       // 13: vouch.Block
+	(*Patch)(nil),       // 14: vouch.Patch
+	(*Range)(nil),       // 15: vouch.Range
+	(*Empty)(nil),       // 16: vouch.Empty
 }
 var file_model_proto_depIdxs = []int32{
 	5,  // 0: vouch.Attributes.xattrs:type_name -> vouch.Xattr
@@ -1368,16 +1434,16 @@ var file_model_proto_depIdxs = []int32{
 	6,  // 2: vouch.Revision.place:type_name -> vouch.Place
 	4,  // 3: vouch.Revision.attributes:type_name -> vouch.Attributes
 	3,  // 4: vouch.Revision.content:type_name -> vouch.Content
-	8,  // 5: vouch.Revision.origin:type_name -> vouch.Origin
+	9,  // 5: vouch.Revision.origin:type_name -> vouch.Origin
 	1,  // 6: vouch.Op.verb:type_name -> vouch.Op.Verb
 	0,  // 7: vouch.Op.kind:type_name -> vouch.Kind
 	6,  // 8: vouch.Op.place:type_name -> vouch.Place
 	4,  // 9: vouch.Op.attributes:type_name -> vouch.Attributes
 	3,  // 10: vouch.Op.content:type_name -> vouch.Content
-	8,  // 11: vouch.Op.origin:type_name -> vouch.Origin
+	9,  // 11: vouch.Op.origin:type_name -> vouch.Origin
 	2,  // 12: vouch.Outcome.result:type_name -> vouch.Outcome.Result
-	13, // 13: vouch.Block.patch:type_name -> vouch.Patch
-	14, // 14: vouch.Patch.ranges:type_name -> vouch.Range
+	14, // 13: vouch.Block.patch:type_name -> vouch.Patch
+	15, // 14: vouch.Patch.ranges:type_name -> vouch.Range
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1396,7 +1462,7 @@ func file_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_model_proto_rawDesc), len(file_model_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

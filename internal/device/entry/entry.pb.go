@@ -978,6 +978,7 @@ type Folder struct {
 	RolledBack    bool                   `protobuf:"varint,7,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"` // The snapshot being taken is of another history than the device has seen.
 	Taking        *wire.Cursor           `protobuf:"bytes,45,opt,name=taking,proto3" json:"taking,omitempty"`                           // The position of that snapshot, until it is whole.
 	AddedNs       int64                  `protobuf:"fixed64,40,opt,name=added_ns,json=addedNs,proto3" json:"added_ns,omitempty"`        // When it appeared in the mount.
+	Forks         []*wire.Fork           `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                             // Those in the history that it has followed, oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1074,13 @@ func (x *Folder) GetAddedNs() int64 {
 		return x.AddedNs
 	}
 	return 0
+}
+
+func (x *Folder) GetForks() []*wire.Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
 }
 
 // Aside is a draft, or a finished save, on its way to quarantine.
@@ -1228,7 +1236,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +
 	"\x04from\x18\x03 \x01(\v2\f.vouch.PlaceR\x04from\x12)\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x13.vouch.entry.StoredR\x05bytes\x12\x16\n" +
-	"\x06blocks\x18\x05 \x03(\rR\x06blocks\"\x86\x02\n" +
+	"\x06blocks\x18\x05 \x03(\rR\x06blocks\"\xa9\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1241,7 +1249,8 @@ const file_entry_proto_rawDesc = "" +
 	"\vrolled_back\x18\a \x01(\bR\n" +
 	"rolledBack\x12%\n" +
 	"\x06taking\x18- \x01(\v2\r.vouch.CursorR\x06taking\x12\x19\n" +
-	"\badded_ns\x18( \x01(\x10R\aaddedNs\"^\n" +
+	"\badded_ns\x18( \x01(\x10R\aaddedNs\x12!\n" +
+	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"^\n" +
 	"\x05Aside\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
@@ -1296,6 +1305,7 @@ var file_entry_proto_goTypes = []any{
 	(*wire.Content)(nil),    // 15: vouch.Content
 	(*wire.Op)(nil),         // 16: vouch.Op
 	(*wire.Cursor)(nil),     // 17: vouch.Cursor
+	(*wire.Fork)(nil),       // 18: vouch.Fork
 }
 var file_entry_proto_depIdxs = []int32{
 	11, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
@@ -1319,12 +1329,13 @@ var file_entry_proto_depIdxs = []int32{
 	4,  // 18: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
 	17, // 19: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
 	17, // 20: vouch.entry.Folder.taking:type_name -> vouch.Cursor
-	4,  // 21: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 21: vouch.entry.Folder.forks:type_name -> vouch.Fork
+	4,  // 22: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
