@@ -44,7 +44,7 @@ const TempSuffix = ".tmp"
 type History struct {
 	Folders map[int]*Folder
 	Outages []Outage
-	// Partitions are the times when updates may be delayed: a server was cut off, or several were down.
+	// Partitions are the times when updates may be delayed: several servers were down or cut off.
 	Partitions []Span
 	Kept       []Kept
 	// MissingBlocks is how many retained blocks had no good copy at the end.
@@ -81,6 +81,7 @@ type Save struct {
 
 	Due, Started Time
 	Finished     Time // Fsynced and closed. Unset if it failed, or the power did.
+	Failure      *Failure
 
 	// Only a light device knows its op, and what it was told.
 	Op     wire.ID // Or the revision that it was told the op became.

@@ -136,6 +136,7 @@ func (q *inquiry) account(i int) {
 	acknowledged := save.Told != 0 && (save.Result == wire.Outcome_APPLIED || save.Result == wire.Outcome_CONFLICT_COPY)
 	if save.Finished == 0 {
 		q.Unfinished++
+		q.checkFailure(save)
 		return
 	}
 	if q.landed[i] != unmatched {

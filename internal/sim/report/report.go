@@ -205,15 +205,15 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool, layout Layo
 	return r
 }
 
-// partitions lists when promise 4 allows delay: while a server is cut off, or
-// more than one is out of action. Losing just one is no excuse.
+// partitions lists when promise 4 allows delay: while more than one server
+// is out of action. Losing just one is no excuse, whether it is dead or cut off.
 func partitions(plan *workload.Plan, start check.Time) (spans []check.Span) {
 	disables := func(h workload.Hit) bool { return h.Kind.HitsServers() && h.Kind != workload.Rot }
 	for _, hit := range plan.Hits {
 		overlaps := func(other workload.Hit) bool {
 			return other.Number != hit.Number && disables(other) && other.From <= hit.To && hit.From <= other.To
 		}
-		if disables(hit) && (hit.Kind == workload.Partition || len(hit.Victims) > 1 || slices.ContainsFunc(plan.Hits, overlaps)) {
+		if disables(hit) && (len(hit.Victims) > 1 || slices.ContainsFunc(plan.Hits, overlaps)) {
 			spans = append(spans, check.Span{From: start.Add(hit.From), To: start.Add(hit.To)})
 		}
 	}

@@ -6,6 +6,7 @@ package full
 import (
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"vouch/internal/device"
@@ -283,6 +285,7 @@ func (p *process) save(save workload.Save, due check.Time) (err error) {
 	record := check.Save{Device: int32(p.Number), Kind: save.Kind, Name: save.Target(), Race: int32(save.Race), Due: due, Started: started}
 	if err := a.perform(save, &record); err != nil {
 		slog.Warn("a save failed", "kind", save.Kind, "folder", save.Folder, "name", save.Name, "error", err)
+		record.Failure = &check.Failure{At: p.recorder.Now(), Name: save.Name, Error: err.Error(), Absent: errors.Is(err, syscall.ENOENT)}
 	} else {
 		record.Finished = p.recorder.Now()
 	}
