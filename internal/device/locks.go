@@ -78,6 +78,11 @@ func (d *Device) lockShown(ctx context.Context, path string) (_ locks.File, isNe
 			subject, err = d.core.LockSubject(path)
 		}
 	}
+	for err == nil && d.core.Standing(subject).Moving { // Until then another file can take the path, and its lock.
+		if err = d.locks.AwaitMoved(ctx, subject); err == nil {
+			subject, err = d.core.LockSubject(path)
+		}
+	}
 	if err == nil {
 		switch s := d.core.Standing(subject); {
 		case s.Known:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -136,6 +137,15 @@ func (s *Server) propose(ctx context.Context, d *device, used map[uint64]int64, 
 		d.brakes.note(commit.Folder, counted.Used, now)
 	}
 	return reply, err
+}
+
+// voidTicket passes on a commit's failure. A refusal that its person may answer with a discard is told only once no earlier copy can be taken.
+func (s *Server) voidTicket(ctx context.Context, d *device, request *wire.CommitRequest, failure error) error {
+	if why := wire.DeferralIn(failure); why == nil || why.Reason == wire.Frozen || request.Ticket == nil {
+		return failure
+	}
+	_, err := s.meta.Brake(ctx, &wire.BrakeRequest{Folder: request.Folder, Device: d.peer.Name, VoidTicket: true})
+	return cmp.Or(err, failure)
 }
 
 func (d *device) folderName(id uint64) string {

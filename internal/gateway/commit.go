@@ -29,7 +29,7 @@ func (s *Server) commit(ctx context.Context, c *session, request *wire.CommitReq
 		err = s.commitInTurn(ctx, c.device, turn, request, reply)
 	}
 	if err != nil && !errors.Is(err, series.ErrOutOfTurn) {
-		return nil, err
+		return nil, s.voidTicket(ctx, c.device, request, err)
 	}
 	return reply, nil
 }
@@ -95,17 +95,17 @@ func (s *Server) commitInTurn(ctx context.Context, d *device, turn *series.Membe
 		if len(missing) == 0 {
 			answer, err = turn.Propose(ctx, &wire.ShardCommit{
 				Folder: folder, Device: d.peer.Name, Ops: request.Ops, Epoch: epoch, Unstamped: wire.JoinHashes(e.inherited),
-				SentNs: request.SentNs,
+				SentNs: request.SentNs, Ticket: request.Ticket,
 			}, func(ctx context.Context, commit *wire.ShardCommit) (*wire.ShardCommitReply, error) {
 				proposed := time.Now()
 				defer func() { s.metrics.waited("shard", time.Since(proposed)) }()
 				return s.proposeChecked(ctx, d, request, commit)
 			})
 		}
-		if !answer.GetReconfirm() {
+		if !answer.GetReconfirm() && answer.GetTicket() == 0 {
 			s.noteWaste(request, answer.GetOutcomes())
 		}
-		if len(missing) > 0 || errors.Is(err, series.ErrOutOfTurn) {
+		if reply.Ticket = answer.GetTicket(); reply.Ticket != 0 || len(missing) > 0 || errors.Is(err, series.ErrOutOfTurn) {
 			s.cache.giveReceipts(folder, d, except(hashesOf(e.inline), missing))
 			reply.Missing, reply.Stored = wire.JoinHashes(missing), true
 			return nil

@@ -41,3 +41,34 @@ func TestADeviceThatNeverCommitsIsHeldToTheQuota(t *testing.T) {
 	_, err := c.join("stranger", wire.Permission_NONE, 0).Usage(c.ctx, &wire.UsageRequest{Folders: []uint64{c.folder}})
 	require.Equal(t, rpc.Denied, rpc.CodeOf(err))
 }
+
+func TestALateCopyOfARefusedCommitIsNotTakenOnceNothingRefusesIt(t *testing.T) {
+	c := startCluster(t, gateway.Limits{})
+	setQuota := func(bytes uint64) bool {
+		return c.admin.ChangeUsage(c.ctx, &wire.UsageCommand{Folder: c.folder, Quota: &bytes}) == nil
+	}
+	d, ticket := c.join("laptop", wire.Permission_WRITE, 0), uint64(0)
+	for range 2 { // The shard refuses the first, and the gateway the second.
+		data := random(1000)
+		op := d.create(data)
+		send := func(ticket uint64) (*wire.CommitReply, error) {
+			blocks := []*wire.Block{blockcodec.Encode(wire.Sum(data), data)}
+			return d.SendCommit(c.ctx, &wire.CommitRequest{Folder: c.folder, Ops: []*wire.Op{op}, Blocks: blocks, Ticket: &ticket})
+		}
+		c.eventually(func() bool { return setQuota(100) })
+		_, err := send(ticket)
+		require.Equal(t, wire.OverQuota, wire.DeferralIn(err).GetReason())
+		require.True(t, setQuota(10_000))
+
+		head := c.head()
+		late, err := send(ticket)
+		require.NoError(t, err)
+		require.Empty(t, late.Outcomes)
+		require.Equal(t, head, c.head())
+
+		ticket = late.Ticket
+		meant, err := send(ticket)
+		require.NoError(t, err)
+		require.Len(t, meant.Outcomes, 1)
+	}
+}

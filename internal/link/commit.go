@@ -36,7 +36,7 @@ func (c *Client) SendCommit(ctx context.Context, request *wire.CommitRequest) (*
 	})
 	if err != nil {
 		r.note(nil, request.Number, nil)
-	} else if len(reply.Outcomes) != len(request.Ops) && (len(reply.Outcomes) > 0 || request.Number == 0 && len(reply.Missing) == 0) {
+	} else if len(reply.Outcomes) != len(request.Ops) && (len(reply.Outcomes) > 0 || request.Number == 0 && len(reply.Missing) == 0 && reply.Ticket == 0) {
 		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d ops with %d outcomes", len(request.Ops), len(reply.Outcomes))
 	}
 	return reply, err

@@ -10,6 +10,8 @@
 
 Deleting a file whose save waits for room did not cancel that save, so the folder stayed stuck for a file that nobody wanted. A minute after the deletion, if the servers still refuse it, the save now goes to quarantine.
 
+A model that read that fix found that it took the source of a save by rename for a deleted file, and called a save discarded that still waited. Content that goes on under another name is now wanted, and `status` names that file.
+
 **Cost.** Up to a few dozen small commits when a folder fills. A save that is given up in this way is in that device's quarantine, and not in the folder's history.
 
-**Tests.** `TestWhatFitsGoesWithoutALaterSaveThatDoesNot` (`device/outbox`), `TestADeletedSaveStopsWaitingForRoom` (`device/files`).
+**Tests.** `TestWhatFitsGoesWithoutALaterSaveThatDoesNot` (`device/outbox`), `TestADeletedSaveStopsWaitingForRoom` and `TestASaveByRenameGoesOnWaitingForRoom` (`device/files`).

@@ -11,8 +11,8 @@ It first gives other work 2 s, so that a script on a braked device still gets it
 
 A removed member would then have failed every `wait` for ever, so `vouch discard` now also takes back saves that wait for write access.
 
-A frozen device and a full quota still run to the time-out, and then exit 1. Their gateway may not yet have heard of a thaw, so failing at once would fail healthy scripts.
+A frozen device and a full quota at first still ran to the time-out, since their gateway may not yet have heard of a thaw. The wait now asks again after a second, and fails on that answer. It still sits out the minute after which a deleted save gives up its claim to room.
 
 **Cost.** A script that relied on exit 0 from a braked device has to change. The brake's tests did: they now require exit 1 just when `status` counts a braked file.
 
-**Test.** `TestWaitFailsWhileSavesCannotLeave`, and `Device.WaitOrBrake` throughout `test/brake`.
+**Test.** `TestWaitFailsWhileSavesCannotLeave`, `TestAWaitStopsAtOnceIfSavesAreFrozenOrLackRoom`, and `Device.WaitOrBrake` throughout `test/brake`.

@@ -5,10 +5,7 @@ Each was found by a model that read a fix and tried to break it. None has been t
 | Fault | Cause, from reading | Lead | Script |
 |---|---|---|---|
 | Files purged after a lossless recovery come back. New with [the rule for expired positions](023-restore-and-expiry-erase-work.md), which stays because the old fault erased work | The witness that a position survived expires too | Keep each folder's head at each recovery for good | `purge-after-a-recover-that-lost-nothing-is-undone` |
-| Two devices get one path's lock | `lock` awaits the queue only for a file that the servers do not know | Await a queued move too | `two-devices-lock-one-path-behind-a-queued-rename` |
-| A listed file with a queued rename cannot be opened for writing | `AwaitHead` asks for the servers' place as well as their content | Ask for the content only | `a-listed-file-with-a-queued-rename-cannot-be-opened` |
 | A kept block disk of the previous release is refused after `restore open`. New with [the label](016-block-server-takes-a-foreign-disk.md) | An unlabelled disk names no authority until a rotation | Put the lost servers' keys in the restore | None |
-| Over a quota, a save by rename is called discarded | `giveUpUnwanted` takes the rename's source for a deleted file | Follow the rename | None |
 
 Two tests each failed once, on a machine with about eight runnable threads for each core. `TestADatabaseIsNeverPartedFromItsJournalOnTheWayIn` let a database leave, which is what [a journal that comes a second late](067-copied-database-touched.md) does.
 `TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot` had 71 MiB undelivered against its bound of 64. Neither was traced.

@@ -61,3 +61,39 @@ func TestLocksKeepOddNamesIntact(t *testing.T) {
 	require.Equal(t, "shared/a\xff", string(rows[0].Path))
 	d.Run("lock", d.Path("no\nsuch")).Fails(1, `lock "shared/no\nsuch": `)
 }
+
+func TestALockBehindAnUploadIsOfAPathThatTheServersKnow(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	a, b := bed.Device(1), bed.Device(2)
+	for name, text := range map[string]string{".vouchlocks": "*.psd", "draft": "", "old/shot": "", "still": "", "old.psd": "base"} {
+		a.Write(name, text)
+	}
+	bed.Sync()
+	a.Run("limit", "--upload", "10KiB").OK()
+	writeRandom(t, a.Path("film"), 20<<20, 0o644)
+	for from, to := range map[string]string{"draft": "final", "old": "new", "old.psd": "new.psd"} {
+		require.NoError(t, os.Rename(a.Path(from), a.Path(to)))
+	}
+	locked := make(chan testbed.Result, 2)
+	for _, name := range []string{"final", "new/shot"} {
+		go func() { locked <- a.Run("lock", a.Path(name)) }()
+	}
+	a.Run("lock", a.Path("still")).OK()
+
+	b.Write("old.psd", "newest")
+	soon(t, "the colleague's save shows", func() bool { return a.Read("new.psd") == "newest" && len(locksOn(b)) == 1 })
+	a.Write("new.psd", "made from the newest")
+
+	for _, name := range []string{"final", "new/shot"} {
+		b.Write(name, "theirs")
+		b.Run("lock", b.Path(name)).OK()
+	}
+	require.Empty(t, locked)
+	a.Run("limit", "--upload", "1GiB").OK()
+	for range 2 {
+		(<-locked).Fails(1, "locked by dev2")
+	}
+	bed.RequireSame()
+	require.Equal(t, "made from the newest", b.Read("new.psd"))
+}

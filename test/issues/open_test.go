@@ -11,8 +11,6 @@ var open = []issue{
 	{"copied-state-runs-twice-unnoticed", "both machines got one lock", known.Fails},
 	{"sole-server-that-restarts-waits-for-servers-never-started", "a save is acknowledged: False", known.Fails},
 	{"offline-takes-file-away", "reading the file gives EIO", known.Races},
-	{"a-listed-file-with-a-queued-rename-cannot-be-opened", "with the lock free", known.Races},
-	{"two-devices-lock-one-path-behind-a-queued-rename", "both devices were given the lock", known.Races},
 	{"purge-after-a-recover-that-lost-nothing-is-undone", "'purged': 'secret'", known.Races},
 	{"marker-shows-before-a-database-being-read", "DONE shows, but the catalogue", known.Fails},
 	{"restarted-block-server-copies-garbage-back", "back on the servers that had freed them", known.Races},

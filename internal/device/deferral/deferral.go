@@ -10,6 +10,7 @@ type State struct {
 	resting bool
 	inTurn  bool // Room has been short, and uploads are still waiting.
 	told    bool // To retry, since it last asked. An answer that was on its way by then is out of date.
+	ticket  uint64
 }
 
 // Restarted returns the state of a folder that had been refused so.
@@ -40,7 +41,7 @@ func (s *State) AwaitsApproval() bool { return s.resting && s.last.GetReason() =
 // Released takes the servers' word that the brake is off.
 func (s *State) Released() {
 	if s.Braked() {
-		*s = State{}
+		*s = State{ticket: s.ticket}
 	}
 }
 
@@ -49,7 +50,7 @@ func (s *State) Asking() { s.told = false }
 
 // Deferred takes a refusal.
 func (s *State) Deferred(d *wire.Deferral) {
-	*s = State{last: d, resting: !s.told, inTurn: s.inTurn || d.LacksRoom()}
+	*s = State{last: d, resting: !s.told, inTurn: s.inTurn || d.LacksRoom(), ticket: s.ticket}
 }
 
 // Accepted notes that a commit was answered. An upload that has been refused meanwhile keeps its rest.
@@ -58,6 +59,12 @@ func (s *State) Accepted() {
 		s.last = nil
 	}
 }
+
+// Ticket returns what a commit must carry. The servers void it when they refuse one.
+func (s *State) Ticket() uint64 { return s.ticket }
+
+// Invited takes a new ticket. A commit may be taken with it, so the work can no longer be discarded.
+func (s *State) Invited(ticket uint64) { *s = State{inTurn: s.inTurn, ticket: ticket} }
 
 // Retry says that the answer may have changed.
 func (s *State) Retry() { s.resting, s.told = false, true }

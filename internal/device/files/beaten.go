@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ type defeat struct {
 	parents [][]byte // An op that follows one of these has lost.
 }
 
+func (d defeat) covers(parent []byte) bool {
+	return bytes.Equal(parent, noRevision) || slices.ContainsFunc(d.parents, func(other []byte) bool { return bytes.Equal(other, parent) })
+}
+
 // noteRival runs before a revision from elsewhere enters the remote tree.
 func (c *Core) noteRival(e *file, revision *wire.Revision) {
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
@@ -32,15 +37,20 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 	}
 	ops := c.queued[e.key]
 	switch {
-	case !e.Alive() || e.Agreed == nil || len(ops) == 0 && e.Unsent == nil && e.Draft == nil:
+	case !e.Alive() || !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
 	case slices.ContainsFunc(ops, func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }):
-	case !entry.SameContent(e.Remote.Content, revision.Content):
-		parents := [][]byte{e.Agreed.Parent}
+	case !entry.SameContent(e.Remote.Content, revision.Content), e.Place == nil && revision.Device != c.cfg.Device && !e.Remote.Place.EqualVT(revision.Place):
+		parents := [][]byte{e.Agreed.GetParent()}
 		for _, o := range ops {
 			parents = append(parents, o.Op.Parent)
 		}
 		c.noteDefeat(e, parents...)
 	}
+}
+
+// hasOwnChanges reports whether a file has been changed here in any way that the servers have yet to answer.
+func (c *Core) hasOwnChanges(e *file) bool {
+	return len(c.queued[e.key]) > 0 || e.Unsent != nil || e.Draft != nil || e.AttributesUnsent || e.Vacated()
 }
 
 // noteStaleSave follows every change to an entry. A save that was not made from what its file holds hides that too.
@@ -66,53 +76,123 @@ func (c *Core) noteDefeat(e *file, parents ...[]byte) {
 func (c *Core) giveWayToWinners() {
 	for k, lost := range c.defeats {
 		switch e, ops := c.get(k), c.queued[k]; {
-		case !e.exists() || len(ops) == 0 && e.Unsent == nil && e.Draft == nil:
+		case e == nil || !c.hasOwnChanges(e) || e.Place == nil && !e.Alive():
 			delete(c.defeats, k)
 		case time.Since(lost.since) < beatenPatience || len(ops) == 0 || !k.folder.queue.MaySend() || e.Landed != 0:
-		case slices.ContainsFunc(ops, func(o *op) bool { return o.Outcome != nil || o.State == outbox.Sent }):
+		case slices.ContainsFunc(ops, (*op).mayHaveLanded):
+		case e.Place == nil:
+			c.giveUpDeletion(e, ops)
 		case e.Remote == nil:
 			c.giveUpName(e, ops)
 		case !slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb != wire.Op_SET_ATTRIBUTES && o.Op.Verb != wire.Op_MOVE }):
 			c.takeContentBeneath(e, ops)
-		default:
+		case order.OnlyEdit(ops, (*op).request):
 			c.giveUpFile(e, ops, lost)
+		default:
+			c.giveUpMovedFile(e, ops, lost)
 		}
 	}
+}
+
+func (o *op) mayHaveLanded() bool { return o.Outcome != nil || o.State == outbox.Sent }
+
+// giveUpDeletion shows a file again, with the directories that were deleted around it. The servers will drop those deletions.
+func (c *Core) giveUpDeletion(e *file, ops []*op) {
+	if e.Agreed != nil || c.isOffline(e.folder) || e.folder.Rebuilding || mayMergeWith(ops, e.Remote) {
+		return
+	}
+	if i := slices.IndexFunc(ops, (*op).savesContent); i >= 0 {
+		c.keepApart(ops[i])
+	}
+	delete(c.defeats, e.key)
+	for e != nil && e.Place == nil && e.Agreed == nil && e.Alive() && len(ops) > 0 && !slices.ContainsFunc(ops, (*op).mayHaveLanded) {
+		c.reassign(ops, key{e.folder, c.newID()})
+		c.save(e)
+		above := key{e.folder, e.Remote.Place.Directory}
+		e, ops = c.get(above), c.queued[above]
+	}
+}
+
+func (o *op) savesContent() bool { return o.Op.Content != nil }
+
+func mayMergeWith(ops []*op, revision *wire.Revision) bool {
+	return slices.ContainsFunc(ops, func(o *op) bool { return o.savesContent() && entry.SameContent(o.Op.Content, revision.Content) })
 }
 
 // differFrom reports whether ops save content, and none that the servers would merge with a revision.
 func differFrom(ops []*op, revision *wire.Revision) bool {
-	return slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Content != nil }) &&
-		!slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Content != nil && entry.SameContent(o.Op.Content, revision.Content) })
+	return slices.ContainsFunc(ops, (*op).savesContent) && !mayMergeWith(ops, revision)
 }
 
 // giveUpFile shows a file's queued saves as another file, which becomes their conflict copy.
 func (c *Core) giveUpFile(e *file, ops []*op, lost defeat) {
-	parent := ops[0].Op.Parent
-	if !order.Continue(&wire.Op{Id: parent}, ops, (*op).request) || !differFrom(ops, e.Remote) || !c.couldShowWinner(e) {
+	if !order.Chain(ops, (*op).request) || !differFrom(ops, e.Remote) || !c.couldShowWinner(e) {
 		return
 	}
-	switch copied := c.copyEndingIn(e, parent); {
-	case copied == nil:
-		if !bytes.Equal(parent, noRevision) && !slices.ContainsFunc(lost.parents, func(other []byte) bool { return bytes.Equal(other, parent) }) {
-			return
-		}
+	if copied := c.copyFor(e, ops[0].Op.Parent, lost.covers(ops[0].Op.Parent)); copied != nil {
+		c.showSavesAs(e, copied, cmp.Or(copied.Place, c.freePlace(e.folder, e.Place)))
+		delete(c.defeats, e.key)
+	}
+}
+
+// copyFor returns the entry that is to show a file's saves: the copy that they continue, or else a new one if they have lost. It may be nil.
+func (c *Core) copyFor(e *file, parent []byte, lost bool) *file {
+	copied := c.copyEndingIn(e, parent)
+	switch {
+	case copied == nil && lost:
 		copied = c.add(key{e.folder, c.newID()}, e.Kind)
 		copied.Keep, copied.ConflictOf = e.Keep, e.id
-		c.showSavesAs(e, copied, c.freePlace(e.folder, e.Place))
-	case copied.Draft != nil || copied.Unsent != nil || copied.AttributesUnsent || copied.Vacated() || copied.Link != 0 || c.inUse(copied):
-		return
+	case copied == nil, copied.Draft != nil || copied.Unsent != nil || copied.AttributesUnsent || copied.Vacated() || copied.Link != 0 || c.inUse(copied):
+		return nil
 	default:
 		c.retireNode(copied)
-		c.showSavesAs(e, copied, copied.Place)
 	}
+	return copied
+}
+
+// giveUpMovedFile is giveUpFile for one that was moved too. The moves before its first save are the winner's, and the rest are the copy's.
+func (c *Core) giveUpMovedFile(e *file, ops []*op, lost defeat) {
+	first := slices.IndexFunc(ops, (*op).savesContent)
+	if !differFrom(ops, e.Remote) || !c.couldTakeContent(e) || e.Kind != wire.Kind_FILE || e.Saved.Partial || c.finishing[e.key] > 0 {
+		return
+	}
+	before, saves := slices.Clone(ops[:first]), slices.Clone(ops[first:])
+	stale := lost.covers(saves[0].Op.Parent) || lost.covers(ops[0].Op.Parent) && order.Chain(ops[:first+1], (*op).request)
+	onlyEdits := order.OnlyEdit(saves, (*op).request)
+	if !order.Chain(saves, (*op).request) || !onlyEdits && c.copyEndingIn(e, saves[0].Op.Parent) != nil ||
+		slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_DELETE }) {
+		return
+	}
+	copied := c.copyFor(e, saves[0].Op.Parent, stale)
+	if copied == nil {
+		return
+	}
+	if c.queued[e.key] = saves; onlyEdits {
+		c.showSavesAs(e, copied, cmp.Or(copied.Place, c.freePlace(e.folder, e.Place)))
+		c.queued[e.key] = before
+		c.takeContentBeneath(e, before)
+		return
+	}
+	place := e.Place
+	e.Place, copied.ConflictOf = nil, 0
+	c.showSavesAs(e, copied, place)
+	c.rebind(e, copied)
+	if len(before) > 0 {
+		c.reassign(before, key{e.folder, c.newID()})
+	}
+	e.Agreed, e.Saved, e.Earlier = nil, nil, nil
 	delete(c.defeats, e.key)
+}
+
+// couldTakeContent reports whether a file shows other content than the servers have, and every change to it is queued.
+func (c *Core) couldTakeContent(e *file) bool {
+	return e.Alive() && e.Saved != nil && !entry.SameContent(e.Saved.Content, e.Remote.Content) && e.Agreed != nil && !e.Vacated() && e.Link == 0 &&
+		e.Draft == nil && e.Unsent == nil && !e.AttributesUnsent && !c.inUse(e) && !c.isOffline(e.folder) && !e.folder.Rebuilding
 }
 
 // takeContentBeneath shows new content in a file that was only moved or touched here. The servers will keep both changes.
 func (c *Core) takeContentBeneath(e *file, ops []*op) {
-	if !e.Alive() || e.Saved == nil || entry.SameContent(e.Saved.Content, e.Remote.Content) || e.Agreed == nil || e.Vacated() || e.Link != 0 ||
-		e.Draft != nil || e.Unsent != nil || e.AttributesUnsent || c.inUse(e) || c.isOffline(e.folder) || e.folder.Rebuilding {
+	if !c.couldTakeContent(e) {
 		return
 	}
 	if own := e.Saved.Attributes; c.replace(e) {

@@ -120,6 +120,85 @@ func TestAColleaguesRevisionShowsBeneathAQueuedMoveOrTouch(t *testing.T) {
 	}
 }
 
+func TestAColleaguesRevisionShowsWhateverIsQueuedForItsFile(t *testing.T) {
+	for _, c := range []struct {
+		steps, winner string // The winner's name, both while the steps are queued and after.
+		mine          int
+	}{
+		{"mv d/doc d/moved", "d/moved", 0},
+		{"rm d/doc", "d/doc", 0},
+		{"rm d", "d/doc", 0},
+		{"w d/doc;s;rm d/doc", "d/doc", 0},
+		{"rm d/doc;s;w d/doc", "d/doc", 1},
+		{"mv d/doc d/moved;s;w d/moved", "d/moved", 1},
+		{"mv d/doc d/moved;s;w d/moved;s;w d/moved", "d/moved", 1},
+		{"w d/doc;s;mv d/doc d/mine", "d/doc", 1},
+		{"w d/doc;s;mv d/doc d/mine;s;w d/mine", "d/doc", 1},
+	} {
+		for n := range 8 {
+			isQueued, restarts, editsWinner := n&1 != 0, n&2 != 0, n&4 != 0
+			t.Run(fmt.Sprint(c.steps, ", queued ", isQueued, ", restarts ", restarts, ", edits ", editsWinner), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					b.play("md d;w d/doc")
+					settle(b, a)
+					a.disconnect()
+					a.connectWithoutUploads()
+					a.write("render", noise(1, 6*megabyte))
+					if a.play(c.steps); isQueued {
+						time.Sleep(time.Minute)
+					}
+					b.write("d/doc", "theirs")
+					time.Sleep(10 * time.Second)
+					want := a.read(c.winner)
+					require.Equal(t, "theirs", want)
+					if editsWinner {
+						want = "made from theirs"
+						a.write(c.winner, want)
+					}
+					here := brieflyAll(a.tree())
+					require.Len(t, here, 3+c.mine)
+					require.NoError(t, a.Audit())
+					if restarts {
+						a.kill()
+						a.start()
+						a.connectWithoutUploads()
+					}
+					a.resumeUploads()
+					shown := requireSame(a, b)
+					require.Equal(t, want, shown[c.winner])
+					require.ElementsMatch(t, here, brieflyAll(shown))
+					require.NoError(t, a.Audit())
+				})
+			})
+		}
+	}
+}
+
+func TestAnEditorThatLostOnAMovedFileGoesOnInItsCopy(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.write("doc", "first")
+		settle(b, a)
+		a.disconnect()
+		a.connectWithoutUploads()
+		a.write("render", noise(1, 6*megabyte))
+		editor := a.as(newEditor())
+		editor.play("mv doc moved;s;r moved;w moved;s")
+		b.write("doc", "theirs")
+		for _, text := range []string{"mine again", "my last"} {
+			time.Sleep(10 * time.Second)
+			require.Equal(t, "theirs", a.read("moved"))
+			editor.write("moved", text)
+		}
+		a.resumeUploads()
+		shown := requireSame(a, b)
+		delete(shown, "render")
+		require.Equal(t, "theirs", shown["moved"])
+		require.ElementsMatch(t, []string{"theirs", "my last"}, brieflyAll(shown))
+	})
+}
+
 func brieflyAll(files tree) (all []string) {
 	for _, text := range files {
 		all = append(all, briefly(text))

@@ -91,9 +91,10 @@ func (c *Core) FinishCommit(request *wire.CommitRequest, reply *wire.CommitReply
 	c.mu.Lock()
 	defer c.unlock()
 	c.announceChange() // Some wait for the queue to be asked, though the index may have no change for them.
-	if c.outbox.Finish(request, reply) {
-		f := c.folderWithID(request.Folder)
-		c.saveDeferral(f)
+	f, answered := c.folderWithID(request.Folder), c.outbox.Finish(request, reply)
+	if c.saveDeferral(f); answered {
 		c.finishAnswered(f)
+	} else if reply.GetTicket() != 0 {
+		c.vacancies++ // A power cut must not bring the refusal back, and with it the right to discard.
 	}
 }

@@ -83,7 +83,7 @@ func (c *Core) reportDeferral(s *report.Status, f *folder, unsent int) {
 	if len(braked) == 0 {
 		s.Add(f.Name, "%d changes wait on this device, because %s", unsent, last.Message)
 		if first := f.firstToNeedRoom(); first != nil && last.LacksRoom() {
-			s.Add(c.pathOfOp(first), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
+			s.Add(c.pathOfOp(c.successor(first)), "this is the first save that waits for room. To give it up, and keep it in quarantine: vouch discard")
 		}
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/device/database"
+	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/report"
@@ -51,15 +52,31 @@ func (c *Core) standing(subject locks.File) (s locks.Standing) {
 	for _, e := range c.filesOf(f, subject.ID, subject.Place) {
 		if e.exists() && !s.Exists {
 			s.Path, s.Exists, s.Known, s.Lock = c.path(e), true, e.Alive(), cmp.Or(s.Lock, f.locks.At(e.Place))
+			s.Moving = c.hasUnsentPath(e)
 		}
 		n := c.byEntry[e.key]
 		_, behind := c.incoming[e.key]
 		s.Open = s.Open || n != nil && n.openForWriting()
 		s.Drafted = s.Drafted || e.Draft != nil || c.isHeldDatabase(e) || s.Open && ask(c, f, e.Place, database.Directory.LiveJournal).Hot()
 		s.Unsent = s.Unsent || len(c.queued[e.key]) > 0 || !e.Ignored && e.Refused == "" && (e.Unsent != nil || e.AttributesUnsent || e.Vacated())
-		s.Behind = s.Behind || behind && !e.ShowsRemote()
+		s.Behind = s.Behind || behind && !showsNewestContent(e)
 	}
 	return s
+}
+
+// hasUnsentPath reports whether a file has its path only by a move, of it or of a directory above it, that the servers have yet to get.
+func (c *Core) hasUnsentPath(e *file) bool {
+	for depth := 0; e.exists() && !e.isRoot() && depth <= wire.MaxDepth; depth, e = depth+1, c.parent(e) {
+		if e.Vacated() || slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_MOVE }) {
+			return true
+		}
+	}
+	return false
+}
+
+// showsNewestContent reports whether work that begins now builds on the last save, wherever the file is and whatever its attributes.
+func showsNewestContent(e *file) bool {
+	return e.exists() && e.Alive() && e.Agreed != nil && e.Saved != nil && entry.SameContent(e.Saved.Content, e.Remote.Content)
 }
 
 // AwaitHead implements locks.Files.
@@ -72,8 +89,7 @@ func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole boo
 				refusal = errUnknownFolder
 				return true
 			}
-			// A revision that does not fit stays behind until a person makes room.
-			return c.hasShown(k, head.Seq) || k.folder.Cursor.GetSeq() >= head.Seq && isComing(c.get(k)) && errors.Is(c.stalled[k], syscall.ENOSPC)
+			return c.hasShown(k, head.Seq) || k.folder.Cursor.GetSeq() >= head.Seq && showsNewestContent(c.get(k))
 		}); err != nil || refusal != nil {
 			return cmp.Or(err, refusal)
 		}
@@ -85,7 +101,7 @@ func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole boo
 		k := key{c.folderWithID(head.Folder), head.File}
 		if _, behind := c.incoming[k]; k.folder.Cursor.GetSeq() < head.Seq {
 			return false
-		} else if !behind || c.get(k) != nil && c.get(k).ShowsRemote() {
+		} else if !behind || showsNewestContent(c.get(k)) {
 			return true
 		} else if !c.excused(k) {
 			return false

@@ -1,11 +1,9 @@
 package files_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -84,24 +82,4 @@ func TestQueuedEditsOfAHugeFileTakeLittleMemory(t *testing.T) {
 		a.start()
 	})
 	known.Fails(t, "holds every hash", err)
-}
-
-func TestAColleaguesRevisionShowsThoughTheFileWasMovedAndSavedHere(t *testing.T) {
-	var err error
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.write("doc", "first")
-		settle(b, a)
-		a.disconnect()
-		a.connectWithoutUploads()
-		a.write("render", noise(1, 6*megabyte))
-		a.rename("doc", "moved")
-		time.Sleep(time.Second)
-		a.write("moved", "mine")
-		b.write("doc", "theirs")
-		if time.Sleep(11 * time.Second); !slices.Contains(contents(a.tree()), "theirs") {
-			err = errors.New("the revision was late")
-		}
-	})
-	known.Fails(t, "the revision was late", err)
 }

@@ -18,8 +18,16 @@ const stopPatience = 2 * time.Second
 func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var refused []report.Problem
+	watched := make(chan struct{})
 	go func() {
-		for clock.Sleep(ctx, stopPatience) && len(c.stopped()) == 0 {
+		defer close(watched)
+		// A gateway may hear of a thaw or a new quota a moment after the command, so only the answer to a later question counts.
+		if clock.Sleep(ctx, stopPatience/2) {
+			c.RetryDeferred()
+		}
+		for len(refused) == 0 && clock.Sleep(ctx, stopPatience/2) {
+			refused = c.stopped(true)
 		}
 		cancel()
 	}()
@@ -29,7 +37,12 @@ func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
 			passedOver = passedOver || f.waitsForPerson() && len(f.queue.Ops) > 0
 			return f.waitsForPerson()
 		}})
-		if stopped := c.stopped(); len(stopped) > 0 {
+		if ctx.Err() != nil {
+			if <-watched; len(refused) > 0 {
+				return refused, nil
+			}
+		}
+		if stopped := c.stopped(false); len(stopped) > 0 {
 			return stopped, nil
 		} else if err != nil || !passedOver {
 			return nil, err
@@ -37,18 +50,28 @@ func (c *Core) WaitOrStop(ctx context.Context) ([]report.Problem, error) {
 	}
 }
 
+// whyStopped says why a folder's queue waits for a person, if it does. Any refusal counts that is fresh, unless its cause is about to be set aside.
+func (c *Core) whyStopped(f *folder, fresh bool) string {
+	switch d := &f.queue.Deferral; {
+	case !f.Writer:
+		return noAccess
+	case d.AwaitsApproval():
+		return "braked"
+	case fresh && d.Resting() && !d.Braked() && c.unwanted(f) == nil:
+		return d.Last().Message
+	}
+	return ""
+}
+
 // stopped lists the files whose finished saves wait for a person.
-func (c *Core) stopped() []report.Problem {
+func (c *Core) stopped(fresh bool) []report.Problem {
 	why := map[string]string{}
 	for _, f := range c.allFolders() {
 		var ops []*op
-		reason := "braked"
+		var reason string
 		c.locked(func() {
-			if f.waitsForPerson() {
+			if reason = c.whyStopped(f, fresh); reason != "" {
 				ops = f.unsent()
-			}
-			if !f.Writer {
-				reason = noAccess
 			}
 		})
 		inChunks(c, ops, func(o *op) { why[c.pathOfOp(o)] = reason })

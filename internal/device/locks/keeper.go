@@ -49,6 +49,7 @@ type Standing struct {
 	Lock     *wire.Lock // Whoever holds it.
 	Exists   bool
 	Known    bool   // The servers have it.
+	Moving   bool   // They have it under another path, until a move that was made here is acknowledged.
 	Open     bool   // For writing.
 	Drafted  bool   // It has writes that are not a finished save: in progress, or held.
 	Unsent   bool   // It has changes that are not acknowledged.
@@ -236,12 +237,25 @@ func (k *Keeper) isCurrent(folder uint64, lock *wire.Lock) bool {
 
 // AwaitSent returns once a file's changes are acknowledged. It fails if only a person can bring that about.
 func (k *Keeper) AwaitSent(ctx context.Context, f File) error {
+	return k.await(ctx, f, func(s Standing) (bool, error) {
+		if s.Drafted {
+			return true, errors.New("it is still being written, or is held. Close it, or run `vouch accept` or `vouch discard`")
+		}
+		return !s.Unsent, nil
+	})
+}
+
+// AwaitMoved is AwaitSent for the moves that gave a file its path.
+func (k *Keeper) AwaitMoved(ctx context.Context, f File) error {
+	return k.await(ctx, f, func(s Standing) (bool, error) { return !s.Moving, nil })
+}
+
+func (k *Keeper) await(ctx context.Context, f File, isOver func(Standing) (bool, error)) error {
 	for {
-		switch s := k.files.Standing(f); {
-		case s.Drafted:
-			return errors.New("it is still being written, or is held. Close it, or run `vouch accept` or `vouch discard`")
-		case !s.Unsent:
-			return nil
+		s := k.files.Standing(f)
+		switch over, err := isOver(s); {
+		case over:
+			return err
 		case s.Deferred != "":
 			return errors.New("its changes wait on this device, because " + s.Deferred)
 		case k.servers.Offline() != nil:

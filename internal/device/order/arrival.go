@@ -49,11 +49,15 @@ func OnlyEdit[Op any](queue []Op, op func(Op) *wire.Op) bool {
 // Continue reports whether a file's queued ops are edits, each of the one before, back to an op that has been answered.
 // If that went to a conflict copy, they will too. They are then the copy's, and the winner need not wait for them.
 func Continue[Op any](answered *wire.Op, queue []Op, op func(Op) *wire.Op) bool {
-	for _, o := range queue {
-		if !bytes.Equal(op(o).Parent, answered.Id) {
+	return len(queue) > 0 && bytes.Equal(op(queue[0]).Parent, answered.Id) && Chain(queue, op) && OnlyEdit(queue, op)
+}
+
+// Chain reports whether each of a file's queued ops follows the one before.
+func Chain[Op any](queue []Op, op func(Op) *wire.Op) bool {
+	for i := 1; i < len(queue); i++ {
+		if !bytes.Equal(op(queue[i]).Parent, op(queue[i-1]).Id) {
 			return false
 		}
-		answered = op(o)
 	}
-	return len(queue) > 0 && OnlyEdit(queue, op)
+	return true
 }

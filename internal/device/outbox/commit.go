@@ -116,7 +116,7 @@ func (b *Outbox[O]) Send(c *Commit[O]) *wire.CommitRequest {
 		slices.ContainsFunc(c.Ops, func(o O) bool { return !o.pending().isReady() }) {
 		return nil
 	}
-	request := &wire.CommitRequest{Folder: q.folder.Id, Blocks: c.inline}
+	request := &wire.CommitRequest{Folder: q.folder.Id, Blocks: c.inline, Ticket: new(q.Deferral.Ticket())}
 	for i, o := range c.Ops {
 		p := o.pending()
 		if p.State = Sent; p.confirmed && len(p.lacking) == 0 {
@@ -180,6 +180,9 @@ func (b *Outbox[O]) settle(c *Commit[O]) (answered bool) {
 	}
 	if reply == nil && c.request.Number == 0 {
 		q.tryFewer(c.Ops)
+	} else if reply.GetTicket() != 0 {
+		q.Deferral.Invited(reply.Ticket)
+		b.Uploadable.Raise()
 	}
 	missing := map[wire.Hash]bool{}
 	for _, hash := range wire.SplitHashes(reply.GetMissing()) {

@@ -61,7 +61,7 @@ func (s *Sender) Commit(ctx context.Context, batch Batch) ([]*wire.Outcome, erro
 		if request == nil {
 			continue
 		}
-		request.Series = 0 // It must not end the one that a core has out in this folder.
+		request.Series, request.Ticket = 0, nil // It must not end the series that a core has out in this folder, and is never discarded.
 		reply, err := s.commit(ctx, request)
 		if err != nil {
 			return nil, err

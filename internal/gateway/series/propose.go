@@ -39,7 +39,7 @@ func (m *Member) Propose(ctx context.Context, commit *wire.ShardCommit, propose 
 	s.mu.Unlock()
 	reply, err := propose(ctx, merged)
 	s.mu.Lock()
-	if err != nil || reply.Reconfirm {
+	if err != nil || reply.Reconfirm || reply.Ticket != 0 {
 		return reply, err
 	}
 	outcomes := reply.Outcomes
@@ -74,7 +74,7 @@ func merge(group []*Member) *wire.ShardCommit {
 	if len(group) == 1 {
 		return first
 	}
-	merged := &wire.ShardCommit{Folder: first.Folder, Device: first.Device, Epoch: first.Epoch}
+	merged := &wire.ShardCommit{Folder: first.Folder, Device: first.Device, Epoch: first.Epoch, Ticket: first.Ticket}
 	for _, m := range group {
 		merged.Ops, merged.Unstamped = append(merged.Ops, m.commit.Ops...), append(merged.Unstamped, m.commit.Unstamped...)
 		merged.Epoch, merged.SentNs = min(merged.Epoch, m.commit.Epoch), max(merged.SentNs, m.commit.SentNs)

@@ -55,6 +55,7 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	case command.Usage != nil:
 		s.changeUsage(command.Usage, command.TimeNs)
 	case command.Brake != nil:
+		s.voidTicket(command.Brake)
 		s.decideBrake(command.Brake, command.TimeNs)
 	case s.State.Format >= command.Format && command.RunningNs == 0: // Commits leave it as it is.
 		return s.Result, nil
@@ -80,6 +81,9 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, timeNs: timeNs, sentNs: commit.SentNs}
 	reply.Unlimited = w.folder.Usage.GetQuota() == 0
 	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
+		return reply
+	}
+	if reply.Ticket = w.ticketFor(commit); reply.Ticket != 0 {
 		return reply
 	}
 	if w.applyBrake(commit, reply); reply.Deferral != nil {

@@ -18,6 +18,7 @@
 //	K folder device            Brake
 //	B folder device            a device that is stopped
 //	D folder device            Brake, as it stopped: what got through has not been dealt with
+//	T folder device            Ticket
 //	L folder dir name          Lock
 //	H folder device            LockHolder
 //	q period folder [id]       a log, or a memo, that expiry has to visit
@@ -57,6 +58,7 @@ const (
 	brakeTag    = 'K'
 	stopTag     = 'B'
 	damageTag   = 'D'
+	ticketTag   = 'T'
 	lockTag     = 'L'
 	holderTag   = 'H'
 	queueTag    = 'q'
