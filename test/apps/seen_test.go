@@ -1,7 +1,6 @@
 package apps
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 func TestVimsBackupOutsideTheFolderIsNoReading(t *testing.T) {
@@ -98,7 +96,7 @@ func TestAProgramKnowsWhatAChildReadsForIt(t *testing.T) {
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
 	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.
-	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo"}
+	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo", "runs another command": "six\ntwo"}
 	for name, c := range map[string]struct{ before, after, want string }{
 		"regenerates":              {"echo one >f", "echo two >f", "two"},
 		"takes turns":              {`x=$(cat f); echo "$x" more >f`, `x=$(cat f); echo "$x" mine >f`, "six mine"},
@@ -124,16 +122,7 @@ func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 			script.do(c.after)
 			script.quit("exit")
 			settle(t, bed)
-			got := sh(t, b, "cat f; shopt -s nullglob; cat /dev/null *conflict*")
-			if name != "hands it to a command" || !testbed.AsUser() {
-				require.Equal(t, c.want, got)
-				return
-			}
-			var fault error
-			if got != c.want {
-				fault = fmt.Errorf("the colleague is left with %q", got)
-			}
-			known.Fails(t, `left with "five mine"`, fault)
+			require.Equal(t, c.want, sh(t, b, "cat f; shopt -s nullglob; cat /dev/null *conflict*"))
 		})
 	}
 }

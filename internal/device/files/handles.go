@@ -119,6 +119,8 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		return 0, syscall.ELOOP
 	case c.isReplacedDatabase(n, flags):
 		return 0, syscall.ESTALE // The kernel looks the name up again.
+	case c.hidesLostPush(p, n):
+		return 0, syscall.EACCES
 	case opensForWriting(flags) && !n.folder.Writer:
 		return 0, syscall.EROFS
 	case opensForWriting(flags) && c.lockAgainst(n) != nil:

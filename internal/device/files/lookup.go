@@ -31,8 +31,8 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 	case errors.Is(err, syscall.ENOENT):
 		c.seen.Miss(p, path)
 		return attr, true, err
-	case err == nil && attr.Mode.IsRegular() && c.seen.IsMissed(path):
-		if !again {
+	case err == nil && attr.Mode.IsRegular():
+		if c.descend(p, parent.folder, placeIn(parent.id, name)); !again && c.seen.IsMissed(path) {
 			c.seen.Find(p, path)
 		}
 		return attr, c.seen.IsMissed(path), nil

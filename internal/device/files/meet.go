@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -34,6 +35,24 @@ func (c *Core) meet(program *seen.Program, e *file) {
 func (c *Core) meetToChange(program *seen.Program, e *file) {
 	program.BeginChange(e.id)
 	c.meet(program, e)
+	program.TraceChange(c.targetOf(e))
+}
+
+// descend runs before a process finds or writes the file at a place.
+func (c *Core) descend(p Process, f *folder, place *wire.Place) {
+	if place == nil {
+		return
+	}
+	var names [][]byte
+	for e := c.get(key{f, place.Directory}); e.exists() && e.Place != nil; e = c.parent(e) {
+		names = append(names, e.Place.Name)
+	}
+	above, hash := make([]uint64, len(names)), f.Id
+	for i, name := range slices.Backward(names) {
+		hash = xxh3.HashSeed(name, hash)
+		above[i] = hash
+	}
+	c.seen.Descend(p, xxh3.HashSeed(place.Name, hash), above)
 }
 
 // markAsTheirs has a file's content count as a colleague's, whoever wrote it.

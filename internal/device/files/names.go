@@ -69,6 +69,7 @@ func (c *Core) makeWhole(directory Node, name string, kind wire.Kind, mode fs.Fi
 	if err != nil {
 		return Attr{}, err
 	}
+	c.seen.MakeName(c.pathOf(parent.folder, place))
 	e := c.arrive(0, parent, place, kind)
 	e.TouchedNs = 0
 	c.stamp(e)

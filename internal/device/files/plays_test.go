@@ -219,7 +219,9 @@ func TestAProgramThatFoundNoFileReplacesNoneThatCameSince(t *testing.T) {
 		"w f":                {unread, "step 0 of a"},
 		"w f;s;w f":          {"step 2 of a", unread},
 		"w f.tmp;mv f.tmp f": {unread, "step 0 of a"},
-		"stat f;w f":         {"step 1 of a"}, // It waited for the file.
+		"stat f;w f":         {unread, "step 1 of a"}, // As a library's move does.
+		"stat f;stat f;w f":  {unread, "step 2 of a"}, // And its copy.
+		"stat f;s;w f":       {"step 2 of a"},         // It took note of the file, and went on.
 		"r f;w f":            {"step 1 of a"},
 		"rm f":               nil,
 	} {

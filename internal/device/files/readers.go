@@ -27,6 +27,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 	}
 	for _, e := range c.entriesOf(n) {
 		if c.meet(program, e); h.writable() {
+			c.descend(h.opener, e.folder, e.Place)
 			program.Create(c.targetOf(e))
 		}
 		t, size := c.targetOf(e), int64(e.Saved.GetContent().GetSize())
@@ -37,6 +38,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		if e.isPrivate() && e.Place != nil {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
+		program.TraceOpen(t)
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case c.isPartOfOfficeSave(h, e, stale), stale && n.hidesLastSave():

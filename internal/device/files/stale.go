@@ -51,9 +51,10 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 	if !h.wrote {
 		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
 	}
+	begins := change.data != nil && change.offset == 0 && h.harm == seen.Replace && h.overwriting == seen.Overwriting{} // A shell may have emptied it for this command.
 	harm := h.overwriting.Add(seen.Edit{Offset: change.offset, End: change.end, HasData: change.data != nil, Empties: change.empties}, int64(c.savedOf(n).GetContent().GetSize()))
 	isAdopted := n.work.author == nil && n.work.Parent != nil // Whatever it does to an orphan makes a conflict copy, for its next save to continue.
-	if harm <= h.harm && !isAdopted && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
+	if harm <= h.harm && !isAdopted && !begins && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
 		return false
 	}
 	if r := c.rereadings[h]; p == 0 && r != nil {
@@ -64,7 +65,11 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 
 func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 	w, program, parent := n.work, c.seen.Program(p), n.work.Parent
-	if e := c.entryOf(n); e != nil && e.Saved == nil {
+	e := c.entryOf(n)
+	if e != nil {
+		c.descend(p, e.folder, cmp.Or(e.Intended, e.Place))
+	}
+	if e != nil && e.Saved == nil {
 		t := c.rivalOf(e, cmp.Or(e.Intended, e.Place))
 		program.Fill(t.Path)
 		parent = c.continuation(e.folder, program, t, harm, parent)
@@ -176,6 +181,7 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 		born = birth{}
 	}
 	author, t := cmp.Or(born.author, mover), c.rivalOf(source, place)
+	c.descend(p, source.folder, place)
 	for _, program := range []*seen.Program{author, mover} {
 		if replaces {
 			c.meetToChange(program, heir)

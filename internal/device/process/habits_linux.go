@@ -7,18 +7,26 @@ import (
 	"strings"
 )
 
-// onlyLooks reports whether a command line is git's, and of a command that works without the lock on the index.
-func onlyLooks(arguments string) bool {
+// gitCommand returns which of git's commands a command line runs, or nothing.
+func gitCommand(arguments string) string {
 	words := strings.Split(arguments, "\x00")
+	if command, isNamed := strings.CutPrefix(path.Base(words[0]), "git-"); isNamed {
+		return command
+	}
 	for i := 1; i < len(words) && path.Base(words[0]) == "git"; i++ {
 		switch word := words[i]; {
 		case slices.Contains([]string{"-c", "-C", "--git-dir", "--work-tree", "--namespace"}, word):
 			i++
 		case !strings.HasPrefix(word, "-"):
-			return slices.Contains([]string{"status", "diff", "describe"}, word)
+			return word
 		}
 	}
-	return false
+	return ""
+}
+
+// onlyLooks reports a command of git that works without the lock on the index.
+func onlyLooks(command string) bool {
+	return slices.Contains([]string{"status", "diff", "describe"}, command)
 }
 
 var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)

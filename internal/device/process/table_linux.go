@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/seen"
 )
 
 // Outsider stands for every program outside this pid namespace, to which the kernel gives no id here.
@@ -35,11 +37,12 @@ type Table struct {
 	recent *simplelru.LRU[*watch, struct{}] // Each holds a reference.
 	spares []int
 	exits  exits
+	mount  []string
 }
 
-// NewTable returns a Table that watches nothing yet.
-func NewTable() *Table {
-	t := &Table{known: map[files.Process]*watch{}}
+// NewTable returns a Table that watches nothing yet. It takes each spelling of the mount's path.
+func NewTable(mount ...string) *Table {
+	t := &Table{mount: mount, known: map[files.Process]*watch{}}
 	t.stats, _ = simplelru.NewLRU(remembered, func(_ uint32, fd int) { t.close(fd) })
 	t.owners, _ = simplelru.NewLRU[uint32, files.Process](16*remembered, nil)
 	t.recent, _ = simplelru.NewLRU(remembered, func(w *watch, _ struct{}) { w.release() })
@@ -154,9 +157,13 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	info.IsPlugIn = strings.Contains(executable, "/plug-ins/") || strings.Contains(executable, "/plugins/")
 	info.IsShell = finished.Command{Executable: nameOf(executable)}.IsShell()
 	info.IsVersionControl = isVersionControl(p, executable)
-	info.OnlyLooks = info.IsVersionControl && onlyLooks(argumentsOf(p))
+	if info.IsVersionControl || path.Base(executable) == "git-upload-pack" {
+		command := gitCommand(argumentsOf(p))
+		info.OnlyLooks, info.ServesFetch = onlyLooks(command), command == "upload-pack"
+	}
 	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
+	info.Outside = func() seen.Outside { return t.outsideOf(p, info.Parent) }
 	return info, true
 }
 

@@ -23,6 +23,10 @@ type Program struct {
 	lastRead *Rereading // See Program.BeginChange.
 	isSketch bool       // It was described for a lookup.
 
+	output    *Outside         // As at its first read.
+	source    *Program         // The reader that its latest change draws on. See Program.TraceChange.
+	descended map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
+
 	gaps   Gaps
 	byPath map[uint64]*dated
 	byFile map[uint64]*dated
@@ -30,6 +34,9 @@ type Program struct {
 
 // IsVersionControl is as in ProcessInfo, and false for nil.
 func (p *Program) IsVersionControl() bool { return p != nil && p.info.IsVersionControl }
+
+// ServesFetch is as in ProcessInfo.
+func (p *Program) ServesFetch() bool { return p.info.ServesFetch }
 
 // OnlyLooks is as in ProcessInfo. It asks again, since a shell may just have become its last command.
 func (p *Program) OnlyLooks() bool {
@@ -107,6 +114,7 @@ func (p *Program) Read(t Target) {
 	p.lastRead = nil
 	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
+	p.noteTrace(t)
 	for _, l := range p.listeners() {
 		switch old, knows := l.own(t); {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.

@@ -151,5 +151,10 @@ func (p *Program) informantBelow(ancestor *Program, t Target) (*Program, Record)
 			}
 		}
 	}
+	if p != nil {
+		if r, knows := p.source.own(t); knows {
+			return p.source, r
+		}
+	}
 	return nil, Record{}
 }

@@ -22,6 +22,7 @@ type ProcessInfo struct {
 	IsShell          bool
 	IsVersionControl bool    // It keeps what it replaces or deletes, as git does in a checkout.
 	OnlyLooks        bool    // It is a command of git that reports, such as status.
+	ServesFetch      bool    // It is git, reading a repository for a fetch or a clone.
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsViewer         bool    // It puts what it reads before a person, as a pager does.
 	IsFork           bool    // It still runs the program of the process that started it.
@@ -33,6 +34,8 @@ type ProcessInfo struct {
 	Rests func() bool
 	// Descriptors returns what it has open just now, by number: a path, or the name of a pipe. It may be nil.
 	Descriptors func() map[int]string
+	// Outside returns what it uses beyond the mount just now. It may be nil.
+	Outside func() Outside
 }
 
 const (
@@ -56,6 +59,7 @@ type Table struct {
 	ownSaves  *simplelru.LRU[uint64, Version] // By file.
 	ways      *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
 	misses    *simplelru.LRU[uint64, []*miss] // By path.
+	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -63,7 +67,8 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ownSaves, _ := simplelru.NewLRU[uint64, Version](maxOwnSaves, nil) // It only fails for a bad size.
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
-	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses}
+	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
+	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses, traces: traces}
 }
 
 // Program returns the program that a process is, or is a plug-in of.

@@ -1,0 +1,85 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/seen"
+)
+
+// copiers take only files as operands, and write the last.
+var copiers = regexp.MustCompile(`^(cp|mv|install|rsync|convert|magick|ffmpeg)$`)
+
+// operandsOf returns the words of a command line that may be its input files, and those that surely are its output.
+func operandsOf(words []string) (from, to []string) {
+	name := path.Base(words[0])
+	copies, hasScript := copiers.MatchString(name), finished.IsInterpreter(name) && finished.ScriptOf(words) != "" && !slices.Contains(words, "-m")
+	for i, word := range words[1:] {
+		option, value, _ := strings.Cut(word, "=")
+		switch {
+		case option == "of" || option == "--output":
+			to = append(to, value)
+		case words[i] == "-o" && path.IsAbs(word):
+			to = append(to, word)
+		case option == "if" || path.IsAbs(value):
+			from = append(from, value)
+		case word == "" || word[0] == '-':
+		case hasScript:
+			hasScript = false
+		case copies && i == len(words)-2:
+			to = append(to, word)
+		case copies || path.IsAbs(word):
+			from = append(from, word)
+		}
+	}
+	return from, to
+}
+
+// outsideOf only reads links, which asks no file system anything. What a process has from its
+// parent, such as a script's log, is not its own. Nor is anything a shell's but a redirection.
+func (t *Table) outsideOf(p, parent files.Process) (outside seen.Outside) {
+	const output, errors = 1, 2
+	words := strings.Split(strings.TrimSuffix(argumentsOf(p), "\x00"), "\x00")
+	isShell := finished.Command{Executable: nameOf(words[0])}.IsShell()
+	if !isShell {
+		outside.From, outside.To = operandsOf(words)
+	}
+	directory, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", p))
+	held := descriptorsOf(p)
+	for number, open := range held {
+		if !t.isOutside(open) || number == errors || isShell && number > errors {
+			continue
+		}
+		switch inherited, _ := os.Readlink(descriptorPath(parent, number)); {
+		case open == inherited:
+		case number == output:
+			outside.To = append(outside.To, open)
+		default:
+			outside.From = append(outside.From, open)
+		}
+	}
+	resolve := func(names []string) (resolved []string) {
+		for _, name := range names {
+			if !path.IsAbs(name) {
+				name = path.Join(directory, name)
+			}
+			if name = path.Clean(name); t.isOutside(name) {
+				resolved = append(resolved, name)
+			}
+		}
+		return resolved
+	}
+	return seen.Outside{From: resolve(outside.From), To: resolve(outside.To), IsHidden: len(held) == 0}
+}
+
+// isOutside reports a path beyond the mount that may hold a copy.
+func (t *Table) isOutside(name string) bool {
+	within := func(directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
+	return path.IsAbs(name) && !slices.ContainsFunc(t.mount, within) && (within("/dev/shm") || !within("/dev") && !within("/proc") && !within("/sys"))
+}

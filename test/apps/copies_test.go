@@ -1,0 +1,73 @@
+package apps
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+)
+
+const replaced, keptBeside = "mine", "theirs\nmine"
+
+// race has a script take two steps, between which a colleague writes d/f. It returns that file and its conflict copies.
+func race(t *testing.T, start, before, after string) string {
+	t.Helper()
+	bed, a, b := pair(t)
+	sh(t, b, start)
+	bed.Sync()
+	script := startSession(t, a, "bash", "echo answered")
+	script.do("echo mine >$OUTSIDE/template; " + before)
+	bed.Sync()
+	sh(t, b, "mkdir -p d; echo theirs >d/f")
+	bed.Sync()
+	script.do(after)
+	script.quit("exit")
+	settle(t, bed)
+	return sh(t, b, "shopt -s nullglob; cat d/f d/*conflict*")
+}
+
+func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) {
+	need(t, "python3", "rsync")
+	const edit, apart = "; sed -i s/first/mine/ $OUTSIDE/f", "set -m; " // As on a terminal, each command is then a job of its own.
+	for name, c := range map[string]struct{ before, after, want, ifHidden string }{
+		"copied out and back":   {apart + "cp d/f $OUTSIDE" + edit, "cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"and moved back":        {apart + "cp d/f $OUTSIDE" + edit, "mv $OUTSIDE/f d/f", keptBeside, keptBeside},
+		"and redirected back":   {apart + "cp d/f $OUTSIDE" + edit, "cat $OUTSIDE/f >d/f", keptBeside, keptBeside},
+		"and saved twice":       {apart + "cp d/f $OUTSIDE" + edit, "cp /etc/passwd $OUTSIDE/f; cp $OUTSIDE/f d; cp $OUTSIDE/template $OUTSIDE/f; cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"a whole directory":     {apart + "rsync -a d/ $OUTSIDE/" + edit + "; rm $OUTSIDE/template", "rsync -a $OUTSIDE/ d/", keptBeside, keptBeside},
+		"by way of a second":    {"cat d/f >$OUTSIDE/x; sed s/first/mine/ $OUTSIDE/x >$OUTSIDE/y", "cp $OUTSIDE/y d/f", keptBeside, keptBeside},
+		"through a filter":      {"sed s/first/mine/ <d/f | cat >$OUTSIDE/x", "mv $OUTSIDE/x d/f", keptBeside, keptBeside},
+		"into a substitution":   {"cp d/f $OUTSIDE" + edit, `echo "$(cat $OUTSIDE/f)" >d/f`, keptBeside, keptBeside},
+		"past a later look":     {"cp d/f $OUTSIDE" + edit, "wc d/f; cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"copied out again":      {"cp d/f $OUTSIDE", "cp d/f $OUTSIDE; sed -i s/theirs/mine/ $OUTSIDE/f; cp $OUTSIDE/f d", replaced, replaced},
+		"another job's file":    {apart + "cp d/f $OUTSIDE/x", "cp $OUTSIDE/template d/f", replaced, replaced},
+		"replaced if different": {"cmp -s $OUTSIDE/template d/f", "cmp -s $OUTSIDE/template d/f || cp $OUTSIDE/template d/f", replaced, replaced},
+		"never read":            {"cp $OUTSIDE/template d/f", "cp $OUTSIDE/template d/f", replaced, replaced},
+		"only counted":          {"wc d/f", "echo mine | dd status=none of=d/f", replaced, keptBeside},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testbed.AsUser() {
+				c.want = c.ifHidden
+			}
+			require.Equal(t, c.want, race(t, "mkdir d; echo first >d/f", c.before, c.after))
+		})
+	}
+}
+
+func TestAJobThatFoundNothingReplacesNoFileThatCameSince(t *testing.T) {
+	need(t, "python3")
+	const python = `coproc python3 -u -c "import os, shutil, subprocess, time; t = os.environ['OUTSIDE'] + '/template'; print(os.path.exists('d/f')); `
+	const begin, end = `"; read <&$COPROC`, "echo >&${COPROC[1]}; wait"
+	for name, c := range map[string]struct{ start, before, after, want string }{
+		"no directory":       {"", "[ -e d/f ]", "mkdir -p d; echo mine >d/f", keptBeside},
+		"which it then made": {"", "[ -e d/f ] || mkdir d", "cp $OUTSIDE/template d/f", keptBeside},
+		"and regenerates":    {"", "[ -d d ] || mkdir d; echo first >d/f", "echo mine >d/f", replaced},
+		"and finds the file": {"", "[ -e d/f ]", "[ -e d/f ] && echo mine >d/f", replaced},
+		"shutil.copy":        {"mkdir d", python + "input(); shutil.copy(t, 'd/f')" + begin, end, keptBeside},
+		"shutil.move":        {"", python + "input(); shutil.move(t, 'd/f')" + begin, end, keptBeside},
+		"a child of Python":  {"mkdir d", python + "input(); subprocess.run(['cp', t, 'd/f'])" + begin, end, keptBeside},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, race(t, c.start, c.before, c.after)) })
+	}
+}
