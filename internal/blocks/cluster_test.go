@@ -43,8 +43,8 @@ var slots = make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0), 6)/2))
 
 // oneShard stands in for the metadata servers.
 type oneShard struct {
-	cluster atomic.Pointer[wire.ClusterMap]
-	cutOff  atomic.Bool
+	cluster          atomic.Pointer[wire.ClusterMap]
+	cutOff, wentBack atomic.Bool
 
 	mu       sync.Mutex
 	epoch    uint64
@@ -57,6 +57,18 @@ func (m *oneShard) FetchMap(context.Context) (*wire.ClusterMap, error) { return 
 func (m *oneShard) Run(ctx context.Context) error                      { <-ctx.Done(); return nil }
 func (m *oneShard) InTouch() bool                                      { return !m.cutOff.Load() }
 func (m *oneShard) Expire(context.Context, uint32) error               { return nil }
+
+func (m *oneShard) Witness(context.Context) {}
+func (m *oneShard) Mark(context.Context, uint32) (*wire.HistoryMark, error) {
+	return &wire.HistoryMark{Reign: 1}, nil
+}
+
+func (m *oneShard) CheckHistory(_ context.Context, _ uint32, mark *wire.HistoryMark) error {
+	if mark != nil && m.wentBack.Load() {
+		return rpc.Errorf(rpc.Unavailable, "that history has been given up")
+	}
+	return nil
+}
 
 func (m *oneShard) locked(do func()) {
 	m.mu.Lock()

@@ -30,6 +30,18 @@ func TestRepairDoesNotUndoADeleteThatOthersHaveYetToHear(t *testing.T) {
 	require.Equal(t, wire.CopyState_GOOD, fetch(floor), "a later commit has stamped it")
 }
 
+func TestADeleteFromAnotherHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	blocks := c.upload(1, 500)
+	c.eventually("three copies", c.copiesOf(blocks, 3))
+	c.meta.wentBack.Store(true)
+	report, err := c.admin.Whole(t.Context(), 0)
+	require.NoError(t, err)
+	require.Len(t, report.Unreachable, 3)
+	require.NoError(t, c.copiesOf(blocks, 3)())
+}
+
 func TestDevicesAreAskedOnlyForBlocksThatARevisionNames(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)

@@ -145,6 +145,11 @@ func (s *Server) delete(ctx context.Context, current *session, request *wire.Del
 			return nil, rpc.Errorf(rpc.Invalid, "a floor holds for one shard only")
 		}
 	}
+	ctx, release := current.bind(ctx)
+	defer release()
+	if err := s.checkHistory(ctx, wire.ShardOf(keys[0].Folder), request.History); err != nil {
+		return nil, err
+	}
 	if request.GraceNs == 0 {
 		s.collected.note(keys, deletion{request.Floor, s.cfg.Clock()})
 	}
@@ -156,10 +161,16 @@ func (s *Server) delete(ctx context.Context, current *session, request *wire.Del
 	if err := current.store.MakeRoom(); err != nil {
 		return nil, err
 	}
-	ctx, release := current.bind(ctx)
-	defer release()
 	// The collector is about to forget these blocks.
 	return &wire.DeleteBlocksReply{Copies: uint64(deleted)}, current.store.Flush(ctx)
+}
+
+// checkHistory refuses a delete that rests on another history than the one under which this server stored its blocks.
+func (s *Server) checkHistory(ctx context.Context, shard uint32, mark *wire.HistoryMark) error {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.meta.CheckHistory(ctx, shard, mark)
 }
 
 func (s *Server) list(_ context.Context, current *session, request *wire.ListBlocksRequest) (*wire.ListBlocksReply, error) {

@@ -30,6 +30,8 @@ type metadata interface {
 	collect.Metadata
 	Map() *wire.ClusterMap
 	InTouch() bool
+	Witness(ctx context.Context)
+	CheckHistory(ctx context.Context, shard uint32, mark *wire.HistoryMark) error
 	Run(ctx context.Context) error
 }
 
@@ -69,7 +71,7 @@ var errOpening = rpc.Errorf(rpc.Unavailable, "the block store is being opened")
 // Open prepares a server. Run opens the store, which can take long if the
 // index has to be rebuilt.
 func Open(cfg Config) (*Server, error) {
-	return open(cfg, metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}))
+	return open(cfg, metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir}))
 }
 
 func open(cfg Config, meta metadata) (*Server, error) {
@@ -139,6 +141,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	current := &session{store: store, repairer: repairer, ctx: ctx, missing: missing{rounds: map[wire.BlockKey]int{}}}
 	current.users.Go(func() { repairer.Run(ctx) })
+	current.users.Go(func() { s.meta.Witness(ctx) })
 	current.users.Go(func() { s.scrub(ctx, store) })
 	current.users.Go(func() { s.collect(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })

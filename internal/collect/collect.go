@@ -12,6 +12,9 @@
 // A commit before step 1 is seen by step 2. A commit after it has stamped two
 // copies at the floor or higher, so step 3 spares them; had the delete come
 // first, the stamp would have failed and the block would have been sent again.
+//
+// The steps must all be of one history. So the deletes also carry its mark, and a
+// server obeys only if the shard still has that, and all that the server has seen.
 package collect
 
 import (
@@ -37,6 +40,7 @@ type Metadata interface {
 	FetchMap(ctx context.Context) (*wire.ClusterMap, error)
 	Epoch(ctx context.Context, shard uint32) (uint64, error)
 	RaiseFloor(ctx context.Context, shard uint32) (uint64, error)
+	Mark(ctx context.Context, shard uint32) (*wire.HistoryMark, error)
 	Expire(ctx context.Context, shard uint32) error
 	Unreferenced(ctx context.Context, shard uint32, keys []wire.BlockKey) ([]wire.BlockKey, error)
 	Retained(ctx context.Context, shard uint32, after wire.BlockKey) (keys []wire.BlockKey, more bool, err error)
@@ -107,10 +111,16 @@ type round struct {
 	shards []uint32
 	grace  time.Duration
 	only   uint64 // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
-	floors map[uint32]uint64
+	floors map[uint32]floor
 	failed map[string]error // Servers are given up for the rest of the round.
 	slow   sync.Map         // The names of those that have run out of time in a check.
 	report Report
+}
+
+// floor is an epoch that a round has begun, and the history in which it did.
+type floor struct {
+	epoch uint64
+	mark  *wire.HistoryMark
 }
 
 // begin starts a round.
@@ -121,7 +131,7 @@ func (c Collector) begin(ctx context.Context, grace time.Duration) (*round, erro
 	}
 	return &round{
 		Collector: c, layout: placement.New(cluster), shards: metaclient.Shards(cluster), grace: grace,
-		floors: map[uint32]uint64{}, failed: map[string]error{},
+		floors: map[uint32]floor{}, failed: map[string]error{},
 	}, nil
 }
 
@@ -198,12 +208,12 @@ func (r *round) examineAll(ctx context.Context, server *wire.Server) error {
 func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey, holder string) (told bool, err error) {
 	told = true
 	for keys := range slices.Chunk(keys, wire.MaxBlockBatch) {
-		garbage, floor, err := r.condemn(ctx, shard, keys)
+		garbage, raised, err := r.condemn(ctx, shard, keys)
 		if err != nil {
 			return false, fmt.Errorf("find the garbage in shard %d: %w", shard, err)
 		}
 		for _, server := range r.layout.Servers {
-			request := &wire.DeleteBlocksRequest{Floor: floor, GraceNs: int64(r.grace)}
+			request := &wire.DeleteBlocksRequest{Floor: raised.epoch, History: raised.mark, GraceNs: int64(r.grace)}
 			for _, key := range garbage {
 				if r.only != 0 || server.Name == holder || placement.Has(r.layout.Homes(placement.PartitionOf(key.Hash)), server.Name) {
 					request.Keys = key.Append(request.Keys)
@@ -221,17 +231,19 @@ func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey,
 }
 
 // condemn returns the keys that were unreferenced after the floor was raised.
-func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey) (garbage []wire.BlockKey, floor uint64, err error) {
+func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey) (garbage []wire.BlockKey, raised floor, err error) {
 	garbage, err = r.Meta.Unreferenced(ctx, shard, keys)
-	if floor = r.floors[shard]; err != nil || len(garbage) == 0 || floor != 0 {
-		return garbage, floor, err
+	if raised = r.floors[shard]; err != nil || len(garbage) == 0 || raised.epoch != 0 {
+		return garbage, raised, err
 	}
-	if floor, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
-		return nil, 0, err
+	if raised.epoch, err = r.Meta.RaiseFloor(ctx, shard); err != nil {
+		return nil, raised, err
+	} else if raised.mark, err = r.Meta.Mark(ctx, shard); err != nil {
+		return nil, raised, err
 	}
-	r.floors[shard] = floor
+	r.floors[shard] = raised
 	garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)
-	return garbage, floor, err
+	return garbage, raised, err
 }
 
 func (r *round) reclaim(ctx context.Context, server *wire.Server) {

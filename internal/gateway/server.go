@@ -39,6 +39,7 @@ const (
 // Config describes one gateway.
 type Config struct {
 	Name   string
+	Dir    string   // For what it has seen of the metadata. It may be empty or old at any start.
 	Seeds  []string // Addresses of metadata servers.
 	Dialer rpc.Dialer
 	// CacheBytes is the memory for large blocks that many members are fetching. Zero means 1.25 GiB.
@@ -94,7 +95,7 @@ func Open(cfg Config) (*Server, error) {
 	s := &Server{
 		cfg:      cfg,
 		log:      cmp.Or(cfg.Logger, slog.Default()),
-		meta:     metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}),
+		meta:     metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir}),
 		cache:    newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
 		load:     newLoad(),
 		renewing: semaphore.NewWeighted(renewals),
@@ -149,6 +150,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.workers.Go(s.watchFreshness)
 	s.workers.Go(s.followHomes)
 	s.workers.Go(s.measure)
+	s.workers.Go(func() { s.meta.Witness(s.life) })
 	s.workers.Go(s.askLags)
 	s.workers.Go(s.reportSightings)
 	s.workers.Go(func() { s.cache.expire(s.life) })

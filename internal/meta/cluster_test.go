@@ -107,6 +107,15 @@ func (c *cluster) start(n *node, founding *wire.ClusterMap) {
 	c.t.Cleanup(n.stop)
 }
 
+func (c *cluster) restart(n *node) {
+	c.eventually(func() bool {
+		var err error
+		n.listener, err = new(net.ListenConfig).Listen(c.ctx, "tcp", n.Address)
+		return err == nil
+	}, "its port")
+	c.start(n, c.founding)
+}
+
 type mutableListener struct {
 	net.Listener
 	node *node

@@ -50,25 +50,26 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 		for n < len(calls) && calls[n].Shard == calls[0].Shard {
 			n++
 		}
-		part := calls[:n]
+		part, command := calls[:n], &wire.ShardCommand{}
 		calls, proposals = calls[n:], append(proposals, replica.Proposal{Group: part[0].Shard, Done: func(result any, err error) {
 			ended()
-			s.answer(part, result, err)
+			s.answer(part, command.Reign, result, err)
 		}})
 		if p := &proposals[len(proposals)-1]; time.Since(began) < scoutingInTurn {
-			p.Command = s.compose(part)
+			p.Command = s.compose(command, part)
 		} else {
-			scouts.Go(func() { p.Command = s.compose(part) })
+			scouts.Go(func() { p.Command = s.compose(command, part) })
 		}
 	}
 	scouts.Wait()
 	s.host.Submit(proposals)
 }
 
-// compose makes one shard's command.
-func (s *Server) compose(calls []commitCall) []byte {
+// compose fills in one shard's command, and encodes it.
+func (s *Server) compose(command *wire.ShardCommand, calls []commitCall) []byte {
 	shard := calls[0].Shard
-	command := &wire.ShardCommand{Format: s.commandFormat(shard), TimeNs: s.commitTime().UnixNano()}
+	command.Format, command.TimeNs = s.commandFormat(shard), s.commitTime().UnixNano()
+	command.Reign = s.reignOf(shard, command.Format)
 	for _, call := range calls {
 		command.Commits = append(command.Commits, call.Commits...)
 	}
@@ -80,7 +81,7 @@ func (s *Server) compose(calls []commitCall) []byte {
 }
 
 // answer shares out one command's outcome.
-func (s *Server) answer(calls []commitCall, result any, err error) {
+func (s *Server) answer(calls []commitCall, reign uint64, result any, err error) {
 	if err != nil {
 		for _, call := range calls {
 			call.answer(nil, redirect(err))
@@ -88,12 +89,13 @@ func (s *Server) answer(calls []commitCall, result any, err error) {
 		s.outgoing.Flush()
 		return
 	}
-	replies := result.(*folder.Result).Replies
+	applied := result.(*folder.Result)
+	replies, mark := applied.Replies, s.markAt(calls[0].Shard, reign, applied.Index)
 	for _, call := range calls {
 		own := replies[:len(call.Commits)]
 		replies = replies[len(own):]
 		s.metrics.committed(own, time.Since(call.came))
 		s.outgoing.Hold(call.conn)
-		call.answer(&wire.CommitBatchReply{Replies: own}, nil)
+		call.answer(&wire.CommitBatchReply{Replies: own, Mark: mark}, nil)
 	}
 }

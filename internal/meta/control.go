@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
@@ -24,6 +25,7 @@ const maxNoteBytes, largeCommandBytes = 4096, 4096
 // reopening of it, since it caches nothing but a signal for watchers.
 type controlGroup struct {
 	server  *Server
+	reign   reign
 	founded atomic.Bool
 	checked atomic.Pointer[wire.Recovery] // What the state is known to have taken in.
 	// large commands go one at a time, since gateways' leases wait for all that is in the log to be applied.
@@ -36,14 +38,16 @@ type controlGroup struct {
 func (s *Server) openControl(r kv.Reader) (replica.Machine, error) {
 	m, err := control.Map(r)
 	s.learn(m)
+	s.control.reign.renew()
 	return &s.control, err
 }
 
-func (g *controlGroup) Apply(tx kv.Tx, _ uint64, encoded []byte) (any, error) {
+func (g *controlGroup) Apply(tx kv.Tx, index uint64, encoded []byte) (any, error) {
 	var command wire.ControlCommand
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
+	history.Note(tx, command.Reign, index)
 	return control.Apply(tx, &command)
 }
 
@@ -54,7 +58,10 @@ func (g *controlGroup) Applied(results []any) {
 	g.wake()
 }
 
-func (g *controlGroup) Leading(bool) { g.wake() }
+func (g *controlGroup) Leading(bool) {
+	g.reign.renew()
+	g.wake()
+}
 
 func (g *controlGroup) Close() {}
 
@@ -193,6 +200,7 @@ func (s *Server) decideAs(ctx context.Context, actor string, command *wire.Contr
 		return nil, err
 	}
 	command.Format, command.TimeNs, command.Actor = s.controlFormat(), s.now().UnixNano(), actor
+	command.Reign = s.reignOf(wire.ControlGroup, command.Format)
 	if err := s.checkFormat(ctx, command); err != nil {
 		return nil, err
 	}

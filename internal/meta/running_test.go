@@ -1,7 +1,6 @@
 package meta_test
 
 import (
-	"net"
 	"testing"
 	"time"
 
@@ -28,12 +27,7 @@ func TestClocksThatAllJumpAheadExpireNothing(t *testing.T) {
 	}
 	c.elapsed.Add(int64(120 * day))
 	for _, n := range c.nodes {
-		c.eventually(func() bool {
-			var err error
-			n.listener, err = new(net.ListenConfig).Listen(c.ctx, "tcp", n.Address)
-			return err == nil
-		}, "its port")
-		c.start(n, c.founding)
+		c.restart(n)
 	}
 	require.Equal(t, 2, retained())
 	for _, n := range c.nodes {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
 	"vouch/internal/rpc"
@@ -17,6 +18,7 @@ type shardMachine struct {
 	server *Server
 	id     uint32
 	runner *folder.Runner
+	reign  reign
 
 	mu        sync.Mutex
 	epoch     uint64
@@ -37,6 +39,7 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	}
 	m := &shardMachine{server: s, id: id, runner: folder.NewRunner(), epoch: state.Epoch, format: state.Format, followers: map[*rpc.Conn]*follower{}}
 	m.running.follow(state.RunningNs, s.cfg.Clock)
+	m.reign.renew()
 	m.recent.sinceNs = s.now().UnixNano()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -71,6 +74,7 @@ func (m *shardMachine) Apply(tx kv.Tx, index uint64, encoded []byte) (any, error
 	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
+	history.Note(tx, command.Reign, index)
 	return m.runner.Apply(tx, index, &command)
 }
 
@@ -142,6 +146,7 @@ func (m *shardMachine) Leading(leading bool) {
 		m.drop(conn, m.notLeading())
 	}
 	if leading {
+		m.reign.renew()
 		var term context.Context
 		term, m.resign = context.WithCancel(context.Background())
 		go func() { _ = every(term, heartbeatInterval, m.heartbeat) }()

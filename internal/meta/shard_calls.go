@@ -18,6 +18,7 @@ func (s *Server) registerShardCalls(mux *rpc.Mux) {
 	wire.MetaSnapshot.Handle(mux, folderRead(s, folder.Snapshot))
 	wire.MetaHistory.Handle(mux, folderRead(s, folder.History))
 	wire.MetaFind.Handle(mux, folderRead(s, folder.Find))
+	wire.MetaWitness.Handle(mux, s.witness)
 	wire.MetaRewind.Handle(mux, s.rewind)
 	s.registerBrakeCalls(mux)
 
@@ -75,6 +76,7 @@ func (s *Server) command(ctx context.Context, shard uint32, command *wire.ShardC
 		return nil, errNotAShard
 	}
 	command.Format = s.commandFormat(shard)
+	command.Reign = s.reignOf(shard, command.Format)
 	return propose[folder.Result](ctx, s, shard, command)
 }
 

@@ -11,14 +11,33 @@ import (
 
 const replicateInterval = time.Second
 
-// replicate mends a cluster that grew under an earlier release.
+// replicate gives groups to the awaited servers that answer, and mends a cluster that grew under an earlier release.
 func (s *Server) replicate(ctx context.Context) {
-	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || !control.LacksReplicas(s.peers.Map()) || s.controlFormat() < control.UpkeepFormat {
+	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || s.controlFormat() < control.UpkeepFormat {
 		return
 	}
-	if _, err := s.decideAs(ctx, s.cfg.Name, &wire.ControlCommand{Replicate: true}); err != nil && ctx.Err() == nil {
+	m := s.peers.Map()
+	answered := s.answering(ctx, m)
+	if len(answered) == 0 && !control.LacksReplicas(m) {
+		return
+	}
+	if _, err := s.decideAs(ctx, s.cfg.Name, &wire.ControlCommand{Replicate: true, Answered: answered}); err != nil && ctx.Err() == nil {
 		s.cfg.Logger.Warn("adding replicas is put off", "error", err)
 	}
+}
+
+// answering lists the awaited servers that run.
+func (s *Server) answering(ctx context.Context, m *wire.ClusterMap) (names []string) {
+	for _, server := range m.GetServers() {
+		if peer, err := s.peers.Server(server.Name); err == nil && server.Awaited {
+			asking, cancel := context.WithTimeout(ctx, clockTimeout)
+			if _, err := wire.MetaClock.Do(asking, peer, &wire.Empty{}); err == nil {
+				names = append(names, server.Name)
+			}
+			cancel()
+		}
+	}
+	return names
 }
 
 // markRecovery tells the control group that it has gone back, which only its terms and the maps that servers keep can show.

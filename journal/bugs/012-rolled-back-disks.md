@@ -6,8 +6,26 @@
 
 **Fix.** From control format 3 the id is drawn from a hash of the command. The control group also notices that it [has lost a map](recover-loses-keys.md), logs that, and has every device check its folders.
 
-**Left.** If the third server has the commits, the restart gate gets them from it. If only the two rolled-back disks had them, no server has a trace of them, and none can object. Devices notice by their cursors, and send their own work again.
-
 **Cost.** Control format 3. Ids no longer show the order in which folders were made.
 
-**Test.** `TestAFolderNeverTakesTheIDOfOneThatWasLost`. `TestTwoDisksRolledBackTogetherLoseNothingInSilence` is marked as known to fail.
+**Test.** `TestAFolderNeverTakesTheIDOfOneThatWasLost`.
+
+## The silence
+
+If the third server has the commits, the restart gate gets them from it. If only the two rolled-back disks had them, no metadata server has a trace, and collection went on to delete their blocks.
+
+**Fix.** Each leader draws a *reign*, which its commands carry, and a group stores the last index of every reign. A reign and an index are a *mark*, which no other history has.
+Block servers and gateways ask for each group's mark every second, and keep it in their data directory. A gateway also gets one with each commit. A client shows its mark on each connection to a leader, before any other call.
+A leader that lacks it, after a quorum has confirmed its state, closes its gate. The next leader does the same, and the group then waits for `cluster recover`. A recovery or a restore excuses earlier marks.
+
+A delete carries the collector's mark, and a block server has the shard confirm that and its own. So neither an administrator's `gc`, which has seen nothing, nor a collector that was paused, acts for a wrong history.
+
+**Rejected.** Raft's term and index as the mark: the rolled-back group uses the same ones again, and passes the lost index with its first elections. A command that opens each reign: the entries before it would count for the old one.
+
+**Left.** If the witnesses go back too, or all lose power within two seconds of the first lost commit, only devices can tell. They send their own work again.
+A stopped group has already held elections, so putting the newer disks back after that is no sure way out.
+
+**Cost.** One more key written by each command, and about 30 bytes kept for each election. A call for each group and witness every second, and one round trip after a change of leader.
+A block server that cannot reach the metadata deletes nothing. Rolling the metadata back on purpose now needs `cluster recover`.
+
+**Tests.** `TestTwoDisksRolledBackTogetherLoseNothingInSilence`, which moved from `meta/replica` since the witnesses are outside it; `TestOneDiskRolledBackStopsNothing`; `TestADeleteFromAnotherHistoryIsRefused`; `two-disks-rolled-back-are-noticed` in `test/issues`.

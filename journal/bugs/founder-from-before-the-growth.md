@@ -1,15 +1,20 @@
-# A founder from before its cluster's growth leads alone (open)
+# A founder from before its cluster's growth led alone
 
 **Found by** a model testing [the fix for grown clusters](002-grown-cluster-keeps-one-replica.md), after a first fix had closed the case of an old data disk.
 
-**How it shows.** A cluster grew from one metadata server to three. After a power cut the founder starts first, with settings from before the growth. With no data it serves an empty cluster, and collection deletes every block.
+**How it showed.** A cluster grew from one metadata server to three. After a power cut the founder starts first, with settings from before the growth. With no data it serves an empty cluster, and collection deletes every block.
 With an old machine image it acknowledges saves, and erases them when the others return.
 
 **Cause.** A sole voter learns of growth only from its own saved map or from a metadata peer. Block servers and gateways follow it although they hold a later map.
 
-**Lead.** A block server or gateway that knows a later map should refuse that leader, and hand it the map. Not tried.
+**Fix.** Block servers and gateways are witnesses, as for [disks that are rolled back together](012-rolled-back-disks.md). The founder lacks their marks, so it stops and names the servers that it waits for.
+When those start, it yields as before. A control group that has never had a folder counts as an empty disk, so `cluster recover` cannot make it outvote them.
 
-**The fix's other cost.** A sole server that does know of added servers waits for them after a restart, even if they have never run, and saves stop. The previous release went on. Undoing that would let an old disk overwrite
-the grown group again, which is worse. A server should enter a sole voter's placement only once it has answered.
+A witness with no mark of its own may take one from the fork before another stops it. That must not stop the real group later, so a mark from an earlier span of terms is excused.
 
-**Tests.** The two `founders-` scripts and `sole-server-that-restarts-waits-for-servers-never-started` in `test/issues`.
+**Rejected.** Handing the founder the later map: it would take that for a map that it had lost, and commit a still later one from the fork. Asking the block servers in the restart gate: metadata could then never start without them,
+and any time limit would leave the same hole.
+
+**Left.** With no block server or gateway running, the founder can still acknowledge an administrator's change, which is lost when it yields.
+
+**Tests.** The two `founders-` scripts in `test/issues`, and `TestAWitnessKeepsTheMarkOfTheHistoryThatGoesOn`.

@@ -1,4 +1,9 @@
 package issues
 
 // fixed lists the scripts that must find Vouch right.
-var fixed = []string{}
+var fixed = []string{
+	"founders-empty-fork-lets-collection-erase-every-block",
+	"founders-old-machine-acknowledges-saves-and-erases-them",
+	"sole-server-that-restarts-waits-for-servers-never-started",
+	"two-disks-rolled-back-are-noticed",
+}

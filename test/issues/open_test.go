@@ -3,13 +3,10 @@ package issues
 import "vouch/internal/testbed/known"
 
 var open = []issue{
-	{"founders-empty-fork-lets-collection-erase-every-block", "some blocks lack three good copies", known.Races},
-	{"founders-old-machine-acknowledges-saves-and-erases-them", "a new device has {'early': 'early', 'late': 'late'}", known.Races},
 	{"git-pull-drops-a-pushed-commit", "her commit and its file are gone", known.Fails},
 	{"creation-overwrites-arrival-in-a-new-directory", "WRONG: {'out/f': 'mine", known.Fails},
 	{"creation-by-shutil-copy-overwrites-arrival", "WRONG: {'f': 'mine", known.Fails},
 	{"copied-state-runs-twice-unnoticed", "both machines got one lock", known.Fails},
-	{"sole-server-that-restarts-waits-for-servers-never-started", "a save is acknowledged: False", known.Fails},
 	{"offline-takes-file-away", "reading the file gives EIO", known.Races},
 	{"purge-after-a-recover-that-lost-nothing-is-undone", "'purged': 'secret'", known.Races},
 	{"marker-shows-before-a-database-being-read", "DONE shows, but the catalogue", known.Fails},

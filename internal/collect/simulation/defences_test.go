@@ -19,8 +19,8 @@ func TestRemovingADefenceBreaksAPromise(t *testing.T) {
 	for _, defence := range []struct{ name, file, code, without string }{
 		{"a delete obeys the stamp", "blocks/pack/store.go", "case e.stamp < floors[i] && ", "case "},
 		{"garbage is found after the floor is raised", "collect/collect.go", "garbage, err = r.Meta.Unreferenced(ctx, shard, garbage)", ""},
-		{"a late delete carries its own floor", "collect/collect.go", "request := &wire.DeleteBlocksRequest{Floor: floor,",
-			"floor, _ = r.Meta.Epoch(ctx, shard)\nrequest := &wire.DeleteBlocksRequest{Floor: floor,"},
+		{"a late delete carries its own floor", "collect/collect.go", "request := &wire.DeleteBlocksRequest{Floor: raised.epoch,",
+			"raised.epoch, _ = r.Meta.Epoch(ctx, shard)\nrequest := &wire.DeleteBlocksRequest{Floor: raised.epoch,"},
 		{"a commit carries the epoch of its stamps", "collect/simulation/devices_test.go", "commit.Epoch, commit.Unstamped = epoch, nil", "commit.Epoch, commit.Unstamped = 1<<62, nil"},
 		{"a stamp survives a restart", "blocks/pack/open.go", "records = append(records, record{header: h, replayed: true})",
 			"h.stamp = 0\nrecords = append(records, record{header: h, replayed: true})"},

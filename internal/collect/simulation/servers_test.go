@@ -214,6 +214,10 @@ func (n metaNetwork) RaiseFloor(context.Context, uint32) (uint64, error) {
 	return result.State.Epoch, nil
 }
 
+func (n metaNetwork) Mark(context.Context, uint32) (*wire.HistoryMark, error) {
+	return &wire.HistoryMark{}, nil
+}
+
 // Expire does nothing: time passes by an actor of its own.
 func (n metaNetwork) Expire(context.Context, uint32) error { return nil }
 

@@ -73,13 +73,20 @@ func withServer(servers []*wire.Server, server *wire.Server) ([]*wire.Server, er
 	return slices.Replace(servers, position, min(position+1, len(servers)), server), nil
 }
 
-// activeZones maps each metadata server that may hold groups to its zone.
+// activeZones maps each metadata server that may hold groups to its zone. One that is awaited may only if there is no other.
 func activeZones(servers []*wire.Server) map[string]string {
-	zones := map[string]string{}
+	zones, awaited := map[string]string{}, map[string]string{}
 	for _, server := range servers {
-		if server.Role == string(identity.Meta) && server.State == wire.Server_ACTIVE {
+		switch {
+		case server.Role != string(identity.Meta) || server.State != wire.Server_ACTIVE:
+		case server.Awaited:
+			awaited[server.Name] = server.Zone
+		default:
 			zones[server.Name] = server.Zone
 		}
+	}
+	if len(zones) == 0 {
+		return awaited
 	}
 	return zones
 }

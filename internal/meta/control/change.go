@@ -91,6 +91,9 @@ func (e *edit) putServer(server *wire.Server) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if e.command.Format >= UpkeepFormat {
+		server.Awaited = awaits(e.clusterMap, server)
+	}
 	servers, err := withServer(e.clusterMap.Servers, server)
 	if err != nil {
 		return "", invalid(err)

@@ -20,6 +20,7 @@
 //	w device            MassChange
 //	z device            a device that is frozen
 //	s device            Sighting
+//	R reign             see package history
 package control
 
 import (
@@ -140,6 +141,12 @@ func loadDevice(r kv.Reader, name string) *wire.Device {
 func Map(r kv.Reader) (_ *wire.ClusterMap, err error) {
 	defer kv.Catch(&err)
 	return loadMap(r), nil
+}
+
+// Unused reports a cluster that has never had a folder.
+func Unused(r kv.Reader) (_ bool, err error) {
+	defer kv.Catch(&err)
+	return loadState(r).Totals.Folders == 0, nil
 }
 
 func (m *machine) found(founding *wire.ClusterMap) {

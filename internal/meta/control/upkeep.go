@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/identity"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -20,9 +21,23 @@ func LacksReplicas(m *wire.ClusterMap) bool {
 	return m != nil && len(m.Groups[0].Servers) < replicasFor(m.Servers)
 }
 
+// awaits reports a metadata server that is to get no groups until it has answered. After a restart
+// a sole voter waits for every server that the map gives its group, so each of those must have run.
+func awaits(m *wire.ClusterMap, server *wire.Server) bool {
+	if old := m.Server(server.Name); old != nil {
+		return old.Awaited
+	}
+	return server.Role == string(identity.Meta) && len(m.Groups[0].Servers) < Replicas
+}
+
 func (m *machine) replicate() {
-	clusterMap := loadMap(m.tx)
-	if !LacksReplicas(clusterMap) {
+	clusterMap, heard := loadMap(m.tx), false
+	for _, name := range m.command.Answered {
+		if server := clusterMap.Server(name); server.GetAwaited() {
+			server.Awaited, heard = false, true
+		}
+	}
+	if !heard && !LacksReplicas(clusterMap) {
 		return
 	}
 	size := replicasFor(clusterMap.Servers)

@@ -27,7 +27,10 @@ func (g *group) requireReplicas(want int) {
 
 func TestGroupsGainReplicasAsServersAreAdded(t *testing.T) {
 	g := loneGroup(t)
-	put := func(n int) { g.change(&wire.Change{PutServers: []*wire.Server{metaServer(n, "a")}}) }
+	put := func(n int) {
+		g.change(&wire.Change{PutServers: []*wire.Server{metaServer(n, "a")}})
+		g.apply(&wire.ControlCommand{Replicate: true, Answered: []string{metaServer(n, "a").Name}})
+	}
 	put(2)
 	g.requireReplicas(2)
 	require.NoError(t, g.change(&wire.Change{RemoveServers: []string{"meta2"}}).Refusal)
@@ -37,6 +40,18 @@ func TestGroupsGainReplicasAsServersAreAdded(t *testing.T) {
 	}
 	g.requireReplicas(3)
 	require.ErrorContains(t, g.change(&wire.Change{RemoveServers: []string{"meta2", "meta3"}}).Refusal, "add one first")
+}
+
+func TestASoleServerKeepsItsGroupsUntilAnAddedOneHasAnswered(t *testing.T) {
+	g := loneGroup(t)
+	g.change(&wire.Change{PutServers: []*wire.Server{metaServer(2, "b"), metaServer(3, "c")}})
+	g.change(&wire.Change{PutServers: []*wire.Server{metaServer(2, "d")}})
+	g.requireReplicas(1)
+	require.False(t, LacksReplicas(loadMap(g)))
+	g.apply(&wire.ControlCommand{Replicate: true, Answered: []string{"meta3"}})
+	for _, group := range loadMap(g).Groups {
+		require.Equal(t, []string{"meta1", "meta3"}, group.Servers)
+	}
 }
 
 func TestAClusterThatGrewUnderAnEarlierFormatGainsReplicas(t *testing.T) {

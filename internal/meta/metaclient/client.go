@@ -23,6 +23,7 @@ import (
 type Config struct {
 	Seeds  []string // Addresses of metadata servers. One that answers is enough.
 	Dialer rpc.Dialer
+	Dir    string // Where Witness keeps its marks, if anywhere.
 }
 
 // Client is safe for concurrent use.
@@ -48,6 +49,9 @@ func New(cfg Config) *Client {
 	c := &Client{cfg: cfg, remotes: map[string]*remote{}, groups: map[uint32]*group{}}
 	c.life, c.end = context.WithCancel(context.Background())
 	wire.MetaEvent.Handle(&c.mux, c.receiveEvent)
+	if cfg.Dir != "" {
+		c.loadMarks()
+	}
 	return c
 }
 

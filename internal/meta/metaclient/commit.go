@@ -48,6 +48,7 @@ func (c *Client) Commit(ctx context.Context, commit *wire.ShardCommit) (*wire.Sh
 		if err != nil {
 			return nil, err
 		}
+		g.see(reply.Mark)
 		return reply.Replies[0], reply.Replies[0].Deferral.Err()
 	}
 	b, position := c.join(g, commit)
@@ -116,5 +117,6 @@ func (c *Client) send(ctx context.Context, g *group, b *batch) {
 	}
 	g.batcher.mu.Unlock()
 	b.reply, b.err = call(ctx, c, g.id, quick, wire.MetaCommit, &b.request)
+	g.see(b.reply.GetMark())
 	close(b.done)
 }

@@ -18,7 +18,7 @@ const surveyTimeout = 2 * time.Second
 // second. It also keeps Map fresh. An AfterVersion of math.MaxUint64 waits for
 // the map alone.
 func (c *Client) Watch(ctx context.Context, request *wire.WatchRequest) (reply *wire.WatchReply, err error) {
-	err = c.onLeader(ctx, wire.ControlGroup, quick, func(ctx context.Context, leader *rpc.Client, slow *time.Timer) error {
+	err = c.onLeader(ctx, wire.ControlGroup, quick, func(ctx context.Context, leader *rpc.Conn, slow *time.Timer) error {
 		slow.Reset(wire.WatchWait + patience)
 		if reply, err = wire.MetaWatch.Do(ctx, leader, request); err != nil {
 			request = request.CloneVT()

@@ -36,18 +36,14 @@ func (c *Client) Follow(ctx context.Context, shard uint32, folders func() []uint
 		return fmt.Errorf("shard %d is already followed", shard)
 	}
 	defer g.follower.Store(nil)
-	return c.onLeader(ctx, shard, quick, func(ctx context.Context, leader *rpc.Client, slow *time.Timer) error {
-		conn, err := leader.Connect(ctx)
-		if err != nil {
-			return err
-		}
+	return c.onLeader(ctx, shard, quick, func(ctx context.Context, conn *rpc.Conn, slow *time.Timer) error {
 		request := &wire.FollowRequest{Shard: shard}
 		if folders != nil {
 			request.Selection, request.Folders = c.selections.Add(1), folders()
 		}
 		f.listen(ctx, conn, slow)
 		defer f.stop(shard)
-		_, err = wire.MetaFollow.Do(ctx, conn, request)
+		_, err := wire.MetaFollow.Do(ctx, conn, request)
 		return err
 	})
 }

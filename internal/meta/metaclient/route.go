@@ -29,6 +29,7 @@ type route struct {
 	replaced context.Context
 	replace  context.CancelFunc
 	answered moment
+	vetted   [lanes]atomic.Pointer[rpc.Conn]
 }
 
 // moment is when something last happened.
@@ -46,6 +47,7 @@ type group struct {
 	id       uint32
 	batcher  batcher
 	follower atomic.Pointer[follower]
+	seen     atomic.Pointer[wire.HistoryMark]
 	asking   sync.Map // The addresses that have yet to say who leads.
 
 	mu      sync.Mutex
@@ -188,7 +190,7 @@ func (c *Client) locate(g *group) {
 }
 
 // attempt is one try at a call. It may reset slow to show that it is alive.
-type attempt func(ctx context.Context, leader *rpc.Client, slow *time.Timer) error
+type attempt func(ctx context.Context, leader *rpc.Conn, slow *time.Timer) error
 
 // onLeader repeats try until it succeeds, fails for good or runs out of time.
 func (c *Client) onLeader(ctx context.Context, id uint32, lane lane, try attempt) error {
@@ -250,7 +252,13 @@ func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, tr
 	defer slow.Stop()
 	defer cancel()
 	slow.Reset(patience)
-	err = try(ctx, leader.link(lane), slow)
+	conn, err := leader.link(lane).Connect(ctx)
+	if err == nil {
+		err = g.vet(ctx, r, lane, conn)
+	}
+	if err == nil {
+		err = try(ctx, conn, slow)
+	}
 	if err == nil {
 		r.answered.note()
 		leader.answered.note()
@@ -261,7 +269,7 @@ func (c *Client) tryRoute(ctx context.Context, g *group, r *route, lane lane, tr
 }
 
 func call[Request, Reply any](ctx context.Context, c *Client, group uint32, lane lane, method rpc.Call[Request, Reply], request *Request) (reply *Reply, err error) {
-	err = c.onLeader(ctx, group, lane, func(ctx context.Context, leader *rpc.Client, _ *time.Timer) error {
+	err = c.onLeader(ctx, group, lane, func(ctx context.Context, leader *rpc.Conn, _ *time.Timer) error {
 		reply, err = method.Do(ctx, leader, request)
 		return err
 	})

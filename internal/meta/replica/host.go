@@ -224,14 +224,26 @@ func (h *Host) unproven(group uint32, servers []string) (names []string) {
 	return names
 }
 
-// Era returns how far recoveries have taken a group, as consensus.Era counts.
-func (h *Host) Era(group uint32) uint64 {
-	g, err := h.group(group)
-	if err != nil {
-		return 0
+// Group describes one group, and is empty if that is not hosted here.
+func (h *Host) Group(id uint32) GroupStatus {
+	if g, err := h.group(id); err == nil {
+		return *g.status.Load()
 	}
-	return consensus.Era(g.status.Load().Term)
+	return GroupStatus{}
 }
+
+// Halt stops this server's replica of a group that has lost commits, until an Override.
+func (h *Host) Halt(group uint32, loss consensus.Loss) {
+	if g, err := h.group(group); err == nil {
+		g.run.act(func() {
+			g.replica.Halt(loss)
+			g.touch()
+		})
+	}
+}
+
+// Era returns how far recoveries have taken a group, as consensus.Era counts.
+func (h *Host) Era(group uint32) uint64 { return consensus.Era(h.Group(group).Term) }
 
 // Status describes the hosted groups, by id.
 func (h *Host) Status() []GroupStatus {

@@ -18,11 +18,11 @@ const (
 	soleVoterTicks = 10
 )
 
-// span divides the terms more finely than Era.
-func span(term uint64) uint64 { return term >> spanBits }
+// SpanOf divides the terms more finely than Era.
+func SpanOf(term uint64) uint64 { return term >> spanBits }
 
-func spanOf(report *wire.RaftReport) uint64 {
-	return span(max(report.LastTerm, report.Members.GetTerm()))
+func spanReported(report *wire.RaftReport) uint64 {
+	return SpanOf(max(report.LastTerm, report.Members.GetTerm()))
 }
 
 // alone reports a sole voter whose log knows of no other.
@@ -45,7 +45,7 @@ func (r *Replica) doubtsSolitude(from string, term uint64) bool {
 	if !r.alone() {
 		return false
 	}
-	if span(term) > span(r.record.Term) {
+	if SpanOf(term) > SpanOf(r.record.Term) {
 		clear(r.reports)
 		r.caller, r.floor = from, Position{Term: term}
 		r.skipTo(term)
@@ -57,9 +57,9 @@ func (r *Replica) doubtsSolitude(from string, term uint64) bool {
 // An earlier release did not note that, so any group that has changed its members leaves the first span.
 func (r *Replica) leaveSolitude() bool {
 	m := r.log.members
-	if r.state != raft.StateLeader || len(m.Voters) == 1 || m.Index == Genesis.Index || span(m.AloneIn) != span(r.record.Term) {
+	if r.state != raft.StateLeader || len(m.Voters) == 1 || m.Index == Genesis.Index || SpanOf(m.AloneIn) != SpanOf(r.record.Term) {
 		return false
 	}
-	r.skipTo((span(r.record.Term) + 1) << spanBits)
+	r.skipTo((SpanOf(r.record.Term) + 1) << spanBits)
 	return true
 }

@@ -33,6 +33,7 @@ type finding struct {
 	span    uint64 // The latest of any log. What earlier ones say of membership may have been given up.
 	floor   Position
 	begun   bool // Some log holds something.
+	halted  bool // A witness has seen more than any log holds.
 }
 
 // lostBy also counts a disk that was never used, as when settings were copied before their
@@ -55,10 +56,10 @@ func (r *Replica) awaitsFounder(peer string) bool {
 func weigh(self string, reports map[string]*wire.RaftReport, others []string) finding {
 	var f finding
 	for _, report := range reports {
-		f.term, f.begun, f.span = max(f.term, report.Term), f.begun || report.LastIndex > Genesis.Index, max(f.span, spanOf(report))
+		f.term, f.begun, f.span = max(f.term, report.Term), f.begun || report.LastIndex > Genesis.Index, max(f.span, spanReported(report))
 	}
 	for _, report := range reports {
-		if spanOf(report) == f.span && report.Members.GetIndex() > f.members.GetIndex() {
+		if spanReported(report) == f.span && report.Members.GetIndex() > f.members.GetIndex() {
 			f.members = report.Members
 		}
 	}
@@ -67,7 +68,7 @@ func weigh(self string, reports map[string]*wire.RaftReport, others []string) fi
 	for name, report := range reports {
 		// A proposed membership may be in force somewhere, unknown to the reporter.
 		for _, proposed := range report.Proposed {
-			if spanOf(report) == f.span && setAt(f.members).Before(setAt(proposed)) {
+			if spanReported(report) == f.span && setAt(f.members).Before(setAt(proposed)) {
 				asked = append(asked, proposed.Voters...)
 			}
 		}
@@ -99,7 +100,9 @@ func weigh(self string, reports map[string]*wire.RaftReport, others []string) fi
 	return f
 }
 
-func (f finding) conclusive() bool { return f.members != nil && len(f.silent) == 0 && f.lost == nil }
+func (f finding) conclusive() bool {
+	return f.members != nil && len(f.silent) == 0 && f.lost == nil && !f.halted
+}
 
 // gate is a replica's progress through the restart gate.
 type gate struct {
@@ -110,6 +113,7 @@ type gate struct {
 	firstTerm uint64
 	caller    string    // The last server that treated this replica as a member.
 	override  *override // Until it has taken effect.
+	loss      *Loss
 }
 
 const inquiryTicks = 5
@@ -153,13 +157,13 @@ func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 // considerReports acts on what has been reported so far.
 func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
-	f := weigh(r.Self, r.reports, r.possibleVoters())
+	f := r.loss.amend(weigh(r.Self, r.reports, slices.Concat(r.possibleVoters(), r.loss.voters())))
 	r.finding = f
 	switch {
 	case f.members == nil:
 	case !isMember(f.members, r.Self):
 		r.retire(f)
-	case r.alone() && f.span > span(r.log.last.Term):
+	case r.alone() && f.span > SpanOf(r.log.last.Term):
 		r.erase(nil)
 	case r.alone() && r.ticks < soleVoterTicks:
 	case f.conclusive() && r.raft == nil:
@@ -176,7 +180,7 @@ func (r *Replica) considerReports() {
 }
 
 func (r *Replica) lowerFloor(f finding) {
-	if r.override = nil; f.floor.Before(r.floor) {
+	if r.override, r.loss = nil, nil; f.floor.Before(r.floor) {
 		r.floor = f.floor
 		r.checkFloor()
 	}
@@ -196,6 +200,9 @@ func (r *Replica) enter(f finding, term uint64) {
 
 // checkFloor lifts the gate's last limits once the log has reached the floor.
 func (r *Replica) checkFloor() {
+	if r.loss.ends(r.log.last) {
+		r.loss, r.floor = nil, r.log.last
+	}
 	if r.floor != (Position{}) && !r.log.last.Before(r.floor) {
 		r.floor, r.override = Position{}, nil
 		r.recordChanged = r.recordChanged || r.record.Lost
@@ -270,6 +277,10 @@ func (r *Replica) contradictedBy(m *pb.Message) bool {
 func (r *Replica) gateProblem() string {
 	const wayOut = "; if that data is gone for good, see `vouch admin cluster recover --help`"
 	switch f := r.finding; {
+	case r.loss != nil && len(f.silent) > 0:
+		return fmt.Sprintf("has lost commits that %s has seen, and waits for %s", r.loss.Witness, strings.Join(f.silent, " and ")) + wayOut
+	case r.loss != nil:
+		return fmt.Sprintf("has lost commits that %s has seen, so its disks have gone back", r.loss.Witness) + wayOut
 	case r.raft != nil:
 		return fmt.Sprintf("restarted, and needs a leader that has log entry %d of term %d", r.floor.Index, r.floor.Term) + wayOut
 	case !isMember(f.members, r.Self):

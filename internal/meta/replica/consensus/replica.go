@@ -273,7 +273,7 @@ func (r *Replica) Status() Status {
 // Problem says why the replica is not serving, or returns "".
 func (r *Replica) Problem() string {
 	switch {
-	case r.raft == nil || r.floor != Position{} && r.leader == raft.None:
+	case r.raft == nil || r.loss != nil || r.floor != Position{} && r.leader == raft.None:
 		return r.gateProblem()
 	case r.leader == raft.None:
 		return "has no leader: a majority of its servers may be down or cut off"

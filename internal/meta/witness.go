@@ -1,0 +1,102 @@
+package meta
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"vouch/internal/meta/control"
+	"vouch/internal/meta/history"
+	"vouch/internal/meta/kv"
+	"vouch/internal/meta/replica/consensus"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// The first formats whose commands have a reign.
+const shardReignFormat, controlReignFormat = 5, 3
+
+// reign names a machine's present spell as leader.
+type reign struct{ id atomic.Uint64 }
+
+func (r *reign) renew() { r.id.Store(rand.Uint64() | 1) }
+
+// reignOf returns zero while some replica of the group would not record it.
+func (s *Server) reignOf(group, format uint32) uint64 {
+	if group == wire.ControlGroup && format >= controlReignFormat {
+		return s.control.reign.id.Load()
+	} else if m := s.shard(group); m != nil && format >= shardReignFormat {
+		return m.reign.id.Load()
+	}
+	return 0
+}
+
+func (s *Server) markAt(group uint32, reign, index uint64) *wire.HistoryMark {
+	status := s.host.Group(group)
+	return &wire.HistoryMark{Reign: reign, Index: index, Term: status.Term, Voters: status.Voters, Restore: s.host.Map().GetRestore().GetNumber()}
+}
+
+// testimony is what a group's state makes of a witness's request.
+type testimony struct {
+	mark              *wire.HistoryMark
+	hasSeen, hasAsked bool
+}
+
+func (s *Server) weighWitness(request *wire.WitnessRequest) (testimony, error) {
+	format := s.controlFormat
+	if request.Group != wire.ControlGroup {
+		format = func() uint32 { return s.commandFormat(request.Group) }
+	}
+	mark := s.markAt(request.Group, s.reignOf(request.Group, format()), 0)
+	return view(s, request.Group, func(r kv.Reader) (t testimony, err error) {
+		t.mark = mark
+		if t.hasSeen, err = history.Has(r, request.Seen); err != nil {
+			return t, err
+		} else if t.hasAsked, err = history.Has(r, request.Asked); err != nil {
+			return t, err
+		}
+		mark.Index, err = history.Last(r, mark.Reign)
+		return t, err
+	})
+}
+
+// witness gives out a group's newest mark, or stops the group if it has lost the caller's.
+func (s *Server) witness(ctx context.Context, conn *rpc.Conn, request *wire.WitnessRequest) (*wire.WitnessReply, error) {
+	t, err := s.weighWitness(request)
+	if err != nil || !t.hasSeen || !t.hasAsked || t.mark.Index == 0 || s.host.Leader(request.Group) != s.cfg.Name { // Only a lack needs a quorum's word.
+		if err := s.host.Barrier(ctx, request.Group); err != nil {
+			return nil, redirect(err)
+		} else if t, err = s.weighWitness(request); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case !t.hasSeen && !history.Excuses(t.mark, request.Seen):
+		return nil, s.halt(request.Group, conn.Peer().Name, request.Seen)
+	case t.mark.Reign == 0:
+		return &wire.WitnessReply{Lacks: !t.hasAsked}, nil
+	case t.mark.Index != 0:
+		return &wire.WitnessReply{Mark: t.mark, Lacks: !t.hasAsked}, nil
+	case request.Group == wire.ControlGroup: // A mark needs a command of this reign.
+		_, err = s.decideAs(ctx, s.cfg.Name, &wire.ControlCommand{})
+	default:
+		_, err = s.command(ctx, request.Group, &wire.ShardCommand{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.witness(ctx, conn, request)
+}
+
+func (s *Server) halt(group uint32, witness string, seen *wire.HistoryMark) error {
+	loss := consensus.Loss{Witness: witness, Term: seen.Term, Voters: seen.Voters}
+	if group == wire.ControlGroup {
+		var err error
+		if loss.Empty, err = view(s, group, control.Unused); err != nil {
+			return err
+		}
+	}
+	s.cfg.Logger.Warn("a group has lost commits, and stops", "group", group, "witness", witness)
+	s.host.Halt(group, loss)
+	return rpc.Errorf(rpc.Unavailable, "group %d on %s has lost commits that %s has seen", group, s.cfg.Name, witness)
+}
