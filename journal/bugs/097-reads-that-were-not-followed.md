@@ -6,6 +6,16 @@
 - **Fix:** doubt is a conflict copy. A child reads for a parent that may hold its socket's other end, and a hidden child for any parent. What a shell takes in binds its other commands.
   A guess never brings a shell up to date. A hidden vim's or nano's reading is taken back if its save follows within a second.
 - **What was rejected:** taking back every hidden program's reading would turn each loop that reads, changes and writes into conflict copies for good. Letting every child's reading bind its siblings would stop `make` from regenerating what a compiler once read.
-- **What is left:** text that passes between two children by a file outside the folder, or through a parent that is no shell. Another hidden program's backup.
 - **Cost:** a hidden script that takes turns with a colleague through `$(cat f)` now gets a conflict copy.
 - **Tests:** `TestAChildReadsForAParentThatMayHoldItsSocket`, `TestWhatAShellKnows`, and those of `test/apps/seen_test.go`, which no longer skip.
+
+## Text that came through a file outside
+
+- **How it showed:** `cp f /tmp/x`, an edit there, and `cp /tmp/x f` replaced what a colleague had saved meanwhile. So did a hidden script's `x=$(cat f); echo "$x" | dd of=f`.
+- **Cause:** what a program knew ended with it.
+- **Fix:** the last readers of a path are kept, with the outside files that they surely wrote. A writer that names or holds one of those works for that reader. In a script, where copies of copies cannot be followed, it is enough that the last reader wrote outside or was hidden, or that the writer takes in anything from there.
+- **What failed:** judging only at the change let `rsync` through, since it opens what it replaces, and that counted as reading. Judging only at the truncation let `cat /tmp/x > f` through, since the shell does that.
+- **What was rejected:** binding a script by every reading, which gives a conflict copy to each loop that makes a file and then counts its lines. Checking the outside file's time, since a `stat` may lead back into the mount and wait for the client itself.
+- **What is left:** a reader that keeps the text by no visible means, such as the clipboard or a file whose name it makes up, outside a script. Its calls, and its sibling's, are those of a compiler and a generator under `make`, which must replace (`TestTextThatPassesBetweenChildrenOverwritesNothingUnread`, marked). A hidden program's backup, likewise.
+- **Cost:** each process that reads has its command line and descriptors read once. Putting back an outside copy over a colleague's edit that was not opened on a terminal gives a conflict copy. So does any write by a hidden script that had read the file.
+- **Test:** `TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread`, also with `-as-user`.

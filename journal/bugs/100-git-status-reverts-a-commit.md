@@ -4,6 +4,14 @@
 - **How it showed:** a colleague only ran `git status`. The author's index became a conflict copy, and her next commit, made from the colleague's older one, undid her last.
 - **Cause:** inodes and change times differ by device, so `git status` always rewrites the index, and that won the race.
 - **Fix:** git's reporting commands do not get `index.lock` beside an index that another device has written. They take that lock only if they can, as with `GIT_OPTIONAL_LOCKS=0`.
-- **What is left:** after racing pushes to a repository in the folder, `git pull --rebase` drops the loser's commit from her clone. Git takes the branch for one that was rewritten. Vouch keeps both sides, as for any file, and cannot make git look at a conflict copy. The manual no longer says that it does.
 - **Cost:** `git status` in a shared repository reads the working files each time, until a command such as `git add` refreshes the index. So `git status; git diff-index --quiet HEAD` calls a clean tree dirty, as a model that tested the fix found (`TestGitStatusRefreshesAColleaguesIndexForScripts`, marked). The fix stays, since the old bug lost commits.
 - **Test:** `TestGitStatusLeavesAColleaguesIndexAlone`.
+
+## Racing pushes
+
+- **How it showed:** after two pushes to a repository in the folder, the loser's `git pull --rebase` dropped her commit from her clone, and exited 0.
+- **Cause:** git passes over the branch's conflict copy, whose name is no ref's, and takes the branch for one that was rewritten.
+- **Fix:** on the device that made that copy, `git upload-pack` cannot open the branch, so the pull fails, and `vouch status` says what to do. Other devices fetch as before: their clones never had her commit as upstream.
+- **What was rejected:** refusing only a rebase, which git decides later and from its settings. Giving the copy a branch's name keeps the commit in the repository, but still drops it from her branch in silence.
+- **Cost:** that device cannot fetch the branch until a person has renamed or deleted the copy.
+- **Test:** `TestTheLoserOfTwoPushesCannotPullUntilHerCommitIsSafe`.

@@ -3,9 +3,6 @@ package issues
 import "vouch/internal/testbed/known"
 
 var open = []issue{
-	{"git-pull-drops-a-pushed-commit", "her commit and its file are gone", known.Fails},
-	{"creation-overwrites-arrival-in-a-new-directory", "WRONG: {'out/f': 'mine", known.Fails},
-	{"creation-by-shutil-copy-overwrites-arrival", "WRONG: {'f': 'mine", known.Fails},
 	{"copied-state-runs-twice-unnoticed", "both machines got one lock", known.Fails},
 	{"offline-takes-file-away", "reading the file gives EIO", known.Races},
 	{"purge-after-a-recover-that-lost-nothing-is-undone", "'purged': 'secret'", known.Races},
