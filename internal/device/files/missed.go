@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
 
@@ -96,4 +97,16 @@ func (c *Core) moveIfCarried(e *file) {
 // isMoving reports whether an entry has a move that comes after all that is known of the log.
 func (c *Core) isMoving(e *file) bool {
 	return slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_MOVE && !o.logged && !o.IsInLog() })
+}
+
+// sendMoved sends whole what the servers could not bring back for a move, since they no longer keep it. This may be its last copy.
+func (c *Core) sendMoved(e *file, move *op) {
+	switch {
+	case !e.exists() || e.Alive() || e.Unsent != nil || slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_WRITE }):
+	case e.Saved == nil || e.Saved.Partial:
+		c.notify(c.pathAt(move.folder, move.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
+	default:
+		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}
+		c.save(e)
+	}
 }

@@ -47,6 +47,27 @@ func TestADeletionNeverBeatsAMoveThatItHadNotSeen(t *testing.T) {
 	}
 }
 
+func TestAMoveKeepsWhatTheServersHaveForgotten(t *testing.T) {
+	for move, kept := range map[string]string{"mv in/d/f keep/f": "keep/f", "mv in/d keep/d": "keep/d/f", "mv in/d/f keep/f;s;mv keep/f g": "g"} {
+		t.Run(move, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				mover, deleter := s.join("a"), s.join("b")
+				mover.play("md keep;md in;md in/d;w in/d/f;sl f in/d/link")
+				want := requireSame(mover, deleter)["in/d/f"]
+				mover.disconnect()
+				mover.play(move + ";s")
+				deleter.play("rm in;s")
+				deleter.wait()
+				s.dropHistory()
+				s.ageHistory()
+				mover.connect()
+				require.Equal(t, want, requireSame(mover, deleter, s.join("c"))[kept])
+				require.Empty(t, mover.Conflicts())
+			})
+		})
+	}
+}
+
 func TestADeletionHasNotSeenAMoveThatArrivesWhileItSettles(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

@@ -25,10 +25,10 @@ func (c *Core) finishAnswered(f *folder) {
 			continue
 		}
 		c.noteLockedOut(o)
-		if o.Op.Verb == wire.Op_MOVE && o.Outcome.Reason == wire.WasDeleted {
-			c.notify(c.pathAt(f, o.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
-		}
 		e := c.get(o.key())
+		if o.Op.Verb == wire.Op_MOVE && o.Outcome.Reason == wire.WasDeleted {
+			c.sendMoved(e, o)
+		}
 		switch {
 		case o.Outcome.Result == wire.Outcome_REFUSED:
 			c.refused(o, e)
