@@ -557,8 +557,8 @@ type FolderLocks struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Summary        *LockSummary           `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
 	Moves          []*LockMove            `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`                                           // The last few, oldest first.
-	Releases       []*LockRelease         `protobuf:"bytes,20,rep,name=releases,proto3" json:"releases,omitempty"`                                    // The last of each of a few devices, oldest first.
-	ReleasedBefore uint64                 `protobuf:"varint,21,opt,name=released_before,json=releasedBefore,proto3" json:"released_before,omitempty"` // No other device has released one since this version.
+	Releases       []*LockRelease         `protobuf:"bytes,20,rep,name=releases,proto3" json:"releases,omitempty"`                                    // The last of each of a few files, oldest first.
+	ReleasedBefore uint64                 `protobuf:"varint,21,opt,name=released_before,json=releasedBefore,proto3" json:"released_before,omitempty"` // No other file's lock has been released since this version.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -621,11 +621,11 @@ func (x *FolderLocks) GetReleasedBefore() uint64 {
 	return 0
 }
 
-// LockRelease is the version at which a device last gave up a lock.
+// LockRelease is the version at which a file's lock was last given up.
 type LockRelease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	File          uint64                 `protobuf:"fixed64,3,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,16 +660,16 @@ func (*LockRelease) Descriptor() ([]byte, []int) {
 	return file_locks_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *LockRelease) GetDevice() string {
-	if x != nil {
-		return x.Device
-	}
-	return ""
-}
-
 func (x *LockRelease) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *LockRelease) GetFile() uint64 {
+	if x != nil {
+		return x.File
 	}
 	return 0
 }
@@ -932,10 +932,10 @@ const file_locks_proto_rawDesc = "" +
 	"\asummary\x18\x01 \x01(\v2\x12.vouch.LockSummaryR\asummary\x12%\n" +
 	"\x05moves\x18\x02 \x03(\v2\x0f.vouch.LockMoveR\x05moves\x12.\n" +
 	"\breleases\x18\x14 \x03(\v2\x12.vouch.LockReleaseR\breleases\x12'\n" +
-	"\x0freleased_before\x18\x15 \x01(\x04R\x0ereleasedBefore\"?\n" +
-	"\vLockRelease\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\tR\x06device\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"s\n" +
+	"\x0freleased_before\x18\x15 \x01(\x04R\x0ereleasedBefore\"A\n" +
+	"\vLockRelease\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04file\x18\x03 \x01(\x06R\x04fileJ\x04\b\x01\x10\x02\"s\n" +
 	"\bLockMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04from\x18\x02 \x01(\v2\f.vouch.PlaceR\x04from\x12\x1c\n" +

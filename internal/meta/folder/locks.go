@@ -50,7 +50,7 @@ func LockHolders(r kv.Reader) (_ *wire.LockHolders, err error) {
 
 func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	v := view{s.tx, request.Folder}
-	w := &writer{view: v, tx: s.tx, folder: v.state(), device: request.Device, timeNs: timeNs}
+	w := &writer{view: v, tx: s.tx, format: s.format, folder: v.state(), device: request.Device, timeNs: timeNs}
 	s.Lock = &wire.LockReply{}
 	switch request.Verb {
 	case wire.LockRequest_TAKE:
@@ -60,7 +60,7 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 		s.Lock.Lock, s.Lock.Seq, s.Refusal = w.take(request.File, request.Automatic)
 	case wire.LockRequest_RELEASE:
 		if lock := w.lockAt(request.Place); lock != nil && lock.Id == request.Id && lock.Device == w.device {
-			w.endLock(lock)
+			w.release(lock)
 		}
 	case wire.LockRequest_RELEASE_ALL:
 		w.releaseAll(request.Id, request.Automatic)
@@ -70,9 +70,6 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	if s.Lock.News = w.lockNews(); s.Lock.News == nil {
 		s.Lock.News = &wire.LockNews{Summary: w.folder.Locks.GetSummary()}
 		return
-	}
-	if request.Verb != wire.LockRequest_TAKE && s.format >= releasesFormat {
-		w.noteRelease()
 	}
 	kv.Save(w.tx, w.table(folderTag), w.folder)
 	s.Commits = append(s.Commits, &wire.FolderCommit{Folder: w.id, Locks: s.Lock.News})
@@ -109,7 +106,7 @@ func (w *writer) releaseAll(lastID uint64, onlyAutomatic bool) {
 	}
 	for _, lock := range loadAll[wire.Lock](w, w.table(lockTag)) {
 		if lock.Device == w.device && (lock.Automatic || !onlyAutomatic) {
-			w.endLock(lock)
+			w.release(lock)
 		}
 	}
 }

@@ -19,7 +19,9 @@ func TestARequestThatComesAgainAfterItsReleaseTakesNoLock(t *testing.T) {
 		take(0)
 		w.unlock("dev1", take(0).Lock) // A retry before the release is as good as the first.
 		for i := range others {
-			w.unlock(fmt.Sprint("other", i), w.lock(fmt.Sprint("other", i), "a"))
+			name := fmt.Sprint("other", i)
+			w.put(name, "text")
+			w.unlock(name, w.lock(name, name))
 		}
 		late := take(0)
 		require.Empty(t, w.locks())
@@ -29,10 +31,22 @@ func TestARequestThatComesAgainAfterItsReleaseTakesNoLock(t *testing.T) {
 	}
 }
 
-func TestOthersReleasesDelayNoLock(t *testing.T) {
+func TestARefusedRequestThatComesAgainTakesNoLock(t *testing.T) {
 	w := newWorld(t)
 	w.put("a", "text")
-	w.unlock("dev2", w.lock("dev2", "a"))
+	held := w.lock("dev2", "a")
+	request := &wire.LockRequest{Device: "dev1", File: w.at("a").File, After: &held.Id}
+	require.Equal(t, "dev2", w.askLock(request).Lock.Lock.Device)
+	w.unlock("dev2", held)
+	require.True(t, w.askLock(request).Lock.Outdated)
+	require.Empty(t, w.locks())
+}
+
+func TestReleasesOfOtherFilesDelayNoLock(t *testing.T) {
+	w := newWorld(t)
+	w.put("a", "text")
+	w.put("b", "text")
+	w.unlock("dev2", w.lock("dev2", "b"))
 	require.False(t, w.askLock(&wire.LockRequest{Device: "dev1", File: w.at("a").File, After: new(uint64(0))}).Lock.Outdated)
 }
 
