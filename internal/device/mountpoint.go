@@ -29,5 +29,6 @@ func (d *Device) mountAlone() error {
 		return err
 	}
 	d.hidden = hiddenBy(d.mountDir)
-	return d.mount.Serve(d.core)
+	memory, _ := outsideOf(d.state, d.credentials) // The core has reported a failure.
+	return d.mount.Serve(d.core, memory)
 }

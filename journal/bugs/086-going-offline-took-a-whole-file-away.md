@@ -8,8 +8,10 @@
 
 **Fix.** Content that another file here holds is copied in a queue of its own, which runs offline, and its file does not go back meanwhile. An open of a revision that is whole is not noted.
 
-**Tried, and left.** A large file whose new revision a program has peeked at still gives `EIO` offline. Going back would show that program an older revision after a newer one. The last whole revision stays under `STATE/files`. A restart during the local copy also loses it until the device connects.
+A large file whose new revision a program had peeked at still gave `EIO` offline, with the last whole one only under `STATE/files`. Its name cannot go back: that would show an older revision after a newer one, and showing each program its own would do the same to a second `head`. So the last whole revision now shows beside it, for as long as the device is offline (`files/fallback.go`). A real entry was rejected, since recovery, the plain copies, the rules and a colleague's deletion of the directory would each have needed an exception. It is a read-only node with no entry, like one that sync has replaced. Deleting it hides it, and renaming it gives EXDEV, so `mv` copies.
 
-**Cost.** One index lookup for each large download.
+**Left.** The name itself still gives `EIO`. A restart during the local copy of a rename loses it until the device connects.
 
-**Test.** `TestAFileThatAColleagueRenamedOverAnotherIsHereOffline` and `TestAFileThatWasOpenedBetweenTwoRevisionsIsHereOffline`.
+**Cost.** One index lookup for each large download. A tool that copies the directory offline takes the extra file too.
+
+**Test.** `TestGoingOfflineInMidDownload`, the three of `TestTheLastWholeRevision…`, `TestAFileThatAColleagueRenamedOverAnotherIsHereOffline` and `TestAFileThatWasOpenedBetweenTwoRevisionsIsHereOffline`.

@@ -8,8 +8,10 @@
 
 **Fix.** It gets the real path, as clearing a dead mount did already.
 
-**Tried, and left.** A mount can still be wedged until the next start if the client and its guard are killed together in the middle of a notice. Only a process outside that control group could abort the connection.
+**Killed with its guard.** A thread that dies inside a notice keeps the connection open, and the notice waits for a program that waits for the client. The wait was long only behind a slow read, so a notice that drops pages now waits for the file's reads in the client, before it enters the kernel. The guard no longer has `vouch` in its name, so `pkill -9 -f vouch` spares it.
 
-**Cost.** None.
+**Left.** A read can begin just after that check, and a name's notice waits for a lookup in the same way. No fix seems possible from inside the killed group. A cloned descriptor for notices does not help, since the kernel ends unread requests only when the last one closes. Its request time-out would also end a wait for a lock. No test can hit that moment.
 
-**Test.** `TestAClientMountedThroughALinkUnmounts` in `test/kernel`.
+**Cost.** Pages of a file that is being read are dropped a little later.
+
+**Test.** `TestASlowReadEndsThoughTheGuardIsKilledToo` and `TestAClientMountedThroughALinkUnmounts` in `test/kernel`.

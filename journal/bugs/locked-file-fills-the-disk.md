@@ -6,8 +6,8 @@
 
 **Cause.** A lock counted as a pin, so what reads had fetched could not be evicted although the file could never be whole. `lock` waited for the revision to catch up before it looked at why its download had failed.
 
-**Fix.** A lock forbids eviction only of a file that is whole or whose rest fits (`keepsBytes`). `keepOf` is unchanged, so the file is still asked for. `lock` fails once the download is refused for lack of room, and the lock stays taken, as for a new file.
+**Fix.** A lock, and later a pin too, forbids eviction only of a file that is whole or whose rest fits (`keepsBytes`). `keepOf` is unchanged, so the file is still asked for. `lock` fails once the download is refused for lack of room, and the lock stays taken, as for a new file.
 
-**Cost.** A `statfs` and an `lstat` when a locked, partial file is considered for eviction. A file that a person has pinned still keeps all that reads fetch.
+**Cost.** A `statfs` and an `lstat` when a locked, partial file is considered for eviction.
 
-**Test.** `TestALockKeepsOnlyWhatIsWholeOrFits` and `TestALockDoesNotWaitForARevisionThatDoesNotFit`.
+**Test.** `TestAPinKeepsOnlyWhatIsWholeOrFits`, `TestALockKeepsOnlyWhatIsWholeOrFits` and `TestALockDoesNotWaitForARevisionThatDoesNotFit`.

@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -158,6 +160,74 @@ func TestADeadlockOfTwoProcessesIsRefused(t *testing.T) {
 	ask := `print(take("posix", rw(%q), wait=True)); os.close(fd)`
 	first.begin(fmt.Sprintf(ask, "g"))
 	require.ElementsMatch(t, []string{"ok", "EDEADLOCK"}, []string{second.do(fmt.Sprintf(ask, "f")), first.do("")})
+}
+
+func TestLocksOfOpenFilesAreInNoDeadlock(t *testing.T) {
+	_, a, _ := pair(t)
+	sh(t, a, "touch f")
+	first, second := startLocker(t, a), startLocker(t, a)
+	require.Equal(t, "ok", first.do(`f = rw("f"); print(take("ofd", f, size=1))`))
+	require.Equal(t, "ok", second.do(`f = rw("f"); print(take("ofd", f, start=1, size=1))`))
+	// A signal's handler stands for the other thread that lets go.
+	first.do(`signal.signal(signal.SIGALRM, lambda *_: take("ofd", f, UN, size=1))`)
+	first.begin(`print(take("ofd", f, wait=True, start=1, size=1))`)
+	time.AfterFunc(time.Second, func() { _ = first.cmd.Process.Signal(unix.SIGALRM) })
+	require.Equal(t, "ok", second.do(`print(take("ofd", f, wait=True, size=1))`))
+}
+
+func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
+	eachKindOfLock(t, func(t *testing.T, bed *testbed.Bed, kind string, first, second *session) {
+		const fork = `child = os.fork() or (os.close(1), os.close(2), signal.pause(), os._exit(0)); print(child)`
+		require.Equal(t, "ok", first.do(fmt.Sprintf(`fd = ro("f"); print(take(%q, fd, SH))`, kind)))
+		child, err := strconv.Atoi(first.do(fork))
+		require.NoError(t, err)
+		defer unix.Kill(child, unix.SIGKILL) //nolint:errcheck // It may have ended.
+		require.Equal(t, "EAGAIN", second.try(kind, "f"))
+		second.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
+		require.NoError(t, first.cmd.Process.Kill())
+		if kind != "posix" {
+			_, err = first.cmd.Process.Wait()
+			require.NoError(t, err)
+			require.Equal(t, "EAGAIN", startLocker(t, bed.Device(1)).try(kind, "f"))
+			require.NoError(t, unix.Kill(child, unix.SIGKILL))
+		}
+		require.Equal(t, "ok", second.do(""))
+	})
+}
+
+func TestALockOnAWholeFileOutlastsTheClient(t *testing.T) {
+	eachKindOfLock(t, func(t *testing.T, bed *testbed.Bed, kind string, first, _ *session) {
+		d := bed.Device(1)
+		sh(t, d, "touch released part")
+		require.Equal(t, "ok ok", first.do(fmt.Sprintf(`r = rw("released"); print(take(%q, r), take(%[1]q, r, UN))`, kind)))
+		require.Equal(t, "ok", first.do(`print(take("posix", rw("part"), size=1))`))
+		require.Equal(t, "ok", first.take(kind, "f"))
+		var next *session
+		for _, stop := range []func(string){bed.Kill, bed.Shutdown} {
+			stop(d.Name)
+			bed.Restart(d.Name)
+			d.Wait()
+			next = startLocker(t, d)
+			require.Equal(t, "EAGAIN", next.try(kind, "f"))
+			require.Equal(t, "ok", next.try(kind, "released"))
+			require.Equal(t, "ok", next.try("posix", "part"))
+		}
+		next.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
+		first.do("os.closerange(fd, fd+1)")
+		require.Equal(t, "ok", next.do(""))
+	})
+}
+
+func TestAShellKeepsItsFlockThroughARestart(t *testing.T) {
+	bed, a, _ := pair(t)
+	shell := startSession(t, a, "bash", "echo answered")
+	shell.do("exec 9>job; flock 9")
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"))
+	shell.do("exec 9>&-")
+	require.Equal(t, "free", sh(t, a, "flock -n job echo free || echo taken"))
 }
 
 func TestLocksKeepACounterWhole(t *testing.T) {

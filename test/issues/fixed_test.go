@@ -2,6 +2,7 @@ package issues
 
 // fixed lists the scripts that must find Vouch right.
 var fixed = []string{
+	"offline-takes-file-away",
 	"founders-empty-fork-lets-collection-erase-every-block",
 	"founders-old-machine-acknowledges-saves-and-erases-them",
 	"sole-server-that-restarts-waits-for-servers-never-started",

@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +24,25 @@ import (
 // A notice to drop a file's pages waits, in the kernel and unkillably, for those that are being read.
 func TestASlowReadHoldsUpNeitherOtherNoticesNorAKill(t *testing.T) {
 	t.Parallel()
+	killInASlowRead(t, func(int) {})
+}
+
+func TestASlowReadEndsThoughTheGuardIsKilledToo(t *testing.T) {
+	t.Parallel()
+	killInASlowRead(t, func(client int) {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", client))
+		var guards []string
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			guards = append(guards, strings.Fields(string(children))...)
+		}
+		require.Len(t, guards, 1)
+		guard, _ := strconv.Atoi(guards[0])
+		require.NoError(t, syscall.Kill(guard, syscall.SIGKILL))
+	})
+}
+
+func killInASlowRead(t *testing.T, before func(client int)) {
 	bed := testbed.Start(t, 2)
 	dev, data := bed.Device(1), make([]byte, 32<<20)
 	_, _ = rand.Read(data)
@@ -52,6 +73,7 @@ func TestASlowReadHoldsUpNeitherOtherNoticesNorAKill(t *testing.T) {
 	require.EqualValues(t, 0o700, info.Mode())
 	require.Empty(t, read, "the read should have outlasted all that")
 
+	before(bed.PID(dev.Name))
 	bed.Signal(dev.Name, syscall.SIGKILL)
 	require.Eventually(t, func() bool {
 		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", bed.PID(dev.Name)))

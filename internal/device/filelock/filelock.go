@@ -2,7 +2,10 @@
 // It does no I/O and never blocks: a request that must wait is kept, and Granted later names it.
 package filelock
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Mode says whom a lock keeps out.
 type Mode uint8
@@ -29,7 +32,12 @@ type Lock struct {
 	// Node and Handle are the revision and the open file that it came through.
 	Node, Handle uint64
 	Process      uint32
+	// OfOpenFile is set on an fcntl lock that is known not to be a process's. Any thread may end it, so its waiters are in no deadlock.
+	OfOpenFile bool
 }
+
+// IsWhole reports whether it covers all that its file could ever hold.
+func (l Lock) IsWhole() bool { return l.First == 0 && l.Last == math.MaxInt64 }
 
 func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.First <= l.Last }
 
@@ -58,6 +66,7 @@ type Table struct {
 	files   map[uint64]*file
 	waiting map[uint64]Lock // By request.
 	granted []uint64
+	changed []uint64
 }
 
 // Blocker returns a lock that stands in the way of another, if any does.
@@ -137,6 +146,7 @@ func (f *file) put(wanted Lock) {
 // wake grants what can be granted. One grant may weaken a lock, and so allow another.
 func (t *Table) wake(id uint64) {
 	f := t.files[id]
+	t.changed = append(t.changed, id)
 	for again := true; again; {
 		before := len(f.waiting)
 		f.waiting = slices.DeleteFunc(f.waiting, func(w waiter) bool {
@@ -157,7 +167,7 @@ func (t *Table) wake(id uint64) {
 
 // Wait keeps a request that Try has just refused, unless its owner would be waiting for itself.
 func (t *Table) Wait(request uint64, wanted Lock) (deadlock bool) {
-	if !wanted.Owner.Flock && t.waitsFor(wanted, wanted.Owner, map[Owner]bool{}) {
+	if !wanted.Owner.Flock && !wanted.OfOpenFile && t.waitsFor(wanted, wanted.Owner, map[Owner]bool{}) {
 		return true
 	}
 	f := t.files[wanted.File]
@@ -174,7 +184,7 @@ func (t *Table) waitsFor(wanted Lock, owner Owner, visited map[Owner]bool) bool 
 			return true
 		}
 		for _, next := range t.waiting {
-			if next.Owner == held.Owner && t.waitsFor(next, owner, visited) {
+			if next.Owner == held.Owner && !next.OfOpenFile && t.waitsFor(next, owner, visited) {
 				return true
 			}
 		}
@@ -204,4 +214,19 @@ func (t *Table) Granted() []uint64 {
 	granted := t.granted
 	t.granted = nil
 	return granted
+}
+
+// Changed returns the files whose locks may have changed since it was last called.
+func (t *Table) Changed() []uint64 {
+	changed := t.changed
+	t.changed = nil
+	return changed
+}
+
+// Held returns a file's locks, until the next change.
+func (t *Table) Held(id uint64) []Lock {
+	if f := t.files[id]; f != nil {
+		return f.held
+	}
+	return nil
 }

@@ -73,7 +73,7 @@ func (c *Core) changeAttributes(number Node, setsTime bool, change func(*wire.At
 		return err
 	case n.orphan != nil && len(n.handles) == 0 && !n.lingers():
 		return syscall.ESTALE
-	case n.work == nil && !n.folder.Writer:
+	case n.work == nil && n.isReadOnly():
 		return syscall.EROFS
 	case n.work == nil && c.lockAgainst(n) != nil:
 		return c.refuse(n.folder, c.lockAgainst(n))

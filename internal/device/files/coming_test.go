@@ -93,12 +93,14 @@ func TestGoingOfflineInMidDownload(t *testing.T) {
 					}
 					goOffline(a)
 					synctest.Wait()
-					require.ElementsMatch(t, []string{"DONE", "data"}, a.names(""))
-					if text, err := a.tryRead("data"); opens {
+					names := []string{"DONE", "data"}
+					if opens {
+						_, err := a.tryRead("data")
 						require.ErrorIs(t, err, syscall.EIO)
-					} else {
-						require.True(t, text == oldData, err)
+						names = append(names, lastWhole)
 					}
+					require.ElementsMatch(t, names, a.names(""))
+					require.True(t, a.read(names[len(names)-1]) == oldData)
 					require.True(t, a.readPlain("files/shared/data") == oldData)
 					require.NoError(t, a.Audit())
 

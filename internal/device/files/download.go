@@ -14,11 +14,12 @@ import (
 
 // inbox is the files that are behind the remote tree, and the work on them.
 type inbox struct {
-	incoming map[key]arrival
-	blocked  map[key]map[uint64]struct{} // Who waits for each entry.
-	claims   map[spot]uint64             // Who is to get each name.
-	defeats  map[key]defeat
-	learning *learning // Set while an update is applied.
+	incoming  map[key]arrival
+	blocked   map[key]map[uint64]struct{} // Who waits for each entry.
+	claims    map[spot]uint64             // Who is to get each name.
+	defeats   map[key]defeat
+	fallbacks map[key]*fallback
+	learning  *learning // Set while an update is applied.
 
 	wanted      map[key]*transfer // Nil while it is queued, or leftToUpdate.
 	stalled     map[key]error     // Failed, and tried again now and then.
@@ -38,7 +39,7 @@ func (c *Core) newInbox() inbox {
 		incoming: map[key]arrival{}, blocked: map[key]map[uint64]struct{}{}, claims: map[spot]uint64{},
 		defeats: map[key]defeat{}, wanted: map[key]*transfer{}, stalled: map[key]error{}, snapshots: map[*folder]int{},
 		prefetches: new(fetch.Prefetcher[*content.Stage]),
-		copying:    map[key]bool{},
+		copying:    map[key]bool{}, fallbacks: map[key]*fallback{},
 		localCopies: fetch.Queue[key]{
 			Lock: &c.mu, Spawn: c.spawn,
 			Online:   func() bool { return !c.closed },

@@ -27,6 +27,7 @@ func (c *Core) follow(e *file) {
 	if c.takeSteps(e); isComing(e) {
 		c.want(e.key, e.Saved.Content)
 	}
+	c.reviewFallback(e)
 }
 
 func (c *Core) takeSteps(e *file) {

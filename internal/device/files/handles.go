@@ -121,7 +121,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		return 0, syscall.ESTALE // The kernel looks the name up again.
 	case c.hidesLostPush(p, n):
 		return 0, syscall.EACCES
-	case opensForWriting(flags) && !n.folder.Writer:
+	case opensForWriting(flags) && n.isReadOnly():
 		return 0, syscall.EROFS
 	case opensForWriting(flags) && c.lockAgainst(n) != nil:
 		return 0, c.refuse(n.folder, c.lockAgainst(n))

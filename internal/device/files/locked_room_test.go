@@ -46,6 +46,29 @@ func TestALockKeepsOnlyWhatIsWholeOrFits(t *testing.T) {
 	})
 }
 
+func TestAPinKeepsOnlyWhatIsWholeOrFits(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, film := s.join("a"), s.join("b"), noise(1, 3*wire.BlockSize)
+		r := a.rig()
+		r.free.Store(5 * megabyte)
+		b.write("film", film)
+		settle(b, a)
+		require.ErrorIs(t, a.Pin(t.Context(), a.full("film"), nil), syscall.ENOSPC)
+		require.True(t, a.read("film") == film)
+		time.Sleep(time.Minute)
+		usage, err := a.Usage(a.full("film"))
+		require.NoError(t, err)
+		require.Zero(t, usage.Stored)
+
+		r.free.Store(150 * megabyte)
+		time.Sleep(10 * time.Minute)
+		r.free.Store(5 * megabyte)
+		a.SetBudget(1)
+		time.Sleep(10 * time.Minute)
+		require.True(t, a.isWhole("film"))
+	})
+}
+
 func TestALockDoesNotWaitForARevisionThatDoesNotFit(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

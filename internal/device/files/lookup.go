@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	pathpkg "path"
 	"syscall"
 
 	"vouch/internal/wire"
@@ -55,6 +56,9 @@ func (c *Core) lookupLocked(directory Node, name string, again bool) (Attr, erro
 		return c.lookedUp(c.get(f.root())), nil
 	}
 	c.awaitNames(c.folderOf(directory))
+	if e := c.fallbackAt(directory, name); e != nil {
+		return c.countLookup(c.fallbackNode(e)), nil
+	}
 	e, err := c.child(directory, name)
 	if err != nil {
 		return Attr{}, err
@@ -80,7 +84,11 @@ func (c *Core) Resolve(path string) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	e, err := c.findKnown(path)
-	if err != nil {
+	if above, name := pathpkg.Split(path); err != nil {
+		directory, _ := c.find(pathpkg.Clean(above))
+		if stuck := c.fallbackIn(directory, name); stuck != nil {
+			return c.countLookup(c.fallbackNode(stuck)), nil
+		}
 		return Attr{}, err
 	}
 	return c.lookedUp(e), nil
@@ -109,12 +117,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	if err := c.awaitListing(directory); err != nil {
 		return err
 	}
-	offer := func(e *file, name string, cookie uint64) bool {
-		n := c.byEntry[e.key]
-		if n == nil && !lookup && e.Link == 0 {
-			return add(DirEntry{name, cookie, describeEntry(e)})
-		}
-		n = c.nodeOf(e)
+	offerNode := func(n *node, name string, cookie uint64) bool {
 		defer c.letGo(n)
 		attr := c.attrOf(n)
 		if !lookup {
@@ -126,6 +129,12 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 		}
 		return accepted
 	}
+	offer := func(e *file, name string, cookie uint64) bool {
+		if c.byEntry[e.key] == nil && !lookup && e.Link == 0 {
+			return add(DirEntry{name, cookie, describeEntry(e)})
+		}
+		return offerNode(c.nodeOf(e), name, cookie)
+	}
 	if directory == Root {
 		for i, f := range c.all {
 			if cookie := uint64(i + firstCookie); cookie > after && !offer(c.get(f.root()), f.Name, cookie) {
@@ -135,7 +144,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 		return nil
 	}
 	parent, err := c.directory(directory)
-	if err != nil {
+	if err != nil || !c.offerFallbacks(parent, after, offerNode) {
 		return err
 	}
 	for id, cookie := range c.listAfter(parent.key, after) {

@@ -48,6 +48,8 @@ type orphan struct {
 	place  *wire.Place
 	parent []byte
 	entry  uint64 // The one that has the name.
+
+	isFallback bool
 }
 
 type nodes struct {
@@ -307,7 +309,9 @@ func (c *Core) attrOf(n *node) Attr {
 		attr = describeEntry(c.entryOf(n))
 	}
 	attr.Node, attr.Inode, attr.Links = n.id, n.inode, uint32(len(n.names))
-	if attr.Mode&0o200 == 0 {
+	if n.isFallback() {
+		attr.Links = 1
+	} else if attr.Mode&0o200 == 0 {
 		attr.Mode |= c.companionMode(n)
 	}
 	if c.lockAgainst(n) != nil {
@@ -321,9 +325,12 @@ func (c *Core) invalidate(e *file, place *wire.Place) {
 	if place == nil {
 		return
 	}
-	k := key{e.folder, place.Directory}
-	c.touchFor(c.get(k), e.Remote)
-	if directory := c.byEntry[k]; directory != nil {
+	c.touchFor(c.get(key{e.folder, place.Directory}), e.Remote)
+	c.invalidateName(e.folder, place)
+}
+
+func (c *Core) invalidateName(f *folder, place *wire.Place) {
+	if directory := c.byEntry[key{f, place.Directory}]; directory != nil {
 		c.cfg.Kernel.InvalidateName(directory.id, string(place.Name))
 		c.cfg.Kernel.InvalidateNode(directory.id)
 	}

@@ -240,13 +240,10 @@ func (c *Core) evictable(e *file) bool {
 		!e.OnlyCopy && !c.hasOtherNames(e) && !isRulesFile(e.Place) && !c.inUse(e) && !c.keepsBytes(e)
 }
 
-// keepsBytes reports whether a pin or a lock forbids eviction. A lock keeps only a file that is whole or whose rest fits,
+// keepsBytes reports whether a pin or a lock forbids eviction. Either keeps only a file that is whole or whose rest fits,
 // since reading any other would fill the disk for good.
 func (c *Core) keepsBytes(e *file) bool {
-	if c.keepOf(e) != entry.Keep_PINNED {
-		return false
-	}
-	return !e.Saved.Partial || c.chosenFor(e) == entry.Keep_PINNED || content.BytesOf(e.Saved.Content)-c.cachedBytes(e.Saved.Body) <= c.diskRoom()
+	return c.keepOf(e) == entry.Keep_PINNED && (!e.Saved.Partial || content.BytesOf(e.Saved.Content)-c.cachedBytes(e.Saved.Body) <= c.diskRoom())
 }
 
 // hasOtherNames is false for a file whose hard links have all gone again.

@@ -85,16 +85,6 @@ func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
 	})
 }
 
-func TestAFileThatWasPeekedAtInMidDownloadIsWholeOffline(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, _ := midDownload(s)
-		a.open("data", os.O_RDONLY).glance().close()
-		a.disconnect()
-		_, err := a.tryRead("data")
-		known.Fails(t, "input/output error", err)
-	})
-}
-
 func TestADirectoryThatIsMadeAgainDuringAMoveAboveItStaysEmpty(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

@@ -20,6 +20,9 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.decideBeforeName(0, directory, name)
 	c.mu.Lock()
 	defer c.unlock()
+	if !isDir && c.dismissFallback(directory, name) {
+		return nil
+	}
 	e, err := c.child(directory, name)
 	if err != nil {
 		return err

@@ -19,6 +19,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	defer c.unlock()
 	if from == Root {
 		return syscall.EPERM
+	} else if c.fallbackAt(from, fromName) != nil {
+		return syscall.EXDEV // So that it is copied.
 	}
 	e, err := c.child(from, fromName)
 	if err != nil {

@@ -140,6 +140,11 @@ func (c *Core) reportDownloads(s *report.Status) {
 			s.AddUnsynced(c.path(e), "a newer revision is waiting until the file here is closed, accepted or discarded. Changes made here will become a conflict copy")
 		}
 	}
+	for k, b := range c.fallbacks {
+		if c.showsFallback(k) {
+			s.Add(c.path(c.get(k)), "only a part of its newest revision is here. Until the rest comes, the one before is beside it as %q", b.place.Name)
+		}
+	}
 	c.reportFills(s)
 	seen = 0
 	for k, err := range c.stalled {

@@ -22,16 +22,21 @@ const (
 	coherentDirectWrites = 46
 )
 
-// directHandle marks the number of a handle that skips the page cache.
-const directHandle = 1 << 63
+// These mark the number of a handle.
+const (
+	directHandle  = 1 << 63 // It skips the page cache.
+	readingHandle = 1 << 61 // Its closes may send no FLUSH.
+)
 
-func handleOf(number uint64) files.Handle { return files.Handle(number &^ directHandle) }
+func handleOf(number uint64) files.Handle {
+	return files.Handle(number &^ (directHandle | readingHandle))
+}
 
 func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 	// A node's content changes only through the mount, so its pages stay good.
 	out.Fh, out.OpenFlags = uint64(handle), fuse.FOPEN_KEEP_CACHE
 	if flags&unix.O_ACCMODE == unix.O_RDONLY && flags&(unix.O_TRUNC|unix.O_CREAT) == 0 {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+		out.Fh, out.OpenFlags = out.Fh|readingHandle, out.OpenFlags|fuse.FOPEN_NOFLUSH
 	}
 	// The core's own writes fill a page cache already. Skipping this one saves a copy.
 	// Databases read what they write, but never open with O_TRUNC.

@@ -21,7 +21,7 @@ const guardScript = `trap '' HUP INT TERM; trap 'echo 1; exit' USR1; echo >&2; r
 func guard(dir string, started chan<- error, done <-chan struct{}) {
 	runtime.LockOSThread() // The signal comes when this thread ends.
 	defer runtime.UnlockOSThread()
-	shell := exec.Command("/bin/sh", "-c", guardScript, "vouch-guard")
+	shell := exec.Command("/bin/sh", "-c", guardScript, "mount-guard") // So that `pkill -f vouch` spares it.
 	shell.Dir, shell.SysProcAttr = "/", &syscall.SysProcAttr{Pdeathsig: syscall.SIGUSR1, Setsid: true}
 	shell.Env = []string{} // Where sh is bash, TMOUT would end its wait.
 	abort, err := openAbort(dir)

@@ -187,7 +187,9 @@ func (v *invalidator) sendPastReads(l *loop, n notice) {
 	v.dropping.Go(func() {
 		defer close(sent)
 		defer v.noteWaiting(n, -1)
-		sendForNode(l, n)
+		if v.outwaitReads(l, n) {
+			sendForNode(l, n)
+		}
 	})
 	for {
 		select {
@@ -198,6 +200,21 @@ func (v *invalidator) sendPastReads(l *loop, n notice) {
 				l.send(notice{node: n.node, mild: true}.encode())
 				return
 			}
+		}
+	}
+}
+
+// outwaitReads does here the waiting that a notice would do in the kernel, where no kill could end it. It reports false if the mount stops first.
+func (v *invalidator) outwaitReads(l *loop, n notice) bool {
+	for {
+		under := l.transfers.of(uint64(n.node))
+		if n.mild || len(under) == 0 {
+			return true
+		}
+		select {
+		case <-under[0].done:
+		case <-v.stopping:
+			return false
 		}
 	}
 }
@@ -229,7 +246,9 @@ func (v *invalidator) sendAside(l *loop, n notice) {
 	sent := make(chan struct{})
 	v.dropping.Go(func() {
 		defer close(sent)
-		l.send(n.encode())
+		if v.outwaitReads(l, n) {
+			l.send(n.encode())
+		}
 	})
 	select {
 	case <-sent:

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/device/filelock"
 	"vouch/internal/device/files"
+	"vouch/internal/device/process"
 )
 
 // locks are kept here, by lineage. The kernel would keep them by node, and lose them at each revision.
@@ -21,11 +22,21 @@ type locks struct {
 	// lineages holds each open handle that has asked about locks, by node. Closing any other costs one look.
 	lineages map[uint64]map[files.Handle]files.Lineage
 	// patient holds the requests that may wait, from being read until they are answered.
-	patient map[uint64]struct{}
+	patient  map[uint64]struct{}
+	tenants  map[uint64]map[filelock.Owner]tenancy // By handle.
+	bequests map[uint64][]string                   // By lineage.
+	memory   string                                // The directory for those, if there is one.
+	device   uint64                                // The mount's number.
 }
 
-func newLocks() locks {
-	return locks{lineages: map[uint64]map[files.Handle]files.Lineage{}, patient: map[uint64]struct{}{}}
+func newLocks(dir, memory string) *locks {
+	root, _ := process.FileAt(dir)
+	s := &locks{
+		lineages: map[uint64]map[files.Handle]files.Lineage{}, patient: map[uint64]struct{}{},
+		tenants: map[uint64]map[filelock.Owner]tenancy{}, bequests: map[uint64][]string{}, memory: memory, device: root.Device,
+	}
+	s.inherit()
+	return s
 }
 
 // expect runs before the next request is read, which may be this one's interruption.
@@ -45,6 +56,9 @@ func (l *loop) serveLock(in fuse.LkIn) {
 		l.withLocks(func() { l.answerLock(in.Unique, status(err), nil) })
 		return
 	}
+	if in.Opcode != opGetlk {
+		l.noteTenant(wanted, in.Pid, in.Fh&readingHandle != 0)
+	}
 	var blocker filelock.Lock
 	var refused bool
 	if l.withLocks(func() { blocker, refused = l.decideLock(in, wanted, false) }); !refused {
@@ -54,7 +68,10 @@ func (l *loop) serveLock(in fuse.LkIn) {
 	l.workers.Go(func() {
 		holding := slices.DeleteFunc(l.transfers.of(blocker.Node), func(t *transfer) bool { return uint64(t.handle) != blocker.Handle })
 		_ = l.awaitReleasesAfter(context.Background(), holding) // It fails only once unmounted.
+		l.dropDeserted(wanted.File)
+		wanted.OfOpenFile = in.Opcode == opSetlkw && !wanted.Owner.Flock && process.LockKindOf(in.Pid) == process.OpenFileLock
 		l.withLocks(func() { l.decideLock(in, wanted, true) })
+		l.watchHolders(in.Unique, wanted.File)
 	})
 }
 
@@ -87,7 +104,7 @@ func (l *loop) lockIn(in fuse.LkIn) (filelock.Lock, error) {
 	}, nil
 }
 
-// decideLock answers a request or makes it wait. It sends a refusal only if that is final.
+// decideLock answers a request or makes it wait. It does the second, or sends a refusal, only if that is final.
 func (l *loop) decideLock(in fuse.LkIn, wanted filelock.Lock, final bool) (blocker filelock.Lock, refused bool) {
 	table := &l.locks.table
 	var result fuse.Status
@@ -105,7 +122,7 @@ func (l *loop) decideLock(in fuse.LkIn, wanted filelock.Lock, final bool) (block
 	case !expected: // It was interrupted.
 		return blocker, false
 	default:
-		if blocker, refused = table.Try(wanted); refused {
+		if blocker, refused = table.Try(wanted); refused && final {
 			if !table.Wait(in.Unique, wanted) {
 				return blocker, false
 			}
@@ -141,6 +158,7 @@ func (l *loop) unlockClosed(header *fuse.InHeader) {
 		}
 		handle := handleOf((*fuse.ReleaseIn)(unsafe.Pointer(header)).Fh)
 		l.locks.table.Drop(uint64(lineages[handle]), func(held filelock.Lock) bool { return held.Handle == uint64(handle) })
+		delete(l.locks.tenants, uint64(handle))
 		if delete(lineages, handle); len(lineages) == 0 {
 			delete(l.locks.lineages, header.NodeId)
 		}
@@ -162,12 +180,14 @@ func (l *loop) withLocks(step func()) {
 	l.locks.mu.Lock()
 	defer l.locks.mu.Unlock()
 	step()
+	l.locks.bequeath()
 	for _, request := range l.locks.table.Granted() {
 		l.answerLock(request, fuse.OK, nil)
 	}
 }
 
 func (l *loop) answerLock(request uint64, result fuse.Status, body []byte) {
+	l.locks.bequeath()
 	delete(l.locks.patient, request)
 	l.send(append(bytesOf(&fuse.OutHeader{Length: outHeaderSize + uint32(len(body)), Status: -int32(result), Unique: request}), body...))
 }

@@ -67,7 +67,7 @@ type loop struct {
 	protocol *fuse.ProtocolServer
 	buffers  buffers
 
-	locks     locks
+	locks     *locks
 	transfers transfers
 	fetchers  fetchers
 	// unanswered counts the requests that the kernel may be counting towards maxBackground.
@@ -94,7 +94,7 @@ type loop struct {
 	workers  sync.WaitGroup
 }
 
-func startLoop(device int, adapter *adapter) (*loop, error) {
+func startLoop(device int, adapter *adapter, locks *locks) (*loop, error) {
 	if err := unix.SetNonblock(device, true); err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func startLoop(device int, adapter *adapter) (*loop, error) {
 	l := &loop{
 		device: device, bell: bell, adapter: adapter, protocol: fuse.NewProtocolServer(adapter, &options),
 		buffers:  make(buffers, spareBuffers),
-		locks:    newLocks(),
+		locks:    locks,
 		watch:    make(chan struct{}, 1),
 		released: make(chan struct{}),
 		barriers: make(chan chan (<-chan struct{}), 64),

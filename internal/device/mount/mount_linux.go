@@ -47,8 +47,8 @@ func New(state, dir string) *Mount {
 	return &Mount{invalidator: newInvalidator(), Table: process.NewTable(dir, realPath(dir)), state: state, dir: dir, closed: make(chan struct{})}
 }
 
-// Serve mounts the core, and returns once applications can use it.
-func (m *Mount) Serve(core *files.Core) error {
+// Serve mounts the core, and returns once applications can use it. memory is a directory that lasts until the machine stops, or is empty.
+func (m *Mount) Serve(core *files.Core, memory string) error {
 	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (m *Mount) Serve(core *files.Core) error {
 		slog.Warn("if this device is killed, programs that use its mount may hang until it is started again", "error", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.Table, m.invalidator)); err != nil {
+	if m.loop, err = startLoop(device, newAdapter(ctx, core, m.Table, m.invalidator), newLocks(m.dir, memory)); err != nil {
 		cancel()
 		close(m.closed)
 		return errors.Join(err, detach(realPath(m.dir)), unix.Close(device))

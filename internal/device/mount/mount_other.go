@@ -34,7 +34,7 @@ func FreeKilled(_, _ string, _ int) error { return nil }
 func List() ([]Point, error) { return nil, nil }
 
 // Serve fails.
-func (*Mount) Serve(*files.Core) error { return errUnsupported }
+func (*Mount) Serve(*files.Core, string) error { return errUnsupported }
 
 // Settle fails.
 func (*Mount) Settle(context.Context) error { return errUnsupported }

@@ -1,0 +1,122 @@
+package files
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
+	"vouch/internal/device/plan"
+	"vouch/internal/wire"
+)
+
+// A name never shows less than a program has seen of it, so offline it may be stuck with a part of a new revision.
+// The last whole one then shows beside it. That is no entry: it cannot be changed, and it never syncs.
+
+type fallback struct {
+	place     *wire.Place
+	inode     uint64
+	node      Node // The last that the kernel was given.
+	dismissed bool // A program has deleted it.
+}
+
+// reviewFallback follows every change to an entry, and to the connection.
+func (c *Core) reviewFallback(e *file) {
+	var place *wire.Place
+	if isComing(e) && e.LastWhole().GetContent().GetSize() > 0 && c.isOffline(e.folder) && !c.copying[e.key] && !order.MayGoBack(e.Entry) {
+		place = placeIn(e.Place.Directory, plan.Suffixed(string(e.Place.Name), "last whole revision"))
+	}
+	if old := c.fallbacks[e.key]; old != nil && !old.place.EqualVT(place) {
+		c.hideFallback(e.folder, old)
+		delete(c.fallbacks, e.key)
+	}
+	if place != nil && c.fallbacks[e.key] == nil {
+		c.fallbacks[e.key] = &fallback{place: place, inode: c.newID()}
+		c.invalidateName(e.folder, place)
+	}
+}
+
+func (c *Core) hideFallback(f *folder, b *fallback) {
+	if n := c.byNumber[b.node]; n != nil {
+		n.lingerUntil = time.Time{}
+		c.letGo(n)
+	}
+	c.invalidateName(f, b.place)
+}
+
+// showsFallback is false if a real file has the name.
+func (c *Core) showsFallback(k key) bool {
+	b, e := c.fallbacks[k], c.get(k)
+	return !b.dismissed && isComing(e) && e.LastWhole() != nil && c.at(k.folder, b.place) == nil
+}
+
+// fallbacksIn returns the files whose fallbacks show in a directory.
+func (c *Core) fallbacksIn(directory *file) (stuck []*file) {
+	for k, b := range c.fallbacks {
+		if directory != nil && directory.key == (key{k.folder, b.place.Directory}) && c.showsFallback(k) {
+			stuck = append(stuck, c.get(k))
+		}
+	}
+	slices.SortFunc(stuck, func(a, b *file) int { return cmp.Compare(a.id, b.id) })
+	return stuck
+}
+
+// fallbackAt returns the file whose fallback has a name, or nil.
+func (c *Core) fallbackAt(directory Node, name string) *file {
+	if len(c.fallbacks) == 0 {
+		return nil
+	}
+	parent, _ := c.directory(directory)
+	return c.fallbackIn(parent, name)
+}
+
+func (c *Core) fallbackIn(directory *file, name string) *file {
+	for _, e := range c.fallbacksIn(directory) {
+		if string(c.fallbacks[e.key].place.Name) == name {
+			return e
+		}
+	}
+	return nil
+}
+
+// fallbackNode returns a node like one that sync has replaced, which stays openable while the kernel knows it.
+func (c *Core) fallbackNode(e *file) *node {
+	b, whole := c.fallbacks[e.key], e.LastWhole()
+	if n := c.byNumber[b.node]; n != nil && n.lingers() {
+		return n
+	}
+	attributes := &wire.Attributes{Mode: whole.Attributes.GetMode() &^ 0o222, MtimeNs: whole.Attributes.GetMtimeNs()}
+	c.lastNode++
+	n := &node{
+		id: c.lastNode, folder: e.folder, kind: wire.Kind_FILE, inode: b.inode, lineage: Lineage(b.inode), lingerUntil: time.Now(), version: c.openWhole(e),
+		orphan: &orphan{saved: &entry.Stored{Attributes: attributes, Content: whole.Content}, ctime: e.Ctime(), isFallback: true},
+	}
+	b.node, c.byNumber[n.id] = n.id, n
+	return n
+}
+
+// offerFallbacks begins a listing, and reports whether it is to go on.
+func (c *Core) offerFallbacks(directory *file, after uint64, offer func(n *node, name string, cookie uint64) bool) bool {
+	for i, e := range c.fallbacksIn(directory) {
+		if cookie := uint64(firstCookie + i); cookie > after && !offer(c.fallbackNode(e), string(c.fallbacks[e.key].place.Name), cookie) {
+			return false
+		}
+	}
+	return true
+}
+
+// dismissFallback takes the deletion of a name, if that is a fallback's.
+func (c *Core) dismissFallback(directory Node, name string) bool {
+	e := c.fallbackAt(directory, name)
+	if e != nil {
+		c.fallbacks[e.key].dismissed = true
+		c.hideFallback(e.folder, c.fallbacks[e.key])
+	}
+	return e != nil
+}
+
+func (n *node) isFallback() bool { return n.orphan != nil && n.orphan.isFallback }
+
+// isReadOnly reports whether no change to a node could be kept.
+func (n *node) isReadOnly() bool { return !n.folder.Writer || n.isFallback() }

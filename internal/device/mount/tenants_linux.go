@@ -1,0 +1,93 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/filelock"
+	"vouch/internal/device/files"
+	"vouch/internal/device/process"
+)
+
+// The kernel tells of the end of most locks. It does not if a process closes a read-only descriptor that lives on in a child
+// or a mapping, or if the lock is from before the client started. Whoever wants such a lock has its holder looked for.
+
+// holderPoll is how often that is done for one who waits.
+const holderPoll = 200 * time.Millisecond
+
+// tenancy is an owner's use of a handle for locks.
+type tenancy struct {
+	file    process.File
+	process uint32
+	session int
+	isOver  func() bool // Nil if the kernel will say.
+}
+
+// noteTenant runs before a request is decided, while its thread waits.
+func (l *loop) noteTenant(wanted filelock.Lock, thread uint32, unflushed bool) {
+	mayDesert := unflushed && !wanted.Owner.Flock
+	if wanted.Mode == filelock.None || !mayDesert && !wanted.IsWhole() {
+		return
+	}
+	var t tenancy
+	if l.withLocks(func() { t = l.locks.tenants[wanted.Handle][wanted.Owner] }); t.process == wanted.Process { // A later process may get the same owner.
+		return
+	}
+	attr, err := l.adapter.core.GetAttr(files.Node(wanted.Node))
+	if err != nil {
+		return
+	}
+	t = tenancy{process: wanted.Process, file: process.File{Device: l.locks.device, Inode: attr.Inode}}
+	t.session, _ = unix.Getsid(int(wanted.Process))
+	if mayDesert && process.LockKindOf(thread) == process.ProcessLock {
+		t.isOver = func() bool {
+			has, sure := process.HasOpen(wanted.Process, t.file)
+			return sure && !has
+		}
+	}
+	l.withLocks(func() { l.locks.addTenant(wanted, t) })
+}
+
+func (s *locks) addTenant(of filelock.Lock, t tenancy) {
+	if s.tenants[of.Handle] == nil {
+		s.tenants[of.Handle] = map[filelock.Owner]tenancy{}
+	}
+	s.tenants[of.Handle][of.Owner] = t
+}
+
+// dropDeserted ends those of a file's locks whose holders have gone without a word.
+func (l *loop) dropDeserted(file uint64) {
+	type suspect struct {
+		filelock.Lock
+		isOver func() bool
+	}
+	var suspects []suspect
+	l.withLocks(func() {
+		for _, held := range l.locks.table.Held(file) {
+			if t := l.locks.tenants[held.Handle][held.Owner]; t.isOver != nil {
+				suspects = append(suspects, suspect{held, t.isOver})
+			}
+		}
+	})
+	for _, gone := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.isOver() }) {
+		l.withLocks(func() {
+			l.locks.table.Drop(file, func(held filelock.Lock) bool { return held == gone.Lock })
+		})
+	}
+}
+
+// watchHolders returns once a request is answered.
+func (l *loop) watchHolders(request, file uint64) {
+	for waits := true; ; l.dropDeserted(file) {
+		if l.withLocks(func() { _, waits = l.locks.patient[request] }); !waits {
+			return
+		}
+		select {
+		case <-time.After(holderPoll):
+		case <-l.ended:
+			return
+		}
+	}
+}
