@@ -38,7 +38,7 @@ func TestADiskServesOnlyItsOwnCluster(t *testing.T) {
 		n.stop()
 		theirs := &oneShard{}
 		theirs.cluster.Store(&wire.ClusterMap{Version: 1, Restore: &wire.Restore{}, Servers: []*wire.Server{
-			{Name: n.Name, Role: "block", PublicKey: []byte("theirs")}, {Name: "gateway", Role: "gateway", PublicKey: []byte("theirs too")},
+			{Name: n.Name, Role: "block", PublicKey: []byte("theirs")}, // It is not open yet.
 		}})
 		server, err := open(Config{
 			Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: rpctest.NewTrust(t).Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
@@ -63,4 +63,22 @@ func TestADiskServesOnlyItsOwnCluster(t *testing.T) {
 	c.awaitReady(n)
 	require.NoError(t, c.atHome())
 	refuse()
+}
+
+func TestARestoredClusterTakesAnUnlabelledDiskOfTheLostOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.meta.edit(func(m *wire.ClusterMap) { m.Servers[1].PublicKey = []byte("lost") })
+	c.save(10, 100)
+	c.eventually("repair has settled", c.settled)
+	n := c.nodes[0]
+	n.stop()
+	require.NoError(t, n.disk.Boot().Remove(labelFile))
+	c.meta.edit(func(m *wire.ClusterMap) {
+		m.Restore = &wire.Restore{LostKeys: m.KeysSoFar()}
+		m.Servers[1].PublicKey = []byte("new")
+		m.Servers = append(m.Servers, &wire.Server{Name: "gateway", Role: "gateway"})
+	})
+	c.start(n)
+	c.awaitReady(n)
 }

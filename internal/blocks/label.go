@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/disk"
-	"vouch/internal/identity"
 	"vouch/internal/wire"
 )
 
@@ -63,8 +62,7 @@ func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap) error {
 			}
 		}
 		now := s.meta.Map()
-		restoring := now.Restore != nil && len(now.Addresses(identity.Gateway)) == 0 // Its servers all have new keys.
-		if !restoring && !slices.ContainsFunc(now.Servers, func(server *wire.Server) bool { return mayList(last, server.PublicKey) }) {
+		if !slices.ContainsFunc(now.KeysSoFar(), func(key []byte) bool { return mayList(last, key) }) {
 			return s.errForeign()
 		}
 	}

@@ -8,6 +8,7 @@
 //	owner.toml     whose files these are, should that be lost
 //	gateways.toml  gateways heard of since enrolment
 //	servers.json   which gateways have not been removed
+//	restrictions   recent removals, freezes and revocations, for servers that go back
 //	device.lock    held by the running device
 //	device.sock    where commands reach it
 package device
@@ -20,6 +21,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -125,6 +127,9 @@ func (d *Device) open(cfg Config) error {
 		syncing.Gateways, syncing.OnGateways = d.knownGateways(), d.rememberGateways
 	}
 	d.log = cmp.Or(cfg.Logger, slog.Default()).With("device", d.Name())
+	if cfg.State != "" {
+		syncing.Instance, syncing.Restrictions = rand.Uint64()|1, loadRestrictions(d.state, d.log)
+	}
 	syncing.Clock, syncing.Logger, syncing.Dialer = d.clock, d.log, rpc.Dialer{Credentials: d.credentials, Network: cfg.Network}
 	d.locks = locks.NewKeeper(d.Name())
 	syncing.Locks = d.locks

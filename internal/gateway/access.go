@@ -57,11 +57,12 @@ type device struct {
 
 // access is what the control group said of a device. It never changes.
 type access struct {
-	changes uint64 // The device's count before this was read.
-	refusal error
-	frozen  bool
-	grants  []*wire.Grant // In order of folder id.
-	counts  []*wire.MemberCount
+	changes      uint64 // The device's count before this was read.
+	refusal      error
+	frozen       bool
+	grants       []*wire.Grant // In order of folder id.
+	counts       []*wire.MemberCount
+	restrictions *wire.SignedRestrictions // Nil from an older metadata server.
 }
 
 func (r *roster) checkLease() error {
@@ -145,7 +146,7 @@ func judge(peer identity.Peer, reply *wire.AccessReply, changes uint64) *access 
 	case !bytes.Equal(device.GetPublicKey(), peer.Key):
 		a.refusal = rpc.Errorf(rpc.Denied, "no device %s is enrolled with this key", peer.Name)
 	default:
-		a.counts = reply.MemberCounts
+		a.counts, a.restrictions = reply.MemberCounts, reply.Restrictions
 		a.grants = slices.SortedFunc(slices.Values(reply.Grants), func(x, y *wire.Grant) int { return cmp.Compare(x.Folder.Id, y.Folder.Id) })
 	}
 	return a
@@ -155,6 +156,7 @@ func judge(peer identity.Peer, reply *wire.AccessReply, changes uint64) *access 
 // their cached access first, so the lease never covers anything out of date.
 func (s *Server) watchControl() {
 	request := &wire.WatchRequest{}
+	var authorities int
 	var unserved bool // The devices have been told so.
 	for s.life.Err() == nil {
 		sent := time.Now()
@@ -177,10 +179,12 @@ func (s *Server) watchControl() {
 		m := s.meta.Map()
 		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion()}
 		moved := s.adoptMap(m)
-		changed := s.roster.invalidate(reply)
 		if reply.EverythingChanged {
 			s.roster.proposals.withdraw()
 		}
+		rotated := len(m.GetTrust().GetAuthorities()) != authorities // Restrictions are to be signed anew.
+		authorities = len(m.GetTrust().GetAuthorities())
+		changed := s.roster.invalidate(reply.ChangedDevices, reply.EverythingChanged || rotated)
 		s.roster.confirmed.set(sent)
 		s.roster.heard.set(time.Now())
 		for _, d := range changed {
@@ -195,15 +199,15 @@ func (s *Server) watchControl() {
 	}
 }
 
-func (r *roster) invalidate(watched *wire.WatchReply) (changed []*device) {
+func (r *roster) invalidate(names []string, all bool) (changed []*device) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if watched.EverythingChanged {
+	if all {
 		for _, named := range r.devices {
 			changed = append(changed, named...)
 		}
 	}
-	for _, name := range watched.ChangedDevices {
+	for _, name := range names {
 		changed = append(changed, r.devices[name]...)
 	}
 	// A token has no access to lose, and its own enrolment must not cut it off before the reply.

@@ -136,6 +136,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayMoved.Handle(mux, serve(s, s.moved))
 
 	wire.GatewayInterest.Handle(mux, s.relay.noteInterest)
+	wire.GatewayTwin.Handle(mux, s.findTwin)
 	wire.GatewayCarry.Handle(mux, s.carry)
 	wire.GatewayStanding.Handle(mux, func(context.Context, *rpc.Conn, *wire.Empty) (*wire.Standing, error) { return s.standing(), nil })
 	wire.GatewayHomes.Handle(mux, s.planning.hear)

@@ -28,11 +28,13 @@ type session struct {
 	trail     trail
 	progress  progress
 	hello     atomic.Pointer[wire.HelloRequest] // Nil on a bulk connection.
+	instance  atomic.Uint64                     // As in its first hello, from before that is answered.
 	authority atomic.Uint32                     // The number of the one that signed the device's certificate.
 
 	mu            sync.Mutex
 	subscriptions map[uint64]*subscription
 	welcomed      *access // As in the last welcome.
+	handedBack    handedBack
 	advice        advice
 	others        []string // The gateways that the device is also connected to.
 	uncount       func()
@@ -106,9 +108,17 @@ func serveFolder[Request, Reply any, P interface {
 	})
 }
 
-func (s *Server) hello(_ context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
+func (s *Server) hello(ctx context.Context, c *session, request *wire.HelloRequest) (*wire.Empty, error) {
 	if most := s.cfg.Limits.greeted(request.Extra); c.hello.Load() == nil && s.load.devices.Load()+s.load.extras.Load() >= most {
 		return nil, s.refuse("connections", "the gateway is at its limit of %d devices", most)
+	}
+	if c.hello.Load() == nil {
+		if err := s.refuseTwin(ctx, c, request); err != nil {
+			return nil, err
+		}
+		if err := c.takeBackRestrictions(ctx, request.RestrictionsOf); err != nil {
+			return nil, err
+		}
 	}
 	build := strings.ToValidUTF8(strings.Clone(request.Build[:min(len(request.Build), maxBuildBytes)]), "")
 	before := c.hello.Swap(&wire.HelloRequest{Build: build, Narrow: request.Narrow, Homes: request.Homes, Extra: request.Extra})
@@ -162,10 +172,11 @@ func (c *session) welcome() {
 	c.mu.Lock() // An older welcome must not overtake a newer one.
 	defer c.mu.Unlock()
 	a := c.device.current()
-	if a == nil || a.refusal != nil || c.hello.Load() == nil {
+	if a == nil || a.refusal != nil || c.hello.Load() == nil || c.owesRestrictions(a) {
 		return
 	}
-	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a == c.welcomed}
+	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a.isLike(c.welcomed)}
+	welcome.Restrictions = a.restrictions
 	c.welcomed = a
 	wire.DeviceWelcome.Insist(c.conn, welcome)
 	c.advice.table = nil // The folders may have changed.

@@ -77,6 +77,18 @@ func (all *neighbours) clients() map[string]*rpc.Client {
 	return clients
 }
 
+// answering returns those that have not fallen silent.
+func (all *neighbours) answering() (clients []*rpc.Client) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, n := range all.known {
+		if time.Since(n.heard) < standingInterval+silentAfter {
+			clients = append(clients, n.client)
+		}
+	}
+	return clients
+}
+
 // inTouch returns a moment at or after which one of them was hearing from every metadata group.
 func (all *neighbours) inTouch() (latest time.Time) {
 	all.mu.Lock()

@@ -34,6 +34,8 @@ type Config struct {
 	Build    string
 	Logger   *slog.Logger
 	Clock    clock.Clock // The one that dates the ops, if any does.
+	// Instance, if set, is random. Gateways let in one instance of a device at a time.
+	Instance uint64
 
 	// OnStatus hears of each connection, disconnection and failed attempt.
 	OnStatus func(Status)
@@ -52,6 +54,8 @@ type Config struct {
 	Await func(context.Context, *wire.AwaitRequest) (*wire.AwaitReply, error)
 	// Lag, if set, says what the device has heard of and does not show yet. It may run at any time.
 	Lag func() *wire.Lag
+	// Restrictions, if set, returns those of the last welcome, in this run or an earlier one. It may run at any time.
+	Restrictions func() *wire.SignedRestrictions
 }
 
 // Client is safe for concurrent use.
@@ -145,7 +149,22 @@ func init() {
 	wire.DeviceAwait.Handle(mux, await)
 	wire.DeviceEcho.Handle(mux, echo)
 	wire.DeviceLag.Handle(mux, lag)
+	wire.DeviceRestrictions.Handle(mux, restrictions)
 	warmup.Answer(mux)
+}
+
+func restrictions(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.SignedRestrictions, error) {
+	if n, ok := conn.Session.Load().(*connection); ok {
+		return n.client.keptRestrictions(), nil
+	}
+	return &wire.SignedRestrictions{}, nil
+}
+
+func (c *Client) keptRestrictions() *wire.SignedRestrictions {
+	if c.cfg.Restrictions == nil {
+		return &wire.SignedRestrictions{}
+	}
+	return c.cfg.Restrictions()
 }
 
 // lag is told only on the main connection, so that the device is counted once.

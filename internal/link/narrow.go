@@ -102,6 +102,10 @@ func transferApart[Request, Reply any](ctx context.Context, n *connection, load 
 }
 
 func (n *connection) hello(ctx context.Context) error {
-	_, err := wire.GatewayHello.Do(ctx, n.Conn, &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load(), Homes: true, Extra: n.extra.Load()})
+	request := &wire.HelloRequest{Build: n.client.cfg.Build, Narrow: n.narrow.Load(), Homes: true, Extra: n.extra.Load(), Instance: n.client.cfg.Instance}
+	if kept := n.client.keptRestrictions(); len(kept.Restrictions) > 0 {
+		request.RestrictionsOf = &kept.Restored
+	}
+	_, err := wire.GatewayHello.Do(ctx, n.Conn, request)
 	return err
 }

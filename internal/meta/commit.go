@@ -69,7 +69,7 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 func (s *Server) compose(command *wire.ShardCommand, calls []commitCall) []byte {
 	shard := calls[0].Shard
 	command.Format, command.TimeNs = s.commandFormat(shard), s.commitTime().UnixNano()
-	command.Reign = s.reignOf(shard, command.Format)
+	command.Reign, command.Era = s.reignOf(shard, command.Format), s.host.Era(shard)
 	for _, call := range calls {
 		command.Commits = append(command.Commits, call.Commits...)
 	}

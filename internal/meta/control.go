@@ -82,7 +82,8 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 	wire.MetaWatch.Handle(mux, s.watch)
 	wire.MetaChange.Handle(mux, s.change)
 	s.registerTrustCalls(mux)
-	wire.MetaAccess.Handle(mux, controlRead(s, control.Access))
+	wire.MetaAccess.Handle(mux, s.access)
+	wire.MetaReimpose.Handle(mux, s.reimpose)
 	wire.MetaListDevices.Handle(mux, controlRead(s, func(r kv.Reader, request *wire.ListRequest) (*wire.DeviceList, error) {
 		return control.Devices(r, request, s.now())
 	}))

@@ -34,3 +34,12 @@ func (m *ClusterMap) ServerList() identity.ServerList {
 	}
 	return list
 }
+
+// KeysSoFar returns the keys of the cluster's servers, and of those that it lost before a restore.
+func (m *ClusterMap) KeysSoFar() [][]byte {
+	keys := slices.Clone(m.GetRestore().GetLostKeys())
+	for _, server := range m.GetServers() {
+		keys = append(keys, server.PublicKey)
+	}
+	return keys
+}

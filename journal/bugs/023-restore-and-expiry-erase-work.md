@@ -8,6 +8,6 @@
 
 **Fix.** If the restore's number is not the one that the folder last confirmed, a position that cannot be confirmed counts as lost. The device sends its own work again, and quarantines colleagues'.
 
-**Cost.** Such a device cannot tell a file that the backup missed from one that was deleted and expired after the restore. It brings back its own, and quarantines others'. That is the safe error.
+**Cost.** Such a device cannot tell a file that the backup missed from one that was deleted and expired after the restore. It brings back its own, and quarantines others'. That is the safe error. [Forks](recovery-brings-back-purged-files.md) have since narrowed it.
 
 **Test.** `TestLostWorkIsSentAgainThoughThePositionHasExpired`.

@@ -8,9 +8,9 @@
 
 **Fix.** A device already remembers the last colleague's revision under its work. If the servers have that, no later one by another device counts as seen.
 
-**Left open.** If that revision was lost as well, the device knows no ancestor by id, and still goes by position and time. Making that a conflict copy always would spoil the usual single restore, where the colleague's
-revision is often lost. A full fix needs each restore to tell devices where the histories parted. `TestWorkOnAColleaguesLostWorkDoesNotOverwriteWhatOnlyANewerBackupHas` shows it.
+That failed if the colleague's revision was lost as well, and when the new servers' clocks were behind. Making it a conflict copy always would spoil the usual single restore.
+So each restore now [tells devices where the histories parted](recovery-brings-back-purged-files.md), and nothing from there on counts as seen.
 
 **Cost.** One more question for each lost change of a file whose newest revision is a colleague's that the work was not built on.
 
-**Test.** `TestARestoreOfANewerBackupLetsNobodyOverwriteWhatOnlyThatHas`.
+**Tests.** `TestARestoreOfANewerBackupLetsNobodyOverwriteWhatOnlyThatHas`, and `resend_forks_test.go`.

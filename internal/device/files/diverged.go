@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,34 +71,43 @@ func (c *Core) confirmHistory(f *folder) error {
 	return nil
 }
 
-// hasDiverged judges a snapshot before any of it is applied. A position that has expired proves nothing: after a
-// restore it counts as lost, as after a recovery that is not shown to have kept it. Otherwise every page is read for a contradiction.
-func (c *Core) hasDiverged(f *folder, first *wire.SnapshotReply, next snapshotPages) (diverged bool, _ error) {
+func forksOf(forks []*wire.Fork) (all []safe.Fork) {
+	for _, fork := range forks {
+		all = append(all, safe.Fork{ID: fork.Id, Seq: fork.Seq})
+	}
+	return all
+}
+
+// noteFork hears of a fork that a folder's log has led through. A snapshot may have told of it already.
+func (f *folder) noteFork(revision *wire.Revision) {
+	if n := len(f.Forks); revision.Fork != 0 && (n == 0 || f.Forks[n-1].Id != revision.Fork) {
+		f.Forks = append(f.Forks, &wire.Fork{Id: revision.Fork, Seq: revision.Seq - 1})
+	}
+}
+
+// hasDiverged judges a snapshot before any of it is applied. A position that has expired is lost if the histories
+// part before it, or after a restore by a release that recorded no forks. Otherwise every page is read for a contradiction.
+func (c *Core) hasDiverged(f *folder, parting uint64, first *wire.SnapshotReply, next snapshotPages) (diverged bool, _ error) {
 	var cursor, known *wire.Cursor
 	var restored bool
-	var recoveredNs int64
 	c.locked(func() {
-		cursor, known, diverged, restored = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack, f.restored != c.knownRestore(f)
-		if i := slices.Index(f.recoveries, c.knownRestore(f)); i >= 0 && i+1 < len(f.recoveries) {
-			recoveredNs = int64(f.recoveries[i+1]) * int64(time.Microsecond)
-		}
+		cursor, known, diverged = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack
+		restored = f.restored != c.knownRestore(f) && !slices.Contains(f.recoveries, c.knownRestore(f))
 	})
 	if diverged {
 		return true, nil
 	}
 	history, err := c.compareHistory(f, known, first.Cursor)
-	if err != nil || history != safe.Unknown || restored && recoveredNs == 0 {
+	if err != nil || history != safe.Unknown || parting == 0 && restored || parting != 0 && parting <= known.Seq {
 		return history != safe.Same, err
 	}
-	kept := !restored || safe.Survived(positionOf(known), positionOf(first.Expired), recoveredNs)
 	err = next.each(first, func(page *wire.SnapshotReply) error {
 		inChunks(c, page.Revisions, func(revision *wire.Revision) {
-			kept = kept || safe.Survived(positionOf(known), positionOfRevision(revision), recoveredNs)
 			diverged = diverged || safe.Contradicts(positionOf(cursor), positionOfRevision(revision), string(c.peek(key{f, revision.File}).GetRemote().GetId()))
 		})
 		return nil
 	})
-	return diverged || !kept, err
+	return diverged, err
 }
 
 // stake is local content that a revision from another history would replace.

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
+	"vouch/internal/device/safe"
 	"vouch/internal/wire"
 )
 
@@ -40,6 +41,7 @@ func (c *Core) Learn(update *wire.Update) error {
 				break
 			}
 			f.Cursor = revision.Cursor()
+			f.noteFork(revision)
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.notePassed(f, revision.File)
 			c.takeRemote(f, revision)
@@ -125,12 +127,13 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	if err != nil {
 		return err
 	}
-	diverged, err := c.hasDiverged(f, first, next)
+	across := crossing{to: first.Cursor.GetSeq(), expired: first.Expired.GetSeq()}
+	c.locked(func() { across.parting = safe.Parting(forksOf(f.Forks), forksOf(first.Forks)) })
+	diverged, err := c.hasDiverged(f, across.parting, first, next)
 	if err != nil {
 		return err
 	}
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
-	across := crossing{to: cursor.Seq}
 	c.locked(func() {
 		across.from = f.Cursor.GetSeq()
 		c.beginSnapshot(f, cursor, diverged)
@@ -161,7 +164,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		if !diverged {
 			return take(page.Revisions)
 		}
-		own, others := c.splitOwn(f, page.Revisions)
+		own, others := c.splitOwn(f, across, page.Revisions)
 		last = append(last, own...)
 		return take(others)
 	}); err != nil {
@@ -182,7 +185,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		return err
 	}
 	c.locked(func() {
-		f.Cursor, f.Taking, f.RolledBack = cursor, nil, false
+		f.Cursor, f.Forks, f.Taking, f.RolledBack = cursor, first.Forks, nil, false
 		c.saveFolder(f)
 		c.historyConfirmed(f)
 		c.cfg.Observer.Snapshotted(f.Id, cursor)

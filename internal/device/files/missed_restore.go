@@ -13,18 +13,21 @@ import (
 // crossing is a folder's step from a lost history to the servers' present one.
 type crossing struct {
 	from, to uint64            // The position in each. from is zero if a snapshot was cut short.
+	parting  uint64            // The first position that they cannot share, or zero if no fork says.
+	expired  uint64            // The present one is whole after this position.
 	missed   map[uint64]bool   // What the servers have moved, unseen here.
 	above    map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
 }
 
 // movesDirectoryUnseen reports whether a snapshot's revision is newer than what is known of a directory, and has it elsewhere.
 // A colleague's move that was seen here and has been sent again is not one.
-func (c *Core) movesDirectoryUnseen(f *folder, revision *wire.Revision) bool {
+func (c *Core) movesDirectoryUnseen(f *folder, across crossing, revision *wire.Revision) bool {
 	if revision.Deleted || revision.Kind != wire.Kind_DIRECTORY {
 		return false
 	}
 	known := c.peek(key{f, revision.File}).GetRemote()
-	return known != nil && revision.TimeNs > known.TimeNs && !revision.Place.EqualVT(known.Place)
+	newer := revision.TimeNs > known.GetTimeNs() || across.parting != 0 && revision.Seq >= across.parting
+	return known != nil && newer && !revision.Place.EqualVT(known.Place)
 }
 
 func (c *Core) findMissedMoves(f *folder, across *crossing, heads []*wire.Revision, files []*resend.File) {
@@ -36,7 +39,7 @@ func (c *Core) findMissedMoves(f *folder, across *crossing, heads []*wire.Revisi
 	for _, head := range heads {
 		across.above[head.File] = head.Place.GetDirectory()
 		if file := byID[head.File]; !file.LostWork() {
-			across.missed[head.File] = c.movesDirectoryUnseen(f, head)
+			across.missed[head.File] = c.movesDirectoryUnseen(f, *across, head)
 		} else {
 			across.missed[head.File] = file.MovedThere() && !head.Place.EqualVT(c.peek(key{f, head.File}).GetRemote().GetPlace())
 		}

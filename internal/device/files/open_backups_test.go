@@ -54,30 +54,6 @@ func TestAnEditorReplacesNoUnreadSaveThatAnOldDiskBringsBack(t *testing.T) {
 	})
 }
 
-func TestWorkThatIsSentAgainReplacesNothingIfTheNewServersClocksAreBehind(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		a.write("doc", "first")
-		strike := s.disaster(a, b)
-		time.Sleep(time.Minute)
-		a.play("w 1;w 2;w 3;w 4")
-		a.wait()
-		a.write("doc", "mine")
-		settle(a, b)
-		strike()
-		s.meta.Clock = func() time.Time { return time.Now().Add(-2 * time.Hour) }
-		connectInTurn(b)
-		b.write("doc", "theirs")
-		b.wait()
-		connectInTurn(a)
-		var fault error
-		if !slices.Contains(contents(requireSame(a, b)), "theirs") {
-			fault = errors.New("the colleague's save was overwritten")
-		}
-		known.Fails(t, "was overwritten", fault)
-	})
-}
-
 func TestARestoreQuarantinesNothingThatItsAuthorSendsAgain(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		author, reader := s.join("a"), s.join("b")

@@ -113,9 +113,9 @@ func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
 }
 
 // splitOwn sets apart those of a snapshot's revisions that may undo this device's work, or bear on its deletions and moves.
-func (c *Core) splitOwn(f *folder, revisions []*wire.Revision) (own, others []*wire.Revision) {
+func (c *Core) splitOwn(f *folder, across crossing, revisions []*wire.Revision) (own, others []*wire.Revision) {
 	inChunks(c, revisions, func(revision *wire.Revision) {
-		if c.workAgainst(f, revision).Seq != 0 || c.movesDirectoryUnseen(f, revision) {
+		if c.workAgainst(f, revision).Seq != 0 || c.movesDirectoryUnseen(f, across, revision) {
 			own = append(own, revision)
 		} else {
 			others = append(others, revision)
@@ -127,13 +127,13 @@ func (c *Core) splitOwn(f *folder, revisions []*wire.Revision) (own, others []*w
 // sendAgain queues this device's work that the servers have lost. It takes the revisions that
 // splitOwn set apart and the snapshot's deletions, and returns those that are still to be taken.
 func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revision) ([]*wire.Revision, error) {
-	gone, others := c.splitOwn(f, deletions)
+	gone, others := c.splitOwn(f, across, deletions)
 	gone = append(gone, c.beneathOwnMoves(f, others, slices.Concat(own, gone))...)
 	var files []*resend.File
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(8)
 	for _, head := range slices.Concat(own, gone) {
-		file := &resend.File{ID: head.File, Device: c.cfg.Device}
+		file := &resend.File{ID: head.File, Device: c.cfg.Device, Parting: across.parting, Expired: across.expired}
 		c.locked(func() { file.Work = c.workAgainst(f, head) })
 		if files = append(files, file); !head.Deleted && (file.Work.Seq == 0 || file.SeeOnly(head)) {
 			continue

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -168,34 +167,6 @@ func TestAFolderThatIsGrantedAfterARebuildKeepsWhatWasOnTheDisk(t *testing.T) {
 		ana.wait()
 		connectInTurn(ana)
 		require.Equal(t, tree{"hers": "the only copy"}, ana.keptAside())
-	})
-}
-
-func TestWorkOnAColleaguesLostWorkDoesNotOverwriteWhatOnlyANewerBackupHas(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		ana, ben, cyd := s.join("ana"), s.join("ben"), s.join("cyd")
-		ben.write("edited", "base")
-		restoreOlder := s.disaster(ana, ben, cyd)
-		ana.disconnect()
-		cyd.disconnect()
-		ben.write("edited", "ben's")
-		restoreNewer := s.disaster(ben)
-		ben.disconnect()
-		restoreOlder()
-
-		cyd.write("edited", "cyd's")
-		connectInTurn(cyd, ana)
-		ana.write("edited", "ana's")
-		ana.wait()
-		ana.disconnect()
-		cyd.disconnect()
-		restoreNewer()
-		connectInTurn(ana)
-		var fault error
-		if shown := ana.read("edited"); shown != "ben's" {
-			fault = fmt.Errorf("ben's save was replaced with %s", shown)
-		}
-		known.Fails(t, "replaced with ana's", fault)
 	})
 }
 

@@ -30,6 +30,7 @@ func (s *servers) disaster(members ...*member) func() {
 		time.Sleep(time.Hour)
 		restore()
 		restore, s.restored = s.backUp(), s.restored+1
+		s.meta.Fork(uint64(time.Now().UnixMicro()))
 	}
 }
 

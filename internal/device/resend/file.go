@@ -11,6 +11,9 @@ type File struct {
 	ID     uint64
 	Device string // This one.
 	Work   Work
+	// Parting is the first position that the two histories cannot share, or zero if that is not known.
+	// The servers' log is whole after Expired.
+	Parting, Expired uint64
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
 	HasBytes bool // The device has what Last's content does not share with Base.
@@ -23,7 +26,7 @@ type File struct {
 // See takes the servers' revisions of the file, oldest first.
 func (f *File) See(r *wire.Revision) {
 	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0))
-	if r.File == f.ID && f.Work.follows(r) && (!f.builtOn || r.Device == f.Device) {
+	if r.File == f.ID && f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) {
 		f.base = r
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
@@ -35,15 +38,18 @@ func (f *File) Base() *wire.Content { return f.base.GetContent() }
 // SeeOnly takes the servers' newest revision alone, if that says enough. If not, call See for all of them.
 func (f *File) SeeOnly(head *wire.Revision) bool {
 	known := head.Device == f.Device || bytes.Equal(head.Id, f.Work.BuiltOn[:])
-	enough := known && f.Work.follows(head) || bytes.Equal(head.Id, f.Work.Revision[:])
+	enough := known && f.Work.follows(head, f.Parting) || bytes.Equal(head.Id, f.Work.Revision[:])
 	if enough {
 		f.See(head)
 	}
 	return enough
 }
 
+// isKept reports whether the servers have the work, or had it until it expired.
+func (f *File) isKept() bool { return f.kept || f.Work.Seq < f.Parting && f.Work.Seq <= f.Expired }
+
 // LostWork reports whether the servers lack the work, but have what it was built on.
-func (f *File) LostWork() bool { return !f.kept && f.base != nil }
+func (f *File) LostWork() bool { return !f.isKept() && f.base != nil }
 
 // MovedThere reports whether the servers have moved the file since what the work was built on.
 func (f *File) MovedThere() bool {
@@ -70,7 +76,7 @@ func alive(r *wire.Revision) bool { return r != nil && !r.Deleted }
 func (f *File) decide() change {
 	c := change{File: f}
 	switch {
-	case f.kept:
+	case f.isKept():
 		return c
 	case f.Last == nil:
 		c.deletes = f.Work.Deleted && alive(f.base) && alive(f.head)

@@ -8,6 +8,7 @@ package resend
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -84,9 +85,9 @@ func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 }
 
 // follows reports whether a revision on the servers may be one that the work was built on. One from the shared
-// history has an earlier position and an earlier time, since all that is new came after the loss.
-func (w Work) follows(r *wire.Revision) bool {
-	return r.Seq < w.Seq && r.TimeNs <= w.TimeNs || bytes.Equal(r.Id, opID(w.BuiltOn[:], 0))
+// history comes before the work, and before the histories part. The time is for servers that went back with no fork.
+func (w Work) follows(r *wire.Revision, parting uint64) bool {
+	return r.Seq < min(w.Seq, cmp.Or(parting, w.Seq)) && r.TimeNs <= w.TimeNs || bytes.Equal(r.Id, opID(w.BuiltOn[:], 0))
 }
 
 // opID names an op that sends a revision again; step 0 is its last. It must not be the revision's own

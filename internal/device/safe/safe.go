@@ -6,6 +6,12 @@
 // It sees values only: no disk, clock or network.
 package safe
 
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
 // Position is a revision's place in a folder's log, its id and its time. The zero value is none.
 type Position struct {
 	Seq    uint64
@@ -48,10 +54,22 @@ func Contradicts(known, newest Position, knownNewest string) bool {
 	return newest.Seq <= known.Seq && newest.ID != knownNewest
 }
 
-// Survived is for a position that has expired, from before a recovery at the given time. It reports whether another
-// position, of the present history, shows that the recovery kept it: that one is no earlier, and was committed before then.
-func Survived(known, present Position, recoveredNs int64) bool {
-	return present.Seq >= known.Seq && present.TimeNs != 0 && present.TimeNs < recoveredNs
+// Fork is where a restore or a recovery went on with a log, by the last position that it kept.
+type Fork struct{ ID, Seq uint64 }
+
+// Parting takes the forks of two histories, oldest first. It returns the first position that they cannot share,
+// or zero if no fork parts them.
+func Parting(ours, theirs []Fork) (seq uint64) {
+	for i, fork := range slices.Backward(ours) {
+		if j := slices.IndexFunc(theirs, func(other Fork) bool { return other.ID == fork.ID }); j >= 0 {
+			ours, theirs = ours[i+1:], theirs[j+1:]
+			break
+		}
+	}
+	for _, fork := range slices.Concat(ours, theirs) {
+		seq = min(cmp.Or(seq, math.MaxUint64), fork.Seq+1)
+	}
+	return seq
 }
 
 // Revision is an id, and anything that tells its content from all other. The zero value is none.

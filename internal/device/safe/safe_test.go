@@ -61,3 +61,12 @@ func TestHolds(t *testing.T) {
 		require.Equal(t, c.want, Holds(c.answer, c.local), name)
 	}
 }
+
+func TestHistoriesPartAfterTheFirstForkThatOnlyOneHas(t *testing.T) {
+	first, second, third := Fork{1, 10}, Fork{2, 20}, Fork{3, 30}
+	require.Zero(t, Parting(nil, nil))
+	require.Zero(t, Parting([]Fork{second}, []Fork{first, second}), "an earlier release passed the first")
+	require.EqualValues(t, 21, Parting([]Fork{first}, []Fork{first, second, third}))
+	require.EqualValues(t, 11, Parting([]Fork{first}, []Fork{second}), "a newer backup was restored")
+	require.EqualValues(t, 11, Parting([]Fork{second}, []Fork{{3, 10}}), "an older one was")
+}

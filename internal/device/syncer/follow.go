@@ -27,6 +27,9 @@ func (s *Syncer) inSession(do func(ctx context.Context)) {
 func (s *Syncer) onWelcome(welcome *wire.Welcome) {
 	s.inSession(func(context.Context) {
 		s.contact.made(welcome.TimeNs)
+		if s.cfg.Restrictions != nil && welcome.Restrictions != nil {
+			s.cfg.Restrictions.Keep(welcome.Restrictions)
+		}
 		s.core.SetFolders(welcome.Grants)
 		s.reach.set(link.Status{Connected: true}) // Or the grace of the last outage could end after this.
 		s.core.SetConnected(true)

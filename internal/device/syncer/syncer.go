@@ -29,6 +29,16 @@ type Config struct {
 	OnGateways func([]string)
 	// Locks, if set, hears of the folders' locks.
 	Locks LockListener
+	// Instance is as for link.Config.
+	Instance uint64
+	// Restrictions, if set, outlast the client.
+	Restrictions Restrictions
+}
+
+// Restrictions keeps what administrators have taken from the device and its colleagues, for servers that forget it.
+type Restrictions interface {
+	Keep(*wire.SignedRestrictions)
+	Kept() *wire.SignedRestrictions
 }
 
 // Syncer is how the core reaches the servers, so it is made first, and started once the core is open.
@@ -71,12 +81,16 @@ func New(cfg Config) *Syncer {
 		followed:  map[uint64]chan struct{}{},
 	}
 	s.reach = newReach(s.goOffline)
-	s.link = link.New(link.Config{
+	linking := link.Config{
 		Gateways: cfg.Gateways, Dialer: cfg.Dialer, Build: cfg.Build, Logger: cfg.Logger, Clock: cfg.Clock,
 		OnStatus: s.onStatus, OnWelcome: s.onWelcome, OnUpdate: s.onUpdate, OnLocks: s.onLocks,
 		OnIncoming: func(incoming *wire.Incoming) { s.core.Prefetch(incoming) },
-		Supply:     s.supply, Lag: s.lag, Await: s.awaitShown,
-	})
+		Supply:     s.supply, Lag: s.lag, Await: s.awaitShown, Instance: cfg.Instance,
+	}
+	if cfg.Restrictions != nil {
+		linking.Restrictions = cfg.Restrictions.Kept
+	}
+	s.link = link.New(linking)
 	s.sender = NewSender(s.link, cfg.Logger)
 	s.problems = &s.sender.problems
 	return s

@@ -27,6 +27,8 @@ type edit struct {
 	devices    map[string]*wire.Device // Everyone whose access changes.
 	created    []*wire.Folder
 	drawn      map[uint64]bool // Their ids.
+	told       map[uint64]bool // The folders whose members hear of a restriction.
+	reimposing *wire.Restriction
 	writes     []func()
 	actions    []string
 }
@@ -223,6 +225,11 @@ func (e *edit) revoke(name string) (string, error) {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
 	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true})
+	if enrolled(old) {
+		e.later(func() {
+			e.decide(&wire.Restriction{Device: name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)
+		})
+	}
 	return "revoke device " + name, nil
 }
 
@@ -243,6 +250,7 @@ func (e *edit) setMembership(m *wire.Membership) (string, error) {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", m.Device)
 	}
 	e.later(func() {
+		e.decideMembership(m.Device, folder.Id, m.Permission)
 		grant, member := grantsKey(m.Device).Number(folder.Id), membersKey(folder.Id).Raw([]byte(m.Device))
 		if m.Permission == wire.Permission_NONE {
 			e.tx.Delete(grant)

@@ -20,6 +20,8 @@
 //	w device            MassChange
 //	z device            a device that is frozen
 //	s device            Sighting
+//	t matter            the last decision on it, as a Restriction
+//	r folder n matter   a Restriction that its members keep
 //	R reign             see package history
 package control
 
@@ -36,7 +38,7 @@ import (
 // by the rules of its own format, so that an old log replays to the same state.
 // Format 2 changed what a device inherits with a name, and added mass changes, sightings, clearing, freezing
 // and the listing of administrators and authorities.
-// Format 3 lets groups gain replicas, draws folders' ids, and marks a recovery.
+// Format 3 lets groups gain replicas, draws folders' ids, keeps restrictions, and marks a recovery.
 const Format = 3
 
 func readable(format uint32) bool { return format >= 1 && format <= Format }
@@ -59,6 +61,8 @@ const (
 	massChangeTag     = 'w'
 	frozenTag         = 'z'
 	sightingTag       = 's'
+	decisionTag       = 't'
+	restrictionTag    = 'r'
 )
 
 // watchedVersions is how far behind a watcher can be and still get a list.
@@ -90,6 +94,8 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.found(command.Found)
 	case command.Change != nil:
 		m.Refusal = m.change(command.Change)
+	case command.Reimpose != nil:
+		m.reimpose(command.Reimpose)
 	case command.Replicate:
 		m.replicate()
 	case command.Recovery != nil:

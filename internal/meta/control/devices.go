@@ -70,6 +70,7 @@ func Access(r kv.Reader, request *wire.AccessRequest) (_ *wire.AccessReply, err 
 			return true
 		})
 	}
+	reply.Restrictions = &wire.SignedRestrictions{Restored: state.Restored, Restrictions: restrictionsFor(r, request.Device, reply.Grants)}
 	for _, grant := range reply.Grants[:min(len(reply.Grants), countedFolders)] {
 		reply.MemberCounts = append(reply.MemberCounts, countMembers(r, grant.Folder.Id, request.Device))
 	}

@@ -9,18 +9,24 @@ import (
 func frozen(r kv.Reader, device string) bool { return kv.Get(r, named(frozenTag, device)) != nil }
 
 func (e *edit) freeze(name string) (string, error) {
-	return "freeze device " + name, e.changeAccess(name, func() { e.tx.Set(named(frozenTag, name), []byte{1}) })
+	return "freeze device " + name, e.setFrozen(name, true)
 }
 
 func (e *edit) thaw(name string) (string, error) {
-	return "thaw device " + name, e.changeAccess(name, func() { e.tx.Delete(named(frozenTag, name)) })
+	return "thaw device " + name, e.setFrozen(name, false)
 }
 
-func (e *edit) changeAccess(name string, write func()) error {
+func (e *edit) setFrozen(name string, is bool) error {
 	if e.device(name) == nil {
 		return rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
-	e.later(write)
+	e.later(func() {
+		if e.decide(&wire.Restriction{Device: name, Kind: wire.Restriction_FREEZE}, is); is {
+			e.tx.Set(named(frozenTag, name), []byte{1})
+		} else {
+			e.tx.Delete(named(frozenTag, name))
+		}
+	})
 	return nil
 }
 

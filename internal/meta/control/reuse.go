@@ -13,13 +13,14 @@ func keeps(keep wire.Change_Keep, old *wire.Device) bool {
 }
 
 // forget deletes all that is kept under a device's name, but for the audit log and a mass change, which is still in the folders.
-func (m *machine) forget(device string) {
-	m.deleteAll(grantsKey(device), func(key, _ []byte) kv.Key { return membersKey(kv.LastNumber(key)).Raw([]byte(device)) })
-	m.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
-	m.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
-	m.tx.Delete(named(healthTag, device))
-	m.tx.Delete(named(sightingTag, device))
-	m.tx.Delete(named(frozenTag, device))
+func (e *edit) forget(device string) {
+	e.decide(&wire.Restriction{Device: device, Kind: wire.Restriction_FREEZE}, false)
+	e.deleteAll(grantsKey(device), func(key, _ []byte) kv.Key { return membersKey(kv.LastNumber(key)).Raw([]byte(device)) })
+	e.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
+	e.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
+	e.tx.Delete(named(healthTag, device))
+	e.tx.Delete(named(sightingTag, device))
+	e.tx.Delete(named(frozenTag, device))
 }
 
 // deleteAll deletes the keys that begin with prefix, and the one that goes with each.

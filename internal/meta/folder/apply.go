@@ -36,6 +36,7 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	}
 	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
 	s.State.RunningNs = max(s.State.RunningNs, command.RunningNs)
+	s.enterEra(command.Era)
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}
@@ -179,7 +180,7 @@ func (w *writer) queueKey() kv.Key { return kv.Table(queueTag).Number(w.period).
 // add appends next to the log, on top of previous if there is one, and brings
 // every index into step. It returns the memo of an op that became this revision.
 func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
-	next.Seq, next.Parent = w.folder.Head.Seq+1, previous.GetId()
+	next.Seq, next.Parent, next.Fork = w.folder.Head.Seq+1, previous.GetId(), w.crossFork()
 	if w.format >= 4 && bytes.Equal(next.Id, w.op.Id) {
 		next.Origin, next.Resumed = w.op.Origin, w.op.Resumed
 	}

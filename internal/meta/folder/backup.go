@@ -30,7 +30,8 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 		key, stored, passed := kv.Table(shardTag), kv.NewMemory(), false
 		pass := func() bool {
 			state := shardState(stored)
-			state.Format, state.Epoch, passed = max(state.Format, 1), RestoredEpoch(restore), true
+			state.Format, state.Epoch, passed = max(state.Format, forkFormat), RestoredEpoch(restore), true
+			state.Era, state.Fork = 0, restore.Number // Its log is a new one.
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}

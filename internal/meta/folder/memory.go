@@ -32,6 +32,9 @@ func (m *Memory) Clone() *Memory {
 	return &Memory{Clock: m.Clock, Format: m.Format, keys: m.keys.Clone()}
 }
 
+// Fork has the shard go on as after a restore or a recovery. Each id must be above the last.
+func (m *Memory) Fork(id uint64) { m.Apply(&wire.ShardCommand{Era: id}) }
+
 // View returns the state as it is now, for Log, Snapshot and the other reads.
 func (m *Memory) View() kv.Reader { return m.Clone().keys }
 

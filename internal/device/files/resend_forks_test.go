@@ -1,0 +1,83 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWorkOnAColleaguesLostWorkDoesNotOverwriteWhatOnlyANewerBackupHas(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben, cyd := s.join("ana"), s.join("ben"), s.join("cyd")
+		ben.write("edited", "base")
+		restoreOlder := s.disaster(ana, ben, cyd)
+		ana.disconnect()
+		cyd.disconnect()
+		ben.write("edited", "ben's")
+		restoreNewer := s.disaster(ben)
+		ben.disconnect()
+		restoreOlder()
+
+		cyd.write("edited", "cyd's")
+		connectInTurn(cyd, ana)
+		ana.write("edited", "ana's")
+		ana.wait()
+		ana.disconnect()
+		cyd.disconnect()
+		restoreNewer()
+		connectInTurn(ana)
+		require.Equal(t, tree{"edited": "ben's", "edited (conflict from ana": "ana's"}, withoutDates(ana.tree()))
+	})
+}
+
+func TestWorkThatIsSentAgainReplacesNothingIfTheNewServersClocksAreBehind(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "first")
+		strike := s.disaster(a, b)
+		time.Sleep(time.Minute)
+		a.play("w 1;w 2;w 3;w 4")
+		a.wait()
+		a.write("doc", "mine")
+		settle(a, b)
+		strike()
+		s.meta.Clock = func() time.Time { return time.Now().Add(-2 * time.Hour) }
+		connectInTurn(b)
+		b.write("doc", "theirs")
+		b.wait()
+		connectInTurn(a)
+		require.Subset(t, withoutDates(requireSame(a, b)), tree{"doc": "theirs", "doc (conflict from a": "mine"})
+	})
+}
+
+func TestWhatARestoreKeptDoesNotComeBackOnceItIsDeletedAndExpired(t *testing.T) {
+	for _, losesWork := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			ana, ben := s.join("ana"), s.join("ben")
+			ana.write("plan", "1")
+			ana.write("purged", "secret")
+			strike, want := s.disaster(ana, ben), tree{"plan": "3"}
+			if ben.disconnect(); losesWork {
+				ana.write("lost", "hers")
+				ana.wait()
+				want["lost"] = "hers"
+			}
+			strike()
+
+			connectInTurn(ben)
+			for _, text := range []string{"2", "3"} {
+				ben.write("plan", text)
+				ben.wait()
+			}
+			ben.remove("purged")
+			ben.wait()
+			s.ageHistory()
+			connectInTurn(ana)
+			require.Equal(t, want, requireSame(ana, ben))
+			if !losesWork {
+				ana.requireNothingSetAside()
+			}
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Servers that have gone back may have forgotten restrictions that a device keeps. It hands them back
+// before it is welcomed, so that its work reaches nobody whom it knows to have been removed.
+
+// handedBack is guarded by the session's lock.
+type handedBack struct {
+	restored uint64 // As in Grant, when the servers last had all that the device keeps.
+	asking   bool
+}
+
+// takeBackRestrictions takes the `restored` of what the device keeps, or nil if that is nothing.
+func (c *session) takeBackRestrictions(ctx context.Context, of *uint64) error {
+	s := c.server
+	a, err := s.authorize(ctx, c.device)
+	if err != nil {
+		return err
+	}
+	restored := a.restrictions.GetRestored()
+	if of != nil && a.restrictions != nil && *of != restored {
+		kept, err := wire.DeviceRestrictions.Do(ctx, c.conn, &wire.Empty{})
+		if err == nil && len(kept.Restrictions) > 0 {
+			if err = s.meta.Reimpose(ctx, kept); err == nil {
+				c.device.changes.Add(1) // The watch may be a moment behind.
+				s.refresh(c.device)
+			}
+		}
+		if rpc.CodeOf(err) == rpc.Invalid { // An older device has none, and damaged ones will never do.
+			s.log.Debug("no restrictions were taken from a device", "device", c.device.peer.Name, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.handedBack = handedBack{restored: restored}
+	return nil
+}
+
+// owesRestrictions reports that the servers have gone back while the device was connected. Its welcome then follows. The caller holds c.mu.
+func (c *session) owesRestrictions(a *access) bool {
+	if a.restrictions == nil || a.restrictions.Restored == c.handedBack.restored {
+		return false
+	}
+	if before := c.handedBack; !before.asking {
+		c.handedBack.asking = true
+		go func() {
+			ctx, cancel := context.WithTimeout(c.conn.Context(), workTimeout)
+			defer cancel()
+			if c.takeBackRestrictions(ctx, &before.restored) != nil {
+				c.conn.Close()
+			}
+			c.welcome()
+		}()
+	}
+	return true
+}
+
+// isLike reports whether an access is the one before it, or was read again only for what has befallen a colleague.
+func (a *access) isLike(before *access) bool {
+	return a == before || before != nil && !a.restrictions.EqualVT(before.restrictions) &&
+		a.frozen == before.frozen && slices.EqualFunc(a.grants, before.grants, (*wire.Grant).EqualVT)
+}

@@ -1,0 +1,46 @@
+package meta
+
+import (
+	"context"
+
+	"vouch/internal/meta/control"
+	"vouch/internal/meta/kv"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+const restrictionsSubject = "restrictions 1"
+
+// access signs the restrictions, which come back through devices.
+func (s *Server) access(ctx context.Context, conn *rpc.Conn, request *wire.AccessRequest) (*wire.AccessReply, error) {
+	reply, err := controlRead(s, control.Access)(ctx, conn, request)
+	if err != nil || len(reply.Restrictions.Restrictions) == 0 {
+		return reply, err
+	}
+	if key, err := s.keys.Current(); err == nil {
+		reply.Restrictions.Signature = key.Attest(restrictionsSubject, reply.Restrictions.Restrictions)
+	} else {
+		reply.Restrictions = nil // The device keeps what it has.
+	}
+	return reply, nil
+}
+
+func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.SignedRestrictions) (*wire.Empty, error) {
+	key, err := s.keys.Current()
+	if err != nil {
+		return nil, err
+	}
+	list := &wire.Restrictions{}
+	if !key.Attested(restrictionsSubject, kept.Restrictions, kept.Signature) || list.UnmarshalVT(kept.Restrictions) != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "those restrictions are damaged, or from before a rotation")
+	}
+	list, err = readControl(ctx, s, func(r kv.Reader) (*wire.Restrictions, error) { return control.Forgotten(r, list) })
+	if err != nil || len(list.All) == 0 {
+		return &wire.Empty{}, err
+	} else if s.controlFormat() < control.RestrictionsFormat {
+		return nil, rpc.Errorf(rpc.Unavailable, "this device knows of lost restrictions, which need every metadata server upgraded and running")
+	}
+	s.cfg.Logger.Warn("a device has handed back restrictions that were lost", "count", len(list.All))
+	_, err = s.decide(ctx, conn, &wire.ControlCommand{Reimpose: list})
+	return &wire.Empty{}, err
+}
