@@ -131,7 +131,17 @@ func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeR
 			s.noteAbsent(current, keys[i])
 		}
 	}
+	if len(keys) == 0 && err == nil {
+		reply.Problem = problemOf(current)
+	}
 	return reply, err
+}
+
+func problemOf(current *session) string {
+	if err := current.store.Trouble(); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func (s *Server) delete(ctx context.Context, current *session, request *wire.DeleteBlocksRequest) (*wire.DeleteBlocksReply, error) {
@@ -200,6 +210,7 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 	if request.Peer == "" {
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
 		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
+		reply.Problem = problemOf(current)
 	}
 	return reply, err
 }

@@ -3,6 +3,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,15 +176,15 @@ func (s *Server) join() (*session, error) {
 	return s.session, nil
 }
 
-// Ready returns nil once the other servers have given this one what it should
-// hold. It serves before that, since it can only lack blocks, never have wrong ones.
+// Ready returns nil while its disk takes writes, once the other servers have given it
+// what it should hold. It serves before that, since it can only lack blocks, never have wrong ones.
 func (s *Server) Ready() error {
 	current, err := s.join()
 	if err != nil {
 		return err
 	}
 	defer current.users.Done()
-	return current.repairer.CaughtUp()
+	return cmp.Or(current.store.Trouble(), current.repairer.CaughtUp())
 }
 
 // figures returns what the metrics show, or nothing while the store is closed.

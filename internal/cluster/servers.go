@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -67,7 +68,24 @@ func (a *Admin) RemoveServer(ctx context.Context, name string, dead bool) error 
 			return fmt.Errorf("%s still holds %s; drain it first", name, left)
 		}
 	}
-	return a.changeServers(ctx, &wire.Change{RemoveServers: []string{name}})
+	server, _ := a.server(ctx, name) // The change meets the same error.
+	if err := a.changeServers(ctx, &wire.Change{RemoveServers: []string{name}}); err != nil || !dead || server.GetRole() != string(identity.Meta) {
+		return err
+	}
+	return a.awaitVotesGone(ctx, name)
+}
+
+// awaitVotesGone waits for the groups to drop a removed server. Until then a restart of another would stop them.
+func (a *Admin) awaitVotesGone(ctx context.Context, name string) error {
+	const patience, pause = 30 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; clock.Sleep(ctx, pause) {
+		held, err := a.groupsHeld(ctx, name)
+		if err == nil && held == 0 {
+			return nil
+		} else if time.Since(began) > patience || ctx.Err() != nil {
+			return errors.Join(fmt.Errorf("%s is off the map, but groups may still count its vote: keep the other metadata servers running until `cluster status` names no group", name), err)
+		}
+	}
 }
 
 // LeftToDrain describes what a server still holds, or is empty if nothing.

@@ -25,7 +25,7 @@ var errDown = errors.New("connection refused")
 
 func well() Facts {
 	return Facts{
-		Map:   &wire.ClusterMap{Groups: []*wire.Group{{Id: 0}}},
+		Map:   &wire.ClusterMap{Groups: []*wire.Group{{Id: 0}}, Servers: []*wire.Server{{Name: "m"}, {Name: "n"}, {Name: "o"}}},
 		Fleet: &wire.Overview{Totals: &wire.Totals{Enrolled: 9}, Alarms: &wire.Alarms{Stored: true}},
 		Room:  Room{Usage: &wire.UsageReply{}, Names: map[uint64]string{7: "scratch"}},
 		Answers: []Answer{
@@ -89,6 +89,12 @@ func TestJudge(t *testing.T) {
 		}, counts{OverQuota: "1"}, []string{`"scratch" has saves that do not fit`}, 0},
 		"a group has two voters": {
 			func(f *Facts) { f.Answers[meta].Meta.Groups[0].Voters = []string{"m", "n"} }, counts{ThinGroups: "1"}, []string{"groups 0 are on fewer than 3"}, 0,
+		},
+		"a voter has been removed": {
+			func(f *Facts) { f.Map.Servers = f.Map.Servers[:2] }, counts{ThinGroups: "1"}, []string{"groups 0 are on fewer than 3"}, 0,
+		},
+		"a block server's disk hangs": {
+			func(f *Facts) { f.Answers[block].Block.Problem = "its disk hangs" }, counts{FailingServers: "1"}, []string{"b: its disk hangs"}, 0,
 		},
 		"one block server is left on the map": {
 			func(f *Facts) { f.Answers = f.Answers[:otherGateway+1] }, counts{BlockServersLacking: "2"}, []string{"take new content: 1"}, 0,

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -76,6 +77,8 @@ func (a Answer) describe() (detail string, ok bool) {
 			}
 		}
 		return fmt.Sprintf("leads %d of its %d groups", leads, len(a.Meta.Groups)), true
+	case a.Block.GetProblem() != "":
+		return a.Block.Problem, false
 	case a.Block.GetFull():
 		return "its disk is full", false
 	case a.Block != nil:
@@ -102,7 +105,7 @@ func (r *Report) judgeGroups(f Facts) {
 		view := LeaderView(group.Id, statuses)
 		if r.Groups = append(r.Groups, view); view.Leader == "" {
 			stopped = append(stopped, group.Id)
-		} else if len(view.Voters) < copies {
+		} else if listed := slices.DeleteFunc(slices.Clone(view.Voters), func(name string) bool { return f.Map.Server(name) == nil }); len(listed) < copies {
 			thin = append(thin, group.Id)
 		}
 	}

@@ -433,6 +433,7 @@ type ProbeReply struct {
 	Mark            *StoreMark             `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`                                               // Covers every copy reported.
 	MapVersion      uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                // The server will drop no copy under an older map.
 	TakesCompressed bool                   `protobuf:"varint,4,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // In the answer to a store.
+	Problem         string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`                                         // In the answer to a question about no block: why it cannot store any.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -493,6 +494,13 @@ func (x *ProbeReply) GetTakesCompressed() bool {
 		return x.TakesCompressed
 	}
 	return false
+}
+
+func (x *ProbeReply) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // StoreMark is a point in one server's life. A disk that no longer reaches it
@@ -941,6 +949,7 @@ type BlockStatusReply struct {
 	LostBlocks     uint64   `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
 	InReserve      bool     `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
 	StoppedFolders []uint64 `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"` // Those that have had their share of the reserve.
+	Problem        string   `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                             // Why its disk takes no writes.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1071,6 +1080,13 @@ func (x *BlockStatusReply) GetStoppedFolders() []uint64 {
 		return x.StoppedFolders
 	}
 	return nil
+}
+
+func (x *BlockStatusReply) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 // RepairState is what a block server remembers of its repair work.
@@ -1222,14 +1238,15 @@ const file_blocks_proto_rawDesc = "" +
 	"\n" +
 	"\x06REREAD\x10\x01\x12\n" +
 	"\n" +
-	"\x06MEDIUM\x10\x02\"\xa8\x01\n" +
+	"\x06MEDIUM\x10\x02\"\xc2\x01\n" +
 	"\n" +
 	"ProbeReply\x12(\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x10.vouch.CopyStateR\x06states\x12$\n" +
 	"\x04mark\x18\x02 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12)\n" +
-	"\x10takes_compressed\x18\x04 \x01(\bR\x0ftakesCompressed\"K\n" +
+	"\x10takes_compressed\x18\x04 \x01(\bR\x0ftakesCompressed\x12\x18\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\"K\n" +
 	"\tStoreMark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05small\x18\x02 \x01(\x04R\x05small\x12\x14\n" +
@@ -1255,7 +1272,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xc9\x03\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xe3\x03\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1277,7 +1294,8 @@ const file_blocks_proto_rawDesc = "" +
 	"lostBlocks\x12\x1d\n" +
 	"\n" +
 	"in_reserve\x18\r \x01(\bR\tinReserve\x12'\n" +
-	"\x0fstopped_folders\x18\x0e \x03(\x04R\x0estoppedFolders\"\xaa\x01\n" +
+	"\x0fstopped_folders\x18\x0e \x03(\x04R\x0estoppedFolders\x12\x18\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\"\xaa\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\x12\x18\n" +

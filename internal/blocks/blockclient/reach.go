@@ -68,27 +68,27 @@ func (c *Client) Unreached() (doubted, lost []string) {
 	return doubted, lost
 }
 
-// CheckEnough asks every server, and says so unless the two answer that a save needs.
+// CheckEnough asks every server, and says so unless the two that a save needs answer and can write.
 func (c *Client) CheckEnough() error {
 	const needed = 2
 	ctx, cancel := context.WithTimeout(c.life, reachTimeout/2)
 	servers := c.Layout().Servers
-	answers := make(chan error, len(servers))
+	answers := make(chan bool, len(servers))
 	var asking sync.WaitGroup
 	for _, server := range servers {
 		asking.Go(func() {
-			_, err := wire.ProbeBlocks.Do(ctx, c.peer(server).reach.link, &wire.ProbeRequest{})
-			answers <- err
+			reply, err := wire.ProbeBlocks.Do(ctx, c.peer(server).reach.link, &wire.ProbeRequest{})
+			answers <- err == nil && reply.Problem == ""
 		})
 	}
 	go func() { asking.Wait(); cancel() }()
 	answered := 0
 	for range servers {
-		if <-answers == nil {
+		if <-answers {
 			if answered++; answered == needed {
 				return nil
 			}
 		}
 	}
-	return fmt.Errorf("%d of the %d block servers answer, and a save needs %d", answered, len(servers), needed)
+	return fmt.Errorf("%d of the %d block servers answer and can write, and a save needs %d", answered, len(servers), needed)
 }

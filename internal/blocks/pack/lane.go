@@ -3,6 +3,7 @@ package pack
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/wire"
@@ -30,6 +31,8 @@ type lane struct {
 	queue   []*request
 	queued  int64 // Bytes.
 	running bool
+
+	latest atomic.Pointer[attempt]
 
 	// turn guards the rest. It is a channel because it is held across disk
 	// calls, and testing/synctest cannot see past a mutex.
@@ -106,7 +109,7 @@ func (s *Store) drain(number int) {
 			records = append(records, r.records...)
 		}
 		shares := number == smallLane && s.gather > 0
-		err := s.commit(number, records, shares && (busy || len(records) > 1))
+		err := s.attempt(number, records, shares && (busy || len(records) > 1))
 		for _, r := range group {
 			r.done(err)
 		}

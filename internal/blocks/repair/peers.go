@@ -41,7 +41,8 @@ type peer struct {
 	// What stands between its current boot and being caught up from here.
 	awaitsSweep, awaitsWalk bool
 	awaitsFeed              uint64
-	servedUs                bool // It has offered us all that we should hold.
+	// Since this server started, it has said that it has offered us all that we should hold, or that it has not.
+	servedUs, owesUs bool
 }
 
 // peer must be called with mu held.
@@ -137,7 +138,9 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 		p.owing, p.remains, p.due, p.retry = true, true, time.Time{}, 0
 	}
 	p.failed = false
-	p.up, p.full, p.heard, p.replaced, p.servedUs = true, reply.Full, r.cfg.Clock(), false, reply.PeerServed
+	p.up, p.full, p.heard, p.replaced = true, reply.Full, r.cfg.Clock(), false
+	p.servedUs = p.servedUs || reply.PeerServed
+	p.owesUs = !p.servedUs
 }
 
 // sweepFor marks the partitions of which a server is a home or a stand-in.
@@ -175,9 +178,9 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	return reply, err
 }
 
-// CaughtUp says why this server may still lack blocks that it should hold. A
-// peer that stays silent is not waited for, or one dead server would keep the
-// others from ever being ready.
+// CaughtUp says why this server may still lack blocks that it should hold. A peer that stays
+// silent is not waited for, or one dead server would keep the others from ever being ready.
+// But what two silent peers still owe, or the only peer, may come from nowhere else.
 func (r *Repairer) CaughtUp() error {
 	layout := r.cfg.Layout()
 	if !placement.Has(layout.Servers, r.cfg.Name) {
@@ -185,14 +188,20 @@ func (r *Repairer) CaughtUp() error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	var skipped, owing int
 	for _, server := range layout.Servers {
 		p := r.peer(server.Name)
-		silent := p.failed && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore
-		if !r.caughtUp && server.Name != r.cfg.Name && !p.servedUs && !silent {
+		if r.caughtUp || server.Name == r.cfg.Name || p.servedUs {
+			continue
+		}
+		if skipped++; p.owesUs {
+			owing++
+		}
+		if silent := p.failed && r.cfg.Clock().Sub(p.heard).Abs() > silenceToIgnore; !silent || owing >= min(placement.Copies, len(layout.Servers))-1 {
 			return fmt.Errorf("catching up from %s", server.Name)
 		}
 	}
-	r.caughtUp = true
+	r.caughtUp = skipped == 0
 	return nil
 }
 

@@ -54,6 +54,7 @@ type others struct {
 	boot    map[string]uint64
 	down    map[string]bool
 	full    string
+	served  string // This one has offered a all that it should hold.
 	version uint64
 	holds   map[string]map[wire.BlockKey]bool
 	probed  int
@@ -69,7 +70,7 @@ func (o *others) Status(_ context.Context, on *wire.Server, request *wire.BlockS
 	if o.down[on.Name] {
 		return nil, errors.New("down")
 	}
-	return &wire.BlockStatusReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, Intact: request.Seen.GetBoot() == o.boot[on.Name], Full: o.full == on.Name}, nil
+	return &wire.BlockStatusReply{Mark: &wire.StoreMark{Boot: o.boot[on.Name]}, Intact: request.Seen.GetBoot() == o.boot[on.Name], Full: o.full == on.Name, PeerServed: o.served == on.Name}, nil
 }
 
 func (o *others) Probe(_ context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
@@ -185,6 +186,25 @@ func TestOnlyAPeerThatFailsIsNotWaitedFor(t *testing.T) {
 	s.down["b"] = true
 	s.work()
 	require.NoError(t, s.repairer.CaughtUp())
+}
+
+func TestACutInMidRefillMakesNoServerReady(t *testing.T) {
+	s := newScene(t, "abc")
+	silence := func(names string) error {
+		for _, name := range []string{"b", "c"} {
+			s.down[name] = strings.Contains(names, name)
+		}
+		s.now = s.now.Add(time.Minute)
+		s.work()
+		return s.repairer.CaughtUp()
+	}
+	require.Error(t, s.repairer.CaughtUp())
+	require.NoError(t, silence("bc"), "nothing is known to be lacking")
+	require.Error(t, silence(""))
+	require.Error(t, silence("bc"))
+	s.served = "b"
+	require.NoError(t, silence("c"))
+	require.Error(t, silence(""))
 }
 
 func TestRoutineCallsDoNotGrowWithTheServers(t *testing.T) {
