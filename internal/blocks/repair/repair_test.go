@@ -198,7 +198,7 @@ func TestACutInMidRefillMakesNoServerReady(t *testing.T) {
 		s.work()
 		return s.repairer.CaughtUp()
 	}
-	require.Error(t, s.repairer.CaughtUp())
+	require.Error(t, silence("bc"), "they have only just been asked")
 	require.NoError(t, silence("bc"), "nothing is known to be lacking")
 	require.Error(t, silence(""))
 	require.Error(t, silence("bc"))
