@@ -13,3 +13,17 @@
 **Cost.** A new field in the index, `Draft.writer`. `wget -c` no longer releases what `curl` began. A save of the same size as a held file is compared with it. An archive or a conversion of a held file still syncs.
 
 **Test.** `TestAHeldFileLeavesByNoOtherProgram`, `TestAHeldFilesBytesMadeAfreshAreNoCopy` and `TestNoByteOfAnUnfinishedSaveIsInARevision`.
+
+## A program that closes the held file first
+
+**How it showed.** `text = open(held).read(); open(out, "w").write(text.upper())` published, and so did a formatter that rewrote the held file itself.
+
+**Fix.** `held.Intakes`. What a program writes after reading a held file is held, until it has written and opens its next input, or has idled for 5 s. The first limit spares the rest of a batch or of `cp -r`,
+and the second an editor. Shells, version control and programs older than the held file's writer are left out: a driver or a file manager that looks at a failed output goes on with other work.
+A seeded test then found `convert held > x.tmp; mv x.tmp good`, with `*.tmp` ignored: an ignored output was never held. It is now, if its path has a temporary name. Holding every ignored output was tried and
+dropped: a `.pyc` of a held module would stay held, unlisted, and hold the output of each later run.
+
+**Cost.** A generator that reads its held output before it replaces that is held once more, and needs `accept`, as `sed -i` does. `TestASyncedSaveAsLongAsAHeldFileOutlastsAPowerCutUnlessItIsACopy`
+now starts its reader before the writer, so that it still tests the comparison of bytes.
+
+**Test.** `TestWhatIsMadeFromAHeldFileIsHeld`, `TestABatchHoldsOnlyWhatItMakesOfAHeldFile`, `TestAnIntakeLastsWhileItsProgramWorksOnIt`, `TestNoByteOfAnUnfinishedSaveIsInARevisionWhereverItIsMoved`.

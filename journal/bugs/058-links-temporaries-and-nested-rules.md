@@ -13,6 +13,30 @@
 
 **What else was considered.** Holding every name that looks temporary. `staging.yml` and `index.tmpl` are real files, and Python opens ignored ones whenever it runs.
 
-**Cost.** A file that is really called `tmp.csv`, and is written by such a program, waits for `vouch accept`. A rewrite through an ordinary name, as in `sed … .env > out; mv out .env`, is still a person's copy. A write through an ignored link to a synced file syncs, since the kernel does not say which name was opened. `TestRulesBelowTheTopAreSaidToHaveNoEffect` now covers `.vouchlocks` alone.
+**Cost.** A file that is really called `tmp.csv`, and is written by such a program, waits for `vouch accept`. `TestRulesBelowTheTopAreSaidToHaveNoEffect` now covers `.vouchlocks` alone.
 
 **Tests.** `TestALinkToAnIgnoredFileStays`, `TestAProgramThatRenamesByALinkStillSaves`, `TestTheTemporaryFileOfARewriteStays`, `TestRulesInASubdirectoryKeepFilesBack`, `TestNewFilesWaitForASubdirectorysRules`.
+
+## A rewrite through an ordinary name
+
+**How it showed.** `sed … .env > out; mv out .env` sent `out` in the milliseconds before the `mv`.
+
+**Fix.** Until the rename it is a plain copy, which must sync. So it waits, as a backup does, for up to 2 s while its job goes on. That concerns a new file whose writer or job has opened an ignored one in
+its directory, or whose writer has opened one anywhere and ended. One that keeps its name for longer is a person's copy.
+
+**Cost.** A build that links ignored objects into a new file sends it, and what follows, up to 2 s later.
+
+**Test.** `TestARewriteThroughAnOrdinaryNameStays`. It replaces a marked case that ran `wait` between the two steps, which makes it a plain copy.
+
+## A write through an ignored link to a synced file
+
+**How it showed.** `ln example .env; echo secret >> .env` published `example` with the secret.
+
+**Cause.** An open names an inode, and not the name that led to it.
+
+**Fix.** The kernel may not cache the names of a file that has both kinds, so each open follows a lookup by the same process, which tells. A save that came by the ignored name is held under the synced one.
+Parting the two names was left out: programs that link expect one file.
+
+**Cost.** Each use of such a name is a call to the client. A build that rewrites in place an ignored file, which is linked to a synced one, needs `accept`.
+
+**Test.** `TestAWriteThroughAnIgnoredLinkToASyncedFileIsHeld`, `TestOnlyWritesThroughTheIgnoredNameOfALinkedFileAreHeld`.

@@ -11,3 +11,15 @@
 **Cost.** A script that removes and copies a matching file, which had gone on syncing, now deletes it for others. An op that is in flight is not taken back.
 
 **Tests.** `TestANewRuleStopsWhatIsQueuedAndHasNeverLeft`, `TestAMatchingFileThatAnotherProgramMakesAfterADeletionStays`.
+
+## Moved away, and made anew by a shell
+
+**How it showed.** `mv .env .env.old; cat real > .env` published, if `.env` had synced before its rule.
+
+**Cause.** A shell opens a command's output before the command reads anything, so its file always continued the moved one, for the sake of `mv f f.bak; sed … f.bak > f`.
+
+**Fix.** That is decided when the save ends, or is marked by an fsync and close. If nobody has opened the moved file by then, the save is a new, ignored file.
+
+**Cost.** `mv f f.bak; generate > f` deletes a matching `f` for others, as `rm` and `cp` do. `status` says so.
+
+**Test.** `TestAShellContinuesAMatchingFileOnlyIfItsCommandReadsThat`, `TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead`.

@@ -12,6 +12,18 @@
 
 **Test.** `TestACopiedDatabaseWaitsForItsJournalThoughItIsTouched`.
 
-**Still open.** A journal that comes more than a second after its copier has gone quiet is too late (`TestACopiedDatabaseLeavesIfItsJournalComesLate`). SQLite's header changes only at a commit, so the
-bytes of a database in mid-transaction do not say so, and any fixed wait has an end. We weighed looking beside the copier's source, and did not try it: that reads another file system
-from inside a write, which can hang the mount, and misses archives and downloads.
+## A journal that comes late
+
+**How it showed.** `cp db .`, and the journal over a second later. On a loaded machine that happened within one script, and failed `TestADatabaseIsNeverPartedFromItsJournalOnTheWayIn`.
+
+**Cause.** SQLite's header changes only at a commit, so the bytes do not tell, and the wait went by the clock and by one process.
+
+**Fix.** Two kinds of evidence. As a program writes a database's header, the client lists what it has open, and looks for a hot rollback journal beside a file with the same header. The copy is then held, however
+late the journal is, and also if it never comes. That look runs apart from the write and skips FUSE, so no disk can hang the mount. And a copy now waits for up to 8 s while the script that made it goes on.
+
+**Cost.** `cp db .; vouch wait` in a script takes 9 s, and not 1 s. The client reads 512 bytes of files outside the folder.
+
+**Still open.** A journal over 9 s late, if the writer does not itself have the source open (`tar`, `rsync`, a download), or is hidden. Nothing on this device then tells the copy from a whole one.
+A late write-ahead log is not looked for: copies of live databases would all be held, and lack only commits.
+
+**Test.** `TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate`, `TestACopiedDatabaseWaitsForTheNextStepsOfItsScript`, and `TestACopiedDatabaseLeavesIfItsJournalComesLate` for what is open.

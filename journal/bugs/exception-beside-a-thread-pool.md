@@ -11,3 +11,6 @@
 **Cost.** A save with no fsync waits up to 2 s if its interpreter's main thread waits for another thread, unless the program moves on to another file. One that takes longer to join still looks finished.
 
 **Test.** "an exception beside a thread" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+**Still open, past 2 s** (`TestAStumpReplacesNothingThoughItsProgramTakesLongToEnd`). A main thread that joins its workers on the way out sleeps on the same kind of futex as one that has saved and waits for its next
+result, with the same handlers and descriptors. Its traceback is no sign either, since healthy programs log. Only the exit tells them apart, and waiting for that would never send a threaded server's saves.

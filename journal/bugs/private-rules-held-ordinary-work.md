@@ -10,6 +10,6 @@
 
 **What else was considered.** Freeing a link whenever the ignored name is deleted. `ln .env x; rm .env` would then publish the secret, so a link and an unlink by two programs still wait for `vouch accept`.
 
-**Cost.** `mv .env .env.old; cat real > .env` continues the synced file, as it always has. **Still open:** an archive that has a secret before its `.vouchignore` publishes it, if it leaves before the rules are written (`TestAFileThatIsUnpackedBeforeItsRulesStays`). Stopping that would mean delaying every new file for as long as its program runs.
+**Cost.** It left two routes open, which were taken up later: [a shell's new file](061-rule-comes-too-late.md), and [an archive](secret-ahead-of-its-rules.md).
 
 **Tests.** `TestAMatchingFileThatIsEditedThroughABackupGoesOnSyncing`, `TestTheTemporaryFileOfARewriteStays`, `TestALinkOverASyncedFileKeepsItsPlace`, `TestOneProgramsLinkAndUnlinkIsAMove`.

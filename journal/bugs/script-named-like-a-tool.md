@@ -8,6 +8,8 @@
 
 **Fix.** The extension stays, except under `node_modules`. A compiled tool's name means nothing if an interpreter or a shell runs under it. A rule by size beneath every answer was proposed and left out: a report of `diff` or a linter rightly shrinks to nothing.
 
-**Cost.** A script with no extension that is named like a scripted tool, such as `robot`, still passes for it.
+A script with no extension, such as `./robot`, went on passing for a scripted tool. Now a script counts only if it lies where packages put commands: under `/usr`, or in a `bin`, `libexec` or `node_modules`.
 
-**Test.** "a script named like a tool" and "that with no extension" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+**Cost.** A linter that is run from its source tree needs `2>&1`. One's own script that is installed in a `bin` under a linter's name is that linter, for all that can be seen.
+
+**Test.** "a script named like a tool" and the three after it in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

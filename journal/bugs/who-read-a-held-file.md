@@ -8,6 +8,6 @@
 
 **Fix.** A file is held if its program, or a producer, had a held file open for reading while it was open. Equal bytes count only within the job that read the original, and bytes that cannot be read are doubt. No append releases an empty file. Holding all that a reader writes afterwards was rejected: `cp -r` and an editor would be held for good after one look.
 
-**Cost.** `grep -r` or `tar` over a held file has its output held. A download that was held while empty needs a new save or `accept`. A program that closes its input before it opens its output, and changes the bytes, is still not followed.
+**Cost.** `grep -r` or `tar` over a held file has its output held. A download that was held while empty needs a new save or `accept`. A program that closes its input first is [followed since](052-held-file-escapes.md).
 
 **Test.** `TestWhatIsMadeFromAHeldFileIsHeld`, `TestReadingAHeldFileHoldsNoOtherWork`.

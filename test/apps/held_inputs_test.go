@@ -10,17 +10,19 @@ import (
 )
 
 func TestWhatIsMadeFromAHeldFileIsHeld(t *testing.T) {
-	need(t, "dash", "gzip")
+	need(t, "dash", "gzip", "python3")
 	bed, a, b := pair(t)
 	good := map[string]string{}
-	for _, name := range []string{"copied", "poured", "appended", "edited", "dump.gz", "sorted"} {
+	for _, name := range []string{"copied", "poured", "appended", "edited", "dump.gz", "sorted", "converted", "summary", "formatted"} {
 		a.Write(name, goodText)
 		good[name] = goodText
 	}
 	bed.Sync()
 	sh(t, a, `for f in empty appended; do dash -c 'exit 143' >$f || true; done
-		for f in edited dump; do dash -c 'echo b; echo a; exit 143' >$f || true; done`)
+		for f in edited dump formatted; do dash -c 'echo b; echo a; exit 143' >$f || true; done`)
 	bed.Sync()
+	sh(t, a, `python3 -c 'text = open("dump").read(); open("copied").read(); open("converted", "w").write(text.upper()); open("summary", "w").write(text[:1])'
+		python3 -c 'text = open("formatted").read(); open("formatted", "w").write(text.upper())'`)
 	sh(t, a, `cp empty copied; dash -c 'cat empty >poured; sort dump >sorted'; echo footer >>appended; sed -i 1d edited; gzip -f dump`)
 	bed.Sync()
 	require.Equal(t, good, contents(t, b))
@@ -39,6 +41,20 @@ func TestReadingAHeldFileHoldsNoOtherWork(t *testing.T) {
 	}
 	sh(t, b, `git fsck`)
 	require.Equal(t, 3, a.Status().Held)
+}
+
+func TestABatchHoldsOnlyWhatItMakesOfAHeldFile(t *testing.T) {
+	need(t, "dash", "python3")
+	bed, a, b := pair(t)
+	sh(t, a, `echo a >1; echo c >3; dash -c 'echo half; exit 143' >2 || true`)
+	bed.Sync()
+	sh(t, a, `python3 -c '
+for name in "123":
+    text = open(name).read()
+    open(name + ".out", "w").write(text.upper())'`)
+	a.Write("notes", a.Read("2")+" was seen by a program that had been running")
+	bed.Sync()
+	require.Equal(t, map[string]string{"1": "a\n", "3": "c\n", "1.out": "A\n", "3.out": "C\n", "notes": a.Read("notes")}, contents(t, b))
 }
 
 func TestSQLiteReleasesTheCopyOfADatabaseThatItRecovers(t *testing.T) {

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -61,6 +62,23 @@ func (c Copies[P]) StillCopying(inode uint64, now time.Time) bool {
 
 // End stops a database settling, and reports whether it was.
 func (c Copies[P]) End(inode uint64) bool { return c.settling.Remove(inode) }
+
+// wholeHeader is the part of a database that tells it from others, and from itself after another commit.
+const wholeHeader = 100
+
+// HeaderOf returns a copy of the header that a file's first write begins with, or nil.
+func HeaderOf(data []byte) []byte {
+	if len(data) < wholeHeader || !isSQLite(data) {
+		return nil
+	}
+	return bytes.Clone(data[:wholeHeader])
+}
+
+// IsCopiedInTransaction reports whether a header is that of a source which has a hot rollback journal. A log is
+// no such sign: without it, a database is as it was at an earlier commit.
+func IsCopiedInTransaction(header []byte, source func(suffix string) []byte) bool {
+	return rollbackJournal.begins(source(rollbackJournal.suffix)) && bytes.HasPrefix(source(""), header)
+}
 
 func mayHaveJournal(f *File) bool {
 	if f.Size == 0 || f.Size%minPageSize != 0 {

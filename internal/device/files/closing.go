@@ -104,6 +104,7 @@ func (c *Core) Flush(number Handle, closer Closer) error {
 		copied := n.work != nil && c.isCopy(n)
 		if n.work != nil && !copied && c.noteClose(h, closer) {
 			w = n.work
+			c.partFromUnread(n)
 			c.noteMark(h)
 		}
 	})
@@ -174,7 +175,7 @@ func (c *Core) noteClose(h *handle, closer Closer) bool {
 	})
 	unspoiled := w.failure == "" && len(w.refused) == 0 && w.ended.Outcome == finished.Finished && !w.StaysHeld()
 	return wrote && w.isSynced() && unspoiled && h.use.Commits(finished.ID(closer.Process)) &&
-		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && !c.isMadeFromHeld(h)
+		!othersWrite && n.orphan == nil && !c.hasHotJournal(n) && c.judgeSource(h) == finished.Verdict{}
 }
 
 // noteRelease takes the evidence of a release, and reports whether the draft's writers are all gone.
@@ -183,14 +184,24 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	if !h.wrote && !h.writable() {
 		return false
 	}
-	if w.ended = w.ended.Worse(verdict); c.isMadeFromHeld(h) {
-		w.ended = w.ended.Worse(held.Derived)
-	}
+	w.ended = w.ended.Worse(verdict).Worse(c.judgeSource(h))
 	w.turn = h.use.keptTurn()
 	if c.noteLeaving(h, verdict); !n.beingWritten() {
 		w.endRefused()
 	}
 	return !c.writersRemain(n)
+}
+
+// judgeSource gives the reasons to hold what a handle wrote, however its programs end.
+func (c *Core) judgeSource(h *handle) finished.Verdict {
+	switch {
+	case h.use == nil || !h.wrote:
+	case h.use.byIgnoredName && c.isPartlyShared(h.node):
+		return held.ByIgnoredName
+	case h.use.IsMadeFromHeld(c.describeSave(h)) && c.mayLeave(h.node):
+		return held.Derived
+	}
+	return finished.Verdict{}
 }
 
 func (c *Core) writersRemain(n *node) bool {

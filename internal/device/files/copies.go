@@ -1,10 +1,14 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"maps"
+	"slices"
 
 	"vouch/internal/device/database"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/settle"
 )
 
 // copySettles reports whether a database that was copied in must wait longer for its journal.
@@ -22,6 +26,34 @@ func (c *Core) copySettles(e *file) bool {
 	return false
 }
 
+// lookBesideSource runs as a program writes the start of a file. Nothing waits for the answer, since another disk may hang.
+func (c *Core) lookBesideSource(p Process, n *node, header []byte) {
+	if header == nil {
+		return
+	}
+	watch := c.cfg.Processes.Watch(p)
+	defer watch.Close()
+	w, sources := n.work, watch.Sources()
+	go func() {
+		if slices.ContainsFunc(sources, func(s finished.Source) bool { return database.IsCopiedInTransaction(header, s) }) {
+			c.locked(func() { c.requireJournal(n, w) })
+		}
+	}()
+}
+
+// requireJournal takes a draft, which may have become a save that is settling.
+func (c *Core) requireJournal(n *node, w *work) {
+	if w.lacksJournal = true; c.ctx.Err() != nil || n.work != nil || c.byNumber[n.id] != n {
+		return
+	}
+	for _, e := range c.entriesOf(n) {
+		if bytes.Equal(e.Unsent.GetOp(), w.Op) {
+			e.Saved.NeedsJournal = true
+			c.save(e)
+		}
+	}
+}
+
 func (c *Core) journalIsComing(e *file) bool {
 	for n := range c.working {
 		other := c.entryOf(n)
@@ -35,7 +67,12 @@ func (c *Core) journalIsComing(e *file) bool {
 
 // endCopy runs before a file is changed or loses its name, so that each save still becomes a revision.
 func (c *Core) endCopy(e *file) {
-	if e != nil && c.copies.End(e.inode()) {
+	if e == nil {
+		return
+	}
+	waiting, _ := c.provisional.Peek(e.inode())
+	if isUnpacked := waiting != nil && waiting.Step == settle.Unpack; c.copies.End(e.inode()) || isUnpacked {
+		c.provisional.Remove(e.inode())
 		delete(c.due, e.key)
 		c.publish(e, false)
 	}

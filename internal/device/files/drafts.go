@@ -25,6 +25,7 @@ type work struct {
 	author     *seen.Program // Whose save it is. Nil if it only appends.
 	lastWriter Process
 
+	begunBy uint64 // When the program that first wrote it started. Zero if that is not known.
 	writers []Process
 	mapped  bool   // Any writable handle may have written.
 	failure string // Why this device cannot have a finished save in it.
@@ -41,6 +42,8 @@ type work struct {
 	lastUse *use    // The same.
 	plain   bool    // It had a write that was not of mapped pages.
 	ending  bool    // conclude is at work on it, with the core unlocked.
+	// lacksJournal is the copy of a database that was in mid-transaction.
+	lacksJournal bool
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
 	rewound bool
 }

@@ -51,8 +51,8 @@ func (c *Core) heldDatabases() []*file {
 
 func (c *Core) reportDrafts(s *report.Status) {
 	for n := range c.working {
-		switch e := c.entryOf(n); {
-		case e == nil || c.staysHere(e):
+		switch e := c.sharedName(n); {
+		case e == nil:
 		case n.work.Held == "" || n.beingWritten():
 			s.Open++
 		default:
@@ -67,3 +67,13 @@ func (c *Core) reportDrafts(s *report.Status) {
 }
 
 func (c *Core) staysHere(e *file) bool { return e.Ignored && (e.onceIgnored() || c.cannotLeave(e)) }
+
+// sharedName returns one of a node's entries that does not stay here, or nil.
+func (c *Core) sharedName(n *node) *file {
+	for _, e := range c.entriesOf(n) {
+		if !c.staysHere(e) {
+			return e
+		}
+	}
+	return nil
+}

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"maps"
 	"os"
+	"slices"
+	"strings"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
+	"vouch/internal/device/sharing"
 )
 
-// A save is held if its program wrote it while reading a held file, or if it has the bytes of one that its job has read.
+// A save is held if its program wrote it while reading a held file or just after, or if it has the bytes of one that its job has read.
 
 // noteHeldInputs runs at each open, and pairs the readers of held files with the files that are open for writing.
 func (c *Core) noteHeldInputs(h *handle) {
@@ -19,18 +22,49 @@ func (c *Core) noteHeldInputs(h *handle) {
 	if w := h.node.work; w != nil && w.StaysHeld() && h.access() != os.O_WRONLY {
 		c.readHeld[h.node] = w
 		w.NoteRead(c.place(h.opener))
+		c.noteIntake(h)
 		for n := range c.working {
 			for _, output := range n.handles {
 				c.pairHeldInput(h, output)
 			}
 		}
+	} else if h.use == nil {
+		c.intakes.NoteOtherInput(finished.ID(h.opener))
 	}
+	c.passOnIntake(h.opener, h)
 	for n := range c.readHeld {
 		for _, input := range n.handles {
 			c.pairHeldInput(input, h)
 		}
 		c.placeWriter(h)
 	}
+}
+
+// noteIntake leaves out a program that is older than the held file's writer: it was not started to work on that file.
+func (c *Core) noteIntake(h *handle) {
+	if h.use != nil || !c.mayLeave(h.node) {
+		return
+	}
+	begunBy := h.node.work.begunBy
+	if begunBy == 0 && c.cfg.Self != 0 {
+		begunBy = c.seen.Program(c.cfg.Self).Started()
+	}
+	if info, _ := c.cfg.Processes.Describe(h.opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
+		c.intakes.Note(finished.ID(h.opener), c.look(h.opener))
+	}
+}
+
+// passOnIntake runs as a program opens or writes a file.
+func (c *Core) passOnIntake(p Process, h *handle) {
+	if id := finished.ID(p); h.use != nil && c.intakes.NoteOutput(id) && !h.use.HasHeldInput() && c.intakes.Lasts(id, c.look(p)) {
+		h.use.NoteHeldInput(id)
+	}
+}
+
+func (c *Core) look(p Process) held.Look {
+	watch := c.cfg.Processes.Watch(p)
+	defer watch.Close()
+	return held.Look{Started: c.seen.Program(p).Started(), At: c.cfg.Stopwatch(), CPU: watch.Status().CPU}
 }
 
 func (c *Core) pairHeldInput(input, output *handle) {
@@ -70,8 +104,12 @@ func (c *Core) place(p Process) held.Program {
 	return program
 }
 
-func (c *Core) isMadeFromHeld(h *handle) bool {
-	return h.use != nil && h.wrote && h.use.IsMadeFromHeld(c.describeSave(h)) && !c.staysHere(c.entryOf(h.node))
+// mayLeave is true of an ignored file only on its way to another name. One that is held is not
+// reported, so a cache that was made from a held file would hold all its readers' work for good.
+func (c *Core) mayLeave(n *node) bool {
+	return c.sharedName(n) != nil || slices.ContainsFunc(c.entriesOf(n), func(e *file) bool {
+		return !c.isCompanion(e) && slices.ContainsFunc(strings.Split(c.pathWithin(e.folder, e.Place, whereabouts), "/"), sharing.Temporary)
+	})
 }
 
 // heldLike lists the held drafts that a node's draft may be a copy of. An empty one that replaces nothing is a copy of none.
@@ -94,7 +132,7 @@ func (c *Core) isCopy(n *node) bool {
 	for _, other := range c.heldLike(n) {
 		like[other.draft] = other.Recovery
 	}
-	if len(like) == 0 || c.staysHere(c.entryOf(n)) {
+	if len(like) == 0 || !c.mayLeave(n) {
 		return false
 	}
 	w.ending = true

@@ -10,7 +10,7 @@ func (c *Core) keepSaves(h *handle, change edit) (err error) {
 		if n.work == nil || n.work.Held == "" || n.isSupersededBy(change) || !n.work.Destroys(h.describe(change)) {
 			return false
 		}
-		return n.orphan != nil || !c.staysHere(c.entryOf(n)) // An ignored file's saves never have a history.
+		return n.orphan != nil || c.sharedName(n) != nil // An ignored file's saves never have a history.
 	}
 	for err == nil && destroys() {
 		c.unlock()
@@ -43,6 +43,7 @@ func (c *Core) copyAside(n *node, needed func() bool) error {
 // noteDisowned runs before an entry is parted from its inode. A draft with saves in it
 // is then bound for quarantine, even if the client stops before its last handle ends.
 func (c *Core) noteDisowned(e *file) {
+	delete(c.unread, e.key)
 	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.HasSaves() && !n.work.ending && len(n.names) == 1 {
 		value, _ := c.asideOf(e).MarshalVT()
 		c.index.Put(asideTable.key(n.work.Id), value)

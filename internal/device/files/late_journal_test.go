@@ -12,7 +12,7 @@ func TestACopiedDatabaseLeavesIfItsJournalComesLate(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		a.write("db", databaseHeader+noise(1, 512-len(databaseHeader)))
-		time.Sleep(5 * time.Second)
+		time.Sleep(time.Minute) // Its source cannot be seen, as in an archive.
 		a.write("db-journal", journalHeader+"old")
 		a.wait()
 		var fault error

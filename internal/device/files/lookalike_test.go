@@ -13,9 +13,9 @@ func TestASyncedSaveAsLongAsAHeldFileOutlastsAPowerCutUnlessItIsACopy(t *testing
 		t.Run(text, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, b := s.join("a"), s.join("b")
+				reader := a.program() // It is older than the writer, so only the bytes can tell.
 				a.program().open("first", overwrite).write("frame").closeAndExit(1)
 				a.wait()
-				reader := a.program()
 				require.Equal(t, "frame", reader.read("first"))
 				reader.open("next", overwrite).write(text).sync().closeDuplicate() // The release has yet to come.
 				a.cutPower(faultdisk.LoseEverything)

@@ -3,6 +3,7 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -27,12 +28,21 @@ const maxRecent = 4096
 // recent says which programs last did what to an entry.
 type recent struct {
 	leftBy, linkedBy, privatelySavedBy *simplelru.LRU[key, *seen.Program]
+	// provisional has the inodes of saves that their job's next step may keep back.
+	provisional *simplelru.LRU[uint64, *step]
+	// unread has the synced files whose ignored name a shell has filled, and the inode that was moved from there, until that is read.
+	unread map[key]uint64
+	// lookedUpBy has the name by which each process last found a file that is partly shared.
+	lookedUpBy *simplelru.LRU[Process, key]
 }
 
 func newRecent() (r recent) {
 	r.leftBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil) // It only fails for a bad size.
 	r.linkedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
 	r.privatelySavedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
+	r.provisional, _ = simplelru.NewLRU[uint64, *step](maxProvisional, nil)
+	r.lookedUpBy, _ = simplelru.NewLRU[Process, key](maxRecent, nil)
+	r.unread = map[key]uint64{}
 	return r
 }
 
@@ -260,9 +270,32 @@ func (c *Core) isReplacedByPrivate(p Process, leaver *file) bool {
 		return false
 	}
 	program := c.seen.Program(p)
-	continues := first == program || first.IsVersionControl() && program.IsVersionControl() || leaver.Place != nil && program.IsShell()
-	if !continues {
+	switch {
+	case first == program, first.IsVersionControl() && program.IsVersionControl():
+	case leaver.Place != nil && program.IsShell():
+		c.unread[leaver.key] = leaver.inode()
+	default:
 		c.notify(c.pathAt(leaver.folder, leaver.Agreed.Place), replacedByPrivate)
+		return true
 	}
-	return !continues
+	return false
+}
+
+// noteSource runs as a file is opened only to read. If it has just been moved away, what has taken its name may be made from it.
+func (c *Core) noteSource(n *node) {
+	maps.DeleteFunc(c.unread, func(_ key, moved uint64) bool { return moved == n.inode })
+}
+
+// partFromUnread runs before a draft counts as finished. A command that has not read the file which it replaces has made a new one.
+func (c *Core) partFromUnread(n *node) {
+	for _, e := range c.entriesOf(n) {
+		if _, unread := c.unread[e.key]; unread && e.Agreed != nil && c.keepsNewFiles(e, e.Place) {
+			c.notify(c.path(e), replacedByPrivate)
+			twin := c.split(e)
+			twin.Ignored = true
+			c.save(twin)
+			c.publish(e, true)
+		}
+		delete(c.unread, e.key)
+	}
 }

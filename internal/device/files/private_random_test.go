@@ -169,6 +169,43 @@ func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevision(t *testing.T) {
 	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) { require.NoError(t, keepSecrets(t, s, random)) })
 }
 
+func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevisionWhateverToolsDo(t *testing.T) {
+	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
+		require.NoError(t, keepSecrets(t, s, random, (*keeper).useTool))
+	})
+}
+
+// useTool runs a command line.
+func (k *keeper) useTool(name string) {
+	script, directory := k.as(newEditor()), func() string { return pick(k.random, "private", "app", "work") }
+	defer ended.Store(script.process, true)
+	pause := func() { time.Sleep(pick(k.random, 0, 0, 300*time.Millisecond)) }
+	switch k.roll(12, "tool", name) {
+	case 0:
+		_ = script.tryRename(directory(), directory(), files.Replace)
+	case 1, 2:
+		sed, out := script.tool("sed"), path.Join(path.Dir(name), fmt.Sprint("out", k.random.Uint32()))
+		if !k.stays(name) {
+			return
+		}
+		if _, err := sed.tryRead(name); err == nil && sed.tryWrite(out, "secret") {
+			sed.exit()
+			pause()
+			require.NoError(k.t, script.child().tryRename(out, name, files.Replace))
+		}
+	case 3:
+		tar, project := script.tool("tar"), path.Join(path.Dir(name), fmt.Sprint("project", k.random.Uint32()))
+		if tar.tryMkdir(project) == nil && tar.tryWrite(project+"/token", "secret") {
+			pause()
+			tar.write(project+"/"+rulesName, "token\n")
+		}
+		tar.exit()
+	default:
+		return
+	}
+	time.Sleep(time.Second) // A crash that undoes the command's last step leaves a plain copy.
+}
+
 // In each, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
 func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testing.T) {
 	for _, seed := range []uint64{380, 523, 1109, 1318, 1815} {
@@ -182,7 +219,7 @@ func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testi
 }
 
 // keepSecrets returns an error if any left.
-func keepSecrets(t *testing.T, s *servers, random *rand.Rand) error {
+func keepSecrets(t *testing.T, s *servers, random *rand.Rand, also ...func(*keeper, string)) error {
 	a, b := s.join("a"), s.join("b")
 	b.write(rulesName, "env\n*.key\nprivate/*\n/app/notes\n")
 	b.mkdir("private")
@@ -208,6 +245,10 @@ func keepSecrets(t *testing.T, s *servers, random *rand.Rand) error {
 			time.Sleep(pick(random, time.Second, 10*time.Second))
 		}
 		synctest.Wait()
+		for _, step := range also {
+			step(k, somePath(a, random))
+			synctest.Wait()
+		}
 	}
 	for _, f := range k.open {
 		k.end(f, finished.Status{})

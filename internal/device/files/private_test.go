@@ -126,6 +126,34 @@ func TestALinkToAnIgnoredFileStays(t *testing.T) {
 	}
 }
 
+// lookUp is the kernel's part in an open.
+func (m *member) lookUp(name string) *member {
+	require.NoError(m.t, m.in(name, func(directory files.Node, base string) error { m.NoteLookup(m.process, directory, base); return nil }))
+	return m
+}
+
+func TestAWriteThroughAnIgnoredLinkToASyncedFileIsHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		a.write("doc", "work")
+		a.wait()
+		require.NoError(t, a.tryLink("doc", "link.key"))
+		editor := a.program()
+		editor.lookUp("link.key").lookUp("doc").write("doc", "more work")
+		editor.lookUp("link.key").open("link.key", os.O_WRONLY|os.O_APPEND).write(" secret").sync().close()
+		editor.lookUp("doc").open("doc", os.O_WRONLY|os.O_APPEND).write(" and more").close()
+		a.wait()
+		a.startAgain()
+		requireNoLeak(a, b)
+		require.Equal(t, "more work", b.read("doc"))
+		require.Equal(t, []string{"doc"}, a.problemPaths())
+		require.NoError(t, a.Accept("shared/doc"))
+		settle(a, b)
+		require.Equal(t, "more work secret and more", b.read("doc"))
+		require.NotContains(t, b.tree(), "link.key")
+	})
+}
+
 func TestAProgramThatRenamesByALinkStillSaves(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := withSecrets(s)

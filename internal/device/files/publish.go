@@ -66,10 +66,11 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			wait = max(wait, settle.Temporary)
 		}
 	}
-	if !force && (c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
+	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {
 		return true
 	}
 	delete(c.due, e.key)
+	c.provisional.Remove(e.inode())
 	if moves && c.leavesSync(e, e.Place) {
 		c.detach(e)
 		return false
@@ -98,6 +99,7 @@ func (c *Core) detach(e *file) {
 		twin.Saved.WasShared = true
 	}
 	c.reviewOwed(twin)
+	c.watchNames(twin)
 	for _, child := range children {
 		child.Place = placeIn(twin.id, string(child.Place.Name))
 		c.save(child)

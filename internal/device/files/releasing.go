@@ -35,12 +35,17 @@ func (c *Core) noteEdit(p Process, h *handle, change edit) bool {
 	w, described := h.node.work, h.describe(change)
 	if h.use != nil {
 		w.lastUse = h.use
-		described.Writer = h.use.Writer(finished.ID(p))
+		if described.Writer = h.use.Writer(finished.ID(p)); h.use.byIgnoredName {
+			described.Writer += "/ignored" // So that its append by the other name releases nothing.
+		}
 	}
 	w.plain = w.plain || p != 0 && change.data != nil
 	w.opener, h.written = h.opener, h.written.With(described.Span)
 	if w.baseSize == 0 && h.flags&os.O_APPEND == 0 {
 		c.copies.NoteWrite(h.opener, c.cfg.Stopwatch())
+	}
+	if change.offset == 0 && p != 0 && h.access() == os.O_WRONLY {
+		c.lookBesideSource(p, h.node, database.HeaderOf(change.data))
 	}
 	begins := change.offset == 0 && database.BeginsJournal(change.data)
 	if begins || change.empties || w.MayBeJournaled() {
@@ -139,6 +144,7 @@ func (c *Core) noteFinished(n *node, w *work, version *content.Version, stored *
 		saved := &database.File{Bytes: database.ReaderFunc(read), Size: int64(stored.Content.Size), Inode: n.inode}
 		c.copies.NoteSave(saved, w.opener, c.cfg.Stopwatch())
 	}
+	stored.NeedsJournal = w.lacksJournal
 	if e := c.entryOf(n); w.Appended && e != nil {
 		stored.Resumed = true
 		c.notify(c.path(e), "it was unfinished, and was released when the same program came back and appended to it. Check it where the two parts meet; `vouch log` marks the revision")

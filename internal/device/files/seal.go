@@ -34,6 +34,7 @@ func (c *Core) conclude(n *node, accepted bool) error {
 	if accepted && c.journalOf(n, database.Directory.Journal).Needed() {
 		return errHotJournal
 	}
+	c.partFromUnread(n)
 	w.ending = true
 	c.renewOp(w)
 	c.unlock()
@@ -99,6 +100,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 	n.version = version
 	stored := c.track(version)
 	c.noteFinished(n, w, version, stored)
+	c.noteProvisional(n, w, stored)
 	c.noteBackup(w.author, n, stored.Content)
 	born, _ := c.births.Peek(n.inode)
 	stored.Attributes, stored.CtimeNs, stored.ArrivedNs = w.Attributes, w.ctime, born.tick

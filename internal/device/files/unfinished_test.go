@@ -168,6 +168,21 @@ func TestAHeldTemporaryFileThatWasSentShowsNothingUnderItsFinalName(t *testing.T
 	})
 }
 
+func TestAScratchFileThatIsMadeFromAHeldOneMayBeDeletedWhileItIsOpen(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.program().open("doc", overwrite).write("half").closeAndExit(1)
+		a.wait()
+		sort := a.program()
+		input, scratch := sort.open("doc", os.O_RDONLY), sort.open("scratch", overwrite).write("half")
+		sort.remove("scratch")
+		scratch.close()
+		input.close()
+		a.wait()
+		require.Equal(t, 1, a.Status().Held)
+	})
+}
+
 func TestAHeldFilesBytesMadeAfreshAreNoCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

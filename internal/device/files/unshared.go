@@ -104,6 +104,9 @@ func (c *Core) reviewSharing(e *file) {
 			c.noteUnshared(e.folder, e.Place, nil)
 		}
 	}
+	if ignored && !e.Ignored {
+		c.watchNames(e)
+	}
 	if ignored != e.Ignored || state != e.Sharing {
 		e.Ignored, e.Sharing = ignored, state
 		c.save(e)

@@ -23,6 +23,7 @@ type use struct {
 	turn             uint64 // Kept for its save from its release until it is judged.
 	ending           sync.Once
 	writer           held.Program // Its opener, once any held file has been read.
+	byIgnoredName    bool
 }
 
 type programs struct {
@@ -32,10 +33,11 @@ type programs struct {
 	misled   finished.Errors
 	// readHeld are the held drafts that programs have opened to read.
 	readHeld map[*node]*work
+	intakes  held.Intakes
 }
 
 func newPrograms() programs {
-	return programs{awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}}
+	return programs{awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}, intakes: held.NewIntakes()}
 }
 
 // NoteError hears that a read or another call that a process made some time ago has failed through the fault of this device.
@@ -48,6 +50,9 @@ func (c *Core) beginUse(h *handle) {
 	if h.writable() || h.flags&(os.O_TRUNC|os.O_CREATE) != 0 {
 		watch := func(id finished.ID) Watch { return c.cfg.Processes.Watch(Process(id)) }
 		h.use = &use{Use: finished.Open(h.node.inode, finished.ID(h.opener), watch, c.cfg.Stopwatch())}
+		h.use.byIgnoredName = c.opensByIgnoredName(h)
+	} else {
+		c.noteSource(h.node)
 	}
 }
 
@@ -75,7 +80,11 @@ func (u *use) end() {
 // noteWrite follows each change but one that empties the file. The kernel sends mapped pages through any of the handles.
 func (c *Core) noteWrite(p Process, h *handle, data []byte) {
 	if p != 0 && h.use != nil {
+		if w := h.node.work; w.begunBy == 0 && w.Held == "" {
+			w.begunBy = c.seen.Program(p).Started()
+		}
 		h.use.Wrote(finished.ID(p), data)
+		c.passOnIntake(p, h)
 		return
 	}
 	mappable := slices.DeleteFunc(slices.Clone(h.node.handles), func(other *handle) bool { return other.access() != os.O_RDWR })

@@ -12,6 +12,7 @@ import (
 type Command struct {
 	Name       string // As a person knows it: a script's, and not its interpreter's.
 	Executable string // The last part of the path.
+	IsOwn      bool   // It is a script that lies where no tool is installed.
 }
 
 var shells = strings.Fields("sh ash bash dash fish ksh ksh93 mksh tcsh zsh")
@@ -26,24 +27,27 @@ func IsInterpreter(name string) bool {
 
 var inlineCode = regexp.MustCompile(`^-[a-zA-Z]*[ceEr]$`)
 
-// ScriptOf names what an interpreter was told to run, or returns nothing for code that is among its arguments.
-func ScriptOf(arguments []string) string {
+// ScriptOf names what an interpreter or a shell was told to run, or returns nothing for code that is among its arguments.
+func ScriptOf(arguments []string) (name string, isOwn bool) {
 	for i, word := range arguments {
 		switch {
 		case i == 0:
 		case word == "-m" && i+1 < len(arguments):
-			return arguments[i+1]
+			return arguments[i+1], false
 		case inlineCode.MatchString(word):
-			return ""
+			return "", false
 		case word == "" || strings.HasPrefix(word, "-"):
 		case strings.Contains(word, "node_modules/"): // Only there is an installed tool run by a name with an extension.
-			return strings.TrimSuffix(path.Base(word), path.Ext(word))
+			return strings.TrimSuffix(path.Base(word), path.Ext(word)), false
 		default:
-			return path.Base(word)
+			return path.Base(word), !installed.MatchString(word)
 		}
 	}
-	return ""
+	return "", false
 }
+
+// installed has the places that packages put their commands in. Gradle's script belongs in each project.
+var installed = regexp.MustCompile(`^/usr/|(^|/)(s?bin|libexec|exe|shims)/|(^|/)gradlew$`)
 
 // answers has the exit codes that programs document as the result of work which they took to its end.
 var answers = map[string][]int{}
@@ -88,7 +92,7 @@ var compiled = strings.Fields("diff cmp git patch merge expr grep rg ag tidy go 
 
 // tool is its name, unless it is only a namesake.
 func (c Command) tool() string {
-	if slices.Contains(compiled, c.Name) && (IsInterpreter(c.Executable) || c.IsShell()) {
+	if c.IsOwn || slices.Contains(compiled, c.Name) && (IsInterpreter(c.Executable) || c.IsShell()) {
 		return ""
 	}
 	return c.Name

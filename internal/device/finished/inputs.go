@@ -15,6 +15,9 @@ func (h *history) NoteHeldInput(reader ID) {
 	h.traceHeldInput()
 }
 
+// HasHeldInput reports whether a program that has read a held file has opened, written or fed this one.
+func (h *history) HasHeldInput() bool { return h.hasHeldInput }
+
 // traceHeldInput runs before any of the programs can be forgotten.
 func (h *history) traceHeldInput() {
 	h.hasHeldInput = h.hasHeldInput || slices.ContainsFunc(h.programs, func(p *program) bool {

@@ -24,8 +24,13 @@ type Watch interface {
 	Origins() []ID
 	// EndingForks describes the forks of it that have begun to end.
 	EndingForks() map[ID]Status
+	// Sources lists the files that it has open on other disks.
+	Sources() []Source
 	Close()
 }
+
+// Source returns the first bytes of a file, or of the one whose name adds a suffix to its name. It may wait for any disk.
+type Source = func(suffix string) []byte
 
 // Steady is the Watch of a program whose status never changes.
 type Steady Status
@@ -53,6 +58,9 @@ func (Steady) Origins() []ID { return nil }
 
 // EndingForks implements Watch.
 func (Steady) EndingForks() map[ID]Status { return nil }
+
+// Sources implements Watch.
+func (Steady) Sources() []Source { return nil }
 
 // Close implements Watch.
 func (Steady) Close() {}
@@ -142,6 +150,12 @@ func (u *Use) Writer(id ID) string {
 		return p.command.Name
 	}
 	return ""
+}
+
+// HasEnded reports a program that is known to be gone.
+func (u *Use) HasEnded(id ID) bool {
+	p := u.find(id)
+	return p != nil && p.status.hasEnded()
 }
 
 // OutlastsRename reports whether a new name is no sign that the file was finished.

@@ -42,6 +42,7 @@ func (w watch) Close()                  { w.watching-- }
 const inode = 7
 
 func (w watch) Origins() []ID              { return w.origins }
+func (w watch) Sources() []Source          { return nil }
 func (w watch) EndingForks() map[ID]Status { return w.forks }
 
 func (w watch) ErrorsGoTo() (uint64, bool) {

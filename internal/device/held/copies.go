@@ -13,6 +13,9 @@ var (
 	Derived = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was made from a file that is held"}
 )
 
+// ByIgnoredName is the verdict on a save that was meant for an ignored file, and changed a synced one too.
+var ByIgnoredName = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was written through a hard link that is ignored"}
+
 // Program is a process, and its place among others.
 type Program struct {
 	Line  []finished.ID // Itself, and then its nearest ancestors.

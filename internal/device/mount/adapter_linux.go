@@ -90,7 +90,9 @@ func (a *adapter) entry(out *fuse.EntryOut, attr files.Attr, err error) fuse.Sta
 	if err == nil {
 		out.NodeId, out.Attr = uint64(attr.Node), a.attr(attr)
 		out.SetEntryTimeout(a.names.present)
-		out.SetAttrTimeout(cacheFor)
+		if out.SetAttrTimeout(cacheFor); attr.Links > 1 {
+			out.SetEntryTimeout(0) // Only a lookup asks whether the name matters.
+		}
 	}
 	return status(err)
 }
@@ -118,6 +120,9 @@ func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 		a.retrying.Delete(in.Pid)
 	} else if isWatched {
 		defer out.SetEntryTimeout(0)
+	}
+	if attr.Links > 1 && !a.core.NoteLookup(a.processes.Owner(in.Pid), files.Node(in.NodeId), name) {
+		defer out.SetEntryTimeout(a.names.present)
 	}
 	return a.entry(out, attr, err)
 }

@@ -19,7 +19,8 @@ var copiers = regexp.MustCompile(`^(cp|mv|install|rsync|convert|magick|ffmpeg)$`
 // operandsOf returns the words of a command line that may be its input files, and those that surely are its output.
 func operandsOf(words []string) (from, to []string) {
 	name := path.Base(words[0])
-	copies, hasScript := copiers.MatchString(name), finished.IsInterpreter(name) && finished.ScriptOf(words) != "" && !slices.Contains(words, "-m")
+	script, _ := finished.ScriptOf(words)
+	copies, hasScript := copiers.MatchString(name), finished.IsInterpreter(name) && script != "" && !slices.Contains(words, "-m")
 	for i, word := range words[1:] {
 		option, value, _ := strings.Cut(word, "=")
 		switch {

@@ -27,6 +27,9 @@ func (p *Program) Lineage() (l Lineage) {
 	return l
 }
 
+// Alone is the lineage of a job that ends with one process.
+func Alone(process Process) Lineage { return Lineage{[]Process{process}, true} }
+
 // Knows reports whether p, or a program that it works for, has read or saved the target.
 func (p *Program) Knows(t Target) bool {
 	informant, _ := p.informant(t)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
 
 	"vouch/internal/wire"
 )
@@ -16,6 +18,11 @@ var (
 // IsTemporary guesses whether a new file is about to be renamed. A wrong guess
 // costs either a short delay or a needless revision, never a wrong result.
 func IsTemporary(name string) bool { return temporary.MatchString(name) }
+
+var copiers = strings.Fields("tar gtar bsdtar unzip unrar unar 7z 7za 7zz cpio pax cp mv rsync scp git hg svn")
+
+// BringsTrees reports a program that copies or unpacks whole directories, in an order of its own, and then ends.
+func BringsTrees(program string) bool { return slices.Contains(copiers, program) }
 
 // IsBackup guesses whether a move puts a file out of the way of a save.
 func IsBackup(from, to *wire.Place) bool {

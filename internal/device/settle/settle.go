@@ -20,6 +20,8 @@ const (
 	Rendering = 5 * time.Second
 	// Scripted is the same for a job that has not read the file.
 	Scripted = 2 * time.Second
+	// Unpacking covers a job whose later files may keep an earlier one back: a project's rules, or a database's journal.
+	Unpacking = 8 * time.Second
 	// Temporary is for a new file that looks as if it is about to be renamed.
 	Temporary = 200 * time.Millisecond
 	// Short covers a program that is handed its next step by another, and sleeps until then.
@@ -28,6 +30,8 @@ const (
 	// Finish is the longest that a save which has lost a race keeps its name.
 	Finish = 2 * time.Second
 
+	// look is the longest pause between two looks at a job that is unpacking.
+	look  = 500 * time.Millisecond
 	grain = 5 * time.Millisecond
 )
 
@@ -43,6 +47,10 @@ const (
 	Clear
 	// Move gives a file another ordinary name.
 	Move
+	// Rewrite makes a new file from an ignored one, over which it may be renamed.
+	Rewrite
+	// Unpack brings in one file of several.
+	Unpack
 )
 
 // Evidence is what is known of a change.
@@ -57,9 +65,11 @@ func (e Evidence) Wait() time.Duration {
 	switch {
 	case e.Step == Backup && e.Knew && e.Job != seen.Over:
 		return Rendering
-	case e.Step == Backup && e.Job == seen.Working:
+	case (e.Step == Backup || e.Step == Rewrite) && e.Job == seen.Working:
 		return Scripted
-	case e.Job == seen.Over && (e.Step == Clear || e.Step == Move), e.Job == seen.Resting && e.Step == Move && !e.Knew:
+	case e.Step == Unpack && e.Job != seen.Over:
+		return Unpacking
+	case e.Job == seen.Over && e.Step >= Clear, e.Job == seen.Resting && e.Step == Move && !e.Knew:
 		return Short
 	}
 	return Long
@@ -70,6 +80,9 @@ func (e Evidence) Wait() time.Duration {
 func (e Evidence) Left(waited time.Duration) time.Duration {
 	if waited >= e.Wait() {
 		return 0
+	}
+	if e.Step == Unpack {
+		return min(max(waited, Short), look, e.Wait()-waited)
 	}
 	return min(max(waited, Short), e.Wait()-waited)
 }

@@ -30,6 +30,11 @@ func TestWait(t *testing.T) {
 		"a script's":                          {Evidence{Backup, false, seen.Working}, Scripted},
 		"a file manager's":                    {Evidence{Backup, false, seen.Resting}, Long},
 		"that of a job that is over":          {Evidence{Backup, true, seen.Over}, Long},
+		"a rewrite in a script":               {Evidence{Rewrite, false, seen.Working}, Scripted},
+		"an editor's new file":                {Evidence{Rewrite, false, seen.Resting}, Long},
+		"a copy at a prompt":                  {Evidence{Rewrite, false, seen.Over}, Short},
+		"tar that awaits its input":           {Evidence{Unpack, false, seen.Resting}, Unpacking},
+		"tar that has ended":                  {Evidence{Unpack, false, seen.Over}, Short},
 		"a move to a backup at a prompt":      {Evidence{Aside, false, seen.Over}, Long},
 	} {
 		if got := c.Wait(); got != c.want {

@@ -52,6 +52,14 @@ func (s *Sources[Program, Directory]) Note(p Program, in Directory, name string)
 	}
 }
 
+// MayFeed reports whether what a program writes under any name may be the new text of an ignored file. Most
+// programs that stay open one somewhere, such as a cache, so another directory counts only for one that has ended.
+func (s *Sources[Program, Directory]) MayFeed(p Program, in Directory, hasEnded bool) bool {
+	type from = source[Program, Directory]
+	return s.opened.Contains(from{program: p, directory: in}) || s.opened.Contains(from{job: p.Job(), directory: in}) ||
+		hasEnded && s.opened.Contains(from{program: p})
+}
+
 // Written is a new file.
 type Written struct {
 	Name        string

@@ -1,0 +1,67 @@
+package files
+
+import (
+	"slices"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/seen"
+	"vouch/internal/device/settle"
+)
+
+// What has left cannot be taken back. So a save waits while its job may be about to show that it must stay:
+// by writing rules that match it, by renaming it over the ignored file that it was made from, or by bringing its journal.
+
+// maxProvisional is more files than a copier brings while the first of them waits.
+const maxProvisional = 1 << 17
+
+// noteProvisional runs as a draft becomes a save.
+func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
+	e := c.entryOf(n)
+	if e == nil || w.lastUse == nil || w.author == nil || saved.Content.GetSize() == 0 {
+		return
+	}
+	hasEnded := func(p Process) bool { return w.lastUse.HasEnded(finished.ID(p)) }
+	rewrites := func(p Process) bool { return c.sources.MayFeed(c.seen.Program(p), c.parent(e).key, hasEnded(p)) }
+	wait := func(kind settle.Step, job seen.Lineage) {
+		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job})
+	}
+	switch isCopier := settle.BringsTrees(string(w.Writer)); {
+	case c.copies.Has(n.inode) && !w.InPlace && (isCopier || hasEnded(w.lastWriter)):
+		wait(settle.Unpack, w.author.Lineage())
+	case e.Agreed != nil:
+	case slices.ContainsFunc(w.writers, rewrites):
+		wait(settle.Rewrite, w.author.Lineage())
+	case isCopier && !hasEnded(w.lastWriter):
+		wait(settle.Unpack, seen.Alone(w.lastWriter))
+	}
+}
+
+// awaitsItsJob reports whether such a save must wait longer.
+func (c *Core) awaitsItsJob(e *file) bool {
+	waiting, _ := c.provisional.Peek(e.inode())
+	if waiting == nil || e.Place == nil || e.Agreed != nil && !c.copies.Has(e.inode()) {
+		return false
+	}
+	now := c.cfg.Stopwatch()
+	switch wait, isDue := c.due[e.key]; {
+	case wait.step != nil:
+	case !isDue, now.Sub(waiting.made) < settle.Unpacking && c.rulesAreBeingWritten(e):
+		c.settleAt(e.key, settling{settle.Deadline(now, settle.Short), waiting})
+	default:
+		c.provisional.Remove(e.inode())
+		delete(c.due, e.key)
+		return false
+	}
+	return true
+}
+
+// rulesAreBeingWritten allows for a copier's end being seen before its last close.
+func (c *Core) rulesAreBeingWritten(e *file) bool {
+	for r := range c.rulesAbove(e.folder, e.Place) {
+		if rules := c.at(e.folder, r.place()); rules != nil && rules.Draft != nil && rules.Draft.Held == "" {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,147 @@
+package files_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+)
+
+// withShell is editors, of which one is a shell.
+type withShell struct {
+	editors
+	shell files.Process
+}
+
+func (w withShell) Describe(p files.Process) (files.ProcessInfo, bool) {
+	info, running := w.editors.Describe(p)
+	info.IsShell = p == w.shell
+	return info, running
+}
+
+// shell restarts the member, and returns it as a shell sees it.
+func (m *member) shell() *member {
+	m.stop()
+	processes := withShell{editors{&m.servers.editors}, newEditor()}
+	core, err := files.Open(files.Config{Disk: m.disk.Boot(), Memory: m.disk.Shm(), Remote: m, Processes: processes, Kernel: editors{}, Device: m.name, Random: m.servers.newRandom()})
+	require.NoError(m.t, err)
+	m.Core = core
+	m.connect()
+	m.wait()
+	return m.as(processes.shell)
+}
+
+// tool is a new process that runs a command.
+func (m *member) tool(name string) *member {
+	p := m.child()
+	fates.Store(p.process, finished.Status{Command: finished.Command{Name: name}})
+	return p
+}
+
+func (m *member) exit() {
+	fates.Store(m.process, finished.ExitedWith(0))
+	ended.Store(m.process, true)
+}
+
+func TestAShellContinuesAMatchingFileOnlyIfItsCommandReadsThat(t *testing.T) {
+	for name, end := range map[string]func(*openFile){
+		"closed":  (*openFile).close,
+		"fsynced": func(f *openFile) { f.sync().closeDuplicate(); f.m.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write(".env", "template")
+				a.wait()
+				a.write(rulesName, ".env\n")
+				shell := a.shell()
+				shell.child().rename(".env", ".env.old")
+				output := shell.open(".env", overwrite).write("edited ")
+				output.write(shell.child().read(".env.old")).close()
+				shell.child().remove(".env.old")
+				settle(a, b)
+				require.Equal(t, "edited template", b.read(".env"))
+
+				shell.child().rename(".env", "example")
+				output = shell.open(".env", overwrite).write("secret")
+				output.m = a
+				end(output)
+				a.startAgain()
+				requireNoLeak(a, b)
+				require.Equal(t, "secret", a.read(".env"))
+				require.Equal(t, tree{rulesName: ".env\n", "example": "edited template"}, b.tree())
+			})
+		})
+	}
+}
+
+func TestARewriteThroughAnOrdinaryNameStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		script := a.as(newEditor())
+		for _, name := range []string{"out", "copy"} {
+			sed := script.tool("sed")
+			sed.write(name, sed.read("passwords")[:len(name)])
+			sed.exit()
+		}
+		script.open("out", os.O_WRONLY|os.O_APPEND).write("secret").close()
+		time.Sleep(time.Second)
+		script.child().rename("out", "passwords")
+		requireNoLeak(a, b)
+		require.NotContains(t, s.story(), "out=sec")
+		require.Equal(t, "secr", b.read("copy"), "a copy that keeps its name syncs")
+	})
+}
+
+func TestAFileThatIsUnpackedBeforeItsRulesStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		tar := a.tool("tar")
+		tar.mkdir("project")
+		tar.mkdir("project/keys")
+		tar.write("project/keys/first", "secret")
+		tar.write("project/.second.Ab12Cd", "secret")
+		tar.rename("project/.second.Ab12Cd", "project/second")
+		tar.write("project/code", "work")
+		time.Sleep(5 * time.Second)
+		rules := tar.open("project/"+rulesName, overwrite).write("keys/\nsecond\n")
+		ended.Store(tar.process, true)
+		time.Sleep(time.Second)
+		rules.close()
+		requireNoLeak(a, b)
+		require.Equal(t, "work", b.read("project/code"))
+		require.Empty(t, a.Status().Problems)
+	})
+}
+
+func TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		cp := s.join("a").tool("cp")
+		cp.write("doc", "1")
+		cp.write("doc", "2")
+		cp.write("other", "3")
+		time.Sleep(3 * time.Second)
+		cp.exit()
+		time.Sleep(time.Second)
+		require.Equal(t, []string{"doc=1", "doc=2", "other=3"}, s.story())
+	})
+}
+
+func TestACopiedDatabaseWaitsForTheNextStepsOfItsScript(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		script := a.as(newEditor())
+		cp := script.tool("cp")
+		cp.write("db", databaseHeader+noise(1, 512-len(databaseHeader)))
+		cp.exit()
+		time.Sleep(5 * time.Second)
+		script.child().write("db-journal", journalHeader+"old")
+		a.wait()
+		require.Empty(t, s.story())
+		require.Equal(t, 1, a.Status().Held)
+	})
+}

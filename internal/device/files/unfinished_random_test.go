@@ -1,0 +1,85 @@
+package files_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+)
+
+func TestNoByteOfAnUnfinishedSaveIsInARevisionWhereverItIsMoved(t *testing.T) {
+	const half = "HALF"
+	eachOfSeeds(t, 40, func(t *testing.T, s *servers, random *rand.Rand) {
+		a, b := s.join("a"), s.join("b")
+		directory := func() string { return pick(random, "d", "e", "f.tmp", "d/e") }
+		name := func() string { return pick(random, "", directory()+"/") + pick(random, "p", "q", "r.tmp") }
+		isFollowed := func(name string) bool { // What is made from a held file is not, through ordinary names that are ignored.
+			listed, _ := a.Ignored("shared/" + name)
+			return len(listed) == 0 || strings.Contains(name, ".tmp")
+		}
+		for step := range 80 {
+			p, text, from, to := a.program(), fmt.Sprintf("<%d>", step), name(), name()
+			kind := random.IntN(20)
+			if *trace {
+				t.Log(step, kind, from, to)
+			}
+			switch kind {
+			case 0, 1, 2, 3, 4, 5:
+				f, err := p.tryOpen(to, pick(random, overwrite, os.O_RDWR|os.O_CREATE, os.O_WRONLY|os.O_CREATE|os.O_APPEND))
+				if err != nil {
+					continue
+				}
+				if f.atEnd(); kind < 3 {
+					f.write(text).closeAndExit(0)
+					break
+				}
+				f.write(text + half)
+				pick(random, func() {}, func() { _ = a.tryRename(to, from, files.Replace) }, func() { _ = a.tryLink(to, from) },
+					func() { _ = a.tryRename(directory(), directory(), files.Replace) })()
+				pick(random, f.die, func() { f.closeAndExit(1) }, a.crash, a.startAgain)()
+			case 6, 7:
+				if read, _ := p.tryRead(from); read != "" && isFollowed(from) {
+					if f, err := p.tryOpen(to, overwrite); err == nil && isFollowed(to) {
+						f.write(text + read).close()
+					} else if err == nil {
+						f.close()
+					}
+				}
+				p.exit()
+			case 8:
+				_ = p.tryRename(from, to, pick(random, files.Replace, files.Exchange))
+			case 9:
+				_ = p.tryLink(from, to)
+			case 10, 11:
+				_ = pick(random, a, b).tryMkdir(directory())
+			case 12, 13:
+				_ = pick(random, a, b).tryRename(directory(), directory(), pick(random, files.Replace, files.Exchange))
+			case 14:
+				_ = pick(random, a, b).tryRemoveAll(pick(random, from, directory()))
+			case 15:
+				_ = a.Discard("shared/" + from)
+			case 16:
+				b.tryWrite(to, text)
+			case 17:
+				b.tryWrite(rulesName, pick(random, "other\n", "*.tmp\n", "e/\n", "q\n"))
+			case 18:
+				pick(random, a.startAgain, a.crash, a.disconnect, func() { a.cutPower(faultdisk.LoseSome); a.comeBack() })()
+			case 19:
+				a.connect()
+			}
+			time.Sleep(time.Duration(10+random.IntN(600)) * time.Millisecond)
+			require.NoError(t, a.Audit())
+			require.NotContains(t, strings.Join(s.story(), " "), half, "step %d, of kind %d", step, kind)
+		}
+		a.connect()
+		time.Sleep(time.Minute)
+		require.NotContains(t, strings.Join(s.story(), " "), half)
+	})
+}

@@ -1,0 +1,18 @@
+# A secret that was unpacked ahead of its rules was published
+
+**Found by** a model testing the fixes to ignored files.
+
+**How it showed.** `tar x`, `cp -r` and `rsync` of a project sent its `.env`, which sorts before `.vouchignore`.
+
+**Cause.** Each new file was judged, and sent, as it was closed.
+
+**Fix.** A new file of a program that copies trees waits until that program ends, for at most 8 s, and for rules that are still being written. Such programs are known by name (`settle.BringsTrees`),
+since they end when they are done. By behaviour, a renderer that makes a directory and fills it looks the same, and would always be late.
+
+**Cost.** A copy begins to upload when it ends, or after 8 s, and other saves in that folder wait behind it. A single file's copy does not wait.
+
+**Still open.** Rules that come over 8 s after the file, or never, as when a crash cuts the copy off, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
+an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
+Keeping back what waited at a crash was left out: every interrupted copy would need `accept`, fsynced files included.
+
+**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` for what is open.

@@ -1,0 +1,49 @@
+package apps
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem(t *testing.T) {
+	need(t, "rsync")
+	bed, a, b := pair(t)
+	sh(t, a, `mkdir $OUTSIDE/p; (cd $OUTSIDE/p; echo secret >.a-secret; echo work >.code; echo .a-secret >.vouchignore)
+		tar -b1 -C $OUTSIDE/p -cf $OUTSIDE/p.tar .a-secret .code .vouchignore
+		mkdir tar cp
+		{ head -c 1536; until [ -e tar/.code ]; do sleep 0.01; done; cat; } <$OUTSIDE/p.tar | tar -b1 -xC tar
+		cp $OUTSIDE/p/{.a-secret,.code,.vouchignore} cp
+		rsync -a $OUTSIDE/p/ rsync`)
+	bed.Sync()
+	for _, tool := range []string{"tar", "cp", "rsync"} {
+		require.NoFileExists(t, b.Path(tool+"/.a-secret"))
+		require.Equal(t, "work\n", b.Read(tool+"/.code"))
+	}
+	require.Empty(t, a.Status().Problems)
+}
+
+func TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead(t *testing.T) {
+	need(t, "dash")
+	bed, a, b := pair(t)
+	sh(t, a, `for f in {ba,da}sh.{env,csv}; do echo template >$f; done`)
+	bed.Sync()
+	a.Write(".vouchignore", "*.env\n*.csv\n")
+	sh(t, a, `echo secret >$OUTSIDE/real
+		for s in bash dash; do $s -c 'mv $0.env $0.env.old; cat $OUTSIDE/real >$0.env; mv $0.csv $0.csv.bak; { echo head; sed s/t/T/ $0.csv.bak; } >$0.csv; true' $s; done`)
+	bed.Sync()
+	require.NotContains(t, sh(t, b, `cat *`), "secret")
+	require.Equal(t, "head\nTemplate\nhead\nTemplate", sh(t, b, `cat *.csv`))
+}
+
+func TestOnlyWritesThroughTheIgnoredNameOfALinkedFileAreHeld(t *testing.T) {
+	bed, a, b := pair(t)
+	sh(t, a, `echo '*.env' >.vouchignore; for f in linked moved edited; do echo template >$f; done; ln moved other`)
+	bed.Sync()
+	sh(t, a, `mv other moved.env; ln edited edited.env`)
+	bed.Sync()
+	sh(t, a, `ls -l; ln linked linked.env; echo secret >>linked.env; echo secret >moved.env; test -e edited.env; echo work >edited`)
+	bed.Sync()
+	require.Equal(t, "template\ntemplate\nwork", sh(t, b, `cat linked moved edited`))
+	require.Equal(t, 2, a.Status().Held)
+}
