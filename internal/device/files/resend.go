@@ -237,6 +237,9 @@ func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 		if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
 			o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
 			o.Op.SavedAfter = c.seenAcross(f, across, o.Op)
+		} else if across.parting != 0 && o.Op.SavedAfter >= across.parting { // That position would date it after the restore.
+			o.Op = o.Op.CloneVT()
+			o.Op.SavedAfter = across.parting - 1
 		}
 		c.saveOp(o)
 		c.noteRefill(o)
@@ -268,6 +271,9 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 	}
 	k, versionControl := key{f, queued.Entry}, step.Op.VersionControl
 	c.push(f, queued, 0)
+	if step.TimeNs != 0 { // It keeps its time, by which rewinds and the brake go.
+		step.Op.SavedNs, step.Op.ContactNs = min(c.now(), c.now()-cmp.Or(c.cfg.Contact(), c.now())+step.TimeNs), 0
+	}
 	if step.Op.Verb == wire.Op_DELETE {
 		if step.Op.SavedAfter = 0; !step.Half {
 			step.Op.SavedAfter = c.seenAcross(f, across, step.Op)
@@ -279,6 +285,9 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 		e.ByVersionControl = e.ByVersionControl || versionControl
 		if step.Op.Verb == wire.Op_CREATE {
 			e.Remote = nil
+		} else if step.Op.Verb == wire.Op_WRITE && e.Alive() { // Only content that differs from its base is a rival.
+			e.Remote = e.Remote.CloneVT()
+			e.Remote.Content = step.Base
 		}
 		c.save(e)
 	}

@@ -81,3 +81,26 @@ func TestWhatARestoreKeptDoesNotComeBackOnceItIsDeletedAndExpired(t *testing.T) 
 		})
 	}
 }
+
+func TestAnEditThatWaitsToBeSentAgainIsNoConflictCopy(t *testing.T) {
+	for _, movedSince := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			ana, ben := s.join("ana"), s.join("ben")
+			ana.write("doc", "old")
+			strike, name := s.disaster(ana, ben), "doc"
+			ben.disconnect()
+			ana.write("doc", noise(1, 2*megabyte))
+			ana.wait()
+			if strike(); movedSince {
+				name = "moved"
+				ben.rename("doc", name)
+			}
+			connectInTurn(ben)
+			ana.connectWithoutUploads()
+			time.Sleep(time.Minute)
+			require.Equal(t, brief(tree{name: noise(1, 2*megabyte)}), brief(ana.tree()))
+			ana.resumeUploads()
+			require.Equal(t, brief(tree{name: noise(1, 2*megabyte)}), brief(requireSame(ana, ben)))
+		})
+	}
+}

@@ -23,6 +23,8 @@ type Step struct {
 	Op   *wire.Op
 	From *wire.Place   // The place that it frees, if any.
 	Base *wire.Content // What the servers have of the file.
+	// TimeNs is when the work was first committed, by the servers' clock.
+	TimeNs int64
 	// Half is Work.Half, for a deletion.
 	Half bool
 }
@@ -199,7 +201,7 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		Id: opID(c.Work.Revision[:], step), Verb: verb, File: c.ID, Parent: p.parent(c), Kind: cmp.Or(c.Last, c.head).Kind, Place: place,
 		VersionControl: c.Work.VersionControl,
 	}
-	s := Step{Op: op, Base: c.Base(), Half: c.Work.Half}
+	s := Step{Op: op, Base: c.Base(), TimeNs: c.Work.TimeNs, Half: c.Work.Half}
 	switch verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
 		if op.Attributes, op.Content = c.Last.Attributes, c.Last.Content; verb == wire.Op_CREATE {

@@ -35,7 +35,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}
-		for e := range withoutLocks(entries) {
+		for e := range withoutOrders(withoutLocks(entries)) {
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
 			} else if order > 0 && !passed && !pass() || !yield(e) {
@@ -60,6 +60,23 @@ func withoutLocks(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 				if state := kv.Decode[wire.FolderState](e.Key, e.Value); state.Locks != nil {
 					state.Locks = nil
 					e.Value, _ = state.MarshalVT() // Cannot fail.
+				}
+			}
+			if !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// withoutOrders leaves a device stopped that had been told to discard. It may have obeyed since, and would now discard its later work.
+func withoutOrders(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
+	return func(yield func(pages.Entry) bool) {
+		for e := range entries {
+			if e.Key[0] == brakeTag {
+				if b := kv.Decode[wire.Brake](e.Key, e.Value); b.State == wire.Brake_DISCARDING {
+					b.State, b.Cleared = wire.Brake_STOPPED, false
+					e.Value, _ = b.MarshalVT() // Cannot fail.
 				}
 			}
 			if !yield(e) {

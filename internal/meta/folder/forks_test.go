@@ -1,10 +1,13 @@
 package folder
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/kv"
+	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
 )
 
@@ -35,4 +38,13 @@ func TestAFolderRecordsWhereEachRecoveryWentOn(t *testing.T) {
 	require.Zero(t, commit().Fork)
 	m.Fork(8)
 	require.Equal(t, [][2]uint64{{7, 1}, {8, 3}}, forks())
+}
+
+func TestARestoreRepeatsNoOrderToDiscard(t *testing.T) {
+	order, _ := (&wire.Brake{Folder: 1, Device: "dev1", State: wire.Brake_DISCARDING}).MarshalVT()
+	restored := kv.NewMemory()
+	for e := range Restored(slices.Values([]pages.Entry{{Key: view{id: 1}.brakeKey("dev1"), Value: order}}), &wire.Restore{Number: 1}) {
+		restored.Set(e.Key, e.Value)
+	}
+	require.Equal(t, wire.Brake_STOPPED, view{restored, 1}.brake("dev1").State)
 }
