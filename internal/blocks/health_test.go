@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,29 @@ func TestServersWhoseDisksTakeNoWritesSaySo(t *testing.T) {
 	require.NoError(t, put(c.nodes[0], "taken"))
 	require.NoError(t, c.nodes[0].running.Ready())
 	c.eventually("two can write", c.client.CheckEnough)
+}
+
+func TestOnlyBlocksThatARevisionNamesCountAsLost(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	blocks := append(c.upload(6, 1000), c.save(1, 1000)...)
+	c.eventually("all are copied", c.copiesOf(blocks, 3))
+	for _, block := range blocks {
+		for _, n := range c.nodes {
+			c.rot(n, block)
+		}
+		_, err := c.client.Get(t.Context(), testFolder, keyOf(block).Hash)
+		require.Error(t, err)
+	}
+	n := c.nodes[0]
+	n.stop()
+	c.start(n)
+	var lost uint64
+	c.eventually("the loss is counted", func() error {
+		status, err := c.peers.Status(t.Context(), n.Server, &wire.BlockStatusRequest{})
+		if lost = status.GetLostBlocks(); lost == 0 {
+			return errors.Join(errors.New("not yet"), err)
+		}
+		return nil
+	})
+	require.EqualValues(t, 1, lost)
 }

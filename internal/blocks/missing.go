@@ -82,21 +82,31 @@ func (s *Server) followMissing(ctx context.Context, store *pack.Store, m *missin
 	}
 }
 
-// absentEverywhere returns the blocks that are not known to be garbage or to have a copy, and whether everyone answered.
-func (s *Server) absentEverywhere(ctx context.Context, keys []wire.BlockKey) (absent map[wire.BlockKey]bool, sure bool) {
-	absent, sure = map[wire.BlockKey]bool{}, true
+// garbage returns those of some blocks that no revision names, and whether every shard answered.
+func (s *Server) garbage(ctx context.Context, keys []wire.BlockKey) (garbage []wire.BlockKey, sure bool) {
 	byShard := map[uint32][]wire.BlockKey{}
 	for _, key := range keys {
-		absent[key], byShard[wire.ShardOf(key.Folder)] = true, append(byShard[wire.ShardOf(key.Folder)], key)
+		byShard[wire.ShardOf(key.Folder)] = append(byShard[wire.ShardOf(key.Folder)], key)
 	}
+	sure = true
 	for shard, some := range byShard {
 		asking, cancel := context.WithTimeout(ctx, referenceTime)
-		garbage, err := s.meta.Unreferenced(asking, shard, some)
+		unnamed, err := s.meta.Unreferenced(asking, shard, some)
 		cancel()
-		sure = sure && err == nil
-		for _, key := range garbage {
-			delete(absent, key)
-		}
+		garbage, sure = append(garbage, unnamed...), sure && err == nil
+	}
+	return garbage, sure
+}
+
+// absentEverywhere returns the blocks that are not known to be garbage or to have a copy, and whether everyone answered.
+func (s *Server) absentEverywhere(ctx context.Context, keys []wire.BlockKey) (absent map[wire.BlockKey]bool, sure bool) {
+	absent = map[wire.BlockKey]bool{}
+	for _, key := range keys {
+		absent[key] = true
+	}
+	garbage, sure := s.garbage(ctx, keys)
+	for _, key := range garbage {
+		delete(absent, key)
 	}
 	for _, server := range s.peers.Layout().Servers {
 		if keys = slices.Collect(maps.Keys(absent)); len(keys) == 0 {

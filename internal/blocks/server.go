@@ -125,6 +125,10 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	repairer, err := repair.New(repair.Config{
 		Name: cfg.Name, Store: store, Peers: s.peers, Layout: s.peers.Layout, ReplaceAfter: cfg.ReplaceAfter,
 		Clock: cfg.Clock, Logger: cfg.Logger, Copied: s.metrics.copied, Dropped: s.metrics.handedOver,
+		Garbage: func(ctx context.Context, keys []wire.BlockKey) []wire.BlockKey {
+			garbage, _ := s.garbage(ctx, keys)
+			return garbage
+		},
 	})
 	if err != nil {
 		select {

@@ -50,6 +50,8 @@ type Config struct {
 	ReplaceAfter time.Duration
 	Clock        clock.Clock
 	Logger       *slog.Logger
+	// Garbage returns those of some blocks that no revision is known to name. It may be nil.
+	Garbage func(context.Context, []wire.BlockKey) []wire.BlockKey
 	// Copied and Dropped count copies made elsewhere, and handed over from here.
 	Copied, Dropped prometheus.Counter
 }
@@ -262,13 +264,19 @@ func (r *Repairer) pay(ctx context.Context, name string, inMap bool) (more bool,
 	if err != nil {
 		return false, err
 	}
-	still, losing := map[wire.BlockKey]bool{}, 0.0
+	still := map[wire.BlockKey]bool{}
+	var gone []wire.BlockKey
 	for _, b := range owed[name] {
 		if len(b.good) == 0 && !still[b.key] {
-			losing += 1.0 / placement.Copies // Each holder of a bad copy counts it.
+			gone = append(gone, b.key)
 		}
 		still[b.key] = true
 	}
+	needed := len(gone)
+	if needed > 0 && name == r.cfg.Name && r.cfg.Garbage != nil { // A rebuilt index has entries for blocks that were collected.
+		needed -= len(r.cfg.Garbage(ctx, gone))
+	}
+	losing := float64(needed) / placement.Copies // Each holder of a bad copy counts it.
 	if err := r.cfg.Store.Forgive(name, slices.DeleteFunc(keys, func(key wire.BlockKey) bool { return still[key] })); err != nil {
 		return false, err
 	}
