@@ -201,7 +201,10 @@ func (c *Core) keepStake(f *folder, s *stake) (err error) {
 		version.Close()
 	}
 	if err == nil {
-		c.locked(func() { c.takeRemote(f, s.revision) }) // At once, so that a snapshot which is taken again keeps no second copy.
+		c.locked(func() { // At once, so that a snapshot which is taken again keeps no second copy.
+			c.keepLostRules(c.get(key{f, s.revision.File}))
+			c.takeRemote(f, s.revision)
+		})
 	}
 	return err
 }

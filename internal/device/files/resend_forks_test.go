@@ -104,3 +104,52 @@ func TestAnEditThatWaitsToBeSentAgainIsNoConflictCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleThatARestoreTookBackKeepsItsFilesHere(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ana.write(rulesName, "*.o\n")
+		strike := s.disaster(ana, ben)
+		ben.write(rulesName, "*.o\n*.env\n")
+		settle(ben, ana)
+		strike()
+		connectInTurn(ana)
+		time.Sleep(time.Minute)
+		ana.stop()
+		ana.comeBack()
+		ana.write("prod.env", "secret")
+		ana.wait()
+		require.NotContains(t, s.story(), "prod.env=secret")
+
+		connectInTurn(ben, ana)
+		ben.write(rulesName, "*.o\n") // Now somebody does remove it.
+		settle(ben, ana)
+		time.Sleep(time.Minute)
+		ana.write("example.env", "public")
+		ana.wait()
+		require.Contains(t, s.story(), "example.env=public")
+		require.NotContains(t, s.story(), "prod.env=secret")
+	})
+}
+
+func TestWorkIsSentAgainInTheOrderInWhichItWasSaved(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		ana.write("original", "0")
+		strike := s.disaster(ana)
+		for _, step := range []func(){
+			func() { ana.write("data", "1") }, func() { ana.remove("original") }, func() { ana.write("DONE", "2") }, func() { ana.rename("data", "filed") },
+		} {
+			step()
+			ana.wait()
+			time.Sleep(time.Minute)
+		}
+		strike()
+		connectInTurn(ana)
+		var names []string
+		for _, r := range s.revisions()[1:] {
+			names = append(names, string(r.Place.Name))
+		}
+		require.Equal(t, []string{"filed", "original", "DONE"}, names)
+	})
+}

@@ -43,6 +43,8 @@ func (r *rulesFile) keyIn(t table) []byte {
 	return t.in(r.directory.folder, r.directory.id)
 }
 
+func (r *rulesFile) takenBackKey() []byte { return append(r.keyIn(formerTable), 0) }
+
 func (r *rulesFile) parse(text []byte) (*ignore.Rules, error) {
 	if r.isTop() {
 		return ignore.Parse(text)
@@ -102,6 +104,9 @@ func (c *Core) recallRulesFile(r *rulesFile) {
 		former, _ := r.parse([]byte(text))
 		r.rules.Former, r.rules.Since = append(r.rules.Former, former), c.cfg.Stopwatch()
 	}
+	if text := c.index.Get(r.takenBackKey()); text != nil {
+		r.rules.TakenBack, _ = r.parse(text)
+	}
 	if carried := c.index.Get(r.keyIn(nestedTable)); len(carried) > len(present) {
 		r.rules.Carried = ignore.Of(strings.Split(string(carried[len(present):]), "\n"))
 	}
@@ -123,6 +128,7 @@ func (c *Core) addRules(directory key) *rulesFile {
 func (c *Core) forgetRules(directory key) {
 	if r := directory.folder.nested[directory.id]; r != nil {
 		delete(directory.folder.nested, directory.id)
+		c.index.Delete(r.takenBackKey())
 		for _, t := range []table{nestedTable, rulesTable, formerTable} {
 			c.index.Delete(r.keyIn(t))
 		}
@@ -169,6 +175,7 @@ func (c *Core) setRules(r *rulesFile, rules sharing.Rules) {
 	if r.rules = rules; r.isForgotten() {
 		return
 	}
+	c.index.Put(r.takenBackKey(), []byte(rules.TakenBack.Text()))
 	var former []byte
 	for _, old := range rules.Former {
 		former = append(append(former, old.Text()...), 0)

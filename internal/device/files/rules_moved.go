@@ -10,7 +10,7 @@ import (
 
 // carryRules runs as a directory that syncs is moved, by anyone. It takes along the rules whose reach it leaves.
 func (c *Core) carryRules(e *file, from *wire.Place) {
-	if f := e.folder; len(f.nested)+len(f.rules.Former) == 0 && !f.rules.Current.NamePaths() && c.match(e, from) == sharing.None {
+	if f := e.folder; len(f.nested)+len(f.rules.Former) == 0 && f.rules.TakenBack == nil && !f.rules.Current.NamePaths() && c.match(e, from) == sharing.None {
 		return
 	}
 	var before, after []string
@@ -33,6 +33,17 @@ func (c *Core) carryRules(e *file, from *wire.Place) {
 	}
 }
 
+// keepLostRules runs before a revision from another history replaces a file whose content the servers have lost.
+func (c *Core) keepLostRules(e *file) {
+	if !e.exists() || !isRulesFile(e.Place) {
+		return
+	}
+	if r := e.folder.rulesIn(e.Place.Directory); r != nil && r.rules.Current.Text() != "" {
+		r.rules.TakenBack = r.rules.Current
+		c.setRules(r, r.rules)
+	}
+}
+
 // endRules runs as an entry is accepted: the person knows that the rules which kept it are gone.
 func (c *Core) endRules(e *file) {
 	if own := e.folder.rulesIn(e.id); own != nil {
@@ -43,10 +54,13 @@ func (c *Core) endRules(e *file) {
 		if e.Ignored && (sharing.Rules{Current: rules.Current, Former: rules.Former}).Match(path, e.isDir()) == sharing.Missing {
 			rules.Former = nil
 		}
+		if e.Ignored && (sharing.Rules{Current: rules.Current, TakenBack: rules.TakenBack}).Match(path, e.isDir()) == sharing.Missing {
+			rules.TakenBack = nil
+		}
 		if e.isDir() && rules.Carried != nil {
 			rules.Carried = rules.Carried.Without(path)
 		}
-		if len(rules.Former) != len(r.rules.Former) || rules.Carried != r.rules.Carried {
+		if len(rules.Former) != len(r.rules.Former) || rules.Carried != r.rules.Carried || rules.TakenBack != r.rules.TakenBack {
 			c.setRules(r, rules)
 		}
 	}

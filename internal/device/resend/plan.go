@@ -37,7 +37,7 @@ type Plan struct {
 }
 
 // Make orders the ops so that each finds its directory, and finds its name free of this device's other files.
-// Files' contents keep the order in which they were first saved.
+// Otherwise files' contents and deletions keep the order in which they were made.
 func Make(files []*File, tree Tree) Plan {
 	p := planner{Plan: Plan{Parents: map[uint64][]byte{}}, tree: tree, changes: map[uint64]*change{}, last: map[uint64][]byte{}}
 	for _, f := range files {
@@ -53,21 +53,30 @@ func Make(files []*File, tree Tree) Plan {
 	}
 	emptiedLate, wanted := p.emptiedByMoves(), p.wantedPlaces()
 	doomed := p.sorted(func(c *change) bool { return c.deletes }, func(c *change) int { return -p.doomedAbove(c) })
+	early := map[uint64]bool{} // It is in the way, or in a directory that is.
+	for _, c := range slices.Backward(doomed) {
+		early[c.ID] = wanted[nameOf(c.head.Place)] || early[c.head.Place.Directory]
+	}
 	for _, c := range doomed {
-		if !emptiedLate[c.ID] {
+		if early[c.ID] && !emptiedLate[c.ID] {
 			p.op(c, wire.Op_DELETE, c.head.Place, 0)
 		}
 	}
+	inTurn := func(c *change) bool { return c.deletes && !early[c.ID] && c.head.Kind != wire.Kind_DIRECTORY }
 	for _, c := range p.all {
 		if (c.moves || emptiedLate[c.ID]) && alive(c.head) && wanted[nameOf(c.head.Place)] {
 			p.op(c, wire.Op_MOVE, &wire.Place{Directory: c.head.Place.Directory, Name: []byte(order.AsideName(c.ID))}, 2)
 		}
 	}
-	for _, c := range p.sorted(func(c *change) bool { return c.Last != nil }, p.rank) {
-		p.bringBack(c)
+	for _, c := range p.sorted(func(c *change) bool { return c.Last != nil || inTurn(c) }, p.rank) {
+		if c.deletes {
+			p.op(c, wire.Op_DELETE, c.head.Place, 0)
+		} else {
+			p.bringBack(c)
+		}
 	}
 	for _, c := range doomed {
-		if emptiedLate[c.ID] {
+		if emptiedLate[c.ID] || !early[c.ID] && !inTurn(c) {
 			p.op(c, wire.Op_DELETE, c.head.Place, 0)
 		}
 	}
@@ -145,7 +154,7 @@ func (p *planner) emptiedByMoves() map[uint64]bool {
 
 // rank puts directories first, from the top down, so that no move can make a cycle.
 func (p *planner) rank(c *change) (depth int) {
-	if c.Last.Kind != wire.Kind_DIRECTORY {
+	if c.Last.GetKind() != wire.Kind_DIRECTORY {
 		return wire.MaxDepth + 1
 	}
 	for at := c.Last; at != nil && depth < wire.MaxDepth; at = p.tree.Directory(at.Place.Directory) {
@@ -160,9 +169,17 @@ func (p *planner) sorted(keep func(*change) bool, rank func(*change) int) []*cha
 		ranks[c] = rank(c)
 	}
 	slices.SortFunc(kept, func(a, b *change) int {
-		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a.Work.Seq, b.Work.Seq), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a.turn(), b.turn()), cmp.Compare(a.ID, b.ID))
 	})
 	return kept
+}
+
+// turn is a change's position in the lost log. A later move or touch does not put content behind what was saved after it.
+func (c *change) turn() uint64 {
+	if c.creates || c.writes {
+		return cmp.Or(c.Work.WroteSeq, c.Work.Seq)
+	}
+	return c.Work.Seq
 }
 
 func (p *planner) bringBack(c *change) {

@@ -16,7 +16,7 @@ const (
 	None Match = iota
 	// Replaced ones do, and the save that replaced them may have more steps.
 	Replaced
-	// Missing ones do: their file is absent, empty or cut short, or the directory was moved out of their reach.
+	// Missing ones do: their file is absent, empty, cut short or taken back by a restore, or the directory was moved out of their reach.
 	Missing
 	// Current ones do.
 	Current
@@ -37,17 +37,22 @@ type Rules struct {
 	Since   time.Time       // When Current came.
 	// Carried are those that reached into the directory before it was moved, or nil.
 	Carried *ignore.Rules
+	// TakenBack are those of a revision that the servers have lost, or nil. Nobody removed them.
+	TakenBack *ignore.Rules
 }
 
 // Then returns the rules once their file has changed. An absent file is an empty one.
 func (r Rules) Then(next *ignore.Rules, now time.Time) Rules {
 	former := slices.DeleteFunc(append(slices.Clone(r.At(now).Former), r.Current), func(old *ignore.Rules) bool {
-		return isBlank(old) || strings.HasPrefix(next.Text(), old.Text()) && (next.Text() == old.Text() || endsLine(old.Text()))
+		return isBlank(old) || extends(next, old)
 	})
 	if len(former) > maxFormer {
 		former = slices.Delete(former, 1, 2) // The oldest are those that had stood.
 	}
-	return Rules{next, former, now, r.Carried}
+	if r.TakenBack != nil && extends(next, r.TakenBack) {
+		r.TakenBack = nil
+	}
+	return Rules{next, former, now, r.Carried, r.TakenBack}
 }
 
 // At returns the rules without the former ones, if the current ones have stood.
@@ -63,7 +68,7 @@ func (r Rules) Match(path string, isDir bool) Match {
 	switch {
 	case r.Current.Match(path, isDir):
 		return Current
-	case r.Carried != nil && r.Carried.Match(path, isDir):
+	case r.Carried != nil && r.Carried.Match(path, isDir), r.TakenBack != nil && r.TakenBack.Match(path, isDir):
 		return Missing
 	case !slices.ContainsFunc(r.Former, func(old *ignore.Rules) bool { return old.Match(path, isDir) }):
 		return None
@@ -78,7 +83,7 @@ const AnyName = "\x01"
 
 // Beneath is as in package ignore, for all of them.
 func (r Rules) Beneath(directory string) (rules []string) {
-	for _, some := range append(slices.Clone(r.Former), r.Carried, r.Current) {
+	for _, some := range append(slices.Clone(r.Former), r.TakenBack, r.Carried, r.Current) {
 		if some != nil {
 			rules = append(rules, some.Beneath(directory)...)
 		}
@@ -108,6 +113,10 @@ func (r Rules) areMissing() bool {
 		rest, cut := strings.CutPrefix(old.Text(), text)
 		return cut && !strings.HasPrefix(rest, "\n")
 	})
+}
+
+func extends(next, old *ignore.Rules) bool {
+	return strings.HasPrefix(next.Text(), old.Text()) && (next.Text() == old.Text() || endsLine(old.Text()))
 }
 
 func isBlank(rules *ignore.Rules) bool { return strings.TrimSpace(rules.Text()) == "" }

@@ -69,13 +69,13 @@ func withoutLocks(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 	}
 }
 
-// withoutOrders leaves a device stopped that had been told to discard. It may have obeyed since, and would now discard its later work.
+// withoutOrders has each order to discard lapse at its device's next commit. That may have obeyed since, and would now discard its later work.
 func withoutOrders(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 	return func(yield func(pages.Entry) bool) {
 		for e := range entries {
 			if e.Key[0] == brakeTag {
 				if b := kv.Decode[wire.Brake](e.Key, e.Value); b.State == wire.Brake_DISCARDING {
-					b.State, b.Cleared = wire.Brake_STOPPED, false
+					b.StateNs = 0
 					e.Value, _ = b.MarshalVT() // Cannot fail.
 				}
 			}

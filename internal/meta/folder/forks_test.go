@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/brake"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
@@ -41,10 +42,12 @@ func TestAFolderRecordsWhereEachRecoveryWentOn(t *testing.T) {
 }
 
 func TestARestoreRepeatsNoOrderToDiscard(t *testing.T) {
-	order, _ := (&wire.Brake{Folder: 1, Device: "dev1", State: wire.Brake_DISCARDING}).MarshalVT()
+	order, _ := (&wire.Brake{Folder: 1, Device: "dev1", State: wire.Brake_DISCARDING, StateNs: 1, Used: 7}).MarshalVT()
 	restored := kv.NewMemory()
 	for e := range Restored(slices.Values([]pages.Entry{{Key: view{id: 1}.brakeKey("dev1"), Value: order}}), &wire.Restore{Number: 1}) {
 		restored.Set(e.Key, e.Value)
 	}
-	require.Equal(t, wire.Brake_STOPPED, view{restored, 1}.brake("dev1").State)
+	b := brake.Resume(view{restored, 1}.brake("dev1"), 2, 2, 2)
+	require.Equal(t, wire.Brake_COUNTING, b.State)
+	require.EqualValues(t, 7, b.Used)
 }

@@ -1,0 +1,8 @@
+# A marker was sent again before its data
+
+- **Found by:** A model testing the operator's tools.
+- **How it showed:** After a restore, `DONE` showed 13 s before the data that had been saved ahead of it and given a `chmod` afterwards.
+- **Cause:** Files were sent in the order of their latest revisions of any kind, and all deletions went first.
+- **Fix:** Content goes by the position at which it was written. A file's deletion keeps its turn, unless its name is needed.
+- **Left:** Only a file's last state comes back, so data that was written again after its marker follows it. Going by its first write would put a status file that ends as "done" ahead of the work instead.
+- **Test:** `TestWorkIsSentAgainInTheOrderInWhichItWasSaved`.
