@@ -28,6 +28,7 @@ func (d *Device) mountAlone() error {
 	if err := mount.Clear(d.state, d.mountDir); err != nil {
 		return err
 	}
+	d.signMountPoint()
 	d.hidden = hiddenBy(d.mountDir)
 	memory, _ := outsideOf(d.state, d.credentials) // The core has reported a failure.
 	return d.mount.Serve(d.core, memory)

@@ -1,10 +1,13 @@
 package device
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 
 	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/seenfile"
 	"vouch/internal/device/shm"
@@ -35,6 +38,17 @@ func (d *Device) openOutside() (disk.FS, error) {
 func bootID() uint64 {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return xxh3.Hash(id)
+}
+
+// signMountPoint marks the directory beneath the mount as used since the machine started. That
+// outlasts the state, the shared memory and the device's name, as the programs that used it do.
+func (d *Device) signMountPoint() {
+	const attribute = "user.vouch.boot"
+	now, last := fmt.Appendf(nil, "%016x", bootID()), make([]byte, 16)
+	if _, err := unix.Getxattr(d.mountDir, attribute, last); err == nil && bytes.Equal(last, now) {
+		d.core.NoteEarlierRun()
+	}
+	_ = unix.Setxattr(d.mountDir, attribute, now, 0) // On a file system without attributes, the other two witnesses must do.
 }
 
 // FreeMemory moves what a stopped device keeps in shared memory about running programs into its state directory.

@@ -754,6 +754,7 @@ type Op struct {
 	// dropped unless those are still so, and `parent` is still the file's newest revision.
 	Surroundings  uint64 `protobuf:"fixed64,24,opt,name=surroundings,proto3" json:"surroundings,omitempty"`
 	ShownAsCopy   bool   `protobuf:"varint,25,opt,name=shown_as_copy,json=shownAsCopy,proto3" json:"shown_as_copy,omitempty"` // Its device shows it as a conflict copy already, so it does not merge with equal content.
+	Remade        uint64 `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +906,13 @@ func (x *Op) GetShownAsCopy() bool {
 		return x.ShownAsCopy
 	}
 	return false
+}
+
+func (x *Op) GetRemade() uint64 {
+	if x != nil {
+		return x.Remade
+	}
+	return 0
 }
 
 // Outcome is what became of an op. A replay gets the original outcome.
@@ -1326,7 +1334,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xee\x04\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\x86\x05\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1348,7 +1356,8 @@ const file_model_proto_rawDesc = "" +
 	"\x03sum\x18F \x01(\aR\x03sum\x12'\n" +
 	"\x0fversion_control\x18\x0f \x01(\bR\x0eversionControl\x12\"\n" +
 	"\fsurroundings\x18\x18 \x01(\x06R\fsurroundings\x12\"\n" +
-	"\rshown_as_copy\x18\x19 \x01(\bR\vshownAsCopy\"G\n" +
+	"\rshown_as_copy\x18\x19 \x01(\bR\vshownAsCopy\x12\x16\n" +
+	"\x06remade\x18\x1a \x01(\x06R\x06remade\"G\n" +
 	"\x04Verb\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\t\n" +

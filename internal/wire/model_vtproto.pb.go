@@ -225,6 +225,7 @@ func (m *Op) CloneVT() *Op {
 	r.VersionControl = m.VersionControl
 	r.Surroundings = m.Surroundings
 	r.ShownAsCopy = m.ShownAsCopy
+	r.Remade = m.Remade
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -667,6 +668,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.ShownAsCopy != that.ShownAsCopy {
+		return false
+	}
+	if this.Remade != that.Remade {
 		return false
 	}
 	if this.Resumed != that.Resumed {
@@ -1367,6 +1371,14 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Remade != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Remade))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.ShownAsCopy {
 		i--
 		if m.ShownAsCopy {
@@ -2060,6 +2072,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.ShownAsCopy {
 		n += 3
+	}
+	if m.Remade != 0 {
+		n += 10
 	}
 	if m.Resumed {
 		n += 3
@@ -3759,6 +3774,16 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShownAsCopy = bool(v != 0)
+		case 26:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remade", wireType)
+			}
+			m.Remade = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Remade = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
@@ -6114,6 +6139,16 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShownAsCopy = bool(v != 0)
+		case 26:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remade", wireType)
+			}
+			m.Remade = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Remade = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)

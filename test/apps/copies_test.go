@@ -55,6 +55,23 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 	}
 }
 
+func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testing.T) {
+	const filter, apart = "sed s/first/mine/ ", "set -m; "
+	const slowly, finish = "mkfifo $OUTSIDE/read $OUTSIDE/go; " + filter + "d/f | { read x; echo >$OUTSIDE/read; read <$OUTSIDE/go; ", "echo >$OUTSIDE/go; wait"
+	for name, c := range map[string]struct{ before, after, want string }{
+		"a subshell":           {apart + slowly + "echo $x >d/f; } & read <$OUTSIDE/read", finish, keptBeside},
+		"a pipeline's command": {slowly + "echo $x | dd status=none of=d/f; } & read <$OUTSIDE/read", finish, keptBeside},
+		"moved back":           {apart + filter + "d/f >sorted", "mv sorted d/f", keptBeside},
+		"copied back":          {apart + filter + "d/f >f.tmp", "cp f.tmp d/f", keptBeside},
+		"redirected back":      {apart + "cat d/f | " + filter + ">a; cp a b", "cat b >d/f", keptBeside},
+		"filtered again":       {apart + filter + "d/f >sorted", "sed s/theirs/mine/ d/f >sorted; mv sorted d/f", replaced},
+		"another file":         {apart + filter + "d/f >sorted; echo mine | cat >other", "mv other d/f", replaced},
+		"its conflict copy":    {apart + filter + "d/f >sorted", "cp sorted d/f; until [ -e d/*conflict* ]; do sleep 0.05; done; mv d/*conflict* d/f", replaced},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, race(t, "mkdir d; echo first >d/f", c.before, c.after)) })
+	}
+}
+
 func TestAJobThatFoundNothingReplacesNoFileThatCameSince(t *testing.T) {
 	need(t, "python3")
 	const python = `coproc python3 -u -c "import os, shutil, subprocess, time; t = os.environ['OUTSIDE'] + '/template'; print(os.path.exists('d/f')); `

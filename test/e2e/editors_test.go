@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device"
+	"vouch/internal/identity"
 	"vouch/internal/testbed"
 )
 
@@ -40,6 +42,32 @@ func TestAnEditorOutlivesAStateThatIsRestoredFromABackup(t *testing.T) {
 	require.Len(t, bed.RequireSame(), 3)
 	require.Equal(t, "theirs", ben.Read("changed"))
 	require.Equal(t, "mine", ben.Read("unchanged"))
+}
+
+func TestAnEditorOutlivesBothTheStateAndTheSharedMemory(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	ana, ben := bed.Device(1), bed.Device(2)
+	ben.Write("doc", "first")
+	bed.Sync()
+	ana.Read("doc")
+
+	bed.Shutdown(ana.Name)
+	require.NoError(t, device.FreeMemory(ana.State))
+	items, err := os.ReadDir(ana.State)
+	require.NoError(t, err)
+	for _, item := range items {
+		if item.Name() != identity.CredentialsFile && item.Name() != device.SettingsFile {
+			require.NoError(t, os.RemoveAll(filepath.Join(ana.State, item.Name())))
+		}
+	}
+	ben.Write("doc", "theirs")
+	bed.Restart(ana.Name)
+	bed.Sync()
+	ana.Write("doc", "mine")
+	bed.Sync()
+	require.Len(t, bed.RequireSame(), 2)
+	require.Equal(t, "theirs", ben.Read("doc"))
 }
 
 func TestAReplacedDirectoryMakesAnEditorStaleButNotANewProgram(t *testing.T) {

@@ -3,21 +3,73 @@ package files
 import (
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/report"
+	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
 
-// refreshesSharedIndex reports whether a new file is the lock by which git status would rewrite an index that another device
-// has written. Inodes and change times differ by device, so it always finds cause. That rewrite could beat the author's
-// next one, whose next commit would then undo her last. Git takes this lock only if it can, and answers the same without.
-func (c *Core) refreshesSharedIndex(p Process, f *folder, place *wire.Place) bool {
-	if string(place.Name) != "index.lock" {
+// Inodes and change times differ by device, so git status always finds cause to rewrite an index that another device has written.
+// That rewrite could beat the author's next one, whose next commit would then undo her last. So it is no save: it has no name,
+// and only git's reporting commands find it, in the stead of the index that it was made from.
+
+const maxRefreshed = 16
+
+// refreshed is such a rewrite.
+type refreshed struct {
+	node *node
+	of   seen.Sum
+}
+
+func (c *Core) newRefreshed() *simplelru.LRU[key, refreshed] {
+	all, _ := simplelru.NewLRU(maxRefreshed, func(_ key, r refreshed) { // It only fails for a bad size.
+		r.node.lookups--
+		r.node.lingerUntil = time.Time{}
+		c.letGo(r.node)
+	})
+	return all
+}
+
+// keepsRefresh runs before a program renames a file over another. It reports whether that was such a rewrite, and is done.
+func (c *Core) keepsRefresh(p Process, lock, index *file) bool {
+	if index == nil || string(lock.Place.Name) != "index.lock" || string(index.Place.Name) != "index" || lock.Kind != wire.Kind_FILE {
 		return false
 	}
-	index := c.at(f, placeIn(place.Directory, "index"))
-	return index != nil && entry.VersionOf(index.Saved).Theirs != 0 && c.seen.Program(p).OnlyLooks()
+	shared := c.targetOf(index)
+	if shared.Theirs == 0 || !c.seen.Program(p).OnlyLooks() {
+		return false
+	}
+	c.refreshed.Remove(index.key)
+	n := c.nodeOf(lock)
+	if born, _ := c.births.Peek(n.inode); born.tick > shared.Arrived && n.work == nil && c.openBytes(n) == nil {
+		n.lookups++
+		n.lingerUntil = time.Now() // No time ends it.
+		c.refreshed.Add(index.key, refreshed{n, shared.Content})
+	}
+	c.unlink(lock)
+	c.invalidate(index, index.Place)
+	return true
+}
+
+// refreshOf returns the rewrite that holds for an index just now, or nil.
+func (c *Core) refreshOf(index *file) *node {
+	if index == nil {
+		return nil
+	}
+	r, kept := c.refreshed.Get(index.key)
+	if kept && (index.Draft != nil || entry.VersionOf(index.Saved).Content != r.of) {
+		c.refreshed.Remove(index.key)
+		return nil
+	}
+	return r.node
+}
+
+func (c *Core) isRefresh(n *node) bool {
+	return n.orphan != nil && slices.ContainsFunc(c.refreshed.Values(), func(r refreshed) bool { return r.node == n })
 }
 
 const lostPush = "git cannot fetch from this repository here, because a push from this device raced another and is now a conflict copy. " +

@@ -74,9 +74,6 @@ func (c *Core) create(p Process, directory Node, name string, flags int, mode fs
 	if parent.folder.full() {
 		return Attr{}, 0, syscall.EDQUOT
 	}
-	if c.refreshesSharedIndex(p, parent.folder, place) {
-		return Attr{}, 0, syscall.EEXIST
-	}
 	// The draft comes first, so that a full disk leaves no name behind.
 	draft, err := c.store.Create(content.Name{Folder: parent.folder.Id, Path: c.pathAt(parent.folder, place)})
 	if err != nil {
@@ -117,7 +114,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 		return 0, syscall.EISDIR
 	case n.kind == wire.Kind_SYMLINK:
 		return 0, syscall.ELOOP
-	case c.isReplacedDatabase(n, flags):
+	case c.isReplacedDatabase(n, flags), c.isRefresh(n) && !c.seen.Program(p).OnlyLooks():
 		return 0, syscall.ESTALE // The kernel looks the name up again.
 	case c.hidesLostPush(p, n):
 		return 0, syscall.EACCES

@@ -17,8 +17,9 @@ const maxBirths = 1024
 type knowledge struct {
 	seen       *seen.Table
 	seenFile   *seenfile.File
-	tick       func() int64                  // Nanoseconds that only grow, near to the wall clock's.
-	births     *simplelru.LRU[uint64, birth] // By inode, since the kernel may forget a node at any time.
+	tick       func() int64                   // Nanoseconds that only grow, near to the wall clock's.
+	births     *simplelru.LRU[uint64, birth]  // By inode, since the kernel may forget a node at any time.
+	refreshed  *simplelru.LRU[key, refreshed] // By index.
 	rereadings map[*handle]*seen.Rereading
 	sources    *sharing.Sources[*seen.Program, key]
 	office
@@ -28,7 +29,7 @@ type knowledge struct {
 // loadKnowledge brings back what the programs that outlived the last run know.
 func (c *Core) loadKnowledge() {
 	births, _ := simplelru.NewLRU[uint64, birth](maxBirths, nil) // It only fails for a bad size.
-	c.knowledge = knowledge{tick: c.newTicker(), births: births, rereadings: map[*handle]*seen.Rereading{}, office: newOffice()}
+	c.knowledge = knowledge{tick: c.newTicker(), births: births, refreshed: c.newRefreshed(), rereadings: map[*handle]*seen.Rereading{}, office: newOffice()}
 	c.sources, c.recent = sharing.NewSources[*seen.Program, key](), newRecent()
 	c.seen = seen.NewTable(c.cfg.Processes.Describe, c.tick, c.logSeen)
 	homes := seenfile.Homes{State: c.cfg.Disk, Memory: c.cfg.Outside, Boot: c.cfg.Boot}
@@ -41,6 +42,17 @@ func (c *Core) loadKnowledge() {
 	c.index.Put(hasRunTable.key(), present)
 	c.seenFile.Rewrite(c.liveEntries())
 	seenfile.RemoveViews(homes)
+}
+
+// NoteEarlierRun hears that programs could reach these files before, since the machine started.
+// If nothing is left of that run, what they know has been lost.
+func (c *Core) NoteEarlierRun() {
+	c.locked(func() {
+		if c.seenFile.IsFirst {
+			c.seen.LoseRecords(c.cfg.Processes.Running(), c.cfg.Self)
+			c.seenFile.Rewrite(c.liveEntries())
+		}
+	})
 }
 
 // importViews takes over what the formats before 4 knew of running programs, and reports whether that is all.

@@ -36,7 +36,14 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 		if c.descend(p, parent.folder, placeIn(parent.id, name)); !again && c.seen.IsMissed(path) {
 			c.seen.Find(p, path)
 		}
-		return attr, c.seen.IsMissed(path), nil
+		refresh := c.refreshOf(c.at(parent.folder, placeIn(parent.id, name)))
+		if refresh != nil && c.seen.Program(p).OnlyLooks() {
+			found := c.byNumber[attr.Node]
+			found.lookups--
+			c.letGo(found)
+			attr = c.countLookup(refresh)
+		}
+		return attr, refresh != nil || c.seen.IsMissed(path), nil
 	}
 	return attr, false, err
 }

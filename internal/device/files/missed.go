@@ -33,10 +33,32 @@ func (c *Core) noteRefill(o *op) {
 	at := spotOf(o.folder, o.Op.Place)
 	if o.Op.Verb == wire.Op_DELETE {
 		c.deletions[at] = o
-	} else if deletion := c.deletions[at]; deletion != nil && deletion.Op.SavedAfter != 0 && deletion.Op.Kind != wire.Kind_DIRECTORY {
+	} else if deletion := c.deletions[at]; deletion != nil && deletion.Op.Kind == wire.Kind_DIRECTORY {
+		if o.Op.Kind == wire.Kind_DIRECTORY && deletion.Op.Remade == 0 {
+			c.noteRemade(o.folder, deletion.Op.File)
+		}
+	} else if deletion != nil && deletion.Op.SavedAfter != 0 {
 		deletion.Op = deletion.Op.CloneVT() // A commit may be on its way with the old one.
 		deletion.Op.SavedAfter = 0
 		c.saveOp(deletion)
+	}
+}
+
+// maxUnrelated is how many other ops are passed over in the search for a directory's deletions.
+const maxUnrelated = 16384
+
+// noteRemade tells the queued deletions in a directory that another has its name. A move of that directory itself still keeps its files.
+func (c *Core) noteRemade(f *folder, directory uint64) {
+	within, unrelated := map[uint64]bool{directory: true}, 0
+	for _, o := range slices.Backward(f.queue.Ops) {
+		if o.Op.Verb == wire.Op_DELETE && o.Op.Remade == 0 && (o.Op.File == directory || within[o.Op.Place.Directory]) {
+			within[o.Op.File] = true
+			o.Op = o.Op.CloneVT()
+			o.Op.Remade = directory
+			c.saveOp(o)
+		} else if unrelated++; unrelated > maxUnrelated {
+			return
+		}
 	}
 }
 
@@ -77,9 +99,23 @@ func (c *Core) weighAgainstMoves(e *file, revision *wire.Revision) {
 		}
 		return
 	}
-	if revision.Deleted && !f.RolledBack {
+	switch {
+	case len(c.queued) == 0:
+		clear(c.overwrites)
+	case revision.WroteContent() && revision.Kind == wire.Kind_FILE && !revision.Deleted && e.Alive():
+		c.overwrites[revision.Device] = revision
+	case revision.Deleted && !f.RolledBack && !isRenamedOver(e.Remote, c.overwrites[revision.Device], revision):
 		c.moveIfCarried(e)
 	}
+}
+
+// maxBetweenHalves is how far apart in the log the two halves of a rename are looked for.
+const maxBetweenHalves = 64
+
+// isRenamedOver reports whether a deletion is the second half of a rename, whose first was its author's last overwrite.
+func isRenamedOver(deleted, overwrite, deletion *wire.Revision) bool {
+	return overwrite != nil && deleted.GetKind() == wire.Kind_FILE && overwrite.File != deletion.File && overwrite.Seq < deletion.Seq &&
+		deletion.Seq-overwrite.Seq <= maxBetweenHalves && entry.SameContent(deleted.Content, overwrite.Content)
 }
 
 func (c *Core) moveIfCarried(e *file) {

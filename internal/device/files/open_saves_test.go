@@ -51,24 +51,6 @@ func TestASlowMoveAwaySaveShowsNoGap(t *testing.T) {
 	})
 }
 
-func TestAnOfflineMoveOfADirectoryBringsBackNoRenamedFile(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.play("md d;w d/A;w d/B")
-		settle(b, a)
-		a.disconnect()
-		a.rename("d", "e")
-		b.rename("d/A", "d/B")
-		b.wait()
-		a.connect()
-		var fault error
-		if got := requireSame(a, b); got["e/A"] != "" {
-			fault = fmt.Errorf("the file came back as a duplicate: %v", got)
-		}
-		known.Fails(t, "as a duplicate", fault)
-	})
-}
-
 func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
@@ -85,13 +67,13 @@ func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
 	})
 }
 
-func TestADirectoryThatIsMadeAgainDuringAMoveAboveItStaysEmpty(t *testing.T) {
+func TestADirectoryThatIsMadeAgainAtOnceDuringAMoveAboveItStaysEmpty(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		b.play("md top;md top/d;w top/d/old")
 		settle(b, a)
 		b.disconnect()
-		b.play("rm top/d;s;md top/d;w top/d/new")
+		b.play("rm top/d;md top/d;w top/d/new")
 		a.rename("top", "moved")
 		a.wait()
 		b.connect()

@@ -37,8 +37,9 @@ type outgoing struct {
 	outbox          *outbox.Outbox[*op]
 	due             map[key]settling
 	queued          map[key][]*op
-	deletions       map[spot]*op   // The last queued one of each name.
-	deletedAfter    map[key]uint64 // See noteDeparture.
+	deletions       map[spot]*op              // The last queued one of each name.
+	deletedAfter    map[key]uint64            // See noteDeparture.
+	overwrites      map[string]*wire.Revision // Each other device's last, while anything is queued here.
 	borrowers       map[uint64][]*op
 	lastPosition    uint64
 	vacancies       uint64 // How often the index left a state that must not come back: see outliveVacancies.
@@ -52,6 +53,7 @@ func newOutgoing() outgoing {
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
 		outbox: outbox.New[*op](), withdrawals: outbox.NewSignal(), deletedAfter: map[key]uint64{}, deletions: map[spot]*op{},
+		overwrites: map[string]*wire.Revision{},
 	}
 }
 

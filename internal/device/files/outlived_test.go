@@ -21,12 +21,9 @@ func TestAnEditorThatOutlivesTheStateAndTheMemoryOverwritesNothingUnread(t *test
 		b.write("doc", "theirs")
 		b.wait()
 		a.comeBack()
+		a.NoteEarlierRun()
 		a.as(editor).write("doc", "mine")
-		var fault error
-		if !slices.Contains(contents(requireSame(a, b)), "theirs") {
-			fault = errors.New("the colleague's save was overwritten")
-		}
-		known.Fails(t, "was overwritten", fault)
+		require.ElementsMatch(t, []string{"theirs", "mine"}, contents(requireSame(a, b)))
 	})
 }
 

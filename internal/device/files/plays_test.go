@@ -178,6 +178,8 @@ func TestAFileThatAColleaguePutsBehindAKnownPathIsTheirs(t *testing.T) {
 		"and two saves":                 "u e/A|mv d f;mv e d|w d/A;s;w d/A",
 		"and a save by rename":          "u e/A|x d e|w d/A.tmp;mv d/A.tmp d/A;s;w d/A",
 		"and a deletion":                "u e/A|x d e|rm d/A",
+		"and only a save by rename":     "u e/A|mv d f;mv e d|w d/A.tmp;mv d/A.tmp d/A",
+		"and only a move over it":       "u e/A|mv d f;mv e d|w d/C;s;mv d/C d/A",
 		"moved there, and two saves":    "rm e/A;s;u e/A|mv d/A d/C;s;mv e/A d/A|w d/A;s;w d/A",
 		"a retargeted link":             "u e/A;sl e l.tmp;mv l.tmp l|w l/A",
 		"to the device's own file":      "u e/A|rm l;sl e l|w l/A;s;w l/A",

@@ -38,6 +38,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		if e.isPrivate() && e.Place != nil {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
+		c.takeIn(program, e)
 		program.TraceOpen(t)
 		stale := program.Stale(t, seen.Replace)
 		switch {
@@ -91,4 +92,11 @@ func (c *Core) endRereadings() {
 		}
 		return !slices.Contains(h.node.handles, h)
 	})
+}
+
+// takeIn hears of a file that a program opens or moves. Whoever puts a conflict copy in place has chosen it.
+func (c *Core) takeIn(program *seen.Program, e *file) {
+	if e.ConflictOf == 0 {
+		program.TakeIn(entry.VersionOf(e.Saved).Content)
+	}
 }

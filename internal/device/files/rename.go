@@ -63,7 +63,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 		c.exchange(p, e, occupant)
 		return nil
 	}
-	c.move(p, e, place)
+	if !c.keepsRefresh(p, e, occupant) {
+		c.move(p, e, place)
+	}
 	return nil
 }
 

@@ -182,6 +182,7 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 	}
 	author, t := cmp.Or(born.author, mover), c.rivalOf(source, place)
 	c.descend(p, source.folder, place)
+	c.takeIn(mover, source)
 	for _, program := range []*seen.Program{author, mover} {
 		if replaces {
 			c.meetToChange(program, heir)

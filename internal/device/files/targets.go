@@ -23,8 +23,10 @@ func (c *Core) targetOf(e *file) seen.Target {
 	if e.isPrivate() {
 		copy(t.Revision[:], privateParent)
 	}
-	for ; e != nil; e = c.parent(e) {
-		t.Arrived = max(t.Arrived, e.Saved.GetArrivedNs())
+	for ; e != nil; e = c.get(key{e.folder, whereabouts(e).GetDirectory()}) { // One that a save is replacing has left its place.
+		if t.Arrived = max(t.Arrived, e.Saved.GetArrivedNs()); whereabouts(e) == nil {
+			break
+		}
 	}
 	return t
 }

@@ -24,9 +24,9 @@ func gitCommand(arguments string) string {
 	return ""
 }
 
-// onlyLooks reports a command of git that works without the lock on the index.
+// onlyLooks reports a command of git that changes nothing in the index but its record of inodes and times.
 func onlyLooks(command string) bool {
-	return slices.Contains([]string{"status", "diff", "describe"}, command)
+	return slices.Contains([]string{"status", "diff", "describe", "diff-index", "diff-files", "ls-files"}, command)
 }
 
 var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)

@@ -5,13 +5,15 @@ import (
 	"strings"
 )
 
-// Text can pass from one command to another through a file outside the mount, as in `cp f /tmp/x; …; cp /tmp/x f`.
-// The writer then works for the reader, which may have ended long ago.
+// Text can pass from one command to another through a pipe or a file, as in `sort f | sponge f` and
+// `cp f /tmp/x; …; cp /tmp/x f`. The writer then works for the reader, which may have ended long ago.
 
-// maxTracedPaths is how many paths have their readers remembered, and maxTraces how many readers each.
 const (
+	// maxTracedPaths is how many paths have their readers remembered, and contents their makers. maxTraces is how many each.
 	maxTracedPaths = 16384
 	maxTraces      = 8
+
+	standardInput, standardOutput = 0, 1
 )
 
 // Outside is the files beyond the mount that a program has open or names, by absolute path.
@@ -21,14 +23,38 @@ type Outside struct {
 	IsHidden bool // It may have any others open.
 }
 
-// trace is a reading that may have left a copy outside.
-type trace struct {
-	reader *Program
-	script *Program // Nil if the reader is no script's command.
-	copies []string // Where it surely did, or directories above.
+// outlets is where a program's output went when it first read.
+type outlets struct {
+	Outside
+	isPiped bool
 }
 
-// script returns the outermost shell that runs p as a part of its own job, or else p. A terminal's shell gives each command a job of its own.
+// identity stays true of a program, and keeps nothing of it in memory.
+type identity struct {
+	process Process
+	stamp   uint64
+}
+
+// batch is the commands of one script or pipeline.
+type batch struct {
+	shell identity
+	group Process
+}
+
+// maker is a program whose output went into some content.
+type maker struct {
+	identity
+	batch
+}
+
+// trace is a reading whose text may live on.
+type trace struct {
+	reader *Program
+	isLast bool     // In its batch.
+	copies []string // Where it surely lives on outside, or directories above.
+}
+
+// script returns the outermost shell that runs p as a part of its own job, or else p. A terminal's shell gives each pipeline a job of its own.
 func (p *Program) script() *Program {
 	for p.parent != nil && p.parent.info.IsShell && p.isInJobOf(p.parent) {
 		p = p.parent
@@ -40,6 +66,26 @@ func (p *Program) isInJobOf(q *Program) bool {
 	return p.info.Group != 0 && p.info.Group == q.info.Group
 }
 
+// starter returns the shell that laid the pipes of p's batch, or else p.
+func (p *Program) starter() *Program {
+	if p = p.script(); p.parent.IsShell() && p.info.Group != 0 {
+		return p.parent
+	}
+	return p
+}
+
+func (p *Program) identity() identity { return identity{p.process, p.info.Stamp} }
+func (p *Program) batch() batch       { return batch{p.starter().identity(), p.info.Group} }
+
+// isPiped leaves out a pipe that the whole batch was given.
+func (p *Program) isPiped(descriptor int) bool {
+	if p.starter() == p {
+		return false
+	}
+	pipe := p.descriptors()[descriptor]
+	return strings.HasPrefix(pipe, "pipe:") && pipe != p.starter().descriptors()[descriptor]
+}
+
 func (p *Program) outside() (o Outside) {
 	if p.info.Outside != nil {
 		o = p.info.Outside()
@@ -47,70 +93,94 @@ func (p *Program) outside() (o Outside) {
 	return o
 }
 
-// noteTrace has p's reading replace its script's last, and the last copy to the same place.
+// noteTrace has p's reading replace its batch's last, and the last copy to the same place.
 // A person who opens the colleague's content on a terminal chooses what replaces it, so that ends all older ones.
 func (p *Program) noteTrace(t Target) {
 	if p.output == nil {
-		p.output = new(p.outside())
-	}
-	mine := trace{reader: p, copies: p.output.To}
-	if script := p.script(); script != p {
-		mine.script = script
+		p.output = &outlets{p.outside(), p.isPiped(standardOutput)}
 	}
 	traces, _ := p.table.traces.Peek(t.Path)
-	for i := range traces {
-		old := &traces[i]
-		known, _ := old.reader.own(t)
-		isShown := p.info.HasTerminal && len(mine.copies) == 0 && !p.isInJobOf(old.reader) && !known.covers(t.Version, Replace)
-		if isShown || old.script == mine.script {
-			old.script = nil
+	traces = slices.DeleteFunc(traces, func(old trace) bool {
+		return old.reader == p || p.info.HasTerminal && len(p.output.To) == 0 && !p.isInJobOf(old.reader) && old.isBehind(t)
+	})
+	for i, old := range traces {
+		if old.reader.batch() == p.batch() {
+			traces[i].isLast = false
 		}
-		if isShown || slices.Equal(old.copies, mine.copies) {
-			old.copies = nil
+		if slices.Equal(old.copies, p.output.To) {
+			traces[i].copies = nil
 		}
 	}
-	traces = slices.DeleteFunc(append(traces, mine), func(old trace) bool { return old.script == nil && len(old.copies) == 0 })
-	if p.table.traces.Remove(t.Path); len(traces) > 0 {
-		p.table.traces.Add(t.Path, traces[max(0, len(traces)-maxTraces):])
+	if len(traces) >= maxTraces {
+		idle := max(0, slices.IndexFunc(traces, func(old trace) bool { return len(old.copies) == 0 && !old.reader.hasMade }))
+		traces = slices.Delete(traces, idle, idle+1)
 	}
+	p.table.traces.Add(t.Path, append(traces, trace{p, true, p.output.To}))
 }
 
-// TraceOpen runs before p opens the target. It has p work for the last reader whose copy it takes in, so
+// noteMade records who made a content. A stale save is kept for a person to judge, so it binds nobody.
+func (p *Program) noteMade(replaced, saved Target) {
+	if p.Stale(replaced, Replace) || p.IsVersionControl() {
+		p.table.makers.Remove(saved.Content)
+		return
+	}
+	p.hasMade = true
+	p.table.makers.Add(saved.Content, append([]maker{{p.identity(), p.batch()}}, p.input[:min(len(p.input), maxTraces-1)]...))
+}
+
+// TakeIn records that what p writes next may be this content, which it has opened or is moving.
+func (p *Program) TakeIn(content Sum) { p.input, _ = p.table.makers.Peek(content) }
+
+// TraceOpen runs before p opens the target. It has p work for the last reader whose outside copy it takes in, so
 // that only what p then reads counts: rsync opens what it is about to replace.
 func (p *Program) TraceOpen(t Target) { p.trace(t, false) }
 
-// TraceChange runs before p writes over the target or deletes it. If it takes in no known copy,
-// it works for its script's last reader, provided that that wrote outside or p takes in anything from there.
+// TraceChange runs before p writes over the target or deletes it. Failing such a copy, p works for a reader
+// that made its input, or else for its batch's last reader if text may have passed between them.
 func (p *Program) TraceChange(t Target) { p.trace(t, true) }
 
 func (p *Program) trace(t Target, changes bool) {
-	traces, _ := p.table.traces.Peek(t.Path)
-	isBehind := func(old trace) bool {
-		known, knows := old.reader.own(t)
-		return knows && !known.covers(t.Version, Replace)
-	}
 	if _, knows := p.source.own(t); knows || changes {
 		p.source = nil
 	}
-	if t.Theirs == 0 || !slices.ContainsFunc(traces, isBehind) || p.Knows(t) {
+	traces, _ := p.table.traces.Peek(t.Path)
+	if t.Theirs == 0 || !slices.ContainsFunc(traces, func(old trace) bool { return old.isBehind(t) }) || p.Knows(t) {
 		return
 	}
 	from := p.outside().From
-	p.source = nil
-	for _, old := range traces {
-		if old.isAmong(from) {
-			p.source = old.reader
+	for _, informs := range []func(trace) bool{
+		func(old trace) bool { return old.isAmong(from) },
+		func(old trace) bool { return changes && slices.ContainsFunc(p.input, old.wentInto) },
+		func(old trace) bool { return changes && old.mayReach(p, from) },
+	} {
+		for _, old := range slices.Backward(traces) {
+			if informs(old) {
+				p.source = old.reader
+				return
+			}
 		}
 	}
-	for _, old := range traces {
-		if output := old.reader.output; changes && p.source == nil && old.script == p.script() && (len(from) > 0 || len(output.To) > 0 || output.IsHidden) {
-			p.source = old.reader
-		}
-	}
+}
+
+func (old trace) isBehind(t Target) bool {
+	known, knows := old.reader.own(t)
+	return knows && !known.covers(t.Version, Replace)
 }
 
 func (old trace) isAmong(inputs []string) bool {
 	return slices.ContainsFunc(old.copies, func(copied string) bool {
 		return slices.ContainsFunc(inputs, func(input string) bool { return strings.HasPrefix(input+"/", copied+"/") })
 	})
+}
+
+func (old trace) wentInto(m maker) bool {
+	output := old.reader.output
+	return old.reader.identity() == m.identity || old.isLast && old.reader.batch() == m.batch && (output.isPiped || output.IsHidden)
+}
+
+// mayReach is for copies of copies and for pipes, which cannot be followed one by one.
+func (old trace) mayReach(p *Program, inputs []string) bool {
+	output := old.reader.output
+	return old.isLast && old.reader.batch() == p.batch() &&
+		(len(inputs) > 0 || len(output.To) > 0 || output.IsHidden || output.isPiped && p.isPiped(standardInput))
 }

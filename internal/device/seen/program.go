@@ -23,7 +23,9 @@ type Program struct {
 	lastRead *Rereading // See Program.BeginChange.
 	isSketch bool       // It was described for a lookup.
 
-	output    *Outside         // As at its first read.
+	output    *outlets // Nil until it reads.
+	input     []maker  // Of the last file that it took in.
+	hasMade   bool
 	source    *Program         // The reader that its latest change draws on. See Program.TraceChange.
 	descended map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
 
@@ -148,6 +150,7 @@ func (p *Program) Unread(t Target, known Record) { p.put(t, known) }
 // The save is its informant's, who may read again and hand it more. A new file is its own too.
 // A shell keeps no document, so it has not known a file that it only wrote.
 func (p *Program) Save(replaced, saved Target) {
+	p.noteMade(replaced, saved)
 	informant, old := p.informant(replaced)
 	r := recordOf(saved, old.Source)
 	if informant != nil {

@@ -57,6 +57,8 @@ func (p *Program) listeners() []listener {
 	for q := p; q.parent != nil && (q == p || q.info.IsShell); q = q.parent {
 		held := q.descriptors()
 		switch pipe := held[output]; {
+		case q.info.IsFork && !q.info.IsShell: // A worker hands its results back by any means.
+			p.heardBy = append(p.heardBy, listener{Program: q.parent})
 		case len(held) == 0 && q.info.Descriptors != nil && !q.parent.info.IsShell: // It is hidden, so its output may go anywhere.
 			p.heardBy = append(p.heardBy, listener{Program: q.parent})
 		case pipe == "" && q.parent.info.IsShell && q.info.Group != 0 && q.info.Group == q.parent.info.Group:

@@ -142,3 +142,10 @@ func TestAChildReadsForAParentThatMayHoldItsSocket(t *testing.T) {
 		require.Equal(t, stale, m.Program(editor).Stale(theirs, seen.Replace), output)
 	}
 }
+
+func TestAForkedWorkerReadsForItsProgram(t *testing.T) {
+	m := newMachine()
+	m.processes[child] = seen.ProcessInfo{Stamp: 1, Parent: editor, IsFork: true}
+	m.Program(child).Read(first)
+	require.True(t, m.Program(editor).Stale(theirs, seen.Replace))
+}

@@ -60,6 +60,7 @@ type Table struct {
 	ways      *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
 	misses    *simplelru.LRU[uint64, []*miss] // By path.
 	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
+	makers    *simplelru.LRU[Sum, []maker]    // The last first.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -68,7 +69,8 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
-	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses, traces: traces}
+	makers, _ := simplelru.NewLRU[Sum, []maker](maxTracedPaths, nil)
+	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers}
 }
 
 // Program returns the program that a process is, or is a plug-in of.

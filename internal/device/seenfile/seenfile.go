@@ -57,6 +57,9 @@ type Homes struct {
 
 // File is the open log. Its caller keeps calls apart.
 type File struct {
+	// IsFirst says that neither home had a sign of an earlier run since the machine started.
+	IsFirst bool
+
 	homes       Homes
 	run         uint64
 	log         disk.File // Nil unless it has every entry.
@@ -67,6 +70,7 @@ type File struct {
 func Open(homes Homes) (f *File, entries []seen.Entry, whole bool) {
 	log, noted := read(homes.Memory), read(homes.State)
 	f = &File{homes: homes, run: max(log.Run, noted.Run) + 1, room: math.MaxInt64}
+	f.IsFirst = (log.Run == 0 || log.Boot != homes.Boot) && (noted.Run == 0 || noted.Boot != homes.Boot)
 	switch {
 	case log.Complete && log.Boot == homes.Boot && (log.Run >= noted.Run || noted.Boot != homes.Boot):
 		entries, whole = log.entries, true

@@ -15,8 +15,8 @@ import (
 //
 // But if a new file merges into one that was moved there, the author may know that
 // one too, under its old name, and go on to change either while counting on the other
-// to stay. Edits to such a file conflict until the merge has been seen. Only such a
-// merge counts as a write to a directory, and it beats a delete in the same way.
+// to stay. Edits to such a file conflict until the merge has been seen, unless their author had
+// seen the move and did not make the copy. Only such a merge counts as a write to a directory, and it beats a delete in the same way.
 
 // movesLookback is how many of a file's revisions are searched for a move.
 const movesLookback = 16
@@ -70,6 +70,21 @@ func (w *writer) missedOnlyMerges(s subject) bool {
 	}
 	merge := w.memo(s.basis)
 	return bytes.Equal(s.basis, node.EqualTo) || merge.GetFile() == s.file && merge.Seq >= node.EqualSince
+}
+
+// missedOnlyACopy reports whether all that a stale op's author has missed is another's copy to the path by which they knew the file.
+func (w *writer) missedOnlyACopy(s subject) bool {
+	_, node := w.node(s.file)
+	if w.format < 5 || s.seq == 0 || w.entry(s.head.Seq).Replaces != s.seq || node.MergedBy != s.head.Device || node.MergedBy == w.device {
+		return false
+	}
+	for above := node; above.Directory != wire.RootDirectory; {
+		if _, above = w.node(above.Directory); above.Moves.GetLast() != 0 { // The op does not say whether its author had seen that.
+			return false
+		}
+	}
+	had := w.entry(s.seq).Revision
+	return bytes.Equal(had.ContentId, s.basis) && had.Place.EqualVT(s.head.Place) && holds(s.head, &wire.Op{Kind: had.Kind, Content: had.Content})
 }
 
 func (w *writer) merged(survivor *wire.Revision) *wire.Memo {

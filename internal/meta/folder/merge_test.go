@@ -221,3 +221,14 @@ func (w *world) appendState(state []byte) []byte {
 	})
 	return state
 }
+
+func TestAnEditThatRacesAMergeOfEqualFilesIsNoConflict(t *testing.T) {
+	for format, names := range map[uint32]int{4: 2, 5: 1} {
+		w := newWorld(t)
+		w.Format = format
+		moved := w.apply(w.move(w.put("x", "work"), w.place("y")))
+		w.copyTo(w.place("y"))
+		w.commit("dev1", w.write(moved, "edit"))
+		require.Len(t, w.tree(), names)
+	}
+}

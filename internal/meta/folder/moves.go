@@ -36,6 +36,8 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 		_, node := w.node(file)
 		if moved := lastMoveNotBy(node.Moves, w.device); moved > op.SavedAfter && moved > w.createdAt(s) {
 			return true
+		} else if file == op.Remade {
+			break
 		}
 		file = node.Directory
 	}
@@ -76,4 +78,18 @@ func (w *writer) undeleted(op *wire.Op, s subject) *wire.Revision {
 // One that took the name in which the file was deleted has replaced it, as an edit would.
 func standsIn(rival, deleted, next *wire.Revision, op *wire.Op) bool {
 	return deleted.Place.EqualVT(op.Place) || !isDirectory(next) && holds(rival, &wire.Op{Kind: next.Kind, Content: next.Content})
+}
+
+// isRemade reports whether a move only carries a deleted file along, and a new directory has replaced one on its way.
+func (v view) isRemade(op *wire.Op, s subject, w way) bool {
+	if s.alive() || !s.head.Place.EqualVT(op.Place) {
+		return false
+	}
+	directory, node := v.node(op.Place.Directory)
+	for ; directory != wire.RootDirectory && node.Deleted; directory, node = v.node(node.Directory) {
+		if !w.passes(directory) {
+			return true
+		}
+	}
+	return false
 }

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -28,18 +27,6 @@ func TestARewindBringsBackATreeWhoseDeletionPaused(t *testing.T) {
 		fault = errors.New("only a part came back")
 	}
 	known.Fails(t, "only a part", fault)
-}
-
-func TestAnEditThatRacesAMergeOfEqualFilesIsNoConflict(t *testing.T) {
-	w := newWorld(t)
-	moved := w.apply(w.move(w.put("x", "work"), w.place("y")))
-	w.copyTo(w.place("y"))
-	w.commit("dev1", w.write(moved, "edit"))
-	var fault error
-	if got := w.tree(); len(got) > 1 {
-		fault = fmt.Errorf("a needless conflict copy: %v", got)
-	}
-	known.Fails(t, "needless conflict copy", fault)
 }
 
 func TestRacingMovesThatTogetherGoTooDeepBothStand(t *testing.T) {

@@ -117,7 +117,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		return w.create(op, s)
 	case s.stale() && w.merges(op, s.head):
 		return w.merge(op, s.head), nil
-	case s.stale() && !w.missedOnlyMerges(s), w.standsForCopy(s) && !holds(s.head, op):
+	case s.stale() && !w.missedOnlyMerges(s) && !w.missedOnlyACopy(s), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
 	}
 	next := written(op, s.file)
@@ -197,6 +197,9 @@ func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
 	}
 	if way.passes(s.file) {
 		return w.unchanged(s, wire.Outcome_DROPPED, "the directory would be inside itself"), nil
+	}
+	if w.isRemade(op, s, way) {
+		return w.unchanged(s, wire.Outcome_MERGED, ""), nil
 	}
 	if !w.fits(s.file, wire.MaxDepth-way.depth()-1) {
 		return nil, errTooDeep
