@@ -110,6 +110,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		c.linkedBy.Add(e.key, c.seen.Program(p))
 	}
 	source := c.entryOf(n)
+	c.meet(c.seen.Program(p), source)
 	judged := c.judgePlacing(p, source, e, place)
 	if source.Link == 0 {
 		source.Link = c.newID()

@@ -190,6 +190,15 @@ func TestAFileThatAColleaguePutsBehindAKnownPathIsTheirs(t *testing.T) {
 	}, requireUnreadKept)
 }
 
+func TestAStaleProgramOverwritesNothingByAnotherName(t *testing.T) {
+	eachPlay(t, map[string]string{
+		"a hard link":                  "u d/A|ln d/A d/C;w d/C",
+		"that it patches":              "u d/A|ln d/A d/A.tmp;p d/A.tmp",
+		"made through a changed link":  "u e/A;mv d f;sl e d|ln d/A d/C;w d/C",
+		"after a link's former target": "u e/A;rm l;s;sl e l|w d/A;w l/A",
+	}, requireUnreadKept)
+}
+
 func TestOneProgramAloneMayMoveAnything(t *testing.T) {
 	eachPlay(t, map[string]string{
 		"three moves":                  "w d/C;s;mv d/C d/tmp;mv d/A d/C;mv d/tmp d/A",

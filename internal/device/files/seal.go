@@ -110,7 +110,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 	for i, e := range c.entriesOf(n) {
 		op, parent := w.Op, w.Parent
 		if i > 0 {
-			op, parent = c.newOpID(), nil
+			op, parent = c.newOpID(), c.parentForLink(w, e)
 		}
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		if stored.Partial && (!e.Saved.GetPartial() || e.Saved.Coming) { // Its base was still coming, or was filled in after the draft began.

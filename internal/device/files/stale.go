@@ -96,6 +96,21 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 	return changed
 }
 
+// parentForLink judges a save for a name that only shares its inode with the one that was judged as it was written.
+func (c *Core) parentForLink(w *work, e *file) []byte {
+	harm := seen.Patch
+	if w.Truncated {
+		harm = seen.Replace
+	}
+	if e.Saved == nil || !w.Truncated && !w.InPlace || w.author == nil {
+		return nil
+	}
+	if c.meet(w.author, e); w.author.Stale(c.targetOf(e), harm) {
+		return noRevision
+	}
+	return nil
+}
+
 // continuation returns the parent that has a stale save continue its program's conflict copy, or else otherwise.
 // A patch never does: it was not made to that copy. Nor does a save follow a file that was merely moved from its path.
 func (c *Core) continuation(f *folder, program *seen.Program, t seen.Target, harm seen.Harm, otherwise []byte) []byte {

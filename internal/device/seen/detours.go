@@ -67,7 +67,11 @@ func (p *Program) Mistakes(t Target, ways []Way) bool {
 		if informant == nil {
 			continue
 		}
-		if d := informant.byPath[way.Path]; d != nil && d.since < way.Until && d.File != t.File && d.Content != t.Content {
+		d := informant.byPath[way.Path]
+		if d == nil || d.File == t.File || d.Content == t.Content {
+			continue
+		}
+		if d.since < way.Until || way.Path != t.Path && d.first < way.Until { // Using a link's old target does not show that the link has changed.
 			informant.put(t, d.Record)
 			return true
 		}

@@ -21,6 +21,7 @@ const noPath = math.MaxUint64
 type dated struct {
 	Record
 	since int64
+	first int64 // Since when it has had any at that path.
 }
 
 func (p *Program) put(t Target, r Record) {
@@ -45,7 +46,10 @@ func (p *Program) store(r Record) {
 	if old := p.byPath[r.Path]; old != nil && old.Record == r && (r.File == 0 || p.byFile[r.File] == old) {
 		return
 	}
-	d := &dated{r, p.table.now()}
+	d := &dated{Record: r, since: p.table.now()}
+	if d.first = d.since; p.byPath[r.Path] != nil {
+		d.first = p.byPath[r.Path].first
+	}
 	p.list(d)
 	p.table.log(p.recordEntry(d))
 }

@@ -1,6 +1,7 @@
 package seen
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -170,7 +171,7 @@ func (t *Table) noteShown(target Target) {
 }
 
 // Entry is one fact of a Table. With a process, it is about a record if Path is set, and else about that process's gaps.
-// With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way.
+// With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way, and Gaps.Saves the first record at its path.
 type Entry struct {
 	Process Process
 	Stamp   uint64
@@ -183,7 +184,7 @@ func (p *Program) gapsEntry() Entry {
 }
 
 func (p *Program) recordEntry(d *dated) Entry {
-	return Entry{Process: p.process, Stamp: p.info.Stamp, Gaps: Gaps{Reads: d.since}, Record: d.Record}
+	return Entry{Process: p.process, Stamp: p.info.Stamp, Gaps: Gaps{Reads: d.since, Saves: d.first}, Record: d.Record}
 }
 
 func wayEntry(to uint64, way Way) Entry {
@@ -207,7 +208,8 @@ func (t *Table) Load(entries []Entry) {
 		switch p := t.find(e.Process, maxAncestors); {
 		case !p.is(ProcessInfo{Stamp: e.Stamp}, p.info.Stamp != gone):
 		case e.Path != 0:
-			p.list(&dated{e.Record, min(e.Gaps.Reads, t.now())}) // The clock may have been set back.
+			since := min(e.Gaps.Reads, t.now()) // The clock may have been set back.
+			p.list(&dated{e.Record, since, min(cmp.Or(e.Gaps.Saves, since), since)})
 		default:
 			p.gaps = e.Gaps
 		}
