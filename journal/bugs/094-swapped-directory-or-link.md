@@ -8,3 +8,20 @@
 - **What was rejected:** marking every file under a moved directory makes two local programs conflict whenever a colleague renames a project. Asking who read the link does not work, since the kernel caches links.
 - **Cost:** a program that read a link's old target by its real path, before the change, is also stale on the new target. The file of what programs know has dates and links in bytes that were zero; older entries read as oldest.
 - **Test:** `TestAFileThatAColleaguePutsBehindAKnownPathIsTheirs`.
+
+## A save by rename
+
+- **Who found it:** a model that checked a record of clients.
+- **How it showed:** after a colleague swapped two directories, an editor's first save by rename replaced a file that another program on its own device had written.
+- **Cause:** a rename takes its target's name before it is judged, so the target had no directories, and none had brought it there.
+- **Fix:** a file's directories are those of the place that it last had.
+- **Test:** two more plays of `TestAFileThatAColleaguePutsBehindAKnownPathIsTheirs`. The older ones saved in place first.
+
+## Links
+
+- **Who found it:** the seeded search, once it drew changed links and the device's own files too (`TestRandomPlaysAfterADetourDestroyNothingUnread`): 36 of its first 2,000 plays.
+- **How it showed:** a program that saved a link's former target, and then saved through the link, replaced the new target unread. And a stale program overwrote a colleague through a hard link that it had just made.
+- **Cause:** any later record at the old path counted as knowing of the link's change. A draft was judged for only one of its inode's names.
+- **Fix:** a changed link binds whoever had known the path before it changed. Each name of an inode is judged as the save ends.
+- **Cost:** none in format: the date is in a field that a record's entry left empty.
+- **Test:** `TestAStaleProgramOverwritesNothingByAnotherName`.

@@ -19,3 +19,13 @@
 - **What is left:** a reader that keeps the text by no visible means, such as the clipboard or a file whose name it makes up, outside a script. Its calls, and its sibling's, are those of a compiler and a generator under `make`, which must replace (`TestTextThatPassesBetweenChildrenOverwritesNothingUnread`, marked). A hidden program's backup, likewise.
 - **Cost:** each process that reads has its command line and descriptors read once. Putting back an outside copy over a colleague's edit that was not opened on a terminal gives a conflict copy. So does any write by a hidden script that had read the file.
 - **Test:** `TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread`, also with `-as-user`.
+
+## Through a pipe, or a file in the folder
+
+- **Who found it:** a model testing the client.
+- **How it showed:** `filter f | sponge f` and `filter f > t && mv t f` replaced a save that arrived while the filter ran. So did a Python program whose forked worker had read for it.
+- **Cause:** a file's author counted only if its name looked temporary, and a pipeline's earlier programs never did.
+- **Fix:** each content remembers the programs whose output went into it, and whoever opens or moves it works for those. A piped writer works for its pipeline's or script's last piped reader. A fork reads for its parent.
+- **What was rejected:** binding whoever moves a conflict copy into place, and git, whose objects are all made from files that it once read.
+- **Cost:** putting back a copy or an archive that was made in the folder, over a colleague's edit that was not opened on a terminal, gives a conflict copy. The last 16,384 contents are remembered, in memory only.
+- **Tests:** `TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread`, `TestAForkedWorkerReadsForItsProgram`.

@@ -3,9 +3,11 @@
 - **Who found it:** a model testing everyday use.
 - **How it showed:** a colleague only ran `git status`. The author's index became a conflict copy, and her next commit, made from the colleague's older one, undid her last.
 - **Cause:** inodes and change times differ by device, so `git status` always rewrites the index, and that won the race.
-- **Fix:** git's reporting commands do not get `index.lock` beside an index that another device has written. They take that lock only if they can, as with `GIT_OPTIONAL_LOCKS=0`.
-- **Cost:** `git status` in a shared repository reads the working files each time, until a command such as `git add` refreshes the index. So `git status; git diff-index --quiet HEAD` calls a clean tree dirty, as a model that tested the fix found (`TestGitStatusRefreshesAColleaguesIndexForScripts`, marked). The fix stays, since the old bug lost commits.
-- **Test:** `TestGitStatusLeavesAColleaguesIndexAlone`.
+- **Fix:** what git's reporting commands rename over another device's index is no save. It stays as a nameless inode, which only they are given for that name until the index changes. Any other program that reaches it through the kernel's cache gets `ESTALE`, and so the real one.
+- **What failed:** refusing them `index.lock`, which they take only if they can. `git status; git diff-index --quiet HEAD` then called a clean tree dirty, as a model that tested the fix found.
+- **What was rejected:** sending the refresh as a revision that yields. It would make the author's own index look dirty, and need a rule in the shard.
+- **Cost:** up to 16 such inodes, and an uncached name for each.
+- **Tests:** `TestGitStatusLeavesAColleaguesIndexAlone`, `TestGitStatusRefreshesAColleaguesIndexForScripts`.
 
 ## Racing pushes
 

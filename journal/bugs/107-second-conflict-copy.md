@@ -12,3 +12,8 @@
   A stale patch still gives the colleague's bytes with that patch: the revision that the program read is no longer on the device. The campaign's seeds 63000302 and 91001409 passed on the released code too, once each, so they were not traced.
 - **Cost:** a search of the folder's conflict copies, at a stale save whose path has changed hands.
 - **Tests:** `TestRandomSavesStartAConflictCopyOnlyIfTheirBaseWasReplaced`, `TestAnEditorContinuesTheCopyThatItsOpenFileBecame`, `TestAnEditorContinuesItsCopyAfterAColleaguesVerySlowSave`.
+
+## An edit that raced a merge of equal files
+
+A copy that merges into a moved file made every edit that had not seen the merge a conflict copy, since its author might count on the other name to stay.
+An author who had seen the move, and did not make the copy, knows only one name. From shard format 5 that edit goes through, unless a directory above has ever moved (`TestAnEditThatRacesAMergeOfEqualFilesIsNoConflict`).
