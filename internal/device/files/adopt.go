@@ -42,8 +42,7 @@ type rebuilder struct {
 	unclaimed []content.Recovered
 	edited    map[uint64]bool // Bodies that a forgotten save may have changed in place.
 
-	pastRules   []*ignore.Rules               // As files/ and the history have them.
-	nestedRules map[string]*ignore.Rules      // As files/ has them, by directory with its slash.
+	pastRules   map[string][]*ignore.Rules    // As files/ and the history have them, by directory with its slash.
 	plain       []*finding                    // The files under files/ that the index cannot vouch for.
 	bare        []*finding                    // The links and directories there that it does not have.
 	lacking     map[entry.ContentKey][]uint64 // The entries that would have to fetch each content.

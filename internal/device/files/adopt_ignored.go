@@ -26,9 +26,10 @@ func (r *rebuilder) keepIgnored() error {
 	if r.locked(func() { err = r.folder.rulesProblem }); errors.Is(err, content.ErrUnavailable) || errors.Is(err, content.ErrUnreadable) {
 		return err
 	}
+	r.pastRules = map[string][]*ignore.Rules{}
 	r.recallPlainRules()
-	r.recallPastRules()
 	r.recallNestedRules()
+	r.recallPastRules()
 	var ignored, others []*finding
 	inChunks(r.Core, r.plain, func(found *finding) {
 		if !r.wasIgnored(found.path, false) {
@@ -106,7 +107,7 @@ func (r *rebuilder) recallPlainRules() {
 	rules, err := ignore.Parse(text)
 	r.locked(func() {
 		if f, now := r.folder, r.cfg.Stopwatch(); err == nil && rules.Text() != f.rules.Current.Text() {
-			r.pastRules = append(r.pastRules, rules)
+			r.pastRules[""] = append(r.pastRules[""], rules)
 			r.changeRules(&f.rulesFile, f.rules.Then(rules, now).Then(f.rules.Current, now))
 		}
 	})
@@ -114,11 +115,10 @@ func (r *rebuilder) recallPlainRules() {
 
 // recallNestedRules reads the rules of the subdirectories under files/.
 func (r *rebuilder) recallNestedRules() {
-	r.nestedRules = map[string]*ignore.Rules{}
 	for _, found := range r.plain {
 		if directory, name := path.Split(found.path); name == ignore.FileName && directory != "" {
 			if rules, err := ignore.ParseNested(r.readPlainRules(found.path)); err == nil {
-				r.nestedRules[directory] = rules
+				r.pastRules[directory] = append(r.pastRules[directory], rules)
 			}
 		}
 	}
@@ -141,14 +141,43 @@ func (r *rebuilder) readPlainRules(within string) []byte {
 
 const maxPastRules = 8
 
-// recallPastRules fetches the latest earlier rules, which tell what was once ignored. Without them that goes to quarantine.
+// recallPastRules asks after the directories above each file that nothing else explains. Without their earlier rules it goes to quarantine.
 func (r *rebuilder) recallPastRules() {
-	if len(r.plain)+len(r.bare) == 0 {
-		return
+	asked := map[string]bool{}
+	for _, found := range slices.Concat(r.plain, r.bare) {
+		for _, directory := range directoriesAbove(found.path) {
+			unexplained := !asked[directory]
+			if unexplained {
+				r.locked(func() { unexplained = !r.localAt(found.path).isShared() && !r.wasIgnored(found.path, false) })
+			}
+			if unexplained {
+				asked[directory] = true
+				r.fetchPastRules(directory)
+			}
+		}
 	}
-	reply, _ := r.cfg.Remote.History(r.ctx, &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(ignore.FileName)})
-	seen := map[string]bool{}
-	r.locked(func() { seen[string(r.folder.rulesRead.GetHashes())] = true })
+}
+
+func (e *file) isShared() bool { return e != nil && e.Agreed != nil }
+
+// directoriesAbove returns them from the top, each with its slash.
+func directoriesAbove(within string) []string {
+	above := []string{""}
+	for i := range len(within) {
+		if within[i] == '/' {
+			above = append(above, within[:i+1])
+		}
+	}
+	return above
+}
+
+func (r *rebuilder) fetchPastRules(directory string) {
+	parse, seen := ignore.ParseNested, map[string]bool{}
+	if directory == "" {
+		parse = ignore.Parse
+		r.locked(func() { seen[string(r.folder.rulesRead.GetHashes())] = true })
+	}
+	reply, _ := r.cfg.Remote.History(r.ctx, &wire.HistoryRequest{Folder: r.folder.Id, Path: []byte(directory + ignore.FileName)})
 	for _, revision := range slices.Backward(reply.GetRevisions()) {
 		hash := revision.Content.GetHashes()
 		if len(hash) != wire.HashSize || revision.Content.Size > ignore.MaxBytes || seen[string(hash)] || len(seen) > maxPastRules {
@@ -160,20 +189,19 @@ func (r *rebuilder) recallPastRules() {
 			continue
 		}
 		text, _ := blockcodec.Decode(block, nil)
-		if rules, err := ignore.Parse(text); err == nil {
-			r.pastRules = append(r.pastRules, rules)
+		if rules, err := parse(text); err == nil {
+			r.pastRules[directory] = append(r.pastRules[directory], rules)
 		}
 	}
 }
 
 // wasIgnored reports whether any rules, or what is left of the index, say that a path stayed here.
 func (r *rebuilder) wasIgnored(within string, isDir bool) bool {
-	matches := func(rules *ignore.Rules) bool { return rules.Match(within, isDir) }
-	if r.folder.rules.Match(within, isDir) != sharing.None || slices.ContainsFunc(r.pastRules, matches) {
+	if r.folder.rules.Match(within, isDir) != sharing.None {
 		return true
 	}
-	for i := range len(within) {
-		if rules := r.nestedRules[within[:i]]; rules != nil && rules.Match(within[i:], isDir) {
+	for _, directory := range directoriesAbove(within) {
+		if slices.ContainsFunc(r.pastRules[directory], func(rules *ignore.Rules) bool { return rules.Match(within[len(directory):], isDir) }) {
 			return true
 		}
 	}

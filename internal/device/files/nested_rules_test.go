@@ -50,6 +50,22 @@ func TestRulesInASubdirectoryKeepFilesBack(t *testing.T) {
 	}
 }
 
+func TestALostIndexRemembersWhatASubdirectorysDeletedRulesKept(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withNestedRules(s)
+		a.write("app/deep/old.key", "secret")
+		b.remove("app/" + rulesName)
+		settle(b, a)
+		time.Sleep(time.Minute)
+		a.loseIndex()
+		a.comeBack()
+		a.wait()
+		require.Equal(t, "secret", a.read("app/deep/old.key"))
+		a.replace("app/deep/old.key", "secret again")
+		requireNoLeak(a, b)
+	})
+}
+
 func TestNewFilesWaitForASubdirectorysRules(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
