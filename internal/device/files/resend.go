@@ -188,7 +188,7 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 			e := c.get(key{f, file.ID})
 			file.HasBytes = e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) && c.storesChanges(e, file.Base())
 		}
-		c.index.Delete(workTable.in(f, file.ID)) // A snapshot that is taken again must not queue it again.
+		c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
 	}
 	tree := resend.Tree{Directory: last, Absent: absent}
 	for _, o := range f.queue.Ops {

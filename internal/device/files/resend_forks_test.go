@@ -1,6 +1,9 @@
 package files_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,4 +155,28 @@ func TestWorkIsSentAgainInTheOrderInWhichItWasSaved(t *testing.T) {
 		}
 		require.Equal(t, []string{"filed", "original", "DONE"}, names)
 	})
+}
+
+func TestWorkIsSentAgainAfterEachRestoreFromAnOlderBackup(t *testing.T) {
+	for seed := range uint64(30) {
+		inBubble(t, func(t *testing.T, s *servers) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			a, b := s.join("a"), s.join("b")
+			var strikes []func()
+			for range 4 {
+				strikes = append(strikes, s.disaster(a, b))
+				for range 8 {
+					a.changeSomething(random, fmt.Sprint(random.Int()))
+					settle(a, b)
+				}
+			}
+			want := a.tree()
+			for _, strike := range slices.Backward(strikes[1:]) {
+				strike()
+				connectInTurn(a, b)
+				require.Equal(t, want, requireSame(a, b), "seed %d", seed)
+			}
+			require.Empty(t, a.keptAside())
+		})
+	}
 }

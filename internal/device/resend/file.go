@@ -25,11 +25,29 @@ type File struct {
 
 // See takes the servers' revisions of the file, oldest first.
 func (f *File) See(r *wire.Revision) {
-	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0))
+	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0)) || f.asOf(r) == f.Work.Revision
 	if r.File == f.ID && f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) {
 		f.base = r
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
+}
+
+// asOf stands for this device's work up to a revision, which may be anybody's.
+func (f *File) asOf(r *wire.Revision) wire.ID {
+	return wire.ID(opID(append([]byte(f.Device), r.Id...), 0))
+}
+
+// Remaining returns what to remember of a stored Work once the plan is queued: the part that the servers have.
+// That is not planned again, but an older backup may lack it too.
+func (f *File) Remaining(w Work) Work {
+	switch {
+	case w.Seq == 0 || f.isKept():
+		return w
+	case f.base == nil:
+		return Work{}
+	}
+	w.Revision, w.Seq, w.TimeNs, w.Deleted, w.WroteSeq = f.asOf(f.base), f.base.Seq, f.base.TimeNs, false, min(w.WroteSeq, f.base.Seq)
+	return w
 }
 
 // Base returns the content that the servers have of what the work was built on, or nil.

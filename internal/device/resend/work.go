@@ -31,8 +31,11 @@ type Work struct {
 	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 }
 
-// Encode returns what the index stores.
+// Encode returns what the index stores, which is nothing for none.
 func (w Work) Encode() []byte {
+	if w.Seq == 0 {
+		return nil
+	}
 	data, _ := binary.Append(nil, binary.BigEndian, w) // Cannot fail: its size is fixed.
 	return data
 }
