@@ -30,6 +30,7 @@ type folder struct {
 	restored   uint64   // As in its grant.
 	recoveries []uint64 // Likewise.
 	resent     uint64   // The last position in the queue once lost work had been put first.
+	lostUpTo   uint64   // The last position in the queue when the servers turned out to have lost its history.
 
 	rebuildRunning bool
 	postponed      map[spot]bool                 // The mirror's marks, until it is rebuilt.

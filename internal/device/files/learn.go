@@ -188,6 +188,9 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		f.Cursor, f.Forks, f.Taking, f.RolledBack = cursor, first.Forks, nil, false
 		c.saveFolder(f)
 		c.historyConfirmed(f)
+		if diverged {
+			f.lostUpTo = c.lastPosition
+		}
 		c.cfg.Observer.Snapshotted(f.Id, cursor)
 		c.finishAnswered(f)
 		c.wakeBlocked(key{f, wholeSnapshot})

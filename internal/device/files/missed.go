@@ -136,9 +136,11 @@ func (c *Core) isMoving(e *file) bool {
 }
 
 // sendMoved sends whole what the servers could not bring back for a move, since they no longer keep it. This may be its last copy.
+// They keep every directory, and what a lost history had is in quarantine already.
 func (c *Core) sendMoved(e *file, move *op) {
 	switch {
-	case !e.exists() || e.Alive() || e.Unsent != nil || slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_WRITE }):
+	case !e.exists() || e.Alive() || e.isDir() || move.Position <= e.folder.lostUpTo || e.Unsent != nil ||
+		slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_WRITE }):
 	case e.Saved == nil || e.Saved.Partial:
 		c.notify(c.pathAt(move.folder, move.Op.Place), "it was deleted elsewhere before it was moved here, and could not be brought back")
 	default:
