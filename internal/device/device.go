@@ -40,6 +40,7 @@ import (
 	"vouch/internal/device/shm"
 	"vouch/internal/device/syncer"
 	"vouch/internal/disk"
+	"vouch/internal/heap"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 )
@@ -179,7 +180,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 	coreConfig := files.Config{
 		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes, Observer: cfg.Observer, Locker: d.locks,
 		Clock: d.clock, Contact: d.syncer.LastContact, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
-		Descriptors: int(min(descriptors.Cur, math.MaxInt32)),
+		Descriptors: int(min(descriptors.Cur, math.MaxInt32)), QueueMemory: heap.Available() / 3, // The collector may double it.
 	}
 	if cfg.Disk == nil {
 		dir, err := disk.Open(d.state)

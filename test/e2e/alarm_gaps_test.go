@@ -57,8 +57,6 @@ func TestAFrozenDevicesLostSaveIsReported(t *testing.T) {
 	soon(t, "the save is stored", func() bool { _, err := os.Stat(d.Stored("only here")); return err == nil })
 	require.NoError(t, os.WriteFile(d.Stored("only here"), []byte("rotten!!!"), 0o644))
 	d.Run("scrub")
-	known.Fails(t, "no alarm", raised(bed, "lost"))
-	bed.RunAdmin("device", "thaw", "dev1").OK()
 	counted(t, bed, health.LostSaves, 1)
 	require.NoError(t, raised(bed, "lost"))
 }

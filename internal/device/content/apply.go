@@ -62,7 +62,7 @@ func (v *Version) applyInPlace() (bool, error) {
 	if !v.state.Applied && v.state.Overlay && (v.state.Forked || b.doomed.Load() || !b.current.EqualVT(v.base.content)) {
 		return false, nil
 	}
-	moves, err := v.mustMove(b)
+	step, err := v.moveStep(b)
 	if err != nil {
 		return false, err
 	}
@@ -81,7 +81,7 @@ func (v *Version) applyInPlace() (bool, error) {
 	if err := v.store.journal.Sync(); err != nil {
 		return false, err
 	}
-	if err := v.copyPages(b, moves); err != nil {
+	if err := v.copyPages(b, step); err != nil {
 		return false, err
 	}
 	v.becomeFlat(b, true)
@@ -90,21 +90,19 @@ func (v *Version) applyInPlace() (bool, error) {
 
 // copyPages can be repeated, so long as later versions are then repeated too.
 // It copies rot as it finds it: the block's hash exposes that to any reader.
-func (v *Version) copyPages(b *body, moves bool) error {
+func (v *Version) copyPages(b *body, step int64) error {
 	file, _, err := b.openToMend()
 	if err != nil {
 		return err
 	}
-	layout, moved := v.state.Current, mover{v: v, body: file}
+	layout, moved := v.state.Current, mover{v: v, body: file, step: step}
 	for run := range layout.Runs(0, layout.Size) {
 		switch {
 		case run.Source == record.Zero:
 			// The last page is freed only if the range covers all of it.
 			err = file.PunchHole(run.Offset, pageCeiling(run.End)-run.Offset)
 		case run.Source != record.Base && v.side(run.Source) != b.file:
-			if err = v.copyRun(file, run); err == nil && moves {
-				err = moved.noteCopied(run)
-			}
+			err = moved.copy(run)
 		}
 		if err != nil {
 			return err

@@ -27,12 +27,25 @@ type Draft struct {
 
 // Create starts an empty draft, for a new file or one truncated to nothing.
 func (s *Store) Create(name Name) (*Draft, error) {
+	if err := s.admitDraft(); err != nil {
+		return nil, err
+	}
 	return s.beginWhole(&record.Draft{Label: name.label()})
+}
+
+func (s *Store) admitDraft() error {
+	if s.cfg.Admit == nil {
+		return nil
+	}
+	return s.cfg.Admit()
 }
 
 // Edit starts a draft that reads as base. Its cost does not follow base's size.
 // The draft keeps base open.
 func (s *Store) Edit(name Name, base *Version) (*Draft, error) {
+	if err := s.admitDraft(); err != nil {
+		return nil, err
+	}
 	state := &record.Draft{Label: name.label(), Base: base.Manifest().frozen()}
 	if IsEditedInPlace(base.content.Size) {
 		return s.beginOverlay(state, base)

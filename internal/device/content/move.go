@@ -2,6 +2,7 @@ package content
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 
@@ -12,20 +13,28 @@ import (
 
 // Where there is no room for a copy, pages are moved.
 
-// mustMove reports whether an overlay gives up each of its pages once its body durably has that.
-// An earlier edit that is not settled may yet be repeated over them, so it has to be tidied first. It needs v.mu.
-func (v *Version) mustMove(b *body) (bool, error) {
+// leastStep is the least that is moved for one fsync. An edit no larger is just copied.
+const leastStep = 64 << 10
+
+// moveStep returns how many bytes of an overlay are in two places at a time, if it gives them up once its body durably
+// has them, and otherwise zero. An earlier edit that is not settled may yet be repeated over them, so it has to be tidied first. It needs v.mu.
+func (v *Version) moveStep(b *body) (int64, error) {
 	if !v.state.Overlay {
-		return false, nil
+		return 0, nil
 	}
 	s, bytes := v.store, v.sideBytes()
-	if bytes <= blockSize || bytes <= RoomOn(s.cfg.Disk).Spare() {
-		return false, nil
+	if bytes <= leastStep {
+		return 0, nil
 	}
-	if v.followsUnsettled(b) {
-		return false, s.checkFits(bytes)
+	switch room := RoomOn(s.cfg.Disk); {
+	case bytes <= room.Spare(), bytes <= min(blockSize, room.Free/2):
+		return 0, nil
+	case !v.followsUnsettled(b):
+		return min(blockSize, max(leastStep, pageCeiling(room.Free/4))), nil
+	case bytes <= blockSize:
+		return 0, fmt.Errorf("%d bytes are needed and %d are free: %w", bytes, room.Free, syscall.ENOSPC)
 	}
-	return true, nil
+	return 0, s.checkFits(bytes)
 }
 
 func (v *Version) followsUnsettled(b *body) bool {
@@ -39,18 +48,34 @@ func (v *Version) followsUnsettled(b *body) bool {
 	return false
 }
 
-// mover frees a side's runs a block's worth at a time, each time after a sync of the body.
+// mover copies a side's runs. If it has a step, it frees that much at a time, each time after a sync of the body.
 type mover struct {
 	v      *Version
 	body   disk.File
+	step   int64
 	copied []record.Run
 	bytes  int64
 }
 
-func (m *mover) noteCopied(run record.Run) error {
-	if m.copied, m.bytes = append(m.copied, run), m.bytes+run.End-run.Offset; m.bytes < blockSize {
-		return nil
+func (m *mover) copy(run record.Run) error {
+	if m.step == 0 {
+		return m.v.copyRun(m.body, run)
 	}
+	for part := run; part.Offset < run.End; part.Offset = part.End {
+		part.End = min(run.End, part.Offset+m.step-m.bytes)
+		if err := m.v.copyRun(m.body, part); err != nil {
+			return err
+		}
+		if m.copied, m.bytes = append(m.copied, part), m.bytes+pageCeiling(part.End)-part.Offset; m.bytes >= m.step {
+			if err := m.free(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *mover) free() error {
 	if err := m.body.Sync(); err != nil {
 		return err
 	}

@@ -71,6 +71,33 @@ func TestAnAppendIsMovedIntoACrowdedFileWhereverThePowerGoes(t *testing.T) {
 	}
 }
 
+func TestAnAppendThatJustFitsIsNeverInTwoPlacesWhole(t *testing.T) {
+	const free = blockSize / 2
+	for _, size := range []int{3 * blockSize / 4, 5*blockSize/4 + 100} {
+		for writes, finished := 0, false; !finished; writes++ {
+			r := newRig(t, 1)
+			old, more := r.data(blockSize+100), r.data(size)
+			base := r.stored(old)
+			v, want := r.seal(r.edit(base, more, int64(len(old)))), slices.Concat(old, more)
+			base.Close()
+			r.crowd(free)
+			r.medium.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: bodiesDir, Err: syscall.ENOSPC, Skip: writes})
+			_, err := v.Apply()
+			finished = err == nil
+			side, body, twice := r.file(draftPath(v.ID(), "a")), r.file(Path(v.Manifest().Body)), 0
+			for at := blockSize; at+pageSize <= min(len(side), len(body)); at += pageSize {
+				if !isZero(side[at:at+pageSize]) && !isZero(body[at:at+pageSize]) {
+					twice += pageSize
+				}
+			}
+			require.LessOrEqual(t, twice, free/2)
+			r.requireReads(want, v)
+			r.medium.Heal()
+			requireSame(t, want, r.file(Path(r.apply(v).Body)))
+		}
+	}
+}
+
 func TestAnEditThatWasHalfMovedStillReads(t *testing.T) {
 	r := newRig(t, 1)
 	old, more := r.data(blockSize), r.data(3*blockSize)

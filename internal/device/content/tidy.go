@@ -153,7 +153,7 @@ func (s *Store) redoBody(b *body) error {
 	s.mu.Unlock()
 	slices.SortFunc(applied, func(a, b *Version) int { return cmp.Compare(a.state.Order, b.state.Order) })
 	for _, v := range applied {
-		if err := v.copyPages(b, false); err != nil {
+		if err := v.copyPages(b, 0); err != nil {
 			return err
 		}
 	}

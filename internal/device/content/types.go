@@ -47,6 +47,8 @@ type Config struct {
 	// byte is quarantined or overwritten until it succeeds, so a device whose
 	// index may be stale refuses here until it has caught up.
 	Fetch func(ctx context.Context, name Name, hash wire.Hash, size int) ([]byte, error)
+	// Admit, if set, may refuse a new draft.
+	Admit func() error
 	// Damaged, if set, hears of damage to a version, repaired or not.
 	Damaged func(Damage)
 	// Hashed, if set, hears of each full block of a draft that is still being

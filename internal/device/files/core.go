@@ -98,7 +98,7 @@ func Open(cfg Config) (*Core, error) {
 	doubtful := condition != index.Sound || c.inDoubt()
 	c.store, recovered, err = content.Open(content.Config{
 		Disk: cfg.Disk, Memory: cfg.Memory, Buffers: cfg.Buffers, Quarantine: c.quarantine, Random: c.random, Descriptors: cfg.Descriptors / 2,
-		Fetch: c.fetch, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
+		Fetch: c.fetch, Admit: c.admitSave, Damaged: c.noteDamage, Hashed: c.noteHashed, Untidy: c.unsettled.raise,
 		BodiesMissing: c.anchor.Found == "", Reached: c.anchor.Found.Order(), IndexIsBehind: doubtful,
 		Harmed: func(behind bool) func() error { return c.suspectOrphans(doubtful, behind) },
 	})

@@ -126,15 +126,15 @@ func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, 
 		c.locked(func() {
 			var ids []uint64
 			more = false
-			seen := 0
+			seen, bytes := 0, 0
 			for key, value := range c.index.From(prefix, start) {
-				if more = len(ids) == chunk || seen == 16*chunk; more {
+				if more = len(ids) == chunk || seen == 16*chunk || bytes > maxDecoded; more {
 					start = slices.Clone(key)
 					break
 				}
 				seen++
 				if p, plain := entry.Skim(value); !plain || skim(lastPart(key), p) {
-					ids = append(ids, lastPart(key))
+					ids, bytes = append(ids, lastPart(key)), bytes+len(value)
 				}
 			}
 			for _, id := range ids {
@@ -148,10 +148,10 @@ func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, 
 
 // inChunks visits items, a chunk to each transaction. The core must not be locked.
 func inChunks[T any](c *Core, items []T, visit func(T)) {
-	for part := range slices.Chunk(items, chunk) {
+	for len(items) > 0 {
 		c.locked(func() {
-			for _, item := range part {
-				visit(item)
+			for done := 0; len(items) > 0 && done < chunk && (done == 0 || c.decoded <= maxDecoded); done, items = done+1, items[1:] {
+				visit(items[0])
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
@@ -48,6 +49,8 @@ func (e *file) inode() uint64 {
 // so that no other code has to remember them.
 type ledger struct {
 	loaded  map[key]*file // Outlives the transaction, as a cache.
+	decoded int           // Bytes that have gone into it, or more.
+	piledUp *atomic.Bool
 	dirty   []*file
 	todo    []*file                // Entries that may have something to publish or follow.
 	again   []*file                // To revisit once the entry in hand is off that list.
@@ -57,10 +60,15 @@ type ledger struct {
 	pending []func() // To run once the core is unlocked.
 }
 
-// maxLoaded entries are kept decoded: enough for a commit and its directories.
-const maxLoaded = 2 * wire.MaxCommitOps
+// maxLoaded entries are kept decoded: enough for a commit and its directories. One of a huge file takes megabytes.
+const maxLoaded, maxDecoded = 2 * wire.MaxCommitOps, 16 << 20
 
-func newLedger() ledger { return ledger{loaded: map[key]*file{}, bodies: map[uint64]bodyUses{}} }
+// maxPiled is when a write waits for its file's earlier saves to be applied. Until then each save stores them all again.
+const maxPiled = 2 << 20
+
+func newLedger() ledger {
+	return ledger{piledUp: new(atomic.Bool), loaded: map[key]*file{}, bodies: map[uint64]bodyUses{}}
+}
 
 // peek returns an entry as of the last transaction, or nil.
 func (c *Core) peek(k key) *entry.Entry {
@@ -68,6 +76,7 @@ func (c *Core) peek(k key) *entry.Entry {
 	if value == nil {
 		return nil
 	}
+	c.decoded += len(value)
 	e, err := entry.Decode(value)
 	if err != nil {
 		panic(fmt.Sprintf("files: entry %x passed its checksum but cannot be read: %v", k.id, err))
@@ -165,8 +174,8 @@ func (c *Core) unlock() {
 	c.recordSpace()
 	c.dirty = nil
 	c.watchers.endTransaction()
-	if len(c.loaded) > maxLoaded {
-		c.loaded = map[key]*file{}
+	if len(c.loaded) > maxLoaded || c.decoded > maxDecoded {
+		c.loaded, c.decoded = map[key]*file{}, 0
 	}
 	changed, pending := c.index.Commit(), c.pending
 	c.pending = nil
@@ -216,7 +225,11 @@ func (c *Core) record(e *file) {
 		e.Turn = 0
 		delete(c.loaded, e.key)
 	} else {
-		c.index.Put(entryTable.in(e.folder, e.id), e.Encode())
+		value := e.Encode()
+		if c.decoded += len(value); len(e.Earlier) > 1 && len(value) > maxPiled {
+			c.piledUp.Store(true)
+		}
+		c.index.Put(entryTable.in(e.folder, e.id), value)
 	}
 	if is := !forgotten && needsRecovery(e); e.recorded == nil || is != e.unsettled {
 		e.unsettled = is

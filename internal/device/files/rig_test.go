@@ -102,6 +102,14 @@ func (s *servers) commit(device string, request *wire.CommitRequest) *wire.Commi
 	return reply
 }
 
+// frozen returns the one deferral that is the answer to uploads too.
+func (s *servers) frozen() error {
+	if deferral := s.defers.Load(); deferral.GetReason() == wire.Frozen {
+		return deferral.Err()
+	}
+	return nil
+}
+
 func (s *servers) revisions() (all []*wire.Revision) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -148,6 +156,7 @@ type member struct {
 	wrap       func(disk.FS) disk.FS
 	permission wire.Permission
 	budget     int64
+	memory     int64
 	crashed    bool
 	process    files.Process // Zero gives each call a process of its own.
 
@@ -221,7 +230,7 @@ func (m *member) start() {
 	if m.wrap != nil {
 		fsys = m.wrap(fsys)
 	}
-	cfg := files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{&m.servers.editors}, Kernel: editors{}, Device: m.name, Budget: m.budget, Random: m.servers.newRandom()}
+	cfg := files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{&m.servers.editors}, Kernel: editors{}, Device: m.name, Budget: m.budget, QueueMemory: m.memory, Random: m.servers.newRandom()}
 	if m.outside != nil {
 		cfg.Outside = m.outside.Boot()
 	}
@@ -291,6 +300,9 @@ func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (
 
 func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*wire.MissingReply, error) {
 	g.asked.Add(1)
+	if err := g.servers.frozen(); err != nil {
+		return nil, err
+	}
 	if g.holdUploads {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -304,6 +316,9 @@ func (g *gateway) Missing(ctx context.Context, request *wire.MissingRequest) (*w
 func (*gateway) Keep(context.Context, *wire.KeepRequest) error { return nil }
 
 func (g *gateway) Put(ctx context.Context, request *wire.PutBlockRequest) error {
+	if err := g.servers.frozen(); err != nil {
+		return err
+	}
 	if g.holdUploads {
 		<-ctx.Done()
 		return ctx.Err()

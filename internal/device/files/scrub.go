@@ -32,6 +32,7 @@ const (
 type auditor struct {
 	sweepMu   longLock            // One search for leftovers at a time. Taken before the core's lock.
 	leftovers map[uint64]struct{} // Bodies in which that search has found no use yet.
+	examined  map[*op]time.Time   // See examineResting.
 }
 
 // scrub is one pass over the stored files.

@@ -58,6 +58,9 @@ func (c *Core) Status() report.Status {
 			s.Add("", "%s: %v. Check the disk and its free space; Vouch keeps trying", what, err)
 		}
 	}
+	if c.admitSave() != nil {
+		s.Add("", "new saves fail with \"no space left\", because the unsent ones take all the memory that the client may use. That ends as they are sent or discarded")
+	}
 	if c.halted && !c.distrusted {
 		s.Add("", "changes from other devices are waiting, because the disk cannot record them. Check the disk and its free space")
 	}

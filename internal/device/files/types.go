@@ -39,6 +39,8 @@ type Config struct {
 	Self    Process // The client's own, if Processes can describe it.
 	// Budget is the most bytes of content to keep. Zero means as many as fit.
 	Budget int64
+	// QueueMemory, if positive, is the most that unsent changes may take. No save begins past it.
+	QueueMemory int64
 	// Descriptors, if positive, is how many the process may have. Files that programs hold open keep half at most.
 	Descriptors int
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"maps"
 	"time"
 )
 
@@ -69,12 +70,14 @@ func (c *Core) troubled() bool {
 
 // retry has another go at whatever failed.
 func (c *Core) retry() {
+	maps.DeleteFunc(c.examined, func(_ *op, at time.Time) bool { return time.Since(at) > examineAgain })
 	for k := range c.damaged {
 		if e := c.get(k); !e.exists() || e.Saved == nil || e.Saved.Partial {
 			delete(c.damaged, k) // Those bytes are gone.
 			c.announceChange()
 		} else if c.connected.Load() {
 			c.wantRepair(e)
+			c.examineResting(e)
 		}
 	}
 	if c.connected.Load() {

@@ -18,6 +18,8 @@ import (
 // maxReadFailures is how often a save's own disk may fail it before it counts as lost.
 const maxReadFailures = 2
 
+const damagedUnsent = "it was damaged on this disk before it could be sent"
+
 // upload reads the blocks of an op for the syncer.
 type upload struct {
 	core    *Core
@@ -190,7 +192,7 @@ func (u *upload) finish(err error) {
 	case err == nil:
 		o.failures = 0
 	case o.failures >= maxReadFailures, u.version == nil && o.failures > 0 && o.folder.Rebuilding: // Applications are waiting.
-		c.giveUp(o, "it was damaged on this disk before it could be sent")
+		c.giveUp(o, damagedUnsent)
 	}
 	c.outbox.FinishUpload(o, err)
 }

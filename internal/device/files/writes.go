@@ -65,5 +65,8 @@ func (c *Core) changeThrough(ctx context.Context, p Process, number Handle, chan
 	if err != nil {
 		return err
 	}
+	if c.piledUp.Load() && c.piledUp.Swap(false) {
+		_ = c.settle(false) // Status reports a failure.
+	}
 	return c.change(ctx, p, h.node, h, change)
 }

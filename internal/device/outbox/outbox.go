@@ -47,6 +47,7 @@ type Pending struct {
 	losses    int  // How often they have since lost some of them.
 	taken     bool // Some commit has had it.
 	from      *origin
+	weight    int64
 }
 
 // Op is a core's own type of op, which embeds a Pending.
@@ -87,6 +88,7 @@ type origin struct {
 	unlimited bool // Its last commit met no quota.
 	fewer     int  // If not zero, the most ops in a commit: more did not fit.
 	uploading int
+	weight    int64  // Of all its ops.
 	reading   bool   // A commit is between Take and Send.
 	barrier   uint64 // The position or turn of the last change that does more than set attributes.
 }
@@ -106,6 +108,8 @@ func (q *Queue[O]) Push(o O) {
 	if p.from = &q.origin; p.Op.Verb != wire.Op_SET_ATTRIBUTES {
 		q.Bar(p.Position)
 	}
+	p.weight = weightOf(p.Op)
+	q.weight += p.weight
 	i := len(q.Ops)
 	for i > 0 && q.Ops[i-1].pending().Position > o.pending().Position {
 		i--
@@ -131,7 +135,12 @@ func (q *Queue[O]) Idle() bool {
 // Compact forgets the Gone ops among the first ones.
 func (q *Queue[O]) Compact(first int) {
 	first = min(first, len(q.Ops))
-	kept := slices.DeleteFunc(q.Ops[:first], func(o O) bool { return o.pending().State == Gone })
+	kept := slices.DeleteFunc(q.Ops[:first], func(o O) bool {
+		if o.pending().State == Gone {
+			q.weight -= o.pending().weight
+		}
+		return o.pending().State == Gone
+	})
 	gone := first - len(kept)
 	copy(q.Ops[gone:], kept)
 	clear(q.Ops[:gone])
