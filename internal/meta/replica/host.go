@@ -269,7 +269,7 @@ func (h *Host) Ready() error {
 		return errors.New("still learning the cluster map")
 	}
 	if r.stuck.Load() {
-		return errors.New("the disk has not finished a write for several seconds")
+		return errors.New("the disk has not finished a write or a read for several seconds")
 	}
 	for _, g := range *r.groups.Load() {
 		if problem := g.status.Load().Problem; problem != "" && problem != notHosted {

@@ -43,10 +43,11 @@ func (g *group) samplePace(commit uint64) {
 
 // judgePace renews this server's verdicts on its peers, and weighs theirs on it. It runs on each tick.
 func (r *run) judgePace() {
-	var signs consensus.Signs
+	signs := consensus.Signs{ReadTicks: r.store.ReadTicks()}
 	if r.writing {
 		signs.WriteTicks = r.writeTicks
 	}
+	r.stuck.Store(max(signs.WriteTicks, signs.ReadTicks) >= stuckTicks)
 	for _, g := range *r.groups.Load() {
 		signs.Leads = signs.Leads || g.replica.Leads()
 	}
@@ -65,7 +66,8 @@ func (r *run) judgePace() {
 	aside := r.standing.Tick(signs)
 	if aside && !r.aside && signs.Leads {
 		r.cfg.Logger.Warn("this server is slow, and hands its groups to its peers",
-			"peers_that_it_trails", signs.Trailed, "write_in_hand", time.Duration(signs.WriteTicks)*consensus.TickInterval)
+			"peers_that_it_trails", signs.Trailed, "write_in_hand", time.Duration(signs.WriteTicks)*consensus.TickInterval,
+			"read_in_hand", time.Duration(signs.ReadTicks)*consensus.TickInterval)
 	}
 	r.aside = aside
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A write that takes stuckTicks makes the server unready.
+	// A read or a write that takes stuckTicks makes the server unready.
 	stuckTicks     = 30
 	scrubPause     = time.Hour
 	complaintTicks = 50
@@ -187,7 +187,6 @@ func (r *run) tick() {
 		r.writeTicks++
 	}
 	r.judgePace()
-	r.stuck.Store(r.writing && r.writeTicks >= stuckTicks)
 	layout := r.layout.Load()
 	for id, placement := range layout.placements {
 		if slices.Contains(placement.Servers, r.cfg.Name) {

@@ -53,6 +53,7 @@ func (p Pace) Verdict() (judged, trails bool) {
 // Signs are what a server knows of its own speed at one tick.
 type Signs struct {
 	WriteTicks int  // How long the write in hand has taken.
+	ReadTicks  int  // The same for the oldest read.
 	Judges     int  // Peers that have a verdict on it.
 	Trailed    int  // Those that find it trailing.
 	Leads      bool // Any group.
@@ -71,7 +72,7 @@ type Standing struct {
 // steps aside, and soon steps back, and groups do not pile up on one server.
 func (s *Standing) Tick(signs Signs) bool {
 	s.aside, s.forDisk = max(0, s.aside-1), max(0, s.forDisk-1)
-	if signs.WriteTicks >= slowWriteTicks {
+	if max(signs.WriteTicks, signs.ReadTicks) >= slowWriteTicks {
 		s.forDisk = slowDiskAside
 	}
 	if s.trailing++; signs.Trailed < 2 || 2*signs.Trailed <= signs.Judges {

@@ -77,3 +77,9 @@ func TestAServerThatIsSlowOnlyAsLeaderTriesEverMoreRarely(t *testing.T) {
 	asideAfter(s, Signs{Leads: true}, longestAside+1)
 	require.Equal(t, firstAside, asideAfter(s, slow, trailingTicks), "after a long time in good health")
 }
+
+func TestAServerStandsAsideForASlowRead(t *testing.T) {
+	var s Standing
+	require.False(t, s.Tick(Signs{ReadTicks: slowWriteTicks - 1, Leads: true}))
+	require.True(t, s.Tick(Signs{ReadTicks: slowWriteTicks, Leads: true}))
+}

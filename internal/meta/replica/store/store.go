@@ -47,6 +47,7 @@ type Store struct {
 	writes  uint64
 	spools  atomic.Uint64
 	cache   *blockCache
+	reads   reads
 }
 
 // Open opens the database, or makes an empty one.
@@ -59,6 +60,7 @@ func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
 	}
 	s = &Store{disk: d, cache: newBlockCache()}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.reads.newest.Store(&cohort{})
 	s.configure(logger)
 	if err := s.open(); err != nil {
 		s.fail(classify(err))
@@ -72,7 +74,7 @@ func (d *Disk) Open(logger *slog.Logger) (s *Store, err error) {
 
 func (s *Store) configure(logger *slog.Logger) {
 	s.options = &pebble.Options{
-		FS:                          &fusedFS{paddedFS{s.disk.fs}, func() bool { return s.ctx.Err() != nil }, s.fail},
+		FS:                          &fusedFS{timedFS{paddedFS{s.disk.fs}, &s.reads}, func() bool { return s.ctx.Err() != nil }, s.fail},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		Merger:                      chainMerger,
 		Logger:                      pebbleLogger{logger},
