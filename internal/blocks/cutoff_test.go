@@ -1,12 +1,10 @@
 package blocks
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -19,8 +17,8 @@ func TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus(t *te
 	require.ErrorContains(t, err, "cannot reach the control group")
 	_, err = c.peers.Status(t.Context(), server, &wire.BlockStatusRequest{})
 	require.NoError(t, err)
-	c.requireReadable()
 	c.meta.cutOff.Store(false)
+	c.requireReadable()
 	_, err = c.peers.List(t.Context(), server, &wire.ListBlocksRequest{})
 	require.NoError(t, err)
 }
@@ -29,9 +27,7 @@ func TestAServerThatWouldNotHearOfARemovalServesNoGateway(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	key := keyOf(c.save(1, 100)[0])
 	c.meta.cutOff.Store(true)
-	var fault error
-	if _, err := c.client.GetBlock(t.Context(), key.Folder, key.Hash); err == nil {
-		fault = errors.New("a gateway that may have been removed read a block")
-	}
-	known.Fails(t, "may have been removed", fault)
+	_, err := c.client.GetBlock(t.Context(), key.Folder, key.Hash)
+	require.Error(t, err, "a gateway that may have been removed read a block")
+	require.ErrorContains(t, c.nodes[0].running.Ready(), "cannot reach the control group")
 }

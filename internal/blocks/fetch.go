@@ -2,6 +2,8 @@ package blocks
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +17,9 @@ const (
 	fetchesAtOnce = 16
 	supplyTime    = 10 * time.Second
 )
+
+// errAbandoned ends a pull whose caller has left. Those who shared it try again.
+var errAbandoned = errors.New("the fetch was abandoned")
 
 // fetch gets the blocks that this server lacks from the others, or failing
 // that from devices. Pulling means that a block travels once, however many of
@@ -32,11 +37,26 @@ func (s *Server) fetch(ctx context.Context, current *session, request *wire.Prob
 			wanted[i].Stamp = request.Stamps[i]
 		}
 	}
+	if request.Spare {
+		wanted = s.withinShares(current.store, wanted)
+	}
 	if lost := s.referenced(ctx, s.pull(ctx, current.store, wanted)); len(lost) > 0 {
 		s.askDevices(ctx, lost)
 		s.pull(ctx, current.store, lost)
 	}
 	return current.repairer.Answer(keys, request.Stamps, request.Depth)
+}
+
+// withinShares leaves out the new blocks of folders that the reserve has stopped here, or they would fill it for everyone.
+func (s *Server) withinShares(store *pack.Store, blocks []pack.Block) []pack.Block {
+	_, stopped := s.reserve.State(diskOf(store))
+	return slices.DeleteFunc(blocks, func(block pack.Block) bool {
+		if !slices.Contains(stopped, block.Key.Folder) {
+			return false
+		}
+		found, _ := store.Look(block.Key)
+		return found.State == wire.CopyState_ABSENT
+	})
 }
 
 // pull returns the blocks for which no server gave a good copy.
@@ -50,7 +70,10 @@ func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Bloc
 		s.fetchSlots <- struct{}{}
 		pulls.Go(func() {
 			defer func() { <-s.fetchSlots }()
-			_, err, _ := s.fetches.Do(string(block.Key.Append(nil)), func() (any, error) { return nil, s.pullOne(ctx, store, block) })
+			err := errAbandoned
+			for errors.Is(err, errAbandoned) && ctx.Err() == nil {
+				_, err, _ = s.fetches.Do(string(block.Key.Append(nil)), func() (any, error) { return nil, s.pullOne(ctx, store, block) })
+			}
 			if err != nil && ctx.Err() == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -68,7 +91,9 @@ func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Bloc
 		return nil
 	}
 	found, err := s.peers.GetBlock(ctx, block.Key.Folder, block.Key.Hash)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return errAbandoned
+	} else if err != nil {
 		return err
 	}
 	block.Data, block.Compressed = found.Smallest()

@@ -57,19 +57,35 @@ func (c *collected) putRepaired(store *pack.Store, block pack.Block, now time.Ti
 
 // referenced leaves out the blocks that no revision names, which may have just been collected. In doubt, a block stays.
 func (s *Server) referenced(ctx context.Context, blocks []pack.Block) []pack.Block {
+	garbage := s.garbageAmong(ctx, blocks)
+	return slices.DeleteFunc(blocks, func(block pack.Block) bool { return garbage[block.Key] })
+}
+
+// collectable picks out the blocks that a collector would delete, but for their age. It takes the same steps.
+func (s *Server) collectable(ctx context.Context, blocks []pack.Block) map[wire.BlockKey]bool {
 	ctx, cancel := context.WithTimeout(ctx, referenceTime)
 	defer cancel()
-	byShard := map[uint32][]wire.BlockKey{}
-	for _, block := range blocks {
+	floors := map[uint32]uint64{}
+	return s.garbageAmong(ctx, slices.DeleteFunc(blocks, func(block pack.Block) bool {
 		shard := wire.ShardOf(block.Key.Folder)
-		byShard[shard] = append(byShard[shard], block.Key)
+		if _, asked := floors[shard]; !asked {
+			floors[shard], _ = s.meta.Epoch(ctx, shard) // Zero spares them all.
+		}
+		return block.Stamp >= floors[shard]
+	}))
+}
+
+func (s *Server) garbageAmong(ctx context.Context, blocks []pack.Block) map[wire.BlockKey]bool {
+	keys := make([]wire.BlockKey, len(blocks))
+	for i, block := range blocks {
+		keys[i] = block.Key
 	}
-	garbage := map[wire.BlockKey]bool{}
-	for shard, keys := range byShard {
-		unreferenced, err := s.meta.Unreferenced(ctx, shard, keys)
-		for _, key := range unreferenced {
-			garbage[key] = err == nil
+	found := map[wire.BlockKey]bool{}
+	for part := range slices.Chunk(keys, wire.MaxBlockBatch) {
+		garbage, _ := s.garbage(ctx, part)
+		for _, key := range garbage {
+			found[key] = true
 		}
 	}
-	return slices.DeleteFunc(blocks, func(block pack.Block) bool { return garbage[block.Key] })
+	return found
 }

@@ -3,6 +3,7 @@ package blocks
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,43 @@ func TestADeleteFromAnotherHistoryIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, report.Unreachable, 3)
 	require.NoError(t, c.copiesOf(blocks, 3)())
+}
+
+func TestAServerThatWasAwayCopiesNoFreedGarbageBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	garbage := c.upload(5, 500)
+	c.save(5, 500)
+	c.eventually("three copies", c.copiesOf(garbage, 3))
+	c.eventually("at rest", c.settled)
+	for _, n := range c.nodes[1:] { // As after a collection that they have forgotten.
+		n.stop()
+	}
+	_, _ = c.meta.RaiseFloor(t.Context(), testShard)
+	for _, n := range c.nodes[1:] {
+		n.wipe()
+		c.start(n)
+	}
+	c.awaitReady(c.nodes...)
+	c.eventually("at rest", c.settled)
+	require.NoError(t, c.copiesOf(garbage, 1)())
+}
+
+func TestExpiryGoesOnWhileAServerIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, func(cfg *Config) { cfg.CollectEvery, cfg.ReplaceAfter = 50*time.Millisecond, 100*time.Millisecond })
+	expiring := c.save(5, 100)
+	c.nodes[testShard].stop() // The shard's queue is its share.
+	c.meta.locked(func() {
+		for _, block := range expiring {
+			delete(c.meta.retained, keyOf(block))
+			c.meta.released = append(c.meta.released, keyOf(block))
+		}
+	})
+	require.Eventually(t, func() bool {
+		left, _, _ := c.meta.Released(t.Context(), testShard)
+		return len(left) == 0
+	}, time.Minute, 20*time.Millisecond)
 }
 
 func TestDevicesAreAskedOnlyForBlocksThatARevisionNames(t *testing.T) {

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"vouch/internal/blocks/pack"
-	"vouch/internal/identity"
+	"vouch/internal/meta/tunnel"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
 // Register adds the server's calls to mux.
 func (s *Server) Register(mux *rpc.Mux) {
+	tunnel.Offer(mux, s.cfg.Dialer, s.meta.Map)
 	wire.StoreBlocks.HandleLater(mux, s.store)
 	handle(s, mux, wire.ReadBlock, s.read)
 	handle(s, mux, wire.ProbeBlocks, s.probe)
@@ -27,9 +28,9 @@ func (s *Server) Register(mux *rpc.Mux) {
 func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, Reply],
 	serve func(context.Context, *session, *Request) (*Reply, error),
 ) {
-	call.Handle(mux, func(ctx context.Context, conn *rpc.Conn, request *Request) (*Reply, error) {
+	call.Handle(mux, func(ctx context.Context, _ *rpc.Conn, request *Request) (*Reply, error) {
 		if _, onlyStatus := any(request).(*wire.BlockStatusRequest); !onlyStatus {
-			if err := s.checkAdmin(conn); err != nil {
+			if err := s.checkInTouch(); err != nil {
 				return nil, err
 			}
 		}
@@ -43,10 +44,10 @@ func handle[Request, Reply any](s *Server, mux *rpc.Mux, call rpc.Call[Request, 
 	})
 }
 
-// checkAdmin keeps administrators from the blocks while this server would not hear of their removal.
-func (s *Server) checkAdmin(conn *rpc.Conn) error {
-	if conn.Peer().Role == identity.Admin && !s.meta.InTouch() {
-		return rpc.Errorf(rpc.Unavailable, "block server %s cannot reach the control group, so it cannot tell who is an administrator", s.cfg.Name)
+// checkInTouch keeps everyone from the blocks while this server would not hear of their removal.
+func (s *Server) checkInTouch() error {
+	if !s.meta.InTouch() {
+		return rpc.Errorf(rpc.Unavailable, "block server %s cannot reach the control group, so it cannot tell who has been removed", s.cfg.Name)
 	}
 	return nil
 }
@@ -211,6 +212,8 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
 		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
 		reply.Problem = problemOf(current)
+	} else if !s.meta.InTouch() {
+		reply.Full = true // It takes no copies for now, and has lost none.
 	}
 	return reply, err
 }

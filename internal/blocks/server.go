@@ -67,12 +67,14 @@ type session struct {
 // gatherTime bounds a busy server to 250 fsyncs a second, and adds half as much to its median store.
 const gatherTime = 4 * time.Millisecond
 
+const repairPatience = time.Second
+
 var errOpening = rpc.Errorf(rpc.Unavailable, "the block store is being opened")
 
 // Open prepares a server. Run opens the store, which can take long if the
 // index has to be rebuilt.
 func Open(cfg Config) (*Server, error) {
-	return open(cfg, metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir}))
+	return open(cfg, metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir, Relayed: true}))
 }
 
 func open(cfg Config, meta metadata) (*Server, error) {
@@ -124,6 +126,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, store.Close()) }()
 	repairer, err := repair.New(repair.Config{
 		Name: cfg.Name, Store: store, Peers: s.peers, Layout: s.peers.Layout, ReplaceAfter: cfg.ReplaceAfter,
+		Patience: repairPatience, Collectable: s.collectable,
 		Clock: cfg.Clock, Logger: cfg.Logger, Copied: s.metrics.copied, Dropped: s.metrics.handedOver,
 		Garbage: func(ctx context.Context, keys []wire.BlockKey) []wire.BlockKey {
 			garbage, _ := s.garbage(ctx, keys)
@@ -148,7 +151,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { repairer.Run(ctx) })
 	current.users.Go(func() { s.meta.Witness(ctx) })
 	current.users.Go(func() { s.scrub(ctx, store) })
-	current.users.Go(func() { s.collect(ctx, store) })
+	current.users.Go(func() { s.collect(ctx, store, repairer) })
 	current.users.Go(func() { s.flush(ctx, store) })
 	current.users.Go(func() { s.renewFilter(ctx, store) })
 	current.users.Go(func() { s.followMissing(ctx, store, &current.missing) })
@@ -188,7 +191,7 @@ func (s *Server) Ready() error {
 		return err
 	}
 	defer current.users.Done()
-	return cmp.Or(current.store.Trouble(), current.repairer.CaughtUp())
+	return cmp.Or(current.store.Trouble(), current.repairer.CaughtUp(), s.checkInTouch())
 }
 
 // figures returns what the metrics show, or nothing while the store is closed.

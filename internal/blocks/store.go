@@ -19,7 +19,7 @@ const (
 
 // store checks blocks on their connection's goroutine, and the one that fsyncs them replies.
 func (s *Server) store(conn *rpc.Conn, request *wire.StoreBlocksRequest, reply func(*wire.ProbeReply, error)) {
-	if err := s.checkAdmin(conn); err != nil {
+	if err := s.checkInTouch(); err != nil {
 		reply(nil, err)
 		return
 	}

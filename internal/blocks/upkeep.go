@@ -64,8 +64,8 @@ func (s *Server) renewFilter(ctx context.Context, store *pack.Store) {
 
 // collect looks only at what changed: blocks that were stored here a grace
 // period ago, and blocks whose last revision has expired.
-func (s *Server) collect(ctx context.Context, store *pack.Store) {
-	collector := collect.Collector{Meta: s.meta, Blocks: s.peers}
+func (s *Server) collect(ctx context.Context, store *pack.Store, repairer *repair.Repairer) {
+	collector := collect.Collector{Meta: s.meta, Blocks: s.peers, Gone: repairer.Gone}
 	s.every(ctx, s.cfg.CollectEvery, "collection", func() error {
 		asking, cancel := context.WithTimeout(ctx, collectTime)
 		defer cancel()

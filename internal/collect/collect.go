@@ -61,6 +61,8 @@ type Servers interface {
 type Collector struct {
 	Meta   Metadata
 	Blocks Servers
+	// Gone, if set, reports a server that has been down too long to wait for. Its patrol finds what it missed.
+	Gone func(server string) bool
 }
 
 // Report is what a collection did.
@@ -142,16 +144,20 @@ func (r *round) summary() Report {
 	return report
 }
 
+func (r *round) present() []*wire.Server {
+	return slices.DeleteFunc(slices.Clone(r.layout.Servers), func(s *wire.Server) bool { return r.Gone != nil && r.Gone(s.Name) })
+}
+
 // shardsOf shares out the shards' queues of released blocks among the block servers.
 func (r *round) shardsOf(server string) []uint32 {
-	servers := r.layout.Servers
+	servers := r.present()
 	return slices.DeleteFunc(slices.Clone(r.shards), func(shard uint32) bool {
 		return len(servers) == 0 || servers[int(shard)%len(servers)].Name != server
 	})
 }
 
 // takeReleased collects the blocks whose last revision has expired. A page
-// stays queued until each of its homes has been told.
+// stays queued until each of its homes has been told, or is gone.
 func (r *round) takeReleased(ctx context.Context, shard uint32) error {
 	for {
 		keys, through, err := r.Meta.Released(ctx, shard)
@@ -212,7 +218,7 @@ func (r *round) collect(ctx context.Context, shard uint32, keys []wire.BlockKey,
 		if err != nil {
 			return false, fmt.Errorf("find the garbage in shard %d: %w", shard, err)
 		}
-		for _, server := range r.layout.Servers {
+		for _, server := range r.present() {
 			request := &wire.DeleteBlocksRequest{Floor: raised.epoch, History: raised.mark, GraceNs: int64(r.grace)}
 			for _, key := range garbage {
 				if r.only != 0 || server.Name == holder || placement.Has(r.layout.Homes(placement.PartitionOf(key.Hash)), server.Name) {

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/heap"
 	"vouch/internal/identity"
 	"vouch/internal/meta/metaclient"
+	"vouch/internal/meta/tunnel"
 	"vouch/internal/rpc"
 	"vouch/internal/warmup"
 	"vouch/internal/wire"
@@ -143,6 +144,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewaySupply.Handle(mux, s.supplyPeer)
 	wire.GatewayWant.Handle(mux, s.restore)
 	wire.GatewayObserve.Handle(mux, s.stats)
+	tunnel.Offer(mux, s.cfg.Dialer, s.meta.Map)
 }
 
 // Run follows the cluster until ctx ends, then closes everything.

@@ -259,7 +259,7 @@ func TestRolesAndBadRequestsAreRefused(t *testing.T) {
 	require.Equal(t, rpc.Denied, code(wire.MetaCommit.Do(c.ctx, device, &wire.CommitBatch{Shard: 1})))
 	require.Equal(t, rpc.Denied, code(wire.MetaLocate.Do(c.ctx, device, &wire.LocateRequest{})))
 	require.Equal(t, rpc.Denied, code(wire.MetaTunnel.Do(c.ctx, device, &wire.TunnelRequest{Address: c.seeds[1]})))
-	detour := tunnel.Through(c.newcomer(identity.Block, "block1"), c.seeds[0])
+	detour := tunnel.Through(c.newcomer(identity.Block, "block1"), c.seeds[0], identity.Meta)
 	_, err := detour.DialRaw(c.ctx, rpctest.Listen(t).Addr().String())
 	require.Equal(t, rpc.NotFound, rpc.CodeOf(err), "a tunnel to anything but a metadata server")
 	tunnelled := detour.Client(c.seeds[1], identity.Meta, nil)

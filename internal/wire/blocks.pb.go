@@ -364,7 +364,8 @@ type ProbeRequest struct {
 	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Stamps        []uint64               `protobuf:"varint,2,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // None, or one for each key.
 	Depth         ProbeRequest_Depth     `protobuf:"varint,3,opt,name=depth,proto3,enum=vouch.ProbeRequest_Depth" json:"depth,omitempty"`
-	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"` // Each copy's grace starts again.
+	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"`   // Each copy's grace starts again.
+	Spare         bool                   `protobuf:"varint,11,opt,name=spare,proto3" json:"spare,omitempty"` // In a fetch: each block has two copies that stay, so the reserve may turn it away.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +424,13 @@ func (x *ProbeRequest) GetDepth() ProbeRequest_Depth {
 func (x *ProbeRequest) GetKeep() bool {
 	if x != nil {
 		return x.Keep
+	}
+	return false
+}
+
+func (x *ProbeRequest) GetSpare() bool {
+	if x != nil {
+		return x.Spare
 	}
 	return false
 }
@@ -1226,13 +1234,14 @@ const file_blocks_proto_rawDesc = "" +
 	"\x05large\x18\x02 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
-	"compressed\"\xab\x01\n" +
+	"compressed\"\xc1\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +
 	"\x05depth\x18\x03 \x01(\x0e2\x19.vouch.ProbeRequest.DepthR\x05depth\x12\x12\n" +
 	"\x04keep\x18\n" +
-	" \x01(\bR\x04keep\"*\n" +
+	" \x01(\bR\x04keep\x12\x14\n" +
+	"\x05spare\x18\v \x01(\bR\x05spare\"*\n" +
 	"\x05Depth\x12\t\n" +
 	"\x05INDEX\x10\x00\x12\n" +
 	"\n" +

@@ -125,6 +125,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 	r := new(ProbeRequest)
 	r.Depth = m.Depth
 	r.Keep = m.Keep
+	r.Spare = m.Spare
 	if rhs := m.Keys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -547,6 +548,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 		return false
 	}
 	if this.Keep != that.Keep {
+		return false
+	}
+	if this.Spare != that.Spare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1159,6 +1163,16 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Spare {
+		i--
+		if m.Spare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Keep {
 		i--
@@ -2030,6 +2044,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	if m.Keep {
+		n += 2
+	}
+	if m.Spare {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2978,6 +2995,26 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Keep = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5389,6 +5426,26 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Keep = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

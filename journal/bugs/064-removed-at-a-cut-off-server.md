@@ -6,10 +6,16 @@
 
 **Cause.** A lease had been rejected because `cluster status` and `recover` must work without one. Only those calls need that.
 
-**Fix.** A block server that has had no confirmed map for ten seconds answers an administrator nothing but its status.
+**Fix.** A block server that has had no confirmed map for ten seconds answers nobody anything but its status.
 
-**Cost.** `fsck`, `gc` and backups count such a server as unreachable.
+For servers, a lease alone would stop saves in a partial cut. So a block server that reaches no metadata server tunnels to one through a gateway or another block server, which can neither read nor forge what passes.
+It tells its peers that it is full, not that it is down, so that an outage of the metadata starts no sweeps.
 
-**Left, and not attempted.** A removed gateway or block server still gets in at a cut-off block server: a lease there would stop saves in a partial cut. An upgraded cluster admits holders of the old signing key until its first rotation, since no record says whose keys are good. A gateway's list of the others is not signed.
+**Cost.** `fsck`, `gc` and backups count such a server as unreachable. Repair pauses while the control group has no leader.
 
-**Test.** `TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus`. `TestAServerThatWouldNotHearOfARemovalServesNoGateway` is marked as known to fail.
+**Left.** A gateway's list of the others is not signed.
+
+An upgraded cluster admits holders of the old signing key until its first rotation, and no program can end that by itself. The release that gave every administrator that key recorded nothing of who they were,
+so a thief and an administrator who has yet to run a command show the same things. Someone has to name those who stay, which is `authority rotate --keep`.
+
+**Tests.** `TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus`, which no longer reads as a gateway during the cut; `TestAServerThatWouldNotHearOfARemovalServesNoGateway`; `TestBlockServersThatReachNoMetadataServerGoThroughGateways`.

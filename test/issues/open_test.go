@@ -4,5 +4,4 @@ import "vouch/internal/testbed/known"
 
 var open = []issue{
 	{"marker-shows-before-a-database-being-read", "DONE shows, but the catalogue", known.Fails},
-	{"restarted-block-server-copies-garbage-back", "back on the servers that had freed them", known.Races},
 }

@@ -91,6 +91,22 @@ func TestSavesFlowThroughAnyPartialCutOfOneServer(t *testing.T) {
 	}
 }
 
+// A block server serves nobody once it has been out of touch for 10 s, so it has to find another way.
+func TestBlockServersThatReachNoMetadataServerGoThroughGateways(t *testing.T) {
+	w := startWorld(t)
+	streams := w.startStreams(t)
+	awaitFlow(t, streams)
+	defer w.wires.mend()
+	for _, block := range []string{"block1", "block2", "block3", "block4"} {
+		for _, meta := range []string{"meta1", "meta2", "meta3"} {
+			w.wires.between(block, meta).set(true)
+			w.wires.between(meta, block).set(true)
+		}
+	}
+	time.Sleep(12 * time.Second)
+	t.Logf("the slowest save took %v", awaitFlow(t, streams))
+}
+
 // slots keeps tests from starting more clusters than the machine can run.
 var slots = make(chan struct{}, max(2, runtime.NumCPU()/4))
 

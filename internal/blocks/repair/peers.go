@@ -28,12 +28,17 @@ type peer struct {
 	failedAt time.Time // Of the first such question. Its last turn before that may be long ago.
 	replaced bool      // It has been down so long that stand-ins were called for.
 
+	slow bool // A call has outlasted Config.Patience, and no batch has been prompt since.
+
 	// The walk through what it is owed.
-	owing   bool // The list may have entries.
-	due     time.Time
-	retry   time.Duration
-	after   wire.BlockKey
-	remains bool // This walk has left entries behind, or more came in.
+	owing     bool // The list may have entries.
+	due       time.Time
+	retry     time.Duration
+	after     wire.BlockKey
+	remains   bool                   // This walk has left entries behind, or more came in.
+	again     map[wire.BlockKey]bool // Owed anew, during the batch in hand.
+	paying    bool                   // Its goroutine runs.
+	postponed postponed
 
 	// The blocks without a good copy that this walk and the last one met.
 	losing, lost float64
@@ -59,6 +64,14 @@ func (r *Repairer) isUp(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.peer(name).up
+}
+
+// Gone reports a server that has been unreachable for so long that others stand in for it.
+func (r *Repairer) Gone(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.peer(name)
+	return p.failed && r.cfg.Clock().Sub(p.failedAt).Abs() > r.cfg.ReplaceAfter
 }
 
 // takers returns who can take a copy at this moment.
@@ -167,7 +180,7 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.peers[request.Peer]; p != nil && p.seen.GetBoot() == request.PeerBoot {
-		reply.PeerServed = p.full || !p.awaitsSweep && !p.awaitsWalk && p.awaitsFeed <= r.fed
+		reply.PeerServed = p.full || !p.awaitsSweep && !p.awaitsWalk && p.postponed.wanted == 0 && p.awaitsFeed <= r.fed
 	} else if p != nil && request.Peer != r.cfg.Name {
 		p.up = false // Until Observe has checked its new boot.
 	}
@@ -212,8 +225,11 @@ func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	lostBlocks = uint64(math.Ceil(r.peer(r.cfg.Name).lost))
+	for _, p := range r.peers {
+		missing += (p.postponed.wanted + 1) / 2
+	}
 	if !r.unswept.any() && !slices.ContainsFunc(layout.Servers, func(s *wire.Server) bool { return !r.peer(s.Name).up }) {
-		return 0, lostBlocks
+		return missing, lostBlocks
 	}
 	mine, gaps := 0, 0
 	for _, p := range r.occupied() {
@@ -228,6 +244,6 @@ func (r *Repairer) exposure(copies uint64) (missing, lostBlocks uint64) {
 			}
 		}
 	}
-	missing = uint64(math.Ceil(float64(copies) * float64(gaps) / float64(2*max(mine, 1))))
+	missing += uint64(math.Ceil(float64(copies) * float64(gaps) / float64(2*max(mine, 1))))
 	return missing, lostBlocks
 }

@@ -48,8 +48,12 @@ type Config struct {
 	Peers        Peers
 	Layout       func() *placement.Layout
 	ReplaceAfter time.Duration
-	Clock        clock.Clock
-	Logger       *slog.Logger
+	// Patience is how long a small call may take before its server counts as slow. Zero waits for everyone.
+	Patience time.Duration
+	// Collectable, if set, picks out the blocks that no commit can name without stamping them again.
+	Collectable func(context.Context, []pack.Block) map[wire.BlockKey]bool
+	Clock       clock.Clock
+	Logger      *slog.Logger
 	// Garbage returns those of some blocks that no revision is known to name. It may be nil.
 	Garbage func(context.Context, []wire.BlockKey) []wire.BlockKey
 	// Copied and Dropped count copies made elsewhere, and handed over from here.
@@ -61,6 +65,8 @@ type Repairer struct {
 	cfg      Config
 	boot     uint64
 	dropping sync.Mutex
+	saving   sync.Mutex     // Orders the changes to what the store remembers.
+	payers   sync.WaitGroup // One for each slow server.
 
 	mu       sync.Mutex
 	peers    map[string]*peer
@@ -95,6 +101,8 @@ func New(cfg Config) (*Repairer, error) {
 // save must come before any record of progress, so that a crash cannot keep
 // the progress and lose the marks that it relied on.
 func (r *Repairer) save() error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
 	r.mu.Lock()
 	state := &wire.RepairState{Unswept: r.unswept.encode()}
 	for _, name := range slices.Sorted(maps.Keys(r.peers)) {
@@ -109,6 +117,7 @@ func (r *Repairer) save() error {
 
 // Run watches the other servers and works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
+	defer r.payers.Wait()
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watchers.Go(func() { r.watch(ctx) })
@@ -143,31 +152,22 @@ func (r *Repairer) Work(ctx context.Context) (more bool, err error) {
 	note(r.followFeed(ctx))
 	note(r.sweep(ctx))
 	for _, name := range names {
-		note(r.pay(ctx, name, placement.Has(layout.Servers, name)))
+		note(r.payOrLeave(ctx, name))
 	}
 	return more, err
 }
 
-// attend settles keys, and records what is left to do about them.
-func (r *Repairer) attend(ctx context.Context, keys []wire.BlockKey) (errands, error) {
-	owed, err := r.settle(ctx, keys)
+// attend settles keys, and records what is left to do about them. Unless it is patient, it waits for no slow server.
+func (r *Repairer) attend(ctx context.Context, keys []wire.BlockKey, patient bool) (errands, error) {
+	owed, err := r.settle(ctx, keys, patient)
 	if err != nil {
 		return nil, err
 	}
-	r.mu.Lock()
-	for name := range owed {
-		p := r.peer(name)
-		if !p.owing {
-			p.due = r.cfg.Clock().Add(firstRetry)
-		}
-		p.owing, p.remains = true, true
-	}
-	r.mu.Unlock()
 	if err := r.save(); err != nil {
 		return nil, err
 	}
 	for name, blocks := range owed {
-		if err := r.cfg.Store.Owe(name, keysOf(blocks)); err != nil {
+		if err := r.owe(name, blocks); err != nil {
 			return nil, err
 		}
 	}
@@ -205,7 +205,7 @@ func (r *Repairer) followFeed(ctx context.Context) (more bool, err error) {
 	}
 	news, err := r.cfg.Store.News(pack.Repair, NewsDelay, limit)
 	if err == nil && len(news.Keys) > 0 {
-		_, err = r.attend(ctx, news.Keys)
+		_, err = r.attend(ctx, news.Keys, false)
 	}
 	if err == nil && news.Through != r.fed {
 		err = r.cfg.Store.Pass(pack.Repair, news.Through)
@@ -231,64 +231,8 @@ func (r *Repairer) sweep(ctx context.Context) (more bool, err error) {
 	}
 	keys, err := r.nextSweep()
 	if err == nil {
-		_, err = r.attend(ctx, keys)
+		_, err = r.attend(ctx, keys, false)
 	}
 	r.finishSweep(err != nil)
 	return true, cmp.Or(err, r.save())
-}
-
-// pay settles the next batch of what a server is owed. One that has left the
-// map is not waited for: its blocks have other homes now.
-func (r *Repairer) pay(ctx context.Context, name string, inMap bool) (more bool, err error) {
-	r.mu.Lock()
-	p := r.peer(name)
-	wait := p.due.Sub(r.cfg.Clock())
-	available := name == r.cfg.Name || !inMap || p.up && !p.full
-	ready, after := p.owing && available && (wait <= 0 || wait > lastRetry), p.after
-	if ready && after == (wire.BlockKey{}) {
-		p.remains = false
-	}
-	r.mu.Unlock()
-	if !ready {
-		return false, nil
-	}
-	keys, err := r.cfg.Store.Owed(name, after, batchKeys)
-	if err != nil {
-		return false, err
-	}
-	more = len(keys) == batchKeys
-	if after = (wire.BlockKey{}); more {
-		after = keys[len(keys)-1]
-	}
-	owed, err := r.attend(ctx, keys)
-	if err != nil {
-		return false, err
-	}
-	still := map[wire.BlockKey]bool{}
-	var gone []wire.BlockKey
-	for _, b := range owed[name] {
-		if len(b.good) == 0 && !still[b.key] {
-			gone = append(gone, b.key)
-		}
-		still[b.key] = true
-	}
-	needed := len(gone)
-	if needed > 0 && name == r.cfg.Name && r.cfg.Garbage != nil { // A rebuilt index has entries for blocks that were collected.
-		needed -= len(r.cfg.Garbage(ctx, gone))
-	}
-	losing := float64(needed) / placement.Copies // Each holder of a bad copy counts it.
-	if err := r.cfg.Store.Forgive(name, slices.DeleteFunc(keys, func(key wire.BlockKey) bool { return still[key] })); err != nil {
-		return false, err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if p.after, p.losing = after, p.losing+losing; !more {
-		p.lost, p.losing = p.losing, 0
-		p.owing, p.awaitsWalk = p.remains, false
-		if p.retry = min(max(2*p.retry, firstRetry), lastRetry); !p.owing {
-			p.retry = 0
-		}
-		p.due = r.cfg.Clock().Add(p.retry)
-	}
-	return more, nil
 }

@@ -3,23 +3,48 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"vouch/internal/blocks/pack"
 	"vouch/internal/blocks/placement"
 	"vouch/internal/wire"
 )
 
-// callBytes bounds what one call makes another server read or fetch.
-const callBytes = 64 << 20
+const (
+	// callBytes bounds what one call makes another server read or fetch.
+	callBytes = 64 << 20
+	// patientBytes of that earn it Config.Patience again.
+	patientBytes = 16 << 20
+)
 
 // block is a local copy, and what is known of the others.
 type block struct {
 	pack.Copy
-	key   wire.BlockKey
-	good  map[string]bool
-	tried []*wire.Server // Those asked to fetch it.
+	key    wire.BlockKey
+	good   map[string]bool
+	tried  []*wire.Server  // Those asked to fetch it.
+	awaits map[string]bool // The slow servers that were not waited for.
+}
+
+// counted takes each slow server to have its copy, since it needs no stand-in while it is only slow.
+func (b *block) counted() map[string]bool {
+	if len(b.awaits) == 0 {
+		return b.good
+	}
+	all := maps.Clone(b.good)
+	maps.Copy(all, b.awaits)
+	return all
+}
+
+// round is one settling of some blocks.
+type round struct {
+	*Repairer
+	layout  *placement.Layout
+	patient bool
+	owed    errands
 }
 
 func (b *block) partition() placement.Partition { return placement.PartitionOf(b.key.Hash) }
@@ -38,23 +63,45 @@ func (e errands) add(b *block, servers ...*wire.Server) {
 //
 // Every question carries the local stamp, which the other copy then takes on.
 // So a copy that counts is as safe from a late delete as this one is.
-func (r *Repairer) settle(ctx context.Context, keys []wire.BlockKey) (errands, error) {
-	// Not the newest layout: a sweep covers only what differs from this one.
-	layout := r.swept
+func (r *Repairer) settle(ctx context.Context, keys []wire.BlockKey, patient bool) (errands, error) {
 	blocks, err := r.look(keys)
 	if err != nil {
 		return nil, err
 	}
-	r.survey(ctx, layout, blocks)
+	r.mu.Lock()
+	// Not the newest layout: a sweep covers only what differs from this one.
+	this := round{r, r.swept, patient || r.cfg.Patience == 0, errands{}}
+	r.mu.Unlock()
+	this.survey(ctx, blocks)
+	blocks = this.withoutGarbage(ctx, blocks)
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(len(a.good), len(b.good)) })
-	owed := errands{}
 	exposed := len(blocks)
 	if i := slices.IndexFunc(blocks, func(b *block) bool { return len(b.good) >= placement.Quorum }); i >= 0 {
 		exposed = i
 	}
-	r.spread(ctx, layout, blocks[:exposed], owed)
-	r.spread(ctx, layout, blocks[exposed:], owed)
-	return owed, cmp.Or(r.handOver(ctx, layout, blocks, owed), ctx.Err())
+	this.spread(ctx, blocks[:exposed], false)
+	this.spread(ctx, blocks[exposed:], !this.draining())
+	return this.owed, cmp.Or(this.handOver(ctx, blocks), ctx.Err())
+}
+
+func (r round) draining() bool {
+	return r.layout.Map.Server(r.cfg.Name).GetState() == wire.Server_DRAINING
+}
+
+// withoutGarbage leaves out what the others may have collected while this server was away. Its own copy waits for
+// collection, and a commit that stamps it again brings it back here. A draining server has to hand over all that it holds.
+func (r round) withoutGarbage(ctx context.Context, blocks []*block) []*block {
+	var short []pack.Block
+	for _, b := range blocks {
+		if len(b.counted()) < min(placement.Copies, len(r.layout.Servers)) {
+			short = append(short, pack.Block{Key: b.key, Stamp: b.Stamp})
+		}
+	}
+	if len(short) == 0 || r.cfg.Collectable == nil || r.draining() {
+		return blocks
+	}
+	garbage := r.cfg.Collectable(ctx, short)
+	return slices.DeleteFunc(blocks, func(b *block) bool { return garbage[b.key] })
 }
 
 func (r *Repairer) look(keys []wire.BlockKey) (blocks []*block, err error) {
@@ -78,18 +125,18 @@ func (r *Repairer) look(keys []wire.BlockKey) (blocks []*block, err error) {
 	return blocks, nil
 }
 
-func (r *Repairer) survey(ctx context.Context, layout *placement.Layout, blocks []*block) {
+func (r round) survey(ctx context.Context, blocks []*block) {
 	questions, canTake := errands{}, r.takers()
 	for _, b := range blocks {
-		questions.add(b, likelyHolders(layout, b.partition(), canTake)...)
+		questions.add(b, likelyHolders(r.layout, b.partition(), canTake)...)
 	}
 	delete(questions, r.cfg.Name)
-	r.ask(ctx, layout, questions, r.cfg.Peers.Probe, wire.ProbeRequest_INDEX, false)
+	r.ask(ctx, questions, r.cfg.Peers.Probe, &wire.ProbeRequest{}, false)
 }
 
 // spread has copies made. A server that fails to take one, whatever it says of
 // its health, is owed it, and the next server stands in.
-func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks []*block, owed errands) {
+func (r round) spread(ctx context.Context, blocks []*block, spare bool) {
 	for len(blocks) > 0 && ctx.Err() == nil {
 		fetches, canTake := errands{}, r.takers()
 		var again []*block
@@ -97,19 +144,20 @@ func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks 
 			// With no copy to make more from, asking further servers is no use.
 			sourceless := len(b.good) == 0 && len(b.tried) > 0
 			untried := func(s *wire.Server) bool { return canTake(s) && !sourceless && !placement.Has(b.tried, s.Name) }
-			order := layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return b.good[s.Name] || untried(s) })
-			fetch, owe := plan(order, b.good, untried)
+			counted := b.counted()
+			order := r.layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return counted[s.Name] || untried(s) })
+			fetch, owe := plan(order, counted, untried)
 			switch {
 			case len(fetch) > 0:
 				fetches.add(b, fetch...)
 				b.tried, again = append(b.tried, fetch...), append(again, b)
 			case len(b.good) == 0:
-				owed[r.cfg.Name] = append(owed[r.cfg.Name], b)
+				r.owed[r.cfg.Name] = append(r.owed[r.cfg.Name], b)
 			default:
-				owed.add(b, owe...)
+				r.owed.add(b, owe...)
 			}
 		}
-		r.ask(ctx, layout, fetches, r.cfg.Peers.Fetch, wire.ProbeRequest_INDEX, true)
+		r.ask(ctx, fetches, r.cfg.Peers.Fetch, &wire.ProbeRequest{Spare: spare}, true)
 		for name, asked := range fetches {
 			for _, b := range asked {
 				if b.good[name] {
@@ -123,21 +171,21 @@ func (r *Repairer) spread(ctx context.Context, layout *placement.Layout, blocks 
 
 // handOver drops the copies that belong elsewhere, once each heir has just
 // read its own under the same map.
-func (r *Repairer) handOver(ctx context.Context, layout *placement.Layout, blocks []*block, owed errands) error {
+func (r round) handOver(ctx context.Context, blocks []*block) error {
 	questions := errands{}
 	var strays []*block
 	for _, b := range blocks {
-		if others := heirs(layout, b.partition(), r.cfg.Name, b.good); others != nil {
+		if others := heirs(r.layout, b.partition(), r.cfg.Name, b.good); others != nil {
 			clear(b.good)
 			questions.add(b, others...)
 			strays = append(strays, b)
 		}
 	}
-	agreed := r.ask(ctx, layout, questions, r.cfg.Peers.Probe, wire.ProbeRequest_REREAD, true)
+	agreed := r.ask(ctx, questions, r.cfg.Peers.Probe, &wire.ProbeRequest{Depth: wire.ProbeRequest_REREAD}, true)
 
 	r.dropping.Lock()
 	defer r.dropping.Unlock()
-	agreed = agreed && r.cfg.Layout().Map.GetVersion() == layout.Map.GetVersion()
+	agreed = agreed && r.cfg.Layout().Map.GetVersion() == r.layout.Map.GetVersion()
 	var keys []wire.BlockKey
 	var floors []uint64
 	for _, b := range strays {
@@ -145,7 +193,7 @@ func (r *Repairer) handOver(ctx context.Context, layout *placement.Layout, block
 			// A copy stamped since carries a promise that the heirs have not taken on.
 			keys, floors = append(keys, b.key), append(floors, b.Stamp+1)
 		} else {
-			owed[r.cfg.Name] = append(owed[r.cfg.Name], b)
+			r.owed[r.cfg.Name] = append(r.owed[r.cfg.Name], b)
 		}
 	}
 	dropped, err := r.cfg.Store.Delete(keys, floors, 0)
@@ -167,25 +215,28 @@ func (r *Repairer) Answer(keys []wire.BlockKey, stamps []uint64, depth wire.Prob
 type probeCall func(context.Context, *wire.Server, *wire.ProbeRequest) (*wire.ProbeReply, error)
 
 // ask puts the questions to the servers that are up, and notes the good copies.
-// It reports whether all who answered have layout's map.
-func (r *Repairer) ask(ctx context.Context, layout *placement.Layout, questions errands,
-	call probeCall, depth wire.ProbeRequest_Depth, readsData bool,
-) (agreed bool) {
+// It reports whether all who answered have the round's map.
+func (r round) ask(ctx context.Context, questions errands, call probeCall, form *wire.ProbeRequest, readsData bool) (agreed bool) {
 	agreed = true
 	for _, name := range slices.Sorted(maps.Keys(questions)) {
-		server := layout.Servers[slices.IndexFunc(layout.Servers, func(s *wire.Server) bool { return s.Name == name })]
+		server := r.layout.Map.Server(name)
 		for left := questions[name]; len(left) > 0 && r.isUp(name); {
-			request, count := &wire.ProbeRequest{Depth: depth}, 0
-			for bytes := 0; count < min(len(left), batchKeys) && (bytes < callBytes || !readsData); count++ {
+			request, count, bytes := form.CloneVT(), 0, 0
+			for ; count < min(len(left), batchKeys) && bytes < callBytes; count++ {
 				b := left[count]
 				request.Keys, request.Stamps = b.key.Append(request.Keys), append(request.Stamps, b.Stamp)
-				bytes += cmp.Or(b.Length, wire.BlockSize)
+				if readsData {
+					bytes += cmp.Or(b.Length, wire.BlockSize)
+				}
 			}
-			reply, err := call(ctx, server, request)
-			if !r.believe(name, reply.GetMark(), err) {
+			reply, err := r.callPromptly(ctx, call, server, request, bytes)
+			if errors.Is(err, errSlow) {
+				r.postpone(server, left)
+				break
+			} else if !r.believe(name, reply.GetMark(), err) {
 				break
 			}
-			agreed = agreed && reply.MapVersion == layout.Map.GetVersion()
+			agreed = agreed && reply.MapVersion == r.layout.Map.GetVersion()
 			for i, state := range reply.States {
 				if state == wire.CopyState_GOOD {
 					left[i].good[name] = true
@@ -195,4 +246,40 @@ func (r *Repairer) ask(ctx context.Context, layout *placement.Layout, questions 
 		}
 	}
 	return agreed
+}
+
+var errSlow = errors.New("the server is slow")
+
+// callPromptly gives up on a slow server, unless the round is patient. What a call had fetched by then is kept.
+func (r round) callPromptly(ctx context.Context, call probeCall, server *wire.Server, request *wire.ProbeRequest, bytes int) (*wire.ProbeReply, error) {
+	if r.patient {
+		return call(ctx, server, request)
+	}
+	r.mu.Lock()
+	p := r.peer(server.Name)
+	slow := p.slow
+	r.mu.Unlock()
+	if slow {
+		return nil, errSlow
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, r.cfg.Patience*time.Duration(1+bytes/patientBytes), errSlow)
+	defer cancel()
+	reply, err := call(ctx, server, request)
+	if err == nil || !errors.Is(context.Cause(ctx), errSlow) {
+		return reply, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.slow = true
+	return nil, errSlow
+}
+
+func (r round) postpone(server *wire.Server, blocks []*block) {
+	for _, b := range blocks {
+		if b.awaits == nil {
+			b.awaits = map[string]bool{}
+		}
+		b.awaits[server.Name] = true
+		r.owed.add(b, server)
+	}
 }

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/testbed/known"
+	"github.com/stretchr/testify/require"
+
 	"vouch/internal/wire"
 )
 
@@ -26,6 +27,8 @@ func (p *slowPeer) Fetch(ctx context.Context, on *wire.Server, request *wire.Pro
 		select {
 		case <-p.served:
 		case <-p.patience.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 	p.mu.Lock()
@@ -40,14 +43,54 @@ func (p *slowPeer) Fetch(ctx context.Context, on *wire.Server, request *wire.Pro
 	return p.others.Fetch(ctx, on, request)
 }
 
+func (p *slowPeer) Probe(ctx context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.others.Probe(ctx, on, request)
+}
+
 func TestASlowServerDoesNotHoldUpTheOthersRepair(t *testing.T) {
 	const blocks = 3 * batchKeys
 	s := newScene(t, "abc")
 	s.store(blocks)
-	patience, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	patience, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	peers := &slowPeer{others: s.others, lacking: blocks, served: make(chan struct{}), patience: patience}
-	s.repairer.cfg.Peers = peers
+	s.repairer.cfg.Peers, s.repairer.cfg.Patience = peers, 100*time.Millisecond
 	s.work()
-	known.Fails(t, "waited for a slow one", peers.fault)
+	s.repairer.payers.Wait()
+	require.NoError(t, peers.fault)
+	s.workUntilSettled()
+	require.Len(t, s.holds["b"], blocks)
+}
+
+func (s *scene) workUntilSettled() {
+	require.Eventually(s.t, func() bool {
+		s.work()
+		s.repairer.payers.Wait()
+		status, err := s.repairer.Status(&wire.BlockStatusRequest{})
+		return err == nil && status.Settled && status.MissingCopies == 0
+	}, time.Minute, time.Millisecond)
+}
+
+func TestASlowServerIsNotCalledWholeBeforeItHasItsCopies(t *testing.T) {
+	s := newScene(t, "abc")
+	s.store(10)
+	s.work()
+	s.wipe("b")
+	peers := &slowPeer{others: s.others, served: make(chan struct{}), patience: t.Context()}
+	s.repairer.cfg.Peers, s.repairer.cfg.Patience = peers, 100*time.Millisecond
+	s.work()
+	status, err := s.repairer.Status(&wire.BlockStatusRequest{})
+	require.NoError(t, err)
+	require.NotZero(t, status.MissingCopies)
+	served := func() bool {
+		status, err := s.repairer.Status(&wire.BlockStatusRequest{Peer: "b", PeerBoot: s.boot["b"]})
+		return err == nil && status.PeerServed
+	}
+	require.False(t, served())
+	close(peers.served)
+	s.repairer.payers.Wait()
+	s.workUntilSettled()
+	require.True(t, served())
 }

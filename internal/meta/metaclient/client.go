@@ -23,7 +23,9 @@ import (
 type Config struct {
 	Seeds  []string // Addresses of metadata servers. One that answers is enough.
 	Dialer rpc.Dialer
-	Dir    string // Where Witness keeps its marks, if anywhere.
+	// Relayed lets a client that reaches no metadata server go through block servers and gateways.
+	Relayed bool
+	Dir     string // Where Witness keeps its marks, if anywhere.
 }
 
 // Client is safe for concurrent use.

@@ -26,6 +26,7 @@ const (
 	// A detour costs two handshakes, so a race tries only a few, through servers that have answered lately.
 	mostDetours = 2
 	lately      = time.Second
+	adriftAfter = 2 * time.Second
 )
 
 // A lane is a connection of its own, so that listings never delay commits, and
@@ -41,7 +42,7 @@ const (
 
 // path is one way to a server. It connects only when used.
 type path struct {
-	via   string // Another metadata server's address, or empty if direct.
+	via   string // Another server's address, or empty if direct.
 	links [lanes]*rpc.Client
 	close context.CancelFunc
 }
@@ -67,7 +68,7 @@ func (r *remote) link(lane lane) *rpc.Client { return r.path.Load().links[lane] 
 func (r *remote) open(via string) *path {
 	dialer := r.client.cfg.Dialer
 	if via != "" {
-		dialer = tunnel.Through(dialer, via)
+		dialer = tunnel.Through(dialer, via, r.client.roleAt(via))
 	}
 	life, end := context.WithCancel(r.client.life)
 	p := &path{via: via, close: end}
@@ -102,7 +103,7 @@ func (r *remote) doubt() {
 func (r *remote) race(current *path) (winner *path) {
 	ctx, cancel := context.WithTimeout(r.client.life, raceTimeout)
 	defer cancel()
-	answers, running := make(chan *path, mostDetours+2), 0
+	answers, running := make(chan *path, mostDetours+len(relayRoles)+2), 0
 	enter := func(p *path) {
 		running++
 		go func() {
@@ -142,7 +143,35 @@ func (r *remote) detours(current *path) []string {
 		return via == r.address || via == current.via || !r.client.remoteAt(via).answered.within(lately)
 	})
 	rand.Shuffle(len(vias), func(i, j int) { vias[i], vias[j] = vias[j], vias[i] })
-	return vias[:min(len(vias), mostDetours)]
+	return append(vias[:min(len(vias), mostDetours)], r.client.relays()...)
+}
+
+// adrift reports a client that may use any server's tunnel, and has been out of touch for longer than an election.
+func (c *Client) adrift() bool { return c.cfg.Relayed && !c.confirmed.within(adriftAfter) }
+
+// relays picks a gateway and another block server, if the client is adrift.
+func (c *Client) relays() (vias []string) {
+	credentials := c.cfg.Dialer.Credentials
+	for _, role := range relayRoles {
+		others := slices.DeleteFunc(slices.Clone(credentials.Known().Servers), func(s identity.ListedServer) bool {
+			return s.Role != role || s.Name == credentials.Peer().Name
+		})
+		if len(others) > 0 && c.adrift() {
+			vias = append(vias, others[rand.N(len(others))].Address)
+		}
+	}
+	return vias
+}
+
+var relayRoles = [...]identity.Role{identity.Gateway, identity.Block}
+
+func (c *Client) roleAt(address string) identity.Role {
+	for _, server := range c.cfg.Dialer.Credentials.Known().Servers {
+		if server.Address == address {
+			return server.Role
+		}
+	}
+	return identity.Meta
 }
 
 func (p *path) answers(ctx context.Context) bool {

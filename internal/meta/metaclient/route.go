@@ -176,7 +176,9 @@ func (c *Client) locate(g *group) {
 			server := c.remoteAt(address)
 			reply, err := wire.MetaLocate.Do(ctx, server.link(quick), request)
 			if err != nil {
-				g.explain(err, rpc.CodeOf(err) == rpc.Denied)
+				if g.explain(err, rpc.CodeOf(err) == rpc.Denied); c.adrift() {
+					server.doubt()
+				}
 				return
 			}
 			server.answered.note()

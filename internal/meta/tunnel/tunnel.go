@@ -1,4 +1,4 @@
-// Package tunnel reaches one metadata server through another. It carries the
+// Package tunnel reaches a metadata server through another server. It carries the
 // bytes of an ordinary TLS connection, so the far server sees the real caller,
 // and the one between them can neither read nor make a call.
 package tunnel
@@ -35,13 +35,13 @@ func Offer(mux *rpc.Mux, dialer rpc.Dialer, clusterMap func() *wire.ClusterMap) 
 	})
 }
 
-// Through returns a dialer whose connections go by way of the metadata server at via.
-func Through(dialer rpc.Dialer, via string) rpc.Dialer {
+// Through returns a dialer whose connections go by way of the server at via.
+func Through(dialer rpc.Dialer, via string, role identity.Role) rpc.Dialer {
 	var mux rpc.Mux
 	wire.MetaTunnelBytes.Handle(&mux, deliver)
 	tunnelled := dialer
 	tunnelled.Network = func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := dialer.Dial(ctx, via, identity.Meta, &mux)
+		conn, err := dialer.Dial(ctx, via, role, &mux)
 		if err != nil {
 			return nil, err
 		}
