@@ -65,6 +65,7 @@ var (
 	MetaSightings   = rpc.NewCall[Sightings, Empty](245, "meta.report-sightings", identity.Gateway)
 
 	MetaChange        = rpc.NewCall[Change, ChangeReply](250, "meta.change", identity.Admin)
+	MetaTryChange     = rpc.NewCall[Change, Empty](258, "meta.try-change", identity.Admin) // It changes nothing.
 	MetaNote          = rpc.NewCall[AuditNote, Empty](251, "meta.note", metaFolderUser...)
 	MetaOverview      = rpc.NewCall[Empty, Overview](252, "meta.overview", identity.Admin, identity.Meta)
 	MetaListDevices   = rpc.NewCall[ListRequest, DeviceList](253, "meta.list-devices", identity.Admin)

@@ -1281,7 +1281,8 @@ type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	AtOnce        bool                   `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"` // The caller has already waited, on a leader that then failed.
+	AtOnce        bool                   `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`                       // The caller has already waited, on a leader that then failed.
+	SignedVersion uint64                 `protobuf:"varint,10,opt,name=signed_version,json=signedVersion,proto3" json:"signed_version,omitempty"` // Of the map from which a gateway has a SignedList.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,12 +1338,20 @@ func (x *WatchRequest) GetAtOnce() bool {
 	return false
 }
 
+func (x *WatchRequest) GetSignedVersion() uint64 {
+	if x != nil {
+		return x.SignedVersion
+	}
+	return 0
+}
+
 type WatchReply struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Version           uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Map               *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"` // Set if newer than the caller's.
 	ChangedDevices    []string               `protobuf:"bytes,3,rep,name=changed_devices,json=changedDevices,proto3" json:"changed_devices,omitempty"`
 	EverythingChanged bool                   `protobuf:"varint,4,opt,name=everything_changed,json=everythingChanged,proto3" json:"everything_changed,omitempty"` // The caller is too far behind for a list.
+	Gateways          *SignedList            `protobuf:"bytes,10,opt,name=gateways,proto3" json:"gateways,omitempty"`                                            // For a gateway, if newer than the one that it has.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1405,6 +1414,66 @@ func (x *WatchReply) GetEverythingChanged() bool {
 	return false
 }
 
+func (x *WatchReply) GetGateways() *SignedList {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+// SignedList is whom devices may take for a gateway, in the word of the newest authority that it names.
+type SignedList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []byte                 `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"` // A ClusterMap, as in Welcome.
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedList) Reset() {
+	*x = SignedList{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedList) ProtoMessage() {}
+
+func (x *SignedList) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedList.ProtoReflect.Descriptor instead.
+func (*SignedList) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SignedList) GetList() []byte {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *SignedList) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // CertificateRequest enrols a device, when sent with a token's certificate.
 type CertificateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1486,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1498,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1511,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertificateRequest) GetPublicKey() []byte {
@@ -1476,7 +1545,7 @@ type CertificateReply struct {
 
 func (x *CertificateReply) Reset() {
 	*x = CertificateReply{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1557,7 @@ func (x *CertificateReply) String() string {
 func (*CertificateReply) ProtoMessage() {}
 
 func (x *CertificateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1570,7 @@ func (x *CertificateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateReply.ProtoReflect.Descriptor instead.
 func (*CertificateReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CertificateReply) GetCertificate() []byte {
@@ -1534,7 +1603,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1615,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1628,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Incident) GetId() []byte {
@@ -1620,7 +1689,7 @@ type IncidentReport struct {
 
 func (x *IncidentReport) Reset() {
 	*x = IncidentReport{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1701,7 @@ func (x *IncidentReport) String() string {
 func (*IncidentReport) ProtoMessage() {}
 
 func (x *IncidentReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1714,7 @@ func (x *IncidentReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentReport.ProtoReflect.Descriptor instead.
 func (*IncidentReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncidentReport) GetIncidents() []*Incident {
@@ -1666,7 +1735,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1747,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1760,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateRequest) GetGroup() uint32 {
@@ -1720,7 +1789,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1801,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1814,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateReply) GetLeader() string {
@@ -1785,7 +1854,7 @@ type TunnelRequest struct {
 
 func (x *TunnelRequest) Reset() {
 	*x = TunnelRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1866,7 @@ func (x *TunnelRequest) String() string {
 func (*TunnelRequest) ProtoMessage() {}
 
 func (x *TunnelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1879,7 @@ func (x *TunnelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelRequest.ProtoReflect.Descriptor instead.
 func (*TunnelRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TunnelRequest) GetAddress() string {
@@ -1829,7 +1898,7 @@ type TunnelBytes struct {
 
 func (x *TunnelBytes) Reset() {
 	*x = TunnelBytes{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1910,7 @@ func (x *TunnelBytes) String() string {
 func (*TunnelBytes) ProtoMessage() {}
 
 func (x *TunnelBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1923,7 @@ func (x *TunnelBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TunnelBytes.ProtoReflect.Descriptor instead.
 func (*TunnelBytes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TunnelBytes) GetData() []byte {
@@ -1880,7 +1949,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1961,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1974,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRequest) GetPage() []byte {
@@ -1961,7 +2030,7 @@ type DeviceList struct {
 
 func (x *DeviceList) Reset() {
 	*x = DeviceList{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2042,7 @@ func (x *DeviceList) String() string {
 func (*DeviceList) ProtoMessage() {}
 
 func (x *DeviceList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2055,7 @@ func (x *DeviceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceList.ProtoReflect.Descriptor instead.
 func (*DeviceList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeviceList) GetDevices() []*Device {
@@ -2023,7 +2092,7 @@ type DeviceRecord struct {
 
 func (x *DeviceRecord) Reset() {
 	*x = DeviceRecord{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2104,7 @@ func (x *DeviceRecord) String() string {
 func (*DeviceRecord) ProtoMessage() {}
 
 func (x *DeviceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2117,7 @@ func (x *DeviceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceRecord.ProtoReflect.Descriptor instead.
 func (*DeviceRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeviceRecord) GetSighting() *Sighting {
@@ -2089,7 +2158,7 @@ type FolderList struct {
 
 func (x *FolderList) Reset() {
 	*x = FolderList{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2170,7 @@ func (x *FolderList) String() string {
 func (*FolderList) ProtoMessage() {}
 
 func (x *FolderList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2183,7 @@ func (x *FolderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderList.ProtoReflect.Descriptor instead.
 func (*FolderList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FolderList) GetFolders() []*Folder {
@@ -2141,7 +2210,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2222,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2235,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberList) GetMembers() []*Membership {
@@ -2193,7 +2262,7 @@ type IncidentList struct {
 
 func (x *IncidentList) Reset() {
 	*x = IncidentList{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2274,7 @@ func (x *IncidentList) String() string {
 func (*IncidentList) ProtoMessage() {}
 
 func (x *IncidentList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2287,7 @@ func (x *IncidentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentList.ProtoReflect.Descriptor instead.
 func (*IncidentList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IncidentList) GetIncidents() []*Incident {
@@ -2245,7 +2314,7 @@ type AuditList struct {
 
 func (x *AuditList) Reset() {
 	*x = AuditList{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2326,7 @@ func (x *AuditList) String() string {
 func (*AuditList) ProtoMessage() {}
 
 func (x *AuditList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2339,7 @@ func (x *AuditList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditList.ProtoReflect.Descriptor instead.
 func (*AuditList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditList) GetEntries() []*AuditEntry {
@@ -2300,7 +2369,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2381,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2394,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -2360,6 +2429,7 @@ func (x *AuditEntry) GetActions() []string {
 type AuditNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	Id            []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`                                 // From control format 3, a copy of the note changes nothing.
 	Device        string                 `protobuf:"bytes,80,opt,name=device,proto3" json:"device,omitempty"`                        // If set, it is welcomed again, so that it retries deferred work.
 	GoingBack     bool                   `protobuf:"varint,2,opt,name=going_back,json=goingBack,proto3" json:"going_back,omitempty"` // Shards are about to be recovered, so devices are to check what was lost, as after a restore.
 	unknownFields protoimpl.UnknownFields
@@ -2368,7 +2438,7 @@ type AuditNote struct {
 
 func (x *AuditNote) Reset() {
 	*x = AuditNote{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2450,7 @@ func (x *AuditNote) String() string {
 func (*AuditNote) ProtoMessage() {}
 
 func (x *AuditNote) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2463,7 @@ func (x *AuditNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditNote.ProtoReflect.Descriptor instead.
 func (*AuditNote) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditNote) GetAction() string {
@@ -2401,6 +2471,13 @@ func (x *AuditNote) GetAction() string {
 		return x.Action
 	}
 	return ""
+}
+
+func (x *AuditNote) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 func (x *AuditNote) GetDevice() string {
@@ -2430,7 +2507,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2519,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2532,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Overview) GetTotals() *Totals {
@@ -2500,7 +2577,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2589,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2602,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Totals) GetDevices() uint64 {
@@ -2584,7 +2661,7 @@ type DeviceHealth struct {
 
 func (x *DeviceHealth) Reset() {
 	*x = DeviceHealth{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2673,7 @@ func (x *DeviceHealth) String() string {
 func (*DeviceHealth) ProtoMessage() {}
 
 func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2686,7 @@ func (x *DeviceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceHealth.ProtoReflect.Descriptor instead.
 func (*DeviceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeviceHealth) GetDevice() string {
@@ -2663,7 +2740,7 @@ type Alarms struct {
 
 func (x *Alarms) Reset() {
 	*x = Alarms{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2752,7 @@ func (x *Alarms) String() string {
 func (*Alarms) ProtoMessage() {}
 
 func (x *Alarms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2765,7 @@ func (x *Alarms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarms.ProtoReflect.Descriptor instead.
 func (*Alarms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Alarms) GetLosing() uint64 {
@@ -2753,7 +2830,7 @@ type MassChange struct {
 
 func (x *MassChange) Reset() {
 	*x = MassChange{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2842,7 @@ func (x *MassChange) String() string {
 func (*MassChange) ProtoMessage() {}
 
 func (x *MassChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2855,7 @@ func (x *MassChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChange.ProtoReflect.Descriptor instead.
 func (*MassChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MassChange) GetDevice() string {
@@ -2818,7 +2895,7 @@ type MassChanges struct {
 
 func (x *MassChanges) Reset() {
 	*x = MassChanges{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2907,7 @@ func (x *MassChanges) String() string {
 func (*MassChanges) ProtoMessage() {}
 
 func (x *MassChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2920,7 @@ func (x *MassChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChanges.ProtoReflect.Descriptor instead.
 func (*MassChanges) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MassChanges) GetDevices() []*MassChange {
@@ -2866,7 +2943,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2955,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2968,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sighting) GetDevice() string {
@@ -2931,7 +3008,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3020,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3033,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Sightings) GetSightings() []*Sighting {
@@ -2978,7 +3055,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3067,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3080,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ActivityRequest) GetDevice() string {
@@ -3038,7 +3115,7 @@ type ActivityReply struct {
 
 func (x *ActivityReply) Reset() {
 	*x = ActivityReply{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3127,7 @@ func (x *ActivityReply) String() string {
 func (*ActivityReply) ProtoMessage() {}
 
 func (x *ActivityReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3140,7 @@ func (x *ActivityReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReply.ProtoReflect.Descriptor instead.
 func (*ActivityReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ActivityReply) GetDevices() []*Activity {
@@ -3106,7 +3183,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3195,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3208,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Activity) GetDevice() string {
@@ -3317,18 +3394,26 @@ const file_control_proto_rawDesc = "" +
 	"\vMemberCount\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\rR\bposition\"m\n" +
+	"\bposition\x18\x03 \x01(\rR\bposition\"\x94\x01\n" +
 	"\fWatchRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x17\n" +
-	"\aat_once\x18\t \x01(\bR\x06atOnce\"\xa3\x01\n" +
+	"\aat_once\x18\t \x01(\bR\x06atOnce\x12%\n" +
+	"\x0esigned_version\x18\n" +
+	" \x01(\x04R\rsignedVersion\"\xd2\x01\n" +
 	"\n" +
 	"WatchReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\x12'\n" +
 	"\x0fchanged_devices\x18\x03 \x03(\tR\x0echangedDevices\x12-\n" +
-	"\x12everything_changed\x18\x04 \x01(\bR\x11everythingChanged\"p\n" +
+	"\x12everything_changed\x18\x04 \x01(\bR\x11everythingChanged\x12-\n" +
+	"\bgateways\x18\n" +
+	" \x01(\v2\x11.vouch.SignedListR\bgateways\">\n" +
+	"\n" +
+	"SignedList\x12\x12\n" +
+	"\x04list\x18\x01 \x01(\fR\x04list\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"p\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x16\n" +
@@ -3397,9 +3482,10 @@ const file_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x18\n" +
-	"\aactions\x18\x04 \x03(\tR\aactions\"Z\n" +
+	"\aactions\x18\x04 \x03(\tR\aactions\"j\n" +
 	"\tAuditNote\x12\x16\n" +
-	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x16\n" +
 	"\x06device\x18P \x01(\tR\x06device\x12\x1d\n" +
 	"\n" +
 	"going_back\x18\x02 \x01(\bR\tgoingBack\"\x9b\x01\n" +
@@ -3491,7 +3577,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_control_proto_goTypes = []any{
 	(Permission)(0),            // 0: vouch.Permission
 	(Server_State)(0),          // 1: vouch.Server.State
@@ -3514,44 +3600,45 @@ var file_control_proto_goTypes = []any{
 	(*MemberCount)(nil),        // 18: vouch.MemberCount
 	(*WatchRequest)(nil),       // 19: vouch.WatchRequest
 	(*WatchReply)(nil),         // 20: vouch.WatchReply
-	(*CertificateRequest)(nil), // 21: vouch.CertificateRequest
-	(*CertificateReply)(nil),   // 22: vouch.CertificateReply
-	(*Incident)(nil),           // 23: vouch.Incident
-	(*IncidentReport)(nil),     // 24: vouch.IncidentReport
-	(*LocateRequest)(nil),      // 25: vouch.LocateRequest
-	(*LocateReply)(nil),        // 26: vouch.LocateReply
-	(*TunnelRequest)(nil),      // 27: vouch.TunnelRequest
-	(*TunnelBytes)(nil),        // 28: vouch.TunnelBytes
-	(*ListRequest)(nil),        // 29: vouch.ListRequest
-	(*DeviceList)(nil),         // 30: vouch.DeviceList
-	(*DeviceRecord)(nil),       // 31: vouch.DeviceRecord
-	(*FolderList)(nil),         // 32: vouch.FolderList
-	(*MemberList)(nil),         // 33: vouch.MemberList
-	(*IncidentList)(nil),       // 34: vouch.IncidentList
-	(*AuditList)(nil),          // 35: vouch.AuditList
-	(*AuditEntry)(nil),         // 36: vouch.AuditEntry
-	(*AuditNote)(nil),          // 37: vouch.AuditNote
-	(*Overview)(nil),           // 38: vouch.Overview
-	(*Totals)(nil),             // 39: vouch.Totals
-	(*DeviceHealth)(nil),       // 40: vouch.DeviceHealth
-	(*Alarms)(nil),             // 41: vouch.Alarms
-	(*MassChange)(nil),         // 42: vouch.MassChange
-	(*MassChanges)(nil),        // 43: vouch.MassChanges
-	(*Sighting)(nil),           // 44: vouch.Sighting
-	(*Sightings)(nil),          // 45: vouch.Sightings
-	(*ActivityRequest)(nil),    // 46: vouch.ActivityRequest
-	(*ActivityReply)(nil),      // 47: vouch.ActivityReply
-	(*Activity)(nil),           // 48: vouch.Activity
-	nil,                        // 49: vouch.ActivityRequest.ClearedNsEntry
-	(*Trust)(nil),              // 50: vouch.Trust
-	(*Restore)(nil),            // 51: vouch.Restore
+	(*SignedList)(nil),         // 21: vouch.SignedList
+	(*CertificateRequest)(nil), // 22: vouch.CertificateRequest
+	(*CertificateReply)(nil),   // 23: vouch.CertificateReply
+	(*Incident)(nil),           // 24: vouch.Incident
+	(*IncidentReport)(nil),     // 25: vouch.IncidentReport
+	(*LocateRequest)(nil),      // 26: vouch.LocateRequest
+	(*LocateReply)(nil),        // 27: vouch.LocateReply
+	(*TunnelRequest)(nil),      // 28: vouch.TunnelRequest
+	(*TunnelBytes)(nil),        // 29: vouch.TunnelBytes
+	(*ListRequest)(nil),        // 30: vouch.ListRequest
+	(*DeviceList)(nil),         // 31: vouch.DeviceList
+	(*DeviceRecord)(nil),       // 32: vouch.DeviceRecord
+	(*FolderList)(nil),         // 33: vouch.FolderList
+	(*MemberList)(nil),         // 34: vouch.MemberList
+	(*IncidentList)(nil),       // 35: vouch.IncidentList
+	(*AuditList)(nil),          // 36: vouch.AuditList
+	(*AuditEntry)(nil),         // 37: vouch.AuditEntry
+	(*AuditNote)(nil),          // 38: vouch.AuditNote
+	(*Overview)(nil),           // 39: vouch.Overview
+	(*Totals)(nil),             // 40: vouch.Totals
+	(*DeviceHealth)(nil),       // 41: vouch.DeviceHealth
+	(*Alarms)(nil),             // 42: vouch.Alarms
+	(*MassChange)(nil),         // 43: vouch.MassChange
+	(*MassChanges)(nil),        // 44: vouch.MassChanges
+	(*Sighting)(nil),           // 45: vouch.Sighting
+	(*Sightings)(nil),          // 46: vouch.Sightings
+	(*ActivityRequest)(nil),    // 47: vouch.ActivityRequest
+	(*ActivityReply)(nil),      // 48: vouch.ActivityReply
+	(*Activity)(nil),           // 49: vouch.Activity
+	nil,                        // 50: vouch.ActivityRequest.ClearedNsEntry
+	(*Trust)(nil),              // 51: vouch.Trust
+	(*Restore)(nil),            // 52: vouch.Restore
 }
 var file_control_proto_depIdxs = []int32{
 	1,  // 0: vouch.Server.state:type_name -> vouch.Server.State
 	4,  // 1: vouch.ClusterMap.servers:type_name -> vouch.Server
 	5,  // 2: vouch.ClusterMap.groups:type_name -> vouch.Group
-	50, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
-	51, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
+	51, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
+	52, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
 	7,  // 5: vouch.Grant.folder:type_name -> vouch.Folder
 	0,  // 6: vouch.Grant.permission:type_name -> vouch.Permission
 	0,  // 7: vouch.Membership.permission:type_name -> vouch.Permission
@@ -3568,33 +3655,34 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 18: vouch.Restriction.permission:type_name -> vouch.Permission
 	15, // 19: vouch.Restrictions.all:type_name -> vouch.Restriction
 	6,  // 20: vouch.WatchReply.map:type_name -> vouch.ClusterMap
-	6,  // 21: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
-	23, // 22: vouch.IncidentReport.incidents:type_name -> vouch.Incident
-	6,  // 23: vouch.LocateReply.map:type_name -> vouch.ClusterMap
-	9,  // 24: vouch.DeviceList.devices:type_name -> vouch.Device
-	31, // 25: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
-	44, // 26: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
-	40, // 27: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
-	42, // 28: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
-	7,  // 29: vouch.FolderList.folders:type_name -> vouch.Folder
-	10, // 30: vouch.MemberList.members:type_name -> vouch.Membership
-	23, // 31: vouch.IncidentList.incidents:type_name -> vouch.Incident
-	36, // 32: vouch.AuditList.entries:type_name -> vouch.AuditEntry
-	39, // 33: vouch.Overview.totals:type_name -> vouch.Totals
-	40, // 34: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
-	41, // 35: vouch.Overview.alarms:type_name -> vouch.Alarms
-	40, // 36: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	42, // 37: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	48, // 38: vouch.MassChange.folders:type_name -> vouch.Activity
-	42, // 39: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	44, // 40: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	49, // 41: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	48, // 42: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	21, // 21: vouch.WatchReply.gateways:type_name -> vouch.SignedList
+	6,  // 22: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
+	24, // 23: vouch.IncidentReport.incidents:type_name -> vouch.Incident
+	6,  // 24: vouch.LocateReply.map:type_name -> vouch.ClusterMap
+	9,  // 25: vouch.DeviceList.devices:type_name -> vouch.Device
+	32, // 26: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
+	45, // 27: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
+	41, // 28: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
+	43, // 29: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
+	7,  // 30: vouch.FolderList.folders:type_name -> vouch.Folder
+	10, // 31: vouch.MemberList.members:type_name -> vouch.Membership
+	24, // 32: vouch.IncidentList.incidents:type_name -> vouch.Incident
+	37, // 33: vouch.AuditList.entries:type_name -> vouch.AuditEntry
+	40, // 34: vouch.Overview.totals:type_name -> vouch.Totals
+	41, // 35: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
+	42, // 36: vouch.Overview.alarms:type_name -> vouch.Alarms
+	41, // 37: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
+	43, // 38: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	49, // 39: vouch.MassChange.folders:type_name -> vouch.Activity
+	43, // 40: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	45, // 41: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	50, // 42: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	49, // 43: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3610,7 +3698,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

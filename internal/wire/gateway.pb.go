@@ -221,6 +221,7 @@ type Welcome struct {
 	Gateways      []string               `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	TimeNs        int64                  `protobuf:"fixed64,10,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`           // By the gateway's clock.
 	Listed        *ClusterMap            `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`                            // Only the gateways, by name and key, draining ones too.
+	Signed        *SignedList            `protobuf:"bytes,20,opt,name=signed,proto3" json:"signed,omitempty"`                           // The same, which is all that a device goes by.
 	SameAccess    bool                   `protobuf:"varint,4,opt,name=same_access,json=sameAccess,proto3" json:"same_access,omitempty"` // The device's access has not changed since the last welcome on this connection.
 	Restrictions  *SignedRestrictions    `protobuf:"bytes,90,opt,name=restrictions,proto3" json:"restrictions,omitempty"`               // If set, to be kept instead of the last.
 	unknownFields protoimpl.UnknownFields
@@ -281,6 +282,13 @@ func (x *Welcome) GetTimeNs() int64 {
 func (x *Welcome) GetListed() *ClusterMap {
 	if x != nil {
 		return x.Listed
+	}
+	return nil
+}
+
+func (x *Welcome) GetSigned() *SignedList {
+	if x != nil {
+		return x.Signed
 	}
 	return nil
 }
@@ -2113,13 +2121,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\binstance\x18\x03 \x01(\x06R\binstance\"%\n" +
 	"\tTwinReply\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xef\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x9a\x02\n" +
 	"\aWelcome\x12$\n" +
 	"\x06grants\x18\x01 \x03(\v2\f.vouch.GrantR\x06grants\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x17\n" +
 	"\atime_ns\x18\n" +
 	" \x01(\x10R\x06timeNs\x12)\n" +
-	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\x12\x1f\n" +
+	"\x06listed\x18\x03 \x01(\v2\x11.vouch.ClusterMapR\x06listed\x12)\n" +
+	"\x06signed\x18\x14 \x01(\v2\x11.vouch.SignedListR\x06signed\x12\x1f\n" +
 	"\vsame_access\x18\x04 \x01(\bR\n" +
 	"sameAccess\x12=\n" +
 	"\frestrictions\x18Z \x01(\v2\x19.vouch.SignedRestrictionsR\frestrictions\"B\n" +
@@ -2320,41 +2329,43 @@ var file_gateway_proto_goTypes = []any{
 	nil,                         // 30: vouch.CommitRequest.BrakeUsedEntry
 	(*Grant)(nil),               // 31: vouch.Grant
 	(*ClusterMap)(nil),          // 32: vouch.ClusterMap
-	(*SignedRestrictions)(nil),  // 33: vouch.SignedRestrictions
-	(*Cursor)(nil),              // 34: vouch.Cursor
-	(*Revision)(nil),            // 35: vouch.Revision
-	(*Block)(nil),               // 36: vouch.Block
-	(*LockNews)(nil),            // 37: vouch.LockNews
-	(*Op)(nil),                  // 38: vouch.Op
-	(*Outcome)(nil),             // 39: vouch.Outcome
+	(*SignedList)(nil),          // 33: vouch.SignedList
+	(*SignedRestrictions)(nil),  // 34: vouch.SignedRestrictions
+	(*Cursor)(nil),              // 35: vouch.Cursor
+	(*Revision)(nil),            // 36: vouch.Revision
+	(*Block)(nil),               // 37: vouch.Block
+	(*LockNews)(nil),            // 38: vouch.LockNews
+	(*Op)(nil),                  // 39: vouch.Op
+	(*Outcome)(nil),             // 40: vouch.Outcome
 }
 var file_gateway_proto_depIdxs = []int32{
 	31, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
 	32, // 1: vouch.Welcome.listed:type_name -> vouch.ClusterMap
-	33, // 2: vouch.Welcome.restrictions:type_name -> vouch.SignedRestrictions
-	6,  // 3: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
-	34, // 4: vouch.Subscription.after:type_name -> vouch.Cursor
-	35, // 5: vouch.Update.revisions:type_name -> vouch.Revision
-	36, // 6: vouch.Update.blocks:type_name -> vouch.Block
-	34, // 7: vouch.Update.after:type_name -> vouch.Cursor
-	37, // 8: vouch.Update.locks:type_name -> vouch.LockNews
-	38, // 9: vouch.CommitRequest.ops:type_name -> vouch.Op
-	36, // 10: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	30, // 11: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	39, // 12: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	36, // 13: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	36, // 14: vouch.Relay.blocks:type_name -> vouch.Block
-	14, // 15: vouch.Relay.incoming:type_name -> vouch.Incoming
-	36, // 16: vouch.Carry.blocks:type_name -> vouch.Block
-	27, // 17: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	27, // 18: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	29, // 19: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 20: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	33, // 2: vouch.Welcome.signed:type_name -> vouch.SignedList
+	34, // 3: vouch.Welcome.restrictions:type_name -> vouch.SignedRestrictions
+	6,  // 4: vouch.SubscribeRequest.subscriptions:type_name -> vouch.Subscription
+	35, // 5: vouch.Subscription.after:type_name -> vouch.Cursor
+	36, // 6: vouch.Update.revisions:type_name -> vouch.Revision
+	37, // 7: vouch.Update.blocks:type_name -> vouch.Block
+	35, // 8: vouch.Update.after:type_name -> vouch.Cursor
+	38, // 9: vouch.Update.locks:type_name -> vouch.LockNews
+	39, // 10: vouch.CommitRequest.ops:type_name -> vouch.Op
+	37, // 11: vouch.CommitRequest.blocks:type_name -> vouch.Block
+	30, // 12: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	40, // 13: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	37, // 14: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	37, // 15: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 16: vouch.Relay.incoming:type_name -> vouch.Incoming
+	37, // 17: vouch.Carry.blocks:type_name -> vouch.Block
+	27, // 18: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	27, // 19: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	29, // 20: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 21: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

@@ -94,6 +94,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r := new(Welcome)
 	r.TimeNs = m.TimeNs
 	r.Listed = m.Listed.CloneVT()
+	r.Signed = m.Signed.CloneVT()
 	r.SameAccess = m.SameAccess
 	r.Restrictions = m.Restrictions.CloneVT()
 	if rhs := m.Grants; rhs != nil {
@@ -935,6 +936,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.TimeNs != that.TimeNs {
+		return false
+	}
+	if !this.Signed.EqualVT(that.Signed) {
 		return false
 	}
 	if !this.Restrictions.EqualVT(that.Restrictions) {
@@ -2153,6 +2157,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Signed != nil {
+		size, err := m.Signed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.TimeNs != 0 {
 		i -= 8
@@ -4058,6 +4074,10 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.TimeNs != 0 {
 		n += 9
 	}
+	if m.Signed != nil {
+		l = m.Signed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Restrictions != nil {
 		l = m.Restrictions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5287,6 +5307,42 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Signed == nil {
+				m.Signed = &SignedList{}
+			}
+			if err := m.Signed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restrictions", wireType)
@@ -10350,6 +10406,42 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TimeNs = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Signed == nil {
+				m.Signed = &SignedList{}
+			}
+			if err := m.Signed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restrictions", wireType)
