@@ -35,7 +35,8 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 			t.Version = seen.Version{} // It shows a stale save.
 		}
 		c.leftBy.Remove(e.key) // If it has just been moved away, what takes its name may be made from it.
-		if e.isPrivate() && e.Place != nil {
+
+		if isMade := h.writable() && size == 0 && (n.work == nil || n.work.changes == 0); e.isPrivate() && e.Place != nil && !isMade {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
 		c.takeIn(program, e)

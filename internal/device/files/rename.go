@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/order"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
 
@@ -151,7 +152,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.transfer(e, heir, judged)
 	} else {
 		if c.noteMoved(e); born.unique {
-			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author})
+			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author, inPlace: sharing.IsDrawnFor(fromName, string(place.Name))})
 		}
 		if replacesEqual && !e.isDir() || putsHeldInPlace(e, place) {
 			e = c.split(e)

@@ -22,6 +22,7 @@ type rulesFile struct {
 	rules        sharing.Rules
 	rulesRead    *wire.Content // What was last read, even if it could not be parsed.
 	rulesProblem error
+	rivals       rivals
 	rulesMu      longLock // Orders reloads. Taken before the core's lock.
 }
 
@@ -96,6 +97,7 @@ func (c *Core) recallRules(f *folder) {
 func (c *Core) recallRulesFile(r *rulesFile) {
 	text := c.index.Get(r.keyIn(rulesTable))
 	r.rulesMu = newLongLock()
+	c.recallCopies(r)
 	r.rules.Current, _ = r.parse(text)
 	if hash := wire.Sum(text); len(text) > 0 {
 		r.rulesRead = &wire.Content{Size: uint64(len(text)), Hashes: hash[:]}
@@ -192,7 +194,9 @@ func (c *Core) setRules(r *rulesFile, rules sharing.Rules) {
 
 func (c *Core) savedRules(r *rulesFile) *file { return c.savedAt(r.directory.folder, r.place()) }
 
-func (c *Core) hasReadRules(r *rulesFile) bool {
+func (c *Core) hasReadRules(r *rulesFile) bool { return c.hasReadSave(r) && c.hasReadRivals(r) }
+
+func (c *Core) hasReadSave(r *rulesFile) bool {
 	var saved *wire.Content
 	if e := c.savedRules(r); e != nil {
 		saved = e.Saved.Content
@@ -232,11 +236,12 @@ func (c *Core) unreadAbove(e *file) *rulesFile {
 // that they apply to the very next file.
 func (c *Core) watchRules(e *file, old *entry.Entry) {
 	f := e.folder
+	c.watchCopies(e, old.Place)
 	for _, place := range []*wire.Place{old.Place, e.Place} {
 		if !isRulesFile(place) {
 			continue
 		}
-		if r := c.addRules(key{f, place.Directory}); r != nil && !isComing(e) && (!c.hasReadRules(r) || r.rulesProblem != nil) {
+		if r := c.addRules(key{f, place.Directory}); r != nil && !isComing(e) && (!c.hasReadSave(r) || r.rulesProblem != nil) {
 			run := c.afterwards
 			if e.Saved.GetPartial() || r.rulesProblem != nil {
 				run = c.spawn // Reading it may need the network, which the caller may be serving.
@@ -268,14 +273,16 @@ func (c *Core) loadRules(r *rulesFile) {
 		return
 	}
 	f := r.directory.folder
+	rivals, rivalState, rivalErr := c.readRivals(r) // First, so that a draft which ends meanwhile is not missed.
 	text, read, err := c.readSettings(f, r.place())
 	rules, parseErr := r.parse(text)
 	c.locked(func() {
 		c.announceChange()
 		defer c.reviewTurns(r)
-		if r.rulesProblem = err; err != nil || r.isForgotten() {
+		if r.rulesProblem = cmp.Or(err, rivalErr); r.rulesProblem != nil || r.isForgotten() {
 			return
 		}
+		r.rivals.rules, r.rivals.stateRead = rivals, rivalState
 		if r.rulesRead, r.rulesProblem = read, parseErr; parseErr != nil {
 			return
 		}

@@ -12,6 +12,8 @@ import (
 
 // A folder's settings are files of patterns at its root, which sync like any other.
 
+const settingsPatience = 5 * time.Second
+
 // savedAt returns the entry of such a file, or nil if there is nothing to read.
 func (c *Core) savedAt(f *folder, place *wire.Place) *file {
 	if e := c.at(f, place); e != nil && e.Kind == wire.Kind_FILE && e.Saved != nil {
@@ -33,7 +35,7 @@ func (c *Core) readSettings(f *folder, place *wire.Place) (text []byte, read *wi
 		return nil, nil, err
 	}
 	defer version.Close()
-	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(c.ctx, settingsPatience)
 	defer cancel()
 	text, err = io.ReadAll(io.NewSectionReader(version.ReaderAt(ctx), 0, ignore.MaxBytes+1))
 	return text, read, err

@@ -21,10 +21,11 @@ var noRevision = make([]byte, wire.IDSize)
 
 // birth is when a file was created here, and who wrote it.
 type birth struct {
-	tick   int64
-	author *seen.Program
-	unique bool // It was made as mkstemp does, and still has that name.
-	moved  bool // It has synced under an ordinary name, and was then moved. Wherever it waits, it is no temporary file.
+	tick    int64
+	author  *seen.Program
+	unique  bool // It was made as mkstemp does, and still has that name.
+	inPlace bool // Its unique name was drawn for the one that it has now, which is therefore no working name.
+	moved   bool // It has synced under an ordinary name, and was then moved. Wherever it waits, it is no temporary file.
 }
 
 func (c *Core) noteBirth(n *node, p Process, flags int, mode fs.FileMode) {

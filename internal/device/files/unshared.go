@@ -35,7 +35,9 @@ func (c *Core) match(e *file, place *wire.Place) sharing.Match {
 // matchAt lets a subdirectory's rules add to those above it, but bring nothing back.
 func (c *Core) matchAt(f *folder, place *wire.Place, isDir bool) (match sharing.Match) {
 	for r, path := range c.rulesAbove(f, place) {
-		match = max(match, r.rules.At(c.cfg.Stopwatch()).Match(path, isDir))
+		if match = max(match, r.rules.At(c.cfg.Stopwatch()).Match(path, isDir)); r.rivals.match(path, isDir) && c.hasReadRivals(r) {
+			match = max(match, sharing.Missing)
+		}
 	}
 	return match
 }
@@ -59,7 +61,7 @@ func (c *Core) judgeSharing(e *file) sharing.Verdict {
 		Accepted:  e.Sharing == entry.Sharing_ACCEPTED || e.Sharing == entry.Sharing_PARTLY_ACCEPTED,
 		OnceIgnored: e.onceIgnored() || parent.onceIgnored() && (parent.Ignored || c.matchAllIn(parent) != sharing.Current) ||
 			c.wasPrivateName(f, e.Place) || namesake.onceIgnored() && (!namesake.isDir() || sharing.Original(name) != "") ||
-			c.sources.Explain(born.author, parent.key, sharing.Written{Name: name, IsUnique: born.unique, HasNamesake: namesake != nil}),
+			!born.inPlace && c.sources.Explain(born.author, parent.key, sharing.Written{Name: name, IsUnique: born.unique, HasNamesake: namesake != nil}),
 		RulesUnread: c.unreadAbove(e) != nil,
 	})
 }
@@ -236,12 +238,12 @@ func (c *Core) reportUnshared(s *report.Status, f *folder) {
 	}
 	for _, e := range listed {
 		if e.isDir() {
-			s.Add(c.path(e), "it was once ignored, so it stays on this device with all that is in it. Run `vouch accept` to publish them")
+			s.AddUnsynced(c.path(e), "it was once ignored, so it stays on this device with all that is in it. Run `vouch accept` to publish them")
 		} else {
-			s.Add(c.path(e), "it was once ignored, so it stays on this device. Run `vouch accept` to publish it")
+			s.AddUnsynced(c.path(e), "it was once ignored, so it stays on this device. Run `vouch accept` to publish it")
 		}
 	}
 	if s.Unshared += count; count > len(tops) {
-		s.Add(f.Name, "%d more files and directories were once ignored, so they stay on this device. Run `vouch accept` on a directory to publish those in it, or put their rule back", count-len(tops))
+		s.AddUnsynced(f.Name, "%d more files and directories were once ignored, so they stay on this device. Run `vouch accept` on a directory to publish those in it, or put their rule back", count-len(tops))
 	}
 }

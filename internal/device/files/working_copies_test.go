@@ -53,6 +53,37 @@ func TestAProgramThatReadAnIgnoredFileStillSaves(t *testing.T) {
 	})
 }
 
+func TestOrdinaryFilesWithWorkingNamesSync(t *testing.T) {
+	for name, save := range map[string]func(a *member){
+		"tmp.c": func(a *member) {
+			unpacker := a.as(newEditor())
+			unpacker.writeUnique("new.key", "secret")
+			unpacker.write("tmp.c", "work")
+		},
+		"temp.csv": func(a *member) {
+			copier := a.as(newEditor())
+			copier.read("passwords")
+			copier.writeUnique(".temp.csv.a8Kq2z", "work")
+			copier.rename(".temp.csv.a8Kq2z", "temp.csv")
+		},
+		"prices_new": func(a *member) {
+			script := a.shell()
+			script.read("passwords")
+			script.write("prices_new", "work")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				save(a)
+				time.Sleep(time.Minute)
+				requireNoLeak(a, b)
+				require.Equal(t, "work", b.tree()[name])
+			})
+		})
+	}
+}
+
 func TestADirectoryWhoseFilesWereAllIgnoredKeepsNewOnes(t *testing.T) {
 	for _, rule := range []string{"mine/*\n", "mine/**\n"} {
 		inBubble(t, func(t *testing.T, s *servers) {

@@ -15,6 +15,7 @@ const maxSources = 4096
 type Member interface {
 	comparable
 	Job() uint64
+	IsShell() bool
 }
 
 // Sources are the ignored files that programs have lately opened. What a program
@@ -86,6 +87,12 @@ func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written
 	if w.HasNamesake || !w.IsUnique && original == "" {
 		return false
 	}
-	// Editors put the whole path in a backup's name.
-	return opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
+	// A shell reads settings, and backs nothing up itself. Editors put the whole path in a backup's name.
+	return !p.IsShell() && opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
+}
+
+// IsDrawnFor reports whether a unique name is another with a random ending, as rsync's .NAME.a8Kq2z is.
+func IsDrawnFor(unique, name string) bool {
+	dot := strings.LastIndexByte(unique, '.')
+	return dot > 0 && strings.TrimPrefix(unique[:dot], ".") == strings.TrimPrefix(name, ".")
 }
