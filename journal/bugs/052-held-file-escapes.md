@@ -27,3 +27,17 @@ dropped: a `.pyc` of a held module would stay held, unlisted, and hold the outpu
 now starts its reader before the writer, so that it still tests the comparison of bytes.
 
 **Test.** `TestWhatIsMadeFromAHeldFileIsHeld`, `TestABatchHoldsOnlyWhatItMakesOfAHeldFile`, `TestAnIntakeLastsWhileItsProgramWorksOnIt`, `TestNoByteOfAnUnfinishedSaveIsInARevisionWhereverItIsMoved`.
+
+## By way of git's stash
+
+**Found by** a model testing the client with everyday commands.
+
+**How it showed.** `git stash; git stash pop`, or a rebase with autostash, published a held file under its own name. So did `for x in *; do cat $x; done | sort > out`.
+
+**Cause.** A copy was compared only with held files that still existed. A reader counted as a producer only if it was one itself.
+
+**Fix.** A held file that was read and is then deleted leaves its size and a hash of its two ends (`held.Removed`). A save that matches is held, if it is of the reader's job, or both are version control. A loop's commands count as its reads.
+
+**Cost.** The last 64 are remembered, and only until the client restarts.
+
+**Test.** `TestAHeldFileThatComesBackFromAStashIsHeld`.

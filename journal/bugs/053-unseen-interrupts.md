@@ -12,6 +12,17 @@
 
 **Cost.** An unsynced save by a hidden program, Node or Java that stays reaches others 250 ms later.
 
-**Still open.** Before Linux 6.6 (6.15 in a container), a program that closes its file and is collected within the next 0.3 ms look is taken to have finished. A hidden program's pipeline is still not followed.
+**A second attempt, for old kernels.** The status shows in `/proc` from the start of an exit until the parent's wait. So from a close on, the client reads it without a pause, until the program ends, sleeps for 5 ms or has
+run for 250 ms (`process/vigil_linux.go`). That costs up to two cores while programs write, on those kernels only. With Linux 6.1's calls and a load of 60 to 100 on 32 cores, of 150 failing runs each:
 
-**Test.** Two stories in `TestJudge`, and `TestAnOldKernelForgetsHowAWriterEnded` for what is open.
+| Published | Before | After |
+|---|---|---|
+| Perl, which closes and calls `_exit` | 63 | 1 |
+| `cat` that misses a part | 120 | 1 |
+| A Python exception | 3 | 4 |
+
+At a load of 160 both published 6 of 150. The rest are ends that pass while the client has no processor. Holding them would hold as large a share of all healthy saves, at random.
+
+**Still open.** Before Linux 6.6 (6.15 in a container), a program whose end is missed is taken to have finished, and a hidden one's always is. A hidden program's pipeline is still not followed.
+
+**Test.** Two stories in `TestJudge`, `TestAVigilKeepsAFailureThatTheKernelForgets`, and `TestAnOldKernelForgetsHowAWriterEnded` for what is open.

@@ -43,6 +43,21 @@ func TestReadingAHeldFileHoldsNoOtherWork(t *testing.T) {
 	require.Equal(t, 3, a.Status().Held)
 }
 
+func TestAHeldFileThatComesBackFromAStashIsHeld(t *testing.T) {
+	need(t, "dash", "git")
+	bed, a, b := pair(t)
+	sh(t, a, `echo good >doc; git init -q; git add doc; git commit -qm one; dash -c 'echo half; exit 143' >doc || true`)
+	bed.Sync()
+	sh(t, a, `git stash -q`)
+	bed.Sync()
+	require.Zero(t, a.Status().Held)
+	sh(t, a, `git stash pop -q`)
+	sh(t, a, `mv doc $OUTSIDE; mv $OUTSIDE/doc .`)
+	bed.Sync()
+	require.Equal(t, 1, a.Status().Held)
+	require.NotEqual(t, "half", sh(t, b, `cat doc || true`))
+}
+
 func TestABatchHoldsOnlyWhatItMakesOfAHeldFile(t *testing.T) {
 	need(t, "dash", "python3")
 	bed, a, b := pair(t)

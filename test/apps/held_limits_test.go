@@ -20,3 +20,16 @@ func TestAStumpReplacesNothingThoughItsProgramTakesLongToEnd(t *testing.T) {
 	}
 	known.Races(t, "stump was published", fault)
 }
+
+func TestAProducerThatIsKilledBehindANamedPipePublishesNothing(t *testing.T) {
+	bed, a, b := pair(t)
+	a.Write("doc", goodText)
+	bed.Sync()
+	sh(t, a, `mkfifo $OUTSIDE/pipe; sh -c 'echo half; kill -9 $$' >$OUTSIDE/pipe & cat $OUTSIDE/pipe >doc; wait`)
+	bed.Sync()
+	var fault error
+	if b.Read("doc") != goodText {
+		fault = errors.New("the stump was published")
+	}
+	known.Fails(t, "stump was published", fault)
+}

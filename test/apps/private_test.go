@@ -9,15 +9,15 @@ import (
 func TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem(t *testing.T) {
 	need(t, "rsync")
 	bed, a, b := pair(t)
-	sh(t, a, `mkdir $OUTSIDE/p; (cd $OUTSIDE/p; echo secret >.a-secret; echo work >.code; echo .a-secret >.vouchignore)
-		tar -b1 -C $OUTSIDE/p -cf $OUTSIDE/p.tar .a-secret .code .vouchignore
+	sh(t, a, `mkdir $OUTSIDE/p; (cd $OUTSIDE/p; echo secret >+secret; echo work >.code; echo +secret >.vouchignore)
+		tar -b1 -C $OUTSIDE/p -cf $OUTSIDE/p.tar +secret .code .vouchignore
 		mkdir tar cp
 		{ head -c 1536; until [ -e tar/.code ]; do sleep 0.01; done; cat; } <$OUTSIDE/p.tar | tar -b1 -xC tar
-		cp $OUTSIDE/p/{.a-secret,.code,.vouchignore} cp
+		cp $OUTSIDE/p/{+secret,.code,.vouchignore} cp
 		rsync -a $OUTSIDE/p/ rsync`)
 	bed.Sync()
 	for _, tool := range []string{"tar", "cp", "rsync"} {
-		require.NoFileExists(t, b.Path(tool+"/.a-secret"))
+		require.NoFileExists(t, b.Path(tool+"/+secret"))
 		require.Equal(t, "work\n", b.Read(tool+"/.code"))
 	}
 	require.Empty(t, a.Status().Problems)
@@ -29,6 +29,7 @@ func TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead(t *testing.T) {
 	sh(t, a, `for f in {ba,da}sh.{env,csv}; do echo template >$f; done`)
 	bed.Sync()
 	a.Write(".vouchignore", "*.env\n*.csv\n")
+	bed.Sync()
 	sh(t, a, `echo secret >$OUTSIDE/real
 		for s in bash dash; do $s -c 'mv $0.env $0.env.old; cat $OUTSIDE/real >$0.env; mv $0.csv $0.csv.bak; { echo head; sed s/t/T/ $0.csv.bak; } >$0.csv; true' $s; done`)
 	bed.Sync()

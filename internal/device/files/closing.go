@@ -136,6 +136,7 @@ func (c *Core) Release(number Handle) {
 		return
 	}
 	h.use.stopTimer()
+	delete(c.unreleased, h)
 	verdict := c.judgeUse(h, 0)
 	if verdict.Outcome == finished.Undecided {
 		c.postponeRelease(number, h)
@@ -184,7 +185,8 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	if !h.wrote && !h.writable() {
 		return false
 	}
-	w.ended = w.ended.Worse(verdict).Worse(c.judgeSource(h))
+	w.ended = w.ended.Worse(verdict)
+	w.ended = w.ended.Worse(c.judgeSource(h))
 	w.turn = h.use.keptTurn()
 	if c.noteLeaving(h, verdict); !n.beingWritten() {
 		w.endRefused()

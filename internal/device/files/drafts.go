@@ -138,6 +138,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	case change.empties:
 		note(&w.Truncated, w.Truncated || w.baseSize > 0)
 		w.baseSize = 0
+		n.dismissOtherWriters(h)
 	case change.offset < w.baseSize:
 		note(&w.InPlace, true)
 	}
@@ -181,6 +182,16 @@ func (w *work) noteWriter(p Process, h *handle) {
 		w.mapped = true
 	} else if !slices.Contains(w.writers, p) {
 		w.writers = append(w.writers, p)
+	}
+}
+
+// dismissOtherWriters runs as a handle empties the file. Nothing is left of what other programs wrote, so they have no part in this save until they write again.
+func (n *node) dismissOtherWriters(h *handle) {
+	for _, other := range n.handles {
+		if other.wrote && other.opener != h.opener && !n.work.mapped {
+			other.wrote, other.written = false, held.Span{}
+			other.use.restart()
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
@@ -31,7 +33,9 @@ func (c *Core) noteHeldInputs(h *handle) {
 	} else if h.use == nil {
 		c.intakes.NoteOtherInput(finished.ID(h.opener))
 	}
-	c.passOnIntake(h.opener, h)
+	if c.passOnIntake(h.opener, h); len(c.removed) > 0 {
+		c.placeWriter(h)
+	}
 	for n := range c.readHeld {
 		for _, input := range n.handles {
 			c.pairHeldInput(input, h)
@@ -84,6 +88,7 @@ func (c *Core) pairHeldInput(input, output *handle) {
 	// A repository that lacked some of its own files would be damaged for everyone.
 	if info, _ := c.cfg.Processes.Describe(input.opener); !info.IsVersionControl {
 		output.use.NoteHeldInput(finished.ID(input.opener))
+		output.use.NoteHeldStep(finished.ID(info.Parent))
 	}
 }
 
@@ -96,7 +101,7 @@ func (c *Core) placeWriter(h *handle) {
 func (c *Core) place(p Process) held.Program {
 	const ancestors = 3
 	info, _ := c.cfg.Processes.Describe(p)
-	program := held.Program{Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group)}
+	program := held.Program{Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group), IsVersionControl: info.IsVersionControl}
 	for info.Parent > 1 && len(program.Line) <= ancestors {
 		program.Line = append(program.Line, finished.ID(info.Parent))
 		info, _ = c.cfg.Processes.Describe(info.Parent)
@@ -110,6 +115,17 @@ func (c *Core) mayLeave(n *node) bool {
 	return c.sharedName(n) != nil || slices.ContainsFunc(c.entriesOf(n), func(e *file) bool {
 		return !c.isCompanion(e) && slices.ContainsFunc(strings.Split(c.pathWithin(e.folder, e.Place, whereabouts), "/"), sharing.Temporary)
 	})
+}
+
+// sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file.
+func (c *Core) sampleOf(d *content.Draft) func() uint64 {
+	return func() uint64 {
+		const part = 32 << 10
+		ends := make([]byte, 2*part)
+		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[:part], 0) // What has yet to be fetched counts as zeros.
+		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[part:], max(0, d.Size()-part))
+		return xxh3.Hash(ends)
+	}
 }
 
 // heldLike lists the held drafts that a node's draft may be a copy of. An empty one that replaces nothing is a copy of none.
@@ -129,6 +145,10 @@ func (c *Core) heldLike(n *node) (like []*work) {
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, map[*content.Draft]entry.Recovery{}
+	if u := w.lastUse; u != nil && u.writer.Line != nil && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(w.draft)) {
+		w.ended = w.ended.Worse(held.Copied)
+		return true
+	}
 	for _, other := range c.heldLike(n) {
 		like[other.draft] = other.Recovery
 	}

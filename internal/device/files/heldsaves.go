@@ -56,6 +56,9 @@ func (c *Core) asideOf(e *file) *entry.Aside {
 
 // dropWork ends a draft that was replaced or deleted.
 func (c *Core) dropWork(n *node) {
+	if w := n.work; n.orphan != nil && w.draft != nil {
+		c.removed.Note(&w.Record, w.draft.Size(), c.sampleOf(w.draft))
+	}
 	aside := new(entry.Aside)
 	switch noted := c.index.Get(asideTable.key(n.work.Id)); {
 	case noted != nil:

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"slices"
 	"time"
 
 	"vouch/internal/device/finished"
@@ -20,16 +21,39 @@ func (c *Core) noteMark(h *handle) {
 		c.saveWork(n)
 	}
 	if u.committed = 0; w.endsWithFsync(u) {
-		u.committed = w.changes + 1
+		u.committed, c.unreleased[h] = w.changes+1, struct{}{}
 	}
 	u.stopTimer()
 	u.outlived = time.AfterFunc(releaseDelay, func() {
 		c.locked(func() {
-			if !c.closed && n.work == w && u.outlived != nil && u.MayGoOn() {
+			switch {
+			case c.closed || n.work != w || u.outlived == nil:
+			case u.MayGoOn():
 				c.unmark(h)
+			default:
+				c.spawn(c.sealMarked)
 			}
 		})
 	})
+}
+
+// sealMarked ends the saves that were fsynced and closed, and whose release only idle children put off. The core is not locked.
+func (c *Core) sealMarked() {
+	var over []*handle
+	c.mu.Lock()
+	for h := range c.unreleased {
+		switch n := h.node; {
+		case c.closed || n.work == nil || h.use.committed != n.work.changes+1 || !slices.Contains(n.handles, h):
+			delete(c.unreleased, h)
+		case !h.use.MayGoOn():
+			h.wrote, over = false, append(over, h)
+		}
+	}
+	c.mu.Unlock()
+	slices.SortFunc(over, func(a, b *handle) int { return a.use.closed.Compare(b.use.closed) })
+	for _, h := range over {
+		_ = c.conclude(h.node, false)
+	}
 }
 
 func (c *Core) unmark(h *handle) {

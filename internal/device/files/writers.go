@@ -28,16 +28,18 @@ type use struct {
 
 type programs struct {
 	// awaited are released handles that count as open until their programs' fate is known.
-	awaited  map[Handle]*handle
-	awaiting bool
-	misled   finished.Errors
+	awaited    map[Handle]*handle
+	awaiting   bool
+	unreleased map[*handle]struct{} // Closed after an fsync, and perhaps not released.
+	misled     finished.Errors
 	// readHeld are the held drafts that programs have opened to read.
 	readHeld map[*node]*work
+	removed  held.Removed
 	intakes  held.Intakes
 }
 
 func newPrograms() programs {
-	return programs{awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}, intakes: held.NewIntakes()}
+	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}, intakes: held.NewIntakes()}
 }
 
 // NoteError hears that a read or another call that a process made some time ago has failed through the fault of this device.
@@ -51,6 +53,9 @@ func (c *Core) beginUse(h *handle) {
 		watch := func(id finished.ID) Watch { return c.cfg.Processes.Watch(Process(id)) }
 		h.use = &use{Use: finished.Open(h.node.inode, finished.ID(h.opener), watch, c.cfg.Stopwatch())}
 		h.use.byIgnoredName = c.opensByIgnoredName(h)
+		if h.flags&os.O_TRUNC != 0 && c.savedOf(h.node).GetContent().GetSize() > 0 {
+			h.use.NoteEmptied()
+		}
 	} else {
 		c.noteSource(h.node)
 	}
@@ -110,10 +115,11 @@ func (c *Core) describeSave(h *handle) finished.Save {
 	save := finished.Save{
 		Size: w.draft.Size(), SizeBefore: int64(c.savedOf(h.node).GetContent().GetSize()), Synced: w.endsWithFsync(u),
 		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED,
-		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0,
+		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0, Dated: w.Attributes.GetMtimeNs() < w.ctime-int64(finished.Limit),
 	}
 	if e := c.entryOf(h.node); e != nil {
 		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0
+		save.HasControlFile = u.KeepsControlFile() && c.at(e.folder, placeIn(e.Place.Directory, save.Name+finished.ControlSuffix)) != nil
 	}
 	return save
 }
@@ -137,7 +143,7 @@ func (c *Core) awaitFates() {
 	const pause, pauseForEach = 200 * time.Microsecond, 100 * time.Microsecond
 	for count := 1; count > 0; {
 		time.Sleep(pause + time.Duration(count)*pauseForEach)
-		c.decideBefore(0, func() []*node { return nil })
+		c.decideBefore(0, nil)
 		c.locked(func() { count, c.awaiting = len(c.awaited), len(c.awaited) > 0 })
 	}
 }
@@ -174,11 +180,19 @@ func (c *Core) decide(number Handle, h *handle, waited time.Duration) {
 // which cannot wait any longer. mover, unless zero, is about to write another file. The core is not locked.
 func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 	c.mu.Lock()
+	if len(c.unreleased) > 0 && subjects != nil {
+		c.mu.Unlock()
+		c.sealMarked()
+		c.mu.Lock()
+	}
 	if len(c.awaited) == 0 {
 		c.mu.Unlock()
 		return
 	}
-	awaited, nodes := maps.Clone(c.awaited), subjects()
+	awaited, nodes := maps.Clone(c.awaited), []*node(nil)
+	if subjects != nil {
+		nodes = subjects()
+	}
 	for _, h := range awaited {
 		if h.node.work != nil && slices.ContainsFunc(nodes, func(n *node) bool {
 			return n != nil && n.work != nil && slices.Contains(c.heldLike(h.node), n.work)
@@ -225,6 +239,7 @@ func (c *Core) decideBeforeName(mover Process, directory Node, name string) {
 
 // AwaitWriters returns once every save that was released before the call has been judged.
 func (c *Core) AwaitWriters(ctx context.Context) error {
+	c.sealMarked()
 	var numbers []Handle
 	c.locked(func() { numbers = slices.Collect(maps.Keys(c.awaited)) })
 	return c.until(ctx, func() bool {

@@ -20,6 +20,9 @@ var shells = strings.Fields("sh ash bash dash fish ksh ksh93 mksh tcsh zsh")
 // IsShell reports a program whose exit code is that of its last command, and says nothing of a redirection that it has closed.
 func (c Command) IsShell() bool { return slices.Contains(shells, c.Executable) }
 
+// RunsSteps reports a program whose output and exit code are those of the commands that it runs.
+func (c Command) RunsSteps() bool { return c.IsShell() || c.Name == "xargs" }
+
 // IsInterpreter reports a program that only its arguments tell from others.
 func IsInterpreter(name string) bool {
 	return slices.Contains([]string{"python", "pypy", "node", "nodejs", "perl", "ruby", "php"}, strings.TrimRight(name, "0123456789."))
@@ -115,12 +118,23 @@ func (c Command) stopsReading() bool { return c.Name == "head" }
 // keepsStumps reports a program that renames half a file into place when it is cut off, to resume from.
 func (c Command) keepsStumps() bool { return c.Name == "rsync" }
 
+// retries reports a downloader that closes half a file and sleeps for retryPause before it tries again. It dates one that is whole.
+func (c Command) retries() bool { return c.Name == "wget" }
+
+const retryPause = time.Second
+
+// ControlSuffix names the file that aria2c keeps beside one which it has not finished.
+const ControlSuffix = ".aria2"
+
+// keepsControlFile reports a downloader that writes one as it gives up, which is no other work.
+func (c Command) keepsControlFile() bool { return c.Name == "aria2c" }
+
 // lingers is how long a program that has failed may seem to rest before it ends, since it sleeps or works on other threads.
 func (c Command) lingers() time.Duration {
 	switch {
 	case c.keepsStumps():
 		return Limit / 2
-	case slices.Contains([]string{"java", "node", "nodejs", "deno", "bun", "dotnet", "mono"}, c.Executable):
+	case c.keepsControlFile(), slices.Contains([]string{"java", "node", "nodejs", "deno", "bun", "dotnet", "mono"}, c.Executable):
 		return Grace
 	}
 	return 0

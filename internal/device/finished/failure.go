@@ -7,6 +7,9 @@ import (
 
 // A failing exit is doubt. This file has the evidence that outweighs it.
 
+// cannotRun is the lower of a shell's two codes for a command that it could not start.
+const cannotRun = 126
+
 // brokeOff reports a writer that failed, with nothing to show that it had finished the file.
 func (h *history) brokeOff(p *program, save Save) bool {
 	switch {
@@ -16,7 +19,7 @@ func (h *history) brokeOff(p *program, save Save) bool {
 		return false // It only made sure that the file exists, as for a lock.
 	case p.command.compiles() && strings.HasSuffix(save.Name, ".d"):
 		return false // It lists what a source depends on, whatever errors that has.
-	case h.isShellsOwn(p), p.isSubshell() && !h.midLine:
+	case h.isShellsOwn(p), p.isSubshell() && !h.midLine && p.status.Code < cannotRun && (h.written || !save.shrank()):
 		last := h.lastStep(p)
 		return last != nil && last.status.Code == p.status.Code
 	}
@@ -80,5 +83,6 @@ func (h *history) cutInput(p *program, save Save) bool {
 	// A subshell's last test may only have been false. A command that ended too soon to be seen looks the same.
 	isFalse := p.status.Code == 1 && p.isSubshell()
 	isLog := p.mergesErrors || save.isNamedLog() && !h.midLine
-	return p.endedInput && p.status.failed() && !isLog && !isFalse && !p.command.answers(p.status.Code) && !h.stopsReading
+	isAnswer := (isFalse || p.command.answers(p.status.Code)) && !p.status.FailedStep
+	return p.endedInput && p.status.failed() && !isLog && !isAnswer && !h.stopsReading
 }

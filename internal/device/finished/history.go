@@ -21,7 +21,11 @@ type history struct {
 	sources      []ID // Those that its writers are forks of. They may read what it is made from.
 	misreadAfar  bool // One of those could not.
 
+	lostProducer bool // That of a program which had the file.
+	complained   bool // Its shell emptied it, said as much as that a command was not found, and closed it.
+
 	heldReaders  []ID
+	heldParents  []ID // Of those.
 	hasHeldInput bool // One of those opened, wrote or fed it.
 }
 
@@ -179,6 +183,7 @@ func (h *history) learn(id ID, status Status) {
 	if status.Command != (Command{}) {
 		p.command, p.forked = status.Command, status.Forked
 	}
+	h.lostProducer = h.lostProducer || status.LostProducer && !p.feeds
 	p.mergesErrors = p.mergesErrors || status.MergesErrors
 	switch {
 	case p == h.opener():
@@ -217,7 +222,7 @@ func (h *history) mayHaveBeenCutShort(p *program) bool {
 // MovedOn notes that a program has begun to write another file, which one that is being stopped does not.
 // The same goes for one whose child has.
 func (h *history) MovedOn(id ID) {
-	if p := h.find(id); p != nil && p.status.State == Running {
+	if p := h.find(id); p != nil && p.status.State == Running && !p.command.keepsControlFile() {
 		p.movedOn = true
 	}
 }

@@ -15,6 +15,13 @@ func (h *history) NoteHeldInput(reader ID) {
 	h.traceHeldInput()
 }
 
+// NoteHeldStep notes the parent of such a program, which counts if it is a loop that feeds the writer.
+func (h *history) NoteHeldStep(parent ID) {
+	if !slices.Contains(h.heldParents, parent) {
+		h.heldParents = append(h.heldParents[max(0, len(h.heldParents)+1-maxReaders):], parent)
+	}
+}
+
 // HasHeldInput reports whether a program that has read a held file has opened, written or fed this one.
 func (h *history) HasHeldInput() bool { return h.hasHeldInput }
 
@@ -28,7 +35,7 @@ func (h *history) traceHeldInput() {
 // traceHeldFeeders runs at a close, since only that tells a producer from a parent that directs the writer.
 func (h *history) traceHeldFeeders() {
 	h.hasHeldInput = h.hasHeldInput || slices.ContainsFunc(h.programs, func(p *program) bool {
-		return p.feeds && !p.directs && slices.Contains(h.heldReaders, p.id)
+		return p.feeds && !p.directs && (slices.Contains(h.heldReaders, p.id) || p.command.RunsSteps() && slices.Contains(h.heldParents, p.id))
 	})
 }
 

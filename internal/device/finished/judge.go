@@ -50,6 +50,8 @@ var (
 	unknown     = Verdict{Doubtful, "Vouch could not learn how the program writing it ended"}
 	brokeOff    = Verdict{Doubtful, "the program writing it ended with an error"}
 	misled      = Verdict{Doubtful, "the program writing it got an error from another file here"}
+	notRun      = Verdict{Doubtful, "it was emptied for a command that may not have run"}
+	cutOff      = Verdict{Doubtful, "its download may have been cut off"}
 	starved     = Verdict{Doubtful, "the program that was piping it was stopped, or ended with an error"}
 )
 
@@ -60,6 +62,8 @@ type Save struct {
 	Emptied          bool // It was opened to be replaced, or has been cut to nothing.
 	Journaled        bool // It is part of a database, whose journal says whether it is whole.
 	Backdated        bool // Its time has been set to the first second of 1970.
+	Dated            bool // Its time has been set to before it was written.
+	HasControlFile   bool // See ControlSuffix.
 	Name             string
 	Waited           time.Duration // Since the release. Limit asks for a decision now.
 }
@@ -69,6 +73,8 @@ func (s Save) shrank() bool { return s.Size < s.SizeBefore }
 func (h *history) verdict(save Save) (verdict Verdict) {
 	if h.misreadAfar {
 		verdict = misled
+	} else if !h.written && save.shrank() && !save.isNamedLog() && (h.complained || h.lostProducer) {
+		verdict = notRun
 	}
 	for _, p := range h.programs {
 		switch {
@@ -114,7 +120,9 @@ func (h *history) judge(p *program, save Save) Verdict {
 	switch signal := p.stoppedBy(); {
 	case closedIt && save.Synced && !p.failed:
 		return Verdict{}
-	case h.mayYetTell(p, save):
+	case p.mayRetry(save) && (save.Waited >= Limit || save.Waited >= retryPause*9/10 && !p.status.Busy):
+		return cutOff
+	case h.mayYetTell(p, save), p.mayRetry(save) && !p.movedOn:
 		return undecided
 	case p.wasMisled(save) && (!save.Synced || p.status.State != Running):
 		return misled
@@ -126,6 +134,11 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return h.unlessExcused(p, 0, brokeOff, save)
 	}
 	return Verdict{}
+}
+
+// mayRetry reports a downloader that runs on, and has given no sign that the file is whole.
+func (p *program) mayRetry(save Save) bool {
+	return p.status.State == Running && (p.command.retries() && !save.Dated || p.command.keepsControlFile() && save.HasControlFile)
 }
 
 // wasMisled reports an error that the program did not get over. After that of a read,

@@ -56,6 +56,9 @@ type Status struct {
 	// Known only of a feeder.
 	MergesErrors bool // Its standard error is its standard output.
 	ClosedOutput bool
+	FailedStep   bool // It runs commands, and the last that was seen of them IsFailure.
+
+	LostProducer bool // A shell gave it a pipe whose producer had gone before that could be seen.
 
 	Catches Signals       // The Requests that it has handlers for.
 	Busy    bool          // It is not waiting for anything but a disk.
@@ -74,6 +77,9 @@ func (s Status) succeeded() bool { return s.State == Exited && s.Code == 0 }
 func (s Status) failed() bool {
 	return s.State == Exited && s.Code != 0 && s.Code != 128+int(BrokenPipe) && s.stoppedBy() == 0
 }
+
+// IsFailure reports a command that has ended with a code which it does not document as a result.
+func (s Status) IsFailure() bool { return s.failed() && !s.Forked && !s.Command.answers(s.Code) }
 
 func (s Status) hasEnded() bool { return s.State == Exited || s.State == Killed }
 

@@ -24,6 +24,8 @@ type Watch interface {
 	Origins() []ID
 	// EndingForks describes the forks of it that have begun to end.
 	EndingForks() map[ID]Status
+	// Written is how many bytes its first thread has written anywhere, or zero if that is hidden.
+	Written() uint64
 	// Sources lists the files that it has open on other disks.
 	Sources() []Source
 	Close()
@@ -58,6 +60,9 @@ func (Steady) Origins() []ID { return nil }
 
 // EndingForks implements Watch.
 func (Steady) EndingForks() map[ID]Status { return nil }
+
+// Written implements Watch.
+func (Steady) Written() uint64 { return 0 }
 
 // Sources implements Watch.
 func (Steady) Sources() []Source { return nil }
@@ -101,6 +106,9 @@ type Use struct {
 	watches map[ID]Watch
 	opened  time.Time
 	inode   uint64
+	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
+	saidBefore uint64
+	hadChild   bool
 }
 
 // Open watches the opener from the start: one that writes through a mapping may be gone before its pages arrive.
@@ -109,6 +117,18 @@ func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, opened: now, inode: inode}
 	u.watchWriter(opener)
 	return u
+}
+
+// NoteEmptied follows an open that destroys content. dash does that itself, and starts nothing if the command
+// does not exist. Only its complaint then tells that from ": >file".
+func (u *Use) NoteEmptied() { u.saidBefore = u.watches[u.opener().id].Written() + 1 }
+
+func (u *Use) hearComplaint(watch Watch, now time.Time) {
+	const shortest, longest = uint64(len("sh: 1: x: not found\n")), 512 // The trace of a command that writes nothing is shorter.
+	if u.saidBefore != 0 && u.opener().command.IsShell() && !u.hadChild && now.Sub(u.opened) < Limit {
+		said := watch.Written() + 1 - u.saidBefore
+		u.complained = said >= shortest && said <= longest
+	}
 }
 
 // textEndings are the last bytes of a line, and of JSON and XML, which often have no newline.
@@ -152,6 +172,9 @@ func (u *Use) Writer(id ID) string {
 	return ""
 }
 
+// KeepsControlFile reports whether Save.HasControlFile matters.
+func (u *Use) KeepsControlFile() bool { return u.opener().command.keepsControlFile() }
+
 // HasEnded reports a program that is known to be gone.
 func (u *Use) HasEnded(id ID) bool {
 	p := u.find(id)
@@ -182,11 +205,13 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 	if isSince(errors[id].failed, u.opened) {
 		u.findOrAdd(id).failed = true
 	}
+	u.hadChild = u.hadChild || id != u.opener().id
 	if u.closed(id, status, now); u.needs(id) {
 		u.keep(id, u.watch(id))
 		if !u.written && status.State == Running { // A log may stay empty.
 			inode, known := u.watches[id].ErrorsGoTo()
 			u.takesErrors = u.takesErrors || known && inode == u.inode
+			u.hearComplaint(u.watches[id], now)
 		}
 	}
 	for _, source := range u.sources {

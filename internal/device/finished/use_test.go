@@ -26,6 +26,7 @@ type world struct {
 	origins         []ID
 	forks           map[ID]Status
 	watching        int
+	said            uint64
 }
 
 type watch struct {
@@ -43,6 +44,7 @@ const inode = 7
 
 func (w watch) Origins() []ID              { return w.origins }
 func (w watch) Sources() []Source          { return nil }
+func (w watch) Written() uint64            { return w.said }
 func (w watch) EndingForks() map[ID]Status { return w.forks }
 
 func (w watch) ErrorsGoTo() (uint64, bool) {
@@ -72,7 +74,7 @@ func idOf(name string) ID {
 
 var ends = map[string]Status{
 	"KILL": KilledBy(Kill), "TERM": KilledBy(Terminate), "INT": KilledBy(Interrupt), "PIPE": KilledBy(BrokenPipe), "SEGV": KilledBy(11),
-	"0": ExitedWith(0), "1": ExitedWith(1), "2": ExitedWith(2), "18": ExitedWith(18), "124": ExitedWith(124), "137": ExitedWith(137), "141": ExitedWith(141), "143": ExitedWith(143), "255": ExitedWith(255),
+	"0": ExitedWith(0), "1": ExitedWith(1), "2": ExitedWith(2), "18": ExitedWith(18), "124": ExitedWith(124), "123": ExitedWith(123), "127": ExitedWith(127), "137": ExitedWith(137), "141": ExitedWith(141), "143": ExitedWith(143), "255": ExitedWith(255),
 	"unknown": {State: Unknown}, "hidden": {State: Unknown, Provisional: true}, "unsignalled": {State: Exited, Provisional: true},
 }
 
@@ -93,6 +95,14 @@ func (w *world) step(words []string) {
 	case "opens":
 		w.use.End()
 		w.use = Open(inode, idOf("a"), w.watch, w.now)
+	case "emptied":
+		w.use.NoteEmptied()
+	case "said":
+		w.said, _ = strconv.ParseUint(words[1], 10, 64)
+	case "dated":
+		w.save.Dated = true
+	case "controlled":
+		w.save.HasControlFile = true
 	case "backdated":
 		w.save.Backdated = true
 	case "kept":
@@ -134,6 +144,7 @@ func (w *world) act(name, verb, object string) {
 		end, known := ends[object]
 		require.True(w.t, known, object)
 		end.Parent, end.Forked, end.Command, end.MergesErrors = status.Parent, status.Forked, status.Command, status.MergesErrors
+		end.FailedStep, end.LostProducer = status.FailedStep, status.LostProducer
 		if *status = end; verb == "ends" {
 			w.use.Closed(id, *status, w.errors, w.now)
 		}
@@ -147,6 +158,10 @@ func (w *world) act(name, verb, object string) {
 		w.logging = true
 	case "hides":
 		w.hiding = true
+	case "stumbles":
+		status.FailedStep = true
+	case "orphaned":
+		status.LostProducer = true
 	case "merges":
 		status.MergesErrors = true
 	case "shuts":
@@ -293,6 +308,20 @@ var stories = map[string]struct {
 	"a fork's origin cannot read":      {"o originates, a runs rsync, a forked, o misreads, a writes, a closes, a drops 0", misled},
 	"a fork dies with the mapping":     {"a closes, ab vanishes KILL, stores, a drops 0", partKilled},
 	"another may have stored":          {"stores shared, a ends KILL", partKilled},
+
+	"bash finds no command":           {"size 0, a runs bash, a forked, a closes, a ends 127", brokeOff},
+	"bash finds no input":             {"size 0, a runs bash, a forked, a closes, a ends 1", brokeOff},
+	"dash finds no command":           {"size 0, a runs dash, emptied, a closes, said 30, a closes, a drops 0", notRun},
+	"dash traces a null command":      {"size 0, a runs dash, emptied, a closes, said 4, a closes, a drops 0", finished},
+	"an unseen producer gave nothing": {"size 0, a orphaned, a closes, a ends 0", notRun},
+	"an unseen producer gave a line":  {"size 1, a orphaned, a writes, a ends 0", finished},
+	"a loop's command fails":          {"p feeds, p runs bash, p forked, a writes, p stumbles, p drops 1, a ends 0", starved},
+	"that of xargs does":              {"p feeds, p runs xargs, a writes, p stumbles, p drops 123, a ends 0", starved},
+	"wget sleeps before it retries":   {"a runs wget, a streams, a closes, release, later, waited 1s", cutOff},
+	"wget has dated it":               {"dated, a runs wget, a streams, a closes, release, later, waited 1s", finished},
+	"wget begins its next file":       {"a runs wget, a streams, a closes, a moves on", finished},
+	"aria2c gives up":                 {"a runs aria2c, a streams, a closes, a moves on, a drops 1", brokeOff},
+	"aria2c goes on with others":      {"controlled, a runs aria2c, a streams, a closes, waited 2s", cutOff},
 
 	"cp meets an error":              {"a writes, a fails, a closes, a drops 1", misled},
 	"dd meets one, and syncs":        {"synced, a writes, a fails, a closes, a drops 1", misled},

@@ -20,6 +20,8 @@ var ByIgnoredName = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was
 type Program struct {
 	Line  []finished.ID // Itself, and then its nearest ancestors.
 	Group finished.ID   // A shell at a prompt makes one for each command line.
+	// IsVersionControl hands bytes on to its later runs, as a stash does.
+	IsVersionControl bool
 }
 
 // worksWith reports programs that may hand bytes on: one and its ancestor, or two steps of one pipeline or script.

@@ -117,5 +117,5 @@ func (w *watch) announcedStatus() finished.Status {
 	if w.missed.IsZero() {
 		w.missed = time.Now()
 	}
-	return finished.Status{State: finished.Unknown, Provisional: w.table.exits.works && time.Since(w.missed) < announcing}
+	return finished.Status{State: finished.Unknown, Provisional: (w.table.exits.works || w.hasVigil) && time.Since(w.missed) < announcing}
 }

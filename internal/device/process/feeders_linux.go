@@ -58,6 +58,8 @@ func (w *watch) findFeeders() {
 		if stat, _ := w.table.stat(uint32(w.id)); writesPipe(stat.parent, input) {
 			w.addFeeder(stat.parent)
 			w.parentsPipe = input
+		} else if shell, _ := commandOf(stat.parent); pipeOf(stat.parent, 0) != input {
+			w.lostProducer = finished.Command{Executable: nameOf(shell)}.IsShell()
 		}
 	}
 	for fd := firstSubstitution; fd > lowDescriptors && pipeOf(w.id, fd) != ""; fd-- {
@@ -97,7 +99,7 @@ func (w *watch) addFeeder(p files.Process) {
 		feeder.release()
 		return
 	}
-	w.feeders = append(w.feeders, feeder)
+	w.feeders, w.lostProducer = append(w.feeders, feeder), false
 	if !feeder.feeds {
 		feeder.feeds = true
 		feeder.identifySoon(firstLook)

@@ -24,6 +24,7 @@ type identity struct {
 
 	feeds                      bool
 	mergesErrors, closedOutput bool // Asked only of a feeder.
+	lostProducer               bool
 }
 
 // nameOf drops the dash that a login puts before its shell's name.
@@ -58,6 +59,8 @@ func (w *watch) named(status finished.Status) finished.Status {
 	if w.statName != "" {
 		status.Command, status.Forked, status.MergesErrors, status.ClosedOutput = w.command, w.forked, w.mergesErrors, w.closedOutput
 	}
+	status.LostProducer = w.lostProducer
+	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	return status
 }
 
@@ -65,7 +68,13 @@ func (w *watch) named(status finished.Status) finished.Status {
 const firstLook, lastLook = 200 * time.Microsecond, 200 * time.Millisecond
 
 func (w *watch) identifySoon(pause time.Duration) {
-	if w.status().State != finished.Running || pause > lastLook {
+	if w.status().State != finished.Running {
+		return
+	}
+	if w.command.RunsSteps() {
+		w.findStep()
+		pause = min(pause, stepLook)
+	} else if pause > lastLook {
 		return
 	}
 	time.AfterFunc(pause, func() {
@@ -75,6 +84,30 @@ func (w *watch) identifySoon(pause time.Duration) {
 			w.identifySoon(2 * pause)
 		}
 	})
+}
+
+// stepLook is the longest pause between looks at a feeder's commands. A shorter one may go unseen.
+const stepLook = 10 * time.Millisecond
+
+// findStep follows a feeder's newest child. xargs goes on after a failure, and reports it at its end.
+func (w *watch) findStep() {
+	children := w.table.childrenOf(w.id)
+	if len(children) == 0 || w.step != nil && !w.command.IsShell() && w.step.status().IsFailure() {
+		return
+	}
+	step := w.table.watch(children[len(children)-1])
+	if step.status(); w.step != nil { // That learns its name.
+		w.step.release()
+	}
+	w.step = step
+}
+
+// Written needs the right to trace the process.
+func (w *watch) Written() (bytes uint64) {
+	w.table.mu.Lock()
+	defer w.table.mu.Unlock()
+	_, _ = fmt.Sscanf(string(w.table.read(fmt.Sprintf("/proc/%d/task/%[1]d/io", w.id))), "rchar: %d\nwchar: %d", new(uint64), &bytes)
+	return bytes
 }
 
 // ErrorsGoTo asks no file system anything. It needs the right to trace the process.

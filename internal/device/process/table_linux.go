@@ -37,12 +37,15 @@ type Table struct {
 	recent *simplelru.LRU[*watch, struct{}] // Each holds a reference.
 	spares []int
 	exits  exits
-	mount  []string
+	// forgets says that nothing is known to keep a status once the parent has collected it.
+	forgets bool
+	vigils  int
+	mount   []string
 }
 
 // NewTable returns a Table that watches nothing yet. It takes each spelling of the mount's path.
 func NewTable(mount ...string) *Table {
-	t := &Table{mount: mount, known: map[files.Process]*watch{}}
+	t := &Table{forgets: !pidfdsKeepStatus(), mount: mount, known: map[files.Process]*watch{}}
 	t.stats, _ = simplelru.NewLRU(remembered, func(_ uint32, fd int) { t.close(fd) })
 	t.owners, _ = simplelru.NewLRU[uint32, files.Process](16*remembered, nil)
 	t.recent, _ = simplelru.NewLRU(remembered, func(w *watch, _ struct{}) { w.release() })
@@ -106,6 +109,7 @@ func (t *Table) Closer(thread uint32) files.Closer {
 	defer w.release()
 	if stat, ok := t.stat(thread); ok && !stat.exiting && files.Process(thread) == p {
 		w.identify(stat)
+		w.keepVigil()
 		return files.Closer{Process: p, Status: w.named(stat.running())}
 	}
 	status := w.status()

@@ -24,12 +24,14 @@ type watch struct {
 	serial     uint64 // Unique since the boot. Zero before Linux 6.9.
 	references int
 
-	announced *finished.Status // By the process connector.
-	missed    time.Time        // When it was first found to be gone with no status.
+	announced *finished.Status // By the process connector, or to a vigil.
+	hasVigil  bool
+	missed    time.Time // When it was first found to be gone with no status.
 
 	identity
 
 	feeders     []*watch
+	step        *watch // Of a feeder: its child that was seen last.
 	searches    int
 	parentsPipe string // Its input, if its one feeder is its parent.
 }
@@ -65,6 +67,9 @@ func (w *watch) release() {
 	w.table.close(w.pidfd)
 	for _, feeder := range w.feeders {
 		feeder.release()
+	}
+	if w.step != nil {
+		w.step.release()
 	}
 }
 

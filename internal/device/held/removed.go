@@ -1,0 +1,35 @@
+package held
+
+import "slices"
+
+// Removed are the held files that were read and then deleted. Their bytes may come back, as from git's stash.
+type Removed []removed
+
+type removed struct {
+	size    int64
+	sample  uint64
+	readers []Program
+}
+
+const maxRemoved = 64
+
+// Note takes a draft as it is deleted. sample is a hash of some of its bytes.
+func (s *Removed) Note(r *Record, size int64, sample func() uint64) {
+	if r.StaysHeld() && len(r.readers) > 0 && size > 0 {
+		*s = append((*s)[max(0, len(*s)+1-maxRemoved):], removed{size, sample(), r.readers})
+	}
+}
+
+// TakeBack reports whether a save brings one back, which is then no longer removed.
+func (s *Removed) TakeBack(writer Program, size int64, sample func() uint64) bool {
+	handsOn := func(reader Program) bool {
+		return reader.worksWith(writer) || reader.IsVersionControl && writer.IsVersionControl
+	}
+	i := slices.IndexFunc(*s, func(r removed) bool {
+		return r.size == size && slices.ContainsFunc(r.readers, handsOn) && r.sample == sample()
+	})
+	if i >= 0 {
+		*s = slices.Delete(*s, i, i+1)
+	}
+	return i >= 0
+}

@@ -1,0 +1,61 @@
+package process
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/finished"
+)
+
+// Where the kernel keeps no status, it shows only from the start of a program's exit until its parent's wait, which
+// may be 100 µs. So a program that has closed a file is looked at without a pause, for as long as it runs on.
+
+const (
+	maxVigils = 2
+	// asleepFor ends a vigil, since a program that is ending sleeps only for a moment.
+	asleepFor = 5 * time.Millisecond
+)
+
+// keepVigil runs with the table locked.
+func (w *watch) keepVigil() {
+	t := w.table
+	if !t.forgets || t.exits.works || w.pidfd < 0 || w.hasVigil || t.vigils == maxVigils {
+		return
+	}
+	stat, err := t.openFile(fmt.Sprintf("/proc/%d/stat", w.id))
+	if err != nil {
+		return
+	}
+	t.vigils, w.hasVigil, w.references = t.vigils+1, true, w.references+1
+	go func() {
+		end := awaitFailure(stat)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if end != nil {
+			w.announced = end
+		}
+		t.vigils, w.hasVigil = t.vigils-1, false
+		_ = unix.Close(stat)
+		w.release()
+	}()
+}
+
+// awaitFailure returns nil for a zero, which may be a status that is hidden.
+func awaitFailure(stat int) *finished.Status {
+	var line [1024]byte
+	began := time.Now()
+	for busy, now := began, began; now.Sub(began) < finished.Grace && now.Sub(busy) < asleepFor; now = time.Now() {
+		n, _ := unix.Pread(stat, line[:], 0)
+		switch s, ok := parseStat(line[:max(n, 0)]); {
+		case !ok:
+			return nil
+		case s.exiting && s.status != 0:
+			return new(ended(s.status))
+		case s.state != 'S':
+			busy = now
+		}
+	}
+	return nil
+}

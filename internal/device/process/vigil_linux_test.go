@@ -1,0 +1,32 @@
+package process
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+)
+
+func TestAVigilKeepsAFailureThatTheKernelForgets(t *testing.T) {
+	table := NewTable()
+	defer table.Free()
+	table.stopListening()
+	child := exec.Command("sh", "-c", "exit 3")
+	require.NoError(t, child.Start())
+	locked := func(ask func() bool) bool {
+		table.mu.Lock()
+		defer table.mu.Unlock()
+		return ask()
+	}
+	w, _ := table.Watch(files.Process(child.Process.Pid)).(*watch)
+	defer w.Close()
+	require.Eventually(t, func() bool { return w.Status().Code == 3 }, time.Minute, time.Millisecond)
+	require.True(t, locked(func() bool { table.forgets = true; w.keepVigil(); return w.hasVigil }))
+	require.Eventually(t, func() bool { return !locked(func() bool { return w.hasVigil }) }, time.Minute, time.Millisecond)
+	require.Error(t, child.Wait())
+	require.True(t, locked(func() bool { return w.announcedStatus() == finished.ExitedWith(3) }))
+}
