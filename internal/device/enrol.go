@@ -78,6 +78,9 @@ func firstSettings(state, mount string, token identity.Token) (Settings, error) 
 	if err := settings.check(state); err != nil {
 		return settings, err
 	}
+	if err := checkNewState(state, mount); err != nil {
+		return settings, err
+	}
 	if hidden := hiddenBy(mount); hidden != "" {
 		return settings, fmt.Errorf("%s already holds %q, which the mount would hide: choose an empty --mount, and copy files in afterwards", mount, hidden)
 	}

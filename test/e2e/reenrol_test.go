@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,6 +41,24 @@ func TestEnrollingAgainStartsFromTheFileThatIsLeft(t *testing.T) {
 	bed.Restart("dev1")
 	dev.Wait()
 	require.Equal(t, "kept", dev.Read("kept"))
+}
+
+func TestAStateMustBeEmptyAndOutsideEveryMount(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	dev, dir := bed.Device(1), t.TempDir()
+	token, mount := strings.TrimSpace(bed.RunAdmin("device", "add", "new").OK()), filepath.Join(dir, "mount")
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Join(dir, "documents/drafts"), 0o755), os.WriteFile(filepath.Join(dir, "documents/drafts/journal"), []byte("mine"), 0o644),
+		os.Mkdir(mount, 0o755), os.Symlink(mount, filepath.Join(dir, "link"))))
+	for state, why := range map[string]string{
+		dev.Path("state"):                "key would sync",
+		filepath.Join(dir, "link/state"): "key would sync",
+		filepath.Join(dir, "documents"):  "choose an empty --state",
+	} {
+		testbed.Run(t, "enrol", token, "--state", state, "--mount", mount).Fails(1, why)
+		require.NoFileExists(t, filepath.Join(state, identity.PendingKeyFile))
+	}
+	testbed.Run(t, "enrol", token, "--state", filepath.Join(dir, "state"), "--mount", mount).OK()
 }
 
 func TestADemoStartsAfterAnEnrolmentWhoseAnswerWasLost(t *testing.T) {

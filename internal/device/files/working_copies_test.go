@@ -57,7 +57,8 @@ func TestOrdinaryFilesWithWorkingNamesSync(t *testing.T) {
 	for name, save := range map[string]func(a *member){
 		"tmp.c": func(a *member) {
 			unpacker := a.as(newEditor())
-			unpacker.writeUnique("new.key", "secret")
+			unpacker.write("new.key", "")
+			unpacker.open("new.key", os.O_RDWR).write("secret").close()
 			unpacker.write("tmp.c", "work")
 		},
 		"temp.csv": func(a *member) {
