@@ -6,3 +6,11 @@
 - **Fix:** each file beneath such a directory is judged as the mover's deletion.
 - **Cost:** none beyond the walk that the deletion already made.
 - **Test:** `TestADirectorySavedThroughAnIgnoredNameKeepsAColleaguesEdit`.
+
+## The directory came back too soon
+
+- **Who found it:** the first tester's script, run again on a very busy machine.
+- **How it showed:** the program's `mkdir`, just after it had moved its directory aside, failed with `EEXIST`.
+- **Cause:** the undone deletion brought the directory back within milliseconds.
+- **Fix:** its name is kept free until the program's job is over, for 2 s at most, as a stale save's is. The colleague's file is that much later.
+- **Test:** `TestADirectoryThatAStaleProgramPutsAsideLeavesItsNameFree`.

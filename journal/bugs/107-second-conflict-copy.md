@@ -17,3 +17,21 @@
 
 A copy that merges into a moved file made every edit that had not seen the merge a conflict copy, since its author might count on the other name to stay.
 An author who had seen the move, and did not make the copy, knows only one name. From shard format 5 that edit goes through, unless a directory above has ever moved (`TestAnEditThatRacesAMergeOfEqualFilesIsNoConflict`).
+
+## A colleague's move between two local saves
+
+A file that a colleague moves counts as theirs, for the sake of programs that know another by its new path. That made every program stale that had not read the very last local save.
+Those that could replace the file before the move now still can (`TestAColleaguesMoveSetsNoProgramsOfOneDeviceAgainstEachOther`).
+
+## Needless copies that are left
+
+Of 38,000 fresh faults of `-only editors`, two gave one. Neither was fixed, and nothing is lost in them.
+
+| Case | Cause, and why it stays |
+|---|---|
+| Seed 88000097 | An editor moves a file that another program has appended to over a backup on which it is stale. That looks like putting a backup back unread, which must leave it stale |
+| Seed 89000264 | An editor's child appends while the name shows another program's stale save, and the editor's next patch is a copy. Not traced further |
+| Seeds 63000302 and 91001409 | The first failed 1 run in 66, on a busy machine, and its story was not kept. The second failed none of 15 |
+| A script that once ran `v=$(cat f)` | Its later `cp other f` makes the calls of one that hands `$v` to a tool |
+| A hidden vim that saves within a second of a reload | With no second read for a backup, it makes the calls of one that has just backed the file up |
+| A stale patch | The program opened the colleague's bytes, and the revision that it had read is no longer on the device. Fetching that would put the servers on the path of a write, and fails offline |

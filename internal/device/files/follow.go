@@ -105,6 +105,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.handOver(e)
 		c.leaveCompanions(e)
 		if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.ConflictOf == 0 {
+			c.seen.Relabel(e.id, entry.VersionOf(e.Saved))
 			c.markAsTheirs(e)
 		}
 		c.noteLink(e, c.seen.LinkLeft)
@@ -158,7 +159,7 @@ func (c *Core) relocate(e *file, place *wire.Place) {
 
 // replace shows remote content at once, so that revisions show in the order of the log whatever their sizes.
 func (c *Core) replace(e *file) bool {
-	if e.Place == nil && (c.awaitsOriginal(e) || !c.hasWay(e, e.Remote.Place)) || e.Kind == wire.Kind_FILE && c.finishing[e.key] > 0 {
+	if e.Place == nil && (c.awaitsOriginal(e) || !c.hasWay(e, e.Remote.Place)) || c.finishing[e.key] > 0 {
 		return false
 	}
 	stored := &entry.Stored{Content: e.Remote.Content}

@@ -62,6 +62,15 @@ func (c *Core) markAsTheirs(e *file) {
 	c.saveQuietly(e)
 }
 
+// carryOrigin runs once a program's save has made a new file. That may still be built on the one that had its path.
+func (c *Core) carryOrigin(program *seen.Program, e *file) {
+	theirs, arrived := program.BuildsOn(c.targetOf(e).Path)
+	if theirs != 0 && entry.VersionOf(e.Saved).Theirs == 0 && e.Unsent.GetParent() == nil {
+		e.Saved.BuiltOn, e.Saved.ArrivedNs = uint64(theirs), arrived
+		c.saveQuietly(e)
+	}
+}
+
 // waysTo returns a place's path, and then those that have come to lead there by a colleague's change of a link.
 func (c *Core) waysTo(f *folder, place *wire.Place) []seen.Way {
 	if place == nil {
@@ -123,7 +132,13 @@ func (c *Core) carryKnowledge(p Process, directory *file, place *wire.Place) (mo
 		c.meet(mover, e)
 		from := target()
 		stale := mover.Stale(from, seen.Replace)
-		if from.Theirs == 0 || !mover.Knows(from) || stale && deletes && place == e.Place && c.guardDeletion(p, e) {
+		if from.Theirs == 0 || !mover.Knows(from) {
+			continue
+		}
+		if stale && deletes && place == e.Place && c.guardDeletion(p, e) {
+			if c.finishing[directory.key] == 0 { // It comes back with the file, but its program may be about to make it anew.
+				c.keepName(directory.key, mover)
+			}
 			continue
 		}
 		carries = append(carries, func() {

@@ -32,7 +32,12 @@ func (c *Core) letSaveFinish(e *file, program *seen.Program) {
 	if e.Unsent == nil || e.Place == nil || e.Unsent.Parent == nil && !c.openInOffice(e) {
 		return
 	}
-	k, lineage := e.key, program.Lineage()
+	c.keepName(e.key, program)
+}
+
+// keepName keeps sync from an entry's name until a program's job is over.
+func (c *Core) keepName(k key, program *seen.Program) {
+	lineage := program.Lineage()
 	c.finishing[k]++
 	c.spawn(func() {
 		var waited time.Duration

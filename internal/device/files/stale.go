@@ -143,7 +143,9 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 	if e.Saved == nil {
 		replaced.Version = seen.Version{}
 	}
-	c.noteSave(e, saved, op, staleParent, known)
+	if c.noteSave(e, saved, op, staleParent, known); replaced.Content == 0 {
+		c.carryOrigin(program, e)
+	}
 	program.Save(replaced, c.targetOf(e))
 	c.letSaveFinish(e, program)
 }
@@ -257,6 +259,7 @@ func (c *Core) placeSave(e *file, judged placing) {
 	if e.Agreed == nil && e.Unsent != nil && judged.staleParent != nil {
 		e.Unsent.Parent = judged.staleParent
 	}
+	c.carryOrigin(judged.program, e)
 	judged.program.Save(c.rivalOf(e, e.Place), c.targetOf(e))
 	c.letSaveFinish(e, judged.program)
 }

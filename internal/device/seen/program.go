@@ -164,6 +164,7 @@ func (p *Program) Save(replaced, saved Target) {
 // Delete records that p takes the target away, and reports whether that must be undone. It is
 // undone once: a person who deletes the same content again, with no save there in between, means it.
 func (p *Program) Delete(t Target) (undo bool) {
+	p.table.noteLeft(t)
 	informant, r := p.informant(t)
 	if informant == nil {
 		return false
@@ -207,6 +208,7 @@ func (p *Program) HasOnlySaved(t Target) bool {
 
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
+	p.table.noteLeft(from)
 	informant, r := p.informant(from)
 	if informant == nil { // What it knew of the path does not make it stale on a file that it brought there itself.
 		if informant, r = p.informant(to); informant != nil && !saved && p.Stale(to, Replace) {

@@ -62,6 +62,7 @@ type Table struct {
 	misses    *simplelru.LRU[uint64, []*miss] // By path.
 	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
 	makers    *simplelru.LRU[Sum, []maker]    // The last first.
+	left      *simplelru.LRU[uint64, origin]  // By path.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -71,7 +72,11 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
 	makers, _ := simplelru.NewLRU[Sum, []maker](maxTracedPaths, nil)
-	return &Table{describe: describe, now: now, log: log, programs: map[Process]*Program{}, ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers}
+	left, _ := simplelru.NewLRU[uint64, origin](maxOwnSaves, nil)
+	return &Table{
+		describe: describe, now: now, log: log, programs: map[Process]*Program{},
+		ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers, left: left,
+	}
 }
 
 // Program returns the program that a process is, or is a plug-in of.
