@@ -84,6 +84,7 @@ type Keeper struct {
 	unlocked map[subject]error        // Files that are open for writing without their lock, and why.
 	leaving  map[subject]bool         // By a lock's id: its end will be this device's own doing.
 	current  map[subject]bool         // By a lock's id: see isCurrent.
+	failed   map[subject]*wire.Place  // Files whose Take got no answer, and may yet be granted.
 	lost     []File
 }
 
@@ -92,7 +93,7 @@ type subject struct{ folder, id uint64 }
 
 // NewKeeper returns a Keeper that may be used after Start.
 func NewKeeper(device string) *Keeper {
-	k := &Keeper{device: device, turns: map[subject]chan struct{}{}, tended: map[uint64]chan struct{}{}, unlocked: map[subject]error{}, leaving: map[subject]bool{}, current: map[subject]bool{}}
+	k := &Keeper{device: device, turns: map[subject]chan struct{}{}, tended: map[uint64]chan struct{}{}, unlocked: map[subject]error{}, leaving: map[subject]bool{}, current: map[subject]bool{}, failed: map[subject]*wire.Place{}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	return k
 }
@@ -195,7 +196,7 @@ func (k *Keeper) Take(ctx context.Context, f File) error {
 	defer end()
 	before := k.files.Standing(f).Lock
 	taken, err := k.take(ctx, f, false)
-	if err != nil {
+	if k.noteTake(f, before, err); err != nil {
 		return err
 	}
 	if err := k.awaitHead(ctx, f.Folder, taken, true); err != nil {
@@ -206,6 +207,25 @@ func (k *Keeper) Take(ctx context.Context, f File) error {
 		return errors.Join(stale, k.release(ctx, f.Folder, s.Lock))
 	}
 	return nil
+}
+
+// noteTake remembers a failure, since whoever was told of it will never release a lock that comes all the same.
+func (k *Keeper) noteTake(f File, before *wire.Lock, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if _, refused := errors.AsType[*TakenError](err); err == nil {
+		delete(k.failed, subject{f.Folder, f.ID})
+	} else if !refused && (!k.mine(before) || before.Automatic) {
+		k.failed[subject{f.Folder, f.ID}] = f.Place
+		k.tend(f.Folder)
+	}
+}
+
+// endsWhenIdle reports a lock of this device that no person will release.
+func (k *Keeper) endsWhenIdle(folder uint64, lock *wire.Lock) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.mine(lock) && (lock.Automatic || lock.Place.EqualVT(k.failed[subject{folder, lock.File}]))
 }
 
 // awaitHead follows take. It gives up when the device goes offline.

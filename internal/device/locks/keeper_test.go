@@ -172,3 +172,28 @@ func TestUnlockingWaitsForSaves(t *testing.T) {
 		require.False(t, w.heldAfter(time.Second))
 	})
 }
+
+func TestALockThatComesAfterItsCommandFailedIsGivenBack(t *testing.T) {
+	fails := func(t *testing.T, w *world) {
+		w.do(func() { w.silent = true })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Error(t, w.Take(ctx, theFile))
+		w.do(func() { w.silent = false })
+	}
+	inWorld(t, func(t *testing.T, w *world) {
+		fails(t, w)
+		time.Sleep(time.Minute)
+		late, _ := w.Lock(t.Context(), &wire.LockRequest{})
+		w.Hear(theFile.Folder, late.News)
+		require.False(t, w.heldAfter(time.Minute))
+		require.Empty(t, w.Problems())
+
+		require.NoError(t, w.Take(t.Context(), theFile))
+		require.True(t, w.heldAfter(time.Minute))
+		fails(t, w)
+		w.Connected(theFile.Folder)
+		w.Opened(theFile)
+		require.True(t, w.heldAfter(time.Minute), "a lock from before the failure stays")
+	})
+}

@@ -49,7 +49,7 @@ func (k *Keeper) revise(folder uint64, revise func(*Table) []Change) {
 	k.files.ReviseLocks(folder, func(t *Table) []Change {
 		wasStale := t.Stale()
 		changes = revise(t)
-		due = !wasStale && t.Stale() || slices.ContainsFunc(changes, func(c Change) bool { return k.mine(c.After) && c.After.Automatic })
+		due = !wasStale && t.Stale() || slices.ContainsFunc(changes, func(c Change) bool { return k.mine(c.After) })
 		return changes
 	})
 	k.mu.Lock()
@@ -235,11 +235,12 @@ func (k *Keeper) releaseIdle(ctx context.Context, folder uint64, idleSince map[u
 	var automatic []*wire.Lock
 	k.inspect(folder, func(t *Table) {
 		for lock := range t.All() {
-			if lock.Automatic && k.mine(lock) {
+			if k.mine(lock) {
 				automatic = append(automatic, lock)
 			}
 		}
 	})
+	automatic = slices.DeleteFunc(automatic, func(lock *wire.Lock) bool { return !k.endsWhenIdle(folder, lock) })
 	before := maps.Clone(idleSince)
 	clear(idleSince)
 	var releases errgroup.Group
@@ -253,7 +254,7 @@ func (k *Keeper) releaseIdle(ctx context.Context, folder uint64, idleSince map[u
 			releases.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, askPatience) // An open may be waiting for the file's turn.
 				defer cancel()
-				return k.releaseIf(ctx, f, func(s Standing) bool { return s.idle() && s.Lock.Id == lock.Id })
+				return k.releaseIf(ctx, f, func(s Standing) bool { return s.idle() && s.Lock.Id == lock.Id && k.endsWhenIdle(folder, s.Lock) })
 			})
 		}
 	}
