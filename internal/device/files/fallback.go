@@ -12,7 +12,7 @@ import (
 )
 
 // A name never shows less than a program has seen of it, so offline it may be stuck with a part of a new revision.
-// The last whole one then shows beside it. That is no entry: it cannot be changed, and it never syncs.
+// The last whole one then shows beside it. That is no entry: it cannot be changed, and it does not sync.
 
 type fallback struct {
 	place     *wire.Place
@@ -86,11 +86,10 @@ func (c *Core) fallbackNode(e *file) *node {
 	if n := c.byNumber[b.node]; n != nil && n.lingers() {
 		return n
 	}
-	attributes := &wire.Attributes{Mode: whole.Attributes.GetMode() &^ 0o222, MtimeNs: whole.Attributes.GetMtimeNs()}
 	c.lastNode++
 	n := &node{
 		id: c.lastNode, folder: e.folder, kind: wire.Kind_FILE, inode: b.inode, lineage: Lineage(b.inode), lingerUntil: time.Now(), version: c.openWhole(e),
-		orphan: &orphan{saved: &entry.Stored{Attributes: attributes, Content: whole.Content}, ctime: e.Ctime(), isFallback: true},
+		orphan: &orphan{saved: &entry.Stored{Attributes: whole.Attributes, Content: whole.Content}, ctime: e.Ctime(), isFallback: true},
 	}
 	b.node, c.byNumber[n.id] = n.id, n
 	return n
@@ -114,6 +113,26 @@ func (c *Core) dismissFallback(directory Node, name string) bool {
 		c.hideFallback(e.folder, c.fallbacks[e.key])
 	}
 	return e != nil
+}
+
+// keepFallback runs before a program takes a file from its name. A fallback that any program has seen becomes
+// an ordinary file, since a call on one name must not take another away: it may be meant to take the first one's place.
+func (c *Core) keepFallback(e *file) {
+	b := c.fallbacks[e.key]
+	if b == nil || b.node == 0 || !c.showsFallback(e.key) {
+		return
+	}
+	kept, whole := c.add(key{e.folder, c.newID()}, wire.Kind_FILE), e.LastWhole()
+	kept.Earlier, e.Earlier = e.Earlier[:slices.Index(e.Earlier, whole)], nil
+	for _, stored := range append(kept.Earlier, whole) {
+		stored.Parent = nil // It belongs to the other file's chain.
+	}
+	if leaver := c.leaver(e.folder, b.place); leaver != nil {
+		c.publish(leaver, true)
+	}
+	kept.Place, kept.Inode, kept.ChangedNs = b.place, b.inode, e.Ctime()
+	c.noteSave(kept, whole, c.newOpID(), nil, nil)
+	c.save(e)
 }
 
 func (n *node) isFallback() bool { return n.orphan != nil && n.orphan.isFallback }

@@ -2,7 +2,9 @@ package files_test
 
 import (
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -31,6 +33,7 @@ func TestTheLastWholeRevisionCannotBeChangedAndNeverSyncs(t *testing.T) {
 		require.ErrorIs(t, a.setAttr(lastWhole, files.Change{Size: new(int64)}), syscall.EROFS)
 		require.ErrorIs(t, a.setAttr(lastWhole, files.Change{Mode: new(fs.FileMode(0o644))}), syscall.EROFS)
 		require.ErrorIs(t, a.tryRename(lastWhole, "kept", 0), syscall.EXDEV)
+		require.ErrorIs(t, a.tryLink(lastWhole, "kept"), syscall.EXDEV)
 
 		reader := a.open(lastWhole, os.O_RDONLY)
 		time.Sleep(time.Hour)
@@ -51,9 +54,80 @@ func TestTheLastWholeRevisionFollowsItsFile(t *testing.T) {
 		a.rename("data", "cut.mov")
 		require.ElementsMatch(t, []string{"DONE", "cut.mov", "cut (last whole revision).mov"}, a.names(""))
 		require.True(t, a.read("cut (last whole revision).mov") == oldData)
+		a.remove("cut (last whole revision).mov")
 		a.remove("cut.mov")
 		require.Equal(t, []string{"DONE"}, a.names(""))
 	})
+}
+
+func TestTheLastWholeRevisionGoesWithItsFileIfNobodySawIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, _ := peekedAtAndOffline(s)
+		a.remove("data")
+		require.Equal(t, []string{"DONE"}, a.names(""))
+	})
+}
+
+func TestTheLastWholeRevisionKeepsItsNameOnceSeen(t *testing.T) {
+	for steps, want := range map[[2]string]tree{
+		{"data", "bad"}:     {"bad": newData, lastWhole: oldData, "DONE": "ok"},
+		{"DONE", "data"}:    {"data": "ok", lastWhole: oldData},
+		{"data", lastWhole}: {lastWhole: newData, "DONE": "ok"},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := peekedAtAndOffline(s)
+			require.Contains(t, a.names(""), lastWhole)
+			a.rename(steps[0], steps[1])
+			require.ElementsMatch(t, slices.Collect(maps.Keys(want)), a.names(""))
+			time.Sleep(time.Hour)
+			require.NoError(t, a.Audit())
+			a.connect()
+			got := requireSame(a, b)
+			delete(got, "added")
+			require.True(t, maps.Equal(want, got), steps)
+		})
+	}
+}
+
+// As mv does after EXDEV, and install always: the target is deleted before the source is opened.
+func TestTheLastWholeRevisionOutlivesItsFileOnceSeen(t *testing.T) {
+	for name, c := range map[string]struct {
+		then       func(a *member)
+		name, text string
+	}{
+		"left":  {func(*member) {}, lastWhole, oldData},
+		"crash": {func(a *member) { a.kill(); a.start() }, lastWhole, oldData},
+		"moved": {func(a *member) { a.rename(lastWhole, "data") }, "data", oldData},
+		"copied": {func(a *member) {
+			a.write("data", a.read(lastWhole))
+			a.remove(lastWhole)
+		}, "data", oldData},
+		"edited": {func(a *member) { a.open(lastWhole, os.O_WRONLY).write("mine").close() }, lastWhole, "mine" + oldData[4:]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := peekedAtAndOffline(s)
+				before, err := a.stat(lastWhole)
+				require.NoError(t, err)
+				a.remove("data")
+				after, err := a.stat(lastWhole)
+				require.NoError(t, err)
+				require.Equal(t, before.Inode, after.Inode)
+				require.Equal(t, before.Mode, after.Mode)
+
+				c.then(a)
+				time.Sleep(time.Hour)
+				require.ElementsMatch(t, []string{"DONE", c.name}, a.names(""))
+				require.True(t, a.read(c.name) == c.text)
+				require.NoError(t, a.Audit())
+				a.connect()
+				got := requireSame(a, b)
+				require.Len(t, got, 3)
+				require.True(t, got[c.name] == c.text)
+				a.requireNothingSetAside()
+			})
+		})
+	}
 }
 
 func TestTheLastWholeRevisionMakesWay(t *testing.T) {

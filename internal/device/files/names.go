@@ -96,7 +96,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		return Attr{}, err
 	case n.kind == wire.Kind_DIRECTORY:
 		return Attr{}, syscall.EPERM
-	case n.folder != parent.folder:
+	case n.folder != parent.folder, n.isFallback():
 		return Attr{}, syscall.EXDEV
 	case n.orphan != nil:
 		return Attr{}, syscall.ENOENT

@@ -57,6 +57,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	if err != nil {
 		return err
 	}
+	if c.keepFallback(e); occupant != nil {
+		c.keepFallback(occupant)
+	}
 	c.touch(oldParent)
 	c.touch(newParent)
 	if c.noteRename(e, place); mode == Exchange {
