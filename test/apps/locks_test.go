@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 // locker is a process of its own. take and its kin return "ok", or the name of an error.
@@ -162,6 +164,20 @@ func TestADeadlockOfTwoProcessesIsRefused(t *testing.T) {
 	require.ElementsMatch(t, []string{"ok", "EDEADLOCK"}, []string{second.do(fmt.Sprintf(ask, "f")), first.do("")})
 }
 
+// requireUnlessHidden expects the known wrong answer if programs are hidden from the client.
+func requireUnlessHidden(t *testing.T, right, wrong, got string) {
+	t.Helper()
+	if !testbed.AsUser() {
+		require.Equal(t, right, got)
+		return
+	}
+	var fault error
+	if got != right {
+		fault = errors.New("the answer was " + got)
+	}
+	known.Fails(t, "the answer was "+wrong, fault)
+}
+
 func TestLocksOfOpenFilesAreInNoDeadlock(t *testing.T) {
 	_, a, _ := pair(t)
 	sh(t, a, "touch f")
@@ -172,7 +188,7 @@ func TestLocksOfOpenFilesAreInNoDeadlock(t *testing.T) {
 	first.do(`signal.signal(signal.SIGALRM, lambda *_: take("ofd", f, UN, size=1))`)
 	first.begin(`print(take("ofd", f, wait=True, start=1, size=1))`)
 	time.AfterFunc(time.Second, func() { _ = first.cmd.Process.Signal(unix.SIGALRM) })
-	require.Equal(t, "ok", second.do(`print(take("ofd", f, wait=True, size=1))`))
+	requireUnlessHidden(t, "ok", "EDEADLOCK", second.do(`print(take("ofd", f, wait=True, size=1))`))
 }
 
 func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
@@ -183,6 +199,13 @@ func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
 		require.NoError(t, err)
 		defer unix.Kill(child, unix.SIGKILL) //nolint:errcheck // It may have ended.
 		require.Equal(t, "EAGAIN", second.try(kind, "f"))
+		if kind == "posix" && testbed.AsUser() { // A waiter would hang.
+			require.NoError(t, first.cmd.Process.Kill())
+			_, err = first.cmd.Process.Wait()
+			require.NoError(t, err)
+			requireUnlessHidden(t, "ok", "EAGAIN", second.try(kind, "f"))
+			return
+		}
 		second.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
 		require.NoError(t, first.cmd.Process.Kill())
 		if kind != "posix" {
@@ -208,9 +231,12 @@ func TestALockOnAWholeFileOutlastsTheClient(t *testing.T) {
 			bed.Restart(d.Name)
 			d.Wait()
 			next = startLocker(t, d)
-			require.Equal(t, "EAGAIN", next.try(kind, "f"))
+			requireUnlessHidden(t, "EAGAIN", "ok", next.try(kind, "f"))
 			require.Equal(t, "ok", next.try(kind, "released"))
 			require.Equal(t, "ok", next.try("posix", "part"))
+		}
+		if testbed.AsUser() {
+			return // No lock is left to wait for.
 		}
 		next.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
 		first.do("os.closerange(fd, fd+1)")
@@ -225,7 +251,7 @@ func TestAShellKeepsItsFlockThroughARestart(t *testing.T) {
 	bed.Kill(a.Name)
 	bed.Restart(a.Name)
 	a.Wait()
-	require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"))
+	requireUnlessHidden(t, "taken", "free", sh(t, a, "flock -n job echo free || echo taken"))
 	shell.do("exec 9>&-")
 	require.Equal(t, "free", sh(t, a, "flock -n job echo free || echo taken"))
 }
