@@ -89,7 +89,7 @@ func (s *story) freeze(servers ...string) {
 // follow has dev2's edit follow the file to the backup name of a slow save by dev1.
 func (s *story) follow() {
 	slow := s.save("dev1", 50, 5, second, later)
-	slow.Save.Pattern, slow.End = record.MoveAway, at(51)
+	slow.Save.Pattern, slow.Start, slow.End = record.MoveAway, at(46), at(51)
 	s.revise("r4", "r2", backupName, second)
 	s.revise("r5", "", name, later)
 	for i, edit := range []content.Shape{"0000000000000006*4", "0000000000000007*4"} {
@@ -114,10 +114,11 @@ func (s *story) twin(mover string) {
 	s.read("dev2", 92, original).Read.Path = "leaf.bin"
 }
 
-// resurface has dev1's save published after the one that followed it, with a fault in between.
-func (s *story) resurface(kind record.FaultKind) {
+// resurface has dev1's save published after the one that followed it, with a fault in between. Its disk is copied at backup.
+func (s *story) resurface(backup float64, kind record.FaultKind) {
 	const skipped content.Shape = "0000000000000008*4"
 	s.save("dev1", 49, 8, second, skipped)
+	s.add("dev1", backup, record.Event{Fault: &record.Fault{Kind: record.Kill, Detail: record.BackedUp}})
 	s.save("dev1", 50, 5, skipped, later)
 	s.fault("dev1", 50.5, record.LostPart)
 	s.revise("r4", "r2", name, later)
@@ -143,7 +144,7 @@ func (s *story) bringBack(backup float64) {
 	s.add("dev2", backup, record.Event{Fault: &record.Fault{Kind: record.Kill, Detail: record.BackedUp}})
 	s.fault("dev2", 49, record.OldDisk)
 	e := s.save("dev2", 50, 5, second, later)
-	e.Save.Pattern, e.Save.Opened, e.End = record.MoveAway, at(48), at(51)
+	e.Save.Pattern, e.Save.Opened, e.End = record.MoveAway, at(48), at(56)
 	s.revise("r4", "r3", backupName, loser)
 	s.revise("r5", "r4", backupName, content.Absent)
 	s.revise("r6", "r2", name, later)
@@ -277,7 +278,7 @@ func TestHonestRecordsPass(t *testing.T) {
 		"a file has yet to come back":      func(s *story) { s.missFile(51) },
 		"a new file is lost unsent":        func(s *story) { s.loseFile(content.Absent) },
 		"a leaf's copy is moved":           func(s *story) { s.twin("dev1") },
-		"an old disk has a lost save":      func(s *story) { s.resurface(record.OldDisk) },
+		"an old disk has a lost save":      func(s *story) { s.resurface(49.5, record.OldDisk) },
 		"an old disk has a rotten save":    func(s *story) { s.outliveRot(record.OldDisk) },
 		"edits follow a slow move":         (*story).follow,
 		"a name with no trace, offline":    func(s *story) { s.forget(record.Unlink) },
@@ -380,6 +381,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			s.wait("dev1", 62)
 			s.wait("dev2", 63)
 			s.read("dev2", 64, second)
+		}},
+		{"a wait misses a rotten save that was not given up", AfterWait, func(s *story) {
+			s.outliveRot(record.OldDisk)
+			s.read("dev1", 54, later)
+		}},
+		{"a save resurfaces from a disk that never had it", KnownParent, func(s *story) { s.resurface(45, record.OldDisk) }},
+		{"a move-away save of a second shows its gap", NoAbsence, func(s *story) {
+			s.follow()
+			s.events[slices.IndexFunc(s.events, func(e record.Event) bool { return e.Save != nil && e.Save.Pattern == record.MoveAway })].Start = at(50)
 		}},
 		{"a lost index hides a file", AfterWait, func(s *story) { s.fault("dev1", 50, record.NoIndex); s.read("dev1", 51, content.Absent) }},
 		{"an old index takes a file back", InOrder, func(s *story) { s.fault("dev2", 50, record.OldIndex); s.read("dev2", 51, first) }},
@@ -512,7 +522,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"a leaf's copy loses its name on another device", NoAbsence, func(s *story) { s.twin("dev2") }},
 		{"a moved copy takes its original's place", Converged, func(s *story) { s.twin("dev1"); s.files["leaf.bin"] = s.bytes["l3"] }},
-		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(record.Kill) }},
+		{"a save overtakes the one beneath it", KnownParent, func(s *story) { s.resurface(49.5, record.Kill) }},
 		{"a draft cannot be accepted", Available, func(s *story) {
 			e := s.save("dev2", 31, 4, second, killed)
 			e.Save.Pattern, e.Err = record.Accept, "it is neither held nor being written"

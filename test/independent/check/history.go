@@ -122,33 +122,37 @@ func (c *checker) lineage(save *event) []content.Shape {
 // broughtBack lists the device's own saves that an old disk may have put under save's name after its program read it.
 // They were unsent at the kill that the disk dates from. Programs on one device never conflict, so it may replace those unread.
 func (f *facts) broughtBack(save *event) (shapes []content.Shape) {
-	var copied *event
-	for _, fault := range f.faultsOf[save.Node] {
-		if fault.Fault.Detail == record.BackedUp {
-			copied = fault
-		}
-		if fault.Fault.Kind != record.OldDisk || copied == nil || !fault.overlaps(save.Save.Opened, save.Start) {
-			continue
-		}
-		for _, e := range f.family[record.Family(save.Save.Path)] {
-			if e.Node == save.Node && e.Save.Result != content.Absent && copied.overlaps(e.Start, f.settled(e.Node, e.End)) {
-				shapes = append(shapes, e.Save.Result)
-			}
+	for _, e := range f.family[record.Family(save.Save.Path)] {
+		if e.Node == save.Node && e.Save.Result != content.Absent && f.unsentOnOldDisk(e, save.Save.Opened, save.Start) != nil {
+			shapes = append(shapes, e.Save.Result)
 		}
 	}
 	return shapes
 }
 
-// resurfaced reports whether base was published only after save, by an old disk that still had it.
+// unsentOnOldDisk finds an old disk, put back between from and to, that dates from when no wait had vouched for save.
+func (f *facts) unsentOnOldDisk(save *event, from, to time.Time) *event {
+	unsent := false
+	for _, fault := range f.faultsOf[save.Node] {
+		if fault.Fault.Detail == record.BackedUp {
+			unsent = fault.overlaps(save.Start, f.settled(save.Node, save.End))
+		} else if unsent && fault.Fault.Kind == record.OldDisk && fault.overlaps(from, to) {
+			return fault
+		}
+	}
+	return nil
+}
+
+// resurfaced reports whether base was published only after save, by an old disk that had it unsent.
 func (c *checker) resurfaced(base, save *event) bool {
-	if !c.struck(base.Node, []record.FaultKind{record.OldDisk}, save.End, never) {
+	if c.unsentOnOldDisk(base, save.End, never) == nil {
 		return false
 	}
 	first := func(e *event) int {
 		return slices.IndexFunc(c.log, func(r *revision) bool { return r.shape == e.Save.Result })
 	}
 	early, late := first(save), first(base)
-	return early >= 0 && early < late && c.struck(base.Node, []record.FaultKind{record.OldDisk}, c.log[early].Time.Add(-c.skew), c.acknowledged[c.log[late]].Add(c.skew))
+	return early >= 0 && early < late && c.unsentOnOldDisk(base, c.log[early].Time.Add(-c.skew), c.acknowledged[c.log[late]].Add(c.skew)) != nil
 }
 
 func (c *checker) checkHistory() {
@@ -205,8 +209,8 @@ func (c *checker) checkHistory() {
 }
 
 // momentary is how long a multi-step save may take and still count as one.
-// docs/syncing.md gives it 400 ms, and the client may start its clock early.
-const momentary = 350 * time.Millisecond
+// docs/syncing.md gives it 5 s, and the client may start its clock early.
+const momentary = 4900 * time.Millisecond
 
 // removed reports whether an application on r's device had taken name away,
 // for good or for more than a moment.

@@ -346,18 +346,18 @@ func (c *checker) acknowledgments() map[*revision]time.Time {
 
 // vouched is when a wait vouched for a save that is in the history, given the first to return after it.
 // That one may have given the save up as rotten, and an old disk then brings back the sound bytes to be sent.
+// It has not been given up if its device read it in between.
 func (f *facts) vouched(save *event, first time.Time) time.Time {
-	if f.rotted(save.Node, save.Save.Path, f.firstUnsent(save), first) {
-		var backup time.Time
-		for _, e := range f.faultsOf[save.Node] {
-			if e.Fault.Detail == record.BackedUp {
-				backup = e.Start
-			} else if e.Fault.Kind == record.OldDisk && backup.After(save.Start) && backup.Before(first) {
-				return f.settled(save.Node, e.End)
-			}
-		}
+	if !f.rotted(save.Node, save.Save.Path, f.firstUnsent(save), first) {
+		return first
 	}
-	return first
+	old := f.unsentOnOldDisk(save, first, never)
+	if old == nil || slices.ContainsFunc(f.reads, func(e *event) bool {
+		return e.Node == save.Node && e.Read.Shape == save.Save.Result && e.Start.After(first) && e.End.Before(old.Start)
+	}) {
+		return first
+	}
+	return f.settled(save.Node, old.End)
 }
 
 // earliest is the earlier time, where a zero first one is unknown.
