@@ -5,4 +5,4 @@
 - **Cause:** A group drops a dead voter only after 3 s of silence. The command did not wait for that, and status counted voters without asking whether they were on the map.
 - **Fix:** The command returns once no group names the server, or exits 1 after 30 s. Status counts only voters on the map.
 - **Cost:** `server remove --dead` takes up to some seconds for a metadata server.
-- **Test:** The case "a voter has been removed" of `TestJudge` (health). The tester's script passes; the command's wait has no test of its own.
+- **Test:** The case "a voter has been removed" of `TestJudge` (health), and `TestADeadServerHasNoVoteOnceItsRemovalReturns` (e2e).

@@ -346,7 +346,7 @@ func TestOldWorkIsLeftToQuarantine(t *testing.T) {
 
 // Whatever one device did since the backup, and then offline, the folder ends as that device has it.
 func TestRandomWorkIsSentAgainWhole(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				random := rand.New(rand.NewPCG(seed, 0))
