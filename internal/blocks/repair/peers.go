@@ -148,7 +148,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 		p.up = false
 	}
 	if !p.up || p.full && !reply.Full {
-		p.owing, p.remains, p.due, p.retry = true, true, time.Time{}, 0
+		p.owing, p.remains, p.awaitsWalk, p.due, p.retry = true, true, true, time.Time{}, 0
 	}
 	p.failed = false
 	p.up, p.full, p.heard, p.replaced = true, reply.Full, r.cfg.Clock(), false
@@ -180,7 +180,7 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.peers[request.Peer]; p != nil && p.seen.GetBoot() == request.PeerBoot {
-		reply.PeerServed = p.full || !p.awaitsSweep && !p.awaitsWalk && p.postponed.wanted == 0 && p.awaitsFeed <= r.fed
+		reply.PeerServed = p.up && !p.full && !p.awaitsSweep && !p.awaitsWalk && p.postponed.wanted == 0 && p.awaitsFeed <= r.fed
 	} else if p != nil && request.Peer != r.cfg.Name {
 		p.up = false // Until Observe has checked its new boot.
 	}
@@ -193,11 +193,13 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 
 // CaughtUp says why this server may still lack blocks that it should hold. A peer that stays
 // silent is not waited for, or one dead server would keep the others from ever being ready.
-// But what two silent peers still owe, or the only peer, may come from nowhere else.
+// But what two silent peers still owe, or the only peer, may come from nowhere else. A full disk can take no more.
 func (r *Repairer) CaughtUp() error {
 	layout := r.cfg.Layout()
 	if !placement.Has(layout.Servers, r.cfg.Name) {
 		return fmt.Errorf("waiting for a cluster map that lists block server %s", r.cfg.Name)
+	} else if r.cfg.Store.Full() {
+		return nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

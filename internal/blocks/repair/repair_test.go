@@ -207,6 +207,33 @@ func TestACutInMidRefillMakesNoServerReady(t *testing.T) {
 	require.Error(t, silence(""))
 }
 
+func TestAServerThatTookNoCopiesIsServedOnlyOnceItHasThem(t *testing.T) {
+	for name, away := range map[string]func(*scene, bool){
+		"full": func(s *scene, is bool) { s.full = map[bool]string{true: "b"}[is] },
+		"down": func(s *scene, is bool) { s.down["b"] = is },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, "abc")
+			served := func() bool {
+				reply, err := s.repairer.Status(&wire.BlockStatusRequest{Peer: "b", PeerBoot: s.boot["b"]})
+				require.NoError(t, err)
+				return reply.PeerServed
+			}
+			s.work()
+			away(s, true)
+			s.store(10)
+			s.work()
+			require.False(t, served())
+			away(s, false)
+			s.repairer.Observe(t.Context(), s.layout.Servers[1])
+			require.False(t, served())
+			s.work()
+			require.True(t, served())
+			require.Len(t, s.holds["b"], 10)
+		})
+	}
+}
+
 func TestRoutineCallsDoNotGrowWithTheServers(t *testing.T) {
 	for _, letters := range []string{"abcd", "abcdefghijklmnopqrstuvwxyz"} {
 		s := newScene(t, letters)
