@@ -256,6 +256,20 @@ func TestAShellKeepsItsFlockThroughARestart(t *testing.T) {
 	require.Equal(t, "free", sh(t, a, "flock -n job echo free || echo taken"))
 }
 
+func TestALockOnADirectoryOutlastsTheClient(t *testing.T) {
+	bed, a, _ := pair(t)
+	startSession(t, a, "bash", "echo answered").do("mkdir jobs; exec 9<jobs; flock 9")
+	require.Equal(t, "taken", sh(t, a, "flock -n jobs echo free || echo taken"))
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	var fault error
+	if sh(t, a, "flock -n jobs echo free || echo taken") != "taken" {
+		fault = errors.New("a second holder got in")
+	}
+	known.Fails(t, "a second holder", fault)
+}
+
 func TestLocksKeepACounterWhole(t *testing.T) {
 	_, a, _ := pair(t)
 	require.Equal(t, "400", sh(t, a, `echo 0 > count

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/device/plan"
+	"vouch/internal/device/seen"
 	"vouch/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func (c *Core) fallbackNode(e *file) *node {
 	c.lastNode++
 	n := &node{
 		id: c.lastNode, folder: e.folder, kind: wire.Kind_FILE, inode: b.inode, lineage: Lineage(b.inode), lingerUntil: time.Now(), version: c.openWhole(e),
-		orphan: &orphan{saved: &entry.Stored{Attributes: whole.Attributes, Content: whole.Content}, ctime: e.Ctime(), isFallback: true},
+		orphan: &orphan{saved: whole.CloneVT(), ctime: e.Ctime(), entry: e.id, isFallback: true},
 	}
 	b.node, c.byNumber[n.id] = n.id, n
 	return n
@@ -117,10 +118,10 @@ func (c *Core) dismissFallback(directory Node, name string) bool {
 
 // keepFallback runs before a program takes a file from its name. A fallback that any program has seen becomes
 // an ordinary file, since a call on one name must not take another away: it may be meant to take the first one's place.
-func (c *Core) keepFallback(e *file) {
+func (c *Core) keepFallback(e *file) (wasSeen bool) {
 	b := c.fallbacks[e.key]
 	if b == nil || b.node == 0 || !c.showsFallback(e.key) {
-		return
+		return false
 	}
 	kept, whole := c.add(key{e.folder, c.newID()}, wire.Kind_FILE), e.LastWhole()
 	kept.Earlier, e.Earlier = e.Earlier[:slices.Index(e.Earlier, whole)], nil
@@ -133,6 +134,24 @@ func (c *Core) keepFallback(e *file) {
 	kept.Place, kept.Inode, kept.ChangedNs = b.place, b.inode, e.Ctime()
 	c.noteSave(kept, whole, c.newOpID(), nil, nil)
 	c.save(e)
+	return true
+}
+
+// keepBothRevisions is keepFallback for a call that destroys the file. Nobody here could read
+// its newest revision, so that wins, as it would have if the name had gone back.
+func (c *Core) keepBothRevisions(e *file) {
+	if c.keepFallback(e) && e.Agreed != nil {
+		e.Agreed = &entry.Agreed{Parent: noRevision, Place: e.Agreed.Place}
+	}
+}
+
+// noteFallbackRead has a program know the file by that revision, so that what it saves there does not replace the newest.
+func (c *Core) noteFallbackRead(program *seen.Program, n *node) {
+	if e := c.entryShowing(n); e.exists() {
+		t := seen.Target{Path: c.pathOf(e.folder, e.Place), File: e.id, Version: entry.VersionOf(n.orphan.saved)}
+		copy(t.Revision[:], n.orphan.saved.Parent)
+		program.Read(t)
+	}
 }
 
 func (n *node) isFallback() bool { return n.orphan != nil && n.orphan.isFallback }

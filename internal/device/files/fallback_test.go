@@ -71,7 +71,6 @@ func TestTheLastWholeRevisionGoesWithItsFileIfNobodySawIt(t *testing.T) {
 func TestTheLastWholeRevisionKeepsItsNameOnceSeen(t *testing.T) {
 	for steps, want := range map[[2]string]tree{
 		{"data", "bad"}:     {"bad": newData, lastWhole: oldData, "DONE": "ok"},
-		{"DONE", "data"}:    {"data": "ok", lastWhole: oldData},
 		{"data", lastWhole}: {lastWhole: newData, "DONE": "ok"},
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
@@ -85,6 +84,31 @@ func TestTheLastWholeRevisionKeepsItsNameOnceSeen(t *testing.T) {
 			got := requireSame(a, b)
 			delete(got, "added")
 			require.True(t, maps.Equal(want, got), steps)
+		})
+	}
+}
+
+func TestWorkOnTheLastWholeRevisionDoesNotReplaceTheNewest(t *testing.T) {
+	for name, save := range map[string]func(a, editor *member){
+		"in place":   func(_, editor *member) { editor.write("data", "mine") },
+		"by rename":  func(_, editor *member) { editor.replace("data", "mine") },
+		"connected":  func(a, editor *member) { a.connect(); time.Sleep(2 * time.Hour); editor.write("data", "mine") },
+		"by another": func(_, editor *member) { editor.write("x", "mine"); editor.as(newEditor()).rename("x", "data") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := peekedAtAndOffline(s)
+				editor := a.as(newEditor())
+				editor.read(lastWhole)
+				save(a, editor)
+				time.Sleep(time.Hour)
+				if !a.online.Load() {
+					a.connect()
+				}
+				got := requireSame(a, b)
+				require.True(t, got["data"] == newData)
+				require.True(t, slices.Contains(contents(got), "mine"))
+			})
 		})
 	}
 }
@@ -122,8 +146,9 @@ func TestTheLastWholeRevisionOutlivesItsFileOnceSeen(t *testing.T) {
 				require.NoError(t, a.Audit())
 				a.connect()
 				got := requireSame(a, b)
-				require.Len(t, got, 3)
-				require.True(t, got[c.name] == c.text)
+				require.Len(t, got, 4)
+				require.True(t, got["data"] == newData, "nobody here could read it")
+				require.True(t, slices.Contains(contents(got), c.text))
 				a.requireNothingSetAside()
 			})
 		})

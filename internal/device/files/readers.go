@@ -24,6 +24,8 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		t := seen.Target{Path: c.pathOf(n.folder, lost.place), File: lost.entry, Version: entry.VersionOf(lost.saved)}
 		copy(t.Revision[:], lost.parent)
 		c.noteRead(program, n, lost.place, t)
+	} else if n.isFallback() {
+		c.noteFallbackRead(program, n)
 	}
 	for _, e := range c.entriesOf(n) {
 		if c.meet(program, e); h.writable() {

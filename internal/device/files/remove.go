@@ -30,7 +30,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	if err := c.removable(e, isDir); err != nil {
 		return err
 	}
-	c.keepFallback(e)
+	c.keepBothRevisions(e)
 	c.touch(c.parent(e))
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)

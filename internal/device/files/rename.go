@@ -57,8 +57,10 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	if err != nil {
 		return err
 	}
-	if c.keepFallback(e); occupant != nil {
+	if c.keepFallback(e); mode == Exchange {
 		c.keepFallback(occupant)
+	} else if occupant != nil {
+		c.keepBothRevisions(occupant)
 	}
 	c.touch(oldParent)
 	c.touch(newParent)
