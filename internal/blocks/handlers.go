@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -133,13 +134,13 @@ func (s *Server) probe(_ context.Context, current *session, request *wire.ProbeR
 		}
 	}
 	if len(keys) == 0 && err == nil {
-		reply.Problem = problemOf(current)
+		reply.Problem = s.problem(current)
 	}
 	return reply, err
 }
 
-func problemOf(current *session) string {
-	if err := current.store.Trouble(); err != nil {
+func (s *Server) problem(current *session) string {
+	if err := cmp.Or(current.store.Trouble(), s.checkInTouch()); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -211,7 +212,7 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 	if request.Peer == "" {
 		reply.InReserve, reply.StoppedFolders = s.reserve.State(diskOf(current.store))
 		reply.LostBlocks += uint64(len(current.missing.list(sureAfter)))
-		reply.Problem = problemOf(current)
+		reply.Problem = s.problem(current)
 	} else if !s.meta.InTouch() {
 		reply.Full = true // It takes no copies for now, and has lost none.
 	}
