@@ -196,13 +196,17 @@ func Resume(b *wire.Brake, nowNs, latestNs, oldestNs int64) *wire.Brake {
 	switch {
 	case b.State == wire.Brake_APPROVED:
 		return &wire.Brake{Folder: b.Folder, Device: b.Device, StateNs: nowNs, ApprovedNs: &latestNs}
-	case b.State == wire.Brake_DISCARDING && b.StateNs == 0:
-		// The order is from a backup. The count stands, so the work that was meant is stopped again if it comes.
-		b = b.CloneVT()
-		b.State = wire.Brake_COUNTING
 	case b.State == wire.Brake_DISCARDING && oldestNs > b.StateNs+int64(runPause):
 		// This is not the work that was meant, which has gone some other way.
 		return Decide(b, wire.BrakeRequest_DISCARDED, nowNs)
 	}
 	return b
+}
+
+// Restored returns an order to discard as a backup is to give it back. Its device may have obeyed since,
+// so Resume ends it for any work that was begun after it was given.
+func Restored(order *wire.Brake) *wire.Brake {
+	order = order.CloneVT()
+	order.StateNs -= int64(runPause)
+	return order
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"vouch/internal/brake"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
@@ -35,7 +36,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}
-		for e := range withoutOrders(withoutLocks(entries)) {
+		for e := range withOrdersRestored(withoutLocks(entries)) {
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
 			} else if order > 0 && !passed && !pass() || !yield(e) {
@@ -69,14 +70,13 @@ func withoutLocks(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 	}
 }
 
-// withoutOrders has each order to discard lapse at its device's next commit. That may have obeyed since, and would now discard its later work.
-func withoutOrders(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
+// withOrdersRestored keeps each order to discard from reaching its device's later work.
+func withOrdersRestored(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 	return func(yield func(pages.Entry) bool) {
 		for e := range entries {
 			if e.Key[0] == brakeTag {
 				if b := kv.Decode[wire.Brake](e.Key, e.Value); b.State == wire.Brake_DISCARDING {
-					b.StateNs = 0
-					e.Value, _ = b.MarshalVT() // Cannot fail.
+					e.Value, _ = brake.Restored(b).MarshalVT() // Cannot fail.
 				}
 			}
 			if !yield(e) {
