@@ -19,6 +19,8 @@ func TestNoWorkingCopyOfAnIgnoredFileLeaves(t *testing.T) {
 		"put aside":        func(editor *member) { editor.rename("passwords", "tmp123") },
 		"put aside longer": func(editor *member) { editor.rename("a.key", "a.key1") },
 		"a shorter backup": func(editor *member) { editor.write("a.bak", editor.read("a.key")) },
+		"rsync's backup":   func(editor *member) { editor.copyAsRsync("passwords", "x.bak") },
+		"rsync's scratch":  func(editor *member) { editor.copyAsRsync("passwords", "tmp") },
 		"a backup apart":   func(editor *member) { editor.write("project/%home%passwords~", editor.read("passwords")) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -32,6 +34,16 @@ func TestNoWorkingCopyOfAnIgnoredFileLeaves(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAShellsBackupOfAnIgnoredFileStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		script := a.shell()
+		script.write("x.bak", script.read("passwords"))
+		requireNoLeak(a, b)
+		require.Equal(t, 1, a.Status().Unshared)
+	})
 }
 
 func TestAProgramThatReadAnIgnoredFileStillSaves(t *testing.T) {
@@ -113,6 +125,11 @@ func TestADirectoryWhoseFilesWereAllIgnoredKeepsNewOnes(t *testing.T) {
 			require.Equal(t, "public", requireSame(a, b)["mine/later"])
 		})
 	}
+}
+
+func (m *member) copyAsRsync(from, to string) {
+	m.writeUnique("."+to+".a8Kq2z", m.read(from))
+	m.rename("."+to+".a8Kq2z", to)
 }
 
 func (m *member) writeUnique(name, text string) {

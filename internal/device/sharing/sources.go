@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"path"
 	"strings"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -87,12 +88,15 @@ func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written
 	if w.HasNamesake || !w.IsUnique && original == "" {
 		return false
 	}
-	// A shell reads settings, and backs nothing up itself. Editors put the whole path in a backup's name.
-	return !p.IsShell() && opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
+	// A shell reads settings, and then writes results such as prices_new. Editors put the whole path in a backup's name.
+	isResult := p.IsShell() && strings.IndexAny(w.Name[len(original):], "_-") == 0
+	return !isResult && opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
 }
 
-// IsDrawnFor reports whether a unique name is another with a random ending, as rsync's .NAME.a8Kq2z is.
+// IsDrawnFor reports whether a unique name is a document's with a random ending, as rsync's .NAME.a8Kq2z is.
+// A document's name has an extension, which is not a working copy's.
 func IsDrawnFor(unique, name string) bool {
-	dot := strings.LastIndexByte(unique, '.')
-	return dot > 0 && strings.TrimPrefix(unique[:dot], ".") == strings.TrimPrefix(name, ".")
+	dot, extension := strings.LastIndexByte(unique, '.'), path.Ext(name)
+	return dot > 0 && strings.TrimPrefix(unique[:dot], ".") == strings.TrimPrefix(name, ".") &&
+		extension != "" && extension != name && !Temporary(extension) && Original(name) == "" && !numbered.MatchString(name)
 }
