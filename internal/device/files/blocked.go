@@ -30,13 +30,20 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 		return true
 	}
 	_, settling := c.due[occupant.key]
-	busy := settling || len(c.queued[occupant.key]) > 0 || occupant.Draft != nil || occupant.Landed != 0 || c.inUse(occupant)
+	busy := settling || len(c.queued[occupant.key]) > 0 || occupant.Draft != nil || occupant.Landed != 0 || c.inUse(occupant) ||
+		c.isAboutToBeJudged(occupant) && (!occupant.isDir() || !e.isDir())
 	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
 	if busy || !onlyHere {
 		c.block(e, occupant.id, true)
 		return false
 	}
 	return true
+}
+
+// isAboutToBeJudged is true of a new entry that waits for rules which need no mending. They go by its name, so it keeps that.
+func (c *Core) isAboutToBeJudged(e *file) bool {
+	r, waits := c.undecided[e.key]
+	return waits && (r == nil || r.rulesProblem == nil)
 }
 
 // clearWay empties a place that an entry can take, and is about to.

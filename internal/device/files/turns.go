@@ -50,6 +50,7 @@ func (c *Core) reviewTurns(r *rulesFile) {
 	for k, awaited := range c.undecided {
 		if e := c.get(k); e != nil && awaited == r {
 			c.setTurn(e, 0)
+			c.wakeBlocked(k)
 		}
 	}
 }
