@@ -25,3 +25,23 @@
 **Cost.** Three small reads of `/proc` for each look, while such a pipeline runs. A loop that ends in `ls missing && …` is held. A last command that lives for under 10 ms may go unseen.
 
 **Test.** "a loop's command fails" in `TestJudge`, and "an exception in a loop before tee" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+## A producer behind a named pipe, `>(…)` or an fsync
+
+**Found by** the manual, which admitted all three.
+
+**Cause.** Only anonymous pipes were followed, and only to earlier programs. An fsync and close skipped the verdict, producers and all.
+
+**Fix.** The search also takes the parent or the next siblings of the fork that runs `>(…)`, and the siblings that write a path which the writer reads. A close after an fsync is no finished save if a producer
+that ended the input counts against it, and waits for one whose status is still to come. A pipe that takes only a command's errors is not followed, so `2> >(tee errors)` syncs.
+
+**Failed first.** A producer counted as a log's whenever its output and errors went to one pipe, as under CI, though it fed the writer through a third. Its errors must now go to the pipe that feeds.
+
+**Cost.** Up to ten calls to `/proc` for each program that writes, and some for each near sibling if it has a file open to read. Paths are compared, since asking whether one is a pipe could wait for its disk.
+So a copy of a plain file is held too if a sibling that was filling it dies meanwhile.
+
+**Test.** "killed before an fsync", "killed behind a named pipe" and the four after it, and seven healthy twins, in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+**Still open: `sponge` and `sort -o`** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`). The writer's first call to the mount comes after the end of its input. By then the shell has collected the producer, and
+`/proc` shows the same as after a success: a pipe with no writer. Only the process connector heard of the end. Its event has no name and no pipe, so an exception looks like `grep`'s answer, and the previous
+command's failure like the producer's. It was not built. Holding every such save would hold every use of `sponge`.

@@ -40,3 +40,18 @@ Parting the two names was left out: programs that link expect one file.
 **Cost.** Each use of such a name is a call to the client. A build that rewrites in place an ignored file, which is linked to a synced one, needs `accept`.
 
 **Test.** `TestAWriteThroughAnIgnoredLinkToASyncedFileIsHeld`, `TestOnlyWritesThroughTheIgnoredNameOfALinkedFileAreHeld`.
+
+## Two more writes through a link
+
+**Found by** the seeded search for leaks, once it made links: 25 seeds of 100.
+
+**How it showed.** `: >doc; ln doc x.key; echo secret >x.key` published the secret as `doc`. And an editor whose ignored file had lost its name to a synced one published its text under a link to that.
+
+**Cause.** A file counted as partly shared only once the servers had a name of it. The editor's save was set apart for the inode's first name alone.
+
+**Fix.** A name that is on its way counts too. A save to a file with several names is held if its program takes any of them for an ignored file's.
+
+**Cost.** None for a file with one name.
+
+**Test.** `TestAWriteThroughAnIgnoredLinkToAFileThatHasYetToLeaveIsHeld`, `TestAnEditorsPrivateTextReachesNoLinkOfTheFileThatTookItsName`, and
+`TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevisionByLinksShellsOrUnsentRules`, which then passed 4,000 seeds.

@@ -23,3 +23,15 @@
 **Cost.** `mv f f.bak; generate > f` deletes a matching `f` for others, as `rm` and `cp` do. `status` says so.
 
 **Test.** `TestAShellContinuesAMatchingFileOnlyIfItsCommandReadsThat`, `TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead`.
+
+## The rule goes while the shell's file is open
+
+**Found by** the seeded search for leaks: 4 seeds of 2,000.
+
+**How it showed.** `mv .env old; make-secret >.env` was published if a colleague removed the rule before the command ended.
+
+**Cause.** The rules were asked again at the close.
+
+**Fix.** Those at the open decide, unless the file has been moved since. It costs nothing.
+
+**Test.** `TestAShellsNewFileStaysThoughItsRuleGoesWhileItIsOpen`.

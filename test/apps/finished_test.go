@@ -40,6 +40,9 @@ const (
 	processTable                   // Every program's entry in /proc.
 )
 
+// awaitOver waits for what is inside >(…), which a shell does not.
+const awaitOver = `until [ -e $OUTSIDE/over ]; do sleep 0.01; done`
+
 var endings = map[string]ending{
 	"killed":                          {script: `w open=$f say=half signal=KILL`, kept: "half", torn: true, hiddenHolds: true},
 	"crashed in a thread":             {script: `w open=$f say=half thread=signal=ABRT`, kept: "half", torn: true, hiddenHolds: true},
@@ -89,6 +92,12 @@ var endings = map[string]ending{
 	"an exception in a loop before tee": {script: `for i in 1; do w say=half size=4 sleep=1 exit=1; done | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"a script stops at a failure":       {script: `dash -ec 'echo half; ls $OUTSIDE/absent; echo rest' >$f`, kept: "half\n", needs: tracing},
 	"an exception before tee":           {script: `w say=half size=4 exit=1 | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed before an fsync":            {script: `w say=half size=4 signal=KILL | dd bs=4 conv=fsync of=$f`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed behind a named pipe":        {script: `mkfifo $OUTSIDE/p; w say=half size=4 signal=KILL >$OUTSIDE/p & cat $OUTSIDE/p >$f; wait`, kept: "half", needs: laterStatus | tracing | processTable},
+	"an exception, after its reader":    {script: `mkfifo $OUTSIDE/p; cat <$OUTSIDE/p >$f & w open=$OUTSIDE/p say=half size=4 exit=1; wait`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed before >(…)":                {script: `w say=half size=4 signal=KILL > >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed with that as its argument":  {script: `w open=>(cat >$f; touch $OUTSIDE/over) say=half size=4 signal=KILL; ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed before tee and >(…)":        {script: `w say=half size=4 signal=KILL | tee >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before a subshell":          {script: `w say=half size=4 signal=KILL | (tee $f; true)`, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed in a substitution":          {script: `cat <(w say=half size=4 signal=KILL) >$f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"Ctrl-C in a synchronous dd":        {script: `(w say=half size=4; kill -INT $(<$OUTSIDE/sync); sleep 1) | sh -c "echo \$\$ >$OUTSIDE/sync; exec dd bs=4 oflag=dsync of=$f"`, kept: "half", needs: laterStatus},
@@ -126,6 +135,13 @@ var endings = map[string]ending{
 	"a loop whose last test is false": {script: `for i in 1 2; do sleep 0.1; [ $i = 1 ] && echo whole; done | cat >$f`, synced: "whole\n"},
 	"a traced shell empties it first": {script: `dash -xc ": >$f; echo whole >>$f"`, synced: "whole\n"},
 	"a pipeline":                      {script: `echo whole | gzip | zcat | tee $f`, synced: "whole\n"},
+	"a named pipe":                    {script: `mkfifo $OUTSIDE/p; cat $OUTSIDE/p >$f & w say=whole size=5 >$OUTSIDE/p; wait`, synced: "whole"},
+	"tee and >(…)":                    {script: `w say=whole size=5 | tee >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, synced: "whole"},
+	"errors through >(…)":             {script: `dash -c 'echo failed >&2; w size=7; exit 3' 2> >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, synced: "failed\n"},
+	"errors through tee in that":      {script: `{ dash -c 'echo failed >&2; w size=7; exit 3' 2> >(exec tee $f); } | cat`, synced: "failed\n"},
+	"a script's log through that":     {script: `bash -c 'exec > >(cat >$f; touch $OUTSIDE/over); w say=whole size=5 exit=3; true'; ` + awaitOver, synced: "whole"},
+	"a copy of a running job's log":   {script: `w say=whole sleep=60 >$OUTSIDE/log & until [ -s $OUTSIDE/log ]; do sleep 0.01; done; cp $OUTSIDE/log $f; sleep 0.5; kill $!`, synced: "whole"},
+	"a pipeline that is synced":       {script: `w say=whole size=5 | dd bs=5 conv=fsync of=$f`, synced: "whole"},
 	"feeds a child":                   {script: `w pipe=$f say=whole wait`, synced: "first whole"},
 	"a pipeline cut by head":          {script: `yes | head -n 2 | cat >$f`, synced: "y\ny\n"},
 	"a worker wrote last":             {script: `w pool=whole >$f`, synced: "whole"},

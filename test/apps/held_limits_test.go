@@ -21,11 +21,11 @@ func TestAStumpReplacesNothingThoughItsProgramTakesLongToEnd(t *testing.T) {
 	known.Races(t, "stump was published", fault)
 }
 
-func TestAProducerThatIsKilledBehindANamedPipePublishesNothing(t *testing.T) {
+func TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing(t *testing.T) {
 	bed, a, b := pair(t)
 	a.Write("doc", goodText)
 	bed.Sync()
-	sh(t, a, `mkfifo $OUTSIDE/pipe; sh -c 'echo half; kill -9 $$' >$OUTSIDE/pipe & cat $OUTSIDE/pipe >doc; wait`)
+	sh(t, a, `sh -c 'echo half; kill -9 $$' | perl -e '@all = <STDIN>; open F, ">doc"; print F @all' || true`)
 	bed.Sync()
 	var fault error
 	if b.Read("doc") != goodText {

@@ -198,7 +198,7 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 func (c *Core) judgeSource(h *handle) finished.Verdict {
 	switch {
 	case h.use == nil || !h.wrote:
-	case h.use.byIgnoredName && c.isPartlyShared(h.node):
+	case h.use.byIgnoredName && len(h.node.names) > 1 && c.sharedName(h.node) != nil:
 		return held.ByIgnoredName
 	case h.use.IsMadeFromHeld(c.describeSave(h)) && c.mayLeave(h.node):
 		return held.Derived

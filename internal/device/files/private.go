@@ -289,7 +289,7 @@ func (c *Core) noteSource(n *node) {
 // partFromUnread runs before a draft counts as finished. A command that has not read the file which it replaces has made a new one.
 func (c *Core) partFromUnread(n *node) {
 	for _, e := range c.entriesOf(n) {
-		if _, unread := c.unread[e.key]; unread && e.Agreed != nil && c.keepsNewFiles(e, e.Place) {
+		if _, unread := c.unread[e.key]; unread && e.Agreed != nil && (!e.Vacated() || c.keepsNewFiles(e, e.Place)) { // The rule may have gone since.
 			c.notify(c.path(e), replacedByPrivate)
 			twin := c.split(e)
 			twin.Ignored = true

@@ -206,6 +206,62 @@ func (k *keeper) useTool(name string) {
 	time.Sleep(time.Second) // A crash that undoes the command's last step leaves a plain copy.
 }
 
+func TestNoByteWrittenOnlyToAnIgnoredFileIsInAnyRevisionByLinksShellsOrUnsentRules(t *testing.T) {
+	eachSeed(t, func(t *testing.T, s *servers, random *rand.Rand) {
+		require.NoError(t, keepSecrets(t, s, random, (*keeper).goRoundabout))
+	})
+}
+
+// goRoundabout writes a secret whose privacy takes more than its name and the servers' rules to see.
+func (k *keeper) goRoundabout(name string) {
+	p, directory, fresh := k.program(), path.Dir(name), fmt.Sprint("fresh", k.random.Uint32())
+	defer ended.Store(p.process, true)
+	finish := func(f *openFile) {
+		if k.write(f); k.random.IntN(2) == 0 {
+			_ = k.Sync(f.handle)
+		}
+		k.end(f, finished.Status{})
+	}
+	switch k.roll(16, "roundabout", name, fresh) {
+	case 0, 1:
+		if link := path.Join(directory, fresh+".key"); k.tryLink(name, link) == nil && k.stays(link) {
+			found, _ := k.Resolve("shared/" + link) // The kernel keeps what it looks up.
+			defer k.Forget(found.Node, 1)
+			if f, err := p.lookUp(link).tryOpen(link, pick(k.random, overwrite, os.O_WRONLY)); err == nil {
+				finish(f)
+			}
+		}
+	case 2:
+		rules, err := p.tryOpen(path.Join(directory, rulesName), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		if err != nil {
+			return
+		}
+		rules.write("\n" + fresh + "\n").closeAndExit(k.random.IntN(2))
+		time.Sleep(pick(k.random, 0, time.Second))
+		if text, _ := k.tryRead(path.Join(directory, rulesName)); strings.Contains(text, fresh) {
+			k.tryWrite(path.Join(directory, fresh), "secret")
+		}
+	case 3, 4:
+		shell, isMatched := k.shell(), false
+		defer shell.exit()
+		if probe := path.Join(directory, fresh+".key"); path.Ext(name) == ".key" && k.tryWrite(probe, "") {
+			isMatched = k.stays(probe)
+		}
+		if isMatched && !k.stays(name) && shell.child().tryRename(name, path.Join(directory, fresh), files.Replace) == nil {
+			if f, err := shell.tryOpen(name, overwrite); err == nil {
+				finish(f)
+			}
+		}
+	case 5:
+		if _, err := p.tryRead(name); err == nil && k.stays(name) {
+			p.tryWrite(pick(k.random, name+".oQ3fz1A", path.Join(directory, fresh+".tmp")), "secret")
+		}
+	default:
+		return
+	}
+	time.Sleep(time.Second)
+}
+
 // In each, an editor saves again and again by moving the file away, after a synced file has taken its ignored file's name.
 func TestAnEditorThatMovesAwayASyncedFileStillKnowsThatItsTextIsPrivate(t *testing.T) {
 	for _, seed := range []uint64{380, 523, 1109, 1318, 1815} {

@@ -154,6 +154,39 @@ func TestAWriteThroughAnIgnoredLinkToASyncedFileIsHeld(t *testing.T) {
 	})
 }
 
+func TestAWriteThroughAnIgnoredLinkToAFileThatHasYetToLeaveIsHeld(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		a.write("doc", "")
+		require.NoError(t, a.tryLink("doc", "link.key"))
+		found, err := a.Resolve("shared/doc")
+		require.NoError(t, err)
+		a.program().lookUp("link.key").write("link.key", "secret")
+		a.Forget(found.Node, 1)
+		time.Sleep(time.Minute)
+		requireNoLeak(a, b)
+		require.Equal(t, []string{"doc"}, a.problemPaths())
+	})
+}
+
+func TestAnEditorsPrivateTextReachesNoLinkOfTheFileThatTookItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withSecrets(s)
+		editor := a.as(newEditor())
+		text := editor.read("passwords")
+		b.write(rulesName, "other\n")
+		time.Sleep(time.Minute)
+		b.write("passwords", "theirs")
+		settle(b, a)
+		require.NoError(t, a.tryLink("passwords", "link"))
+		settle(a, b)
+		editor.write("passwords", text)
+		time.Sleep(time.Minute)
+		requireNoLeak(a, b)
+		require.Equal(t, "theirs", b.read("link"))
+	})
+}
+
 func TestAProgramThatRenamesByALinkStillSaves(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := withSecrets(s)

@@ -7,32 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
 )
 
-// withShell is editors, of which one is a shell.
-type withShell struct {
-	editors
-	shell files.Process
-}
-
-func (w withShell) Describe(p files.Process) (files.ProcessInfo, bool) {
-	info, running := w.editors.Describe(p)
-	info.IsShell = p == w.shell
-	return info, running
-}
-
-// shell restarts the member, and returns it as a shell sees it.
+// shell is a new process that runs a script.
 func (m *member) shell() *member {
-	m.stop()
-	processes := withShell{editors{&m.servers.editors}, newEditor()}
-	core, err := files.Open(files.Config{Disk: m.disk.Boot(), Memory: m.disk.Shm(), Remote: m, Processes: processes, Kernel: editors{}, Device: m.name, Random: m.servers.newRandom()})
-	require.NoError(m.t, err)
-	m.Core = core
-	m.connect()
-	m.wait()
-	return m.as(processes.shell)
+	p := m.as(newEditor())
+	fates.Store(p.process, finished.Status{Command: finished.Command{Name: "sh", Executable: "sh"}})
+	return p
 }
 
 // tool is a new process that runs a command.
@@ -77,6 +59,24 @@ func TestAShellContinuesAMatchingFileOnlyIfItsCommandReadsThat(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAShellsNewFileStaysThoughItsRuleGoesWhileItIsOpen(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write(".env", "template")
+		a.wait()
+		a.write(rulesName, ".env\n")
+		settle(a, b)
+		shell := a.shell()
+		shell.child().rename(".env", "example")
+		output := shell.open(".env", overwrite).write("secret")
+		b.write(rulesName, "other\n")
+		time.Sleep(time.Minute)
+		output.close()
+		requireNoLeak(a, b)
+		require.Equal(t, "secret", a.read(".env"))
+	})
 }
 
 func TestARewriteThroughAnOrdinaryNameStays(t *testing.T) {

@@ -213,7 +213,10 @@ func (editors) Fence() func(uint64) bool {
 func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 	parent, _ := parents.LoadOrStore(p, files.Process(0))
 	_, hasEnded := ended.Load(p)
-	return files.ProcessInfo{Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process)}, p >= firstEditor && !hasEnded
+	command := editors{}.Watch(p).Status().Command
+	return files.ProcessInfo{
+		Stamp: uint64(p), Started: uint64(p), Parent: parent.(files.Process), IsShell: command.IsShell(), IsVersionControl: command.Name == "git",
+	}, p >= firstEditor && !hasEnded
 }
 
 func (s *servers) join(name string) *member {

@@ -26,6 +26,16 @@ func (f fate) Status() finished.Status {
 	return status.(finished.Status)
 }
 
+// producers has the process that writes each one's input.
+var producers sync.Map
+
+func (f fate) Feeders() map[finished.ID]finished.Watch {
+	if p, isFed := producers.Load(f.process); isFed {
+		return map[finished.ID]finished.Watch{finished.ID(p.(files.Process)): fate{process: p.(files.Process)}}
+	}
+	return nil
+}
+
 func (editors) Watch(p files.Process) files.Watch {
 	if _, watched := fates.Load(p); watched {
 		return fate{process: p}

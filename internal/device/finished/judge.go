@@ -1,6 +1,9 @@
 package finished
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The limits of the wait for a program's fate.
 const (
@@ -95,11 +98,17 @@ func (h *history) Commits(id ID) bool {
 	}
 	for _, p := range h.programs {
 		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true}).Outcome != Finished
+		doubtful = doubtful || p.feeds && p.endedInput && h.judgeFeeder(p, Save{Waited: Limit}).Outcome != Finished
 		if doubtful && !p.directs { // As in the verdict, or a crash would hold a save that is sent without one.
 			return false
 		}
 	}
 	return true
+}
+
+// AwaitsProducer reports one that has ended the input, and whose own end may yet count against the file.
+func (h *history) AwaitsProducer() bool {
+	return slices.ContainsFunc(h.programs, func(p *program) bool { return p.feeds && p.endedInput && !p.directs && !p.status.isFinal() })
 }
 
 // isResponsible leaves out a shell that only lent the file, and a child that only inherited it.

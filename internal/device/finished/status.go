@@ -54,7 +54,7 @@ type Status struct {
 	Command Command
 
 	// Known only of a feeder.
-	MergesErrors bool // Its standard error is its standard output.
+	MergesErrors bool // Its standard error goes to the same pipe.
 	ClosedOutput bool
 	FailedStep   bool // It runs commands, and the last that was seen of them IsFailure.
 

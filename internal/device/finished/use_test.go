@@ -434,12 +434,14 @@ func TestAParentsErrorCountsOnlyIfItEndedTheInput(t *testing.T) {
 
 func TestOnlyAPurposefulCloseCommitsASyncedFile(t *testing.T) {
 	for story, want := range map[string]bool{
-		"a writes, a closes":                true,
-		"a writes, a ends 0":                true,
-		"a writes, a ends 143":              false,
-		"a writes, a ends hidden":           false,
-		"a writes, a fails, a closes":       false,
-		"ab writes, ab ends KILL, a closes": false,
+		"a writes, a closes":                        true,
+		"a writes, a ends 0":                        true,
+		"p feeds, a writes, p drops KILL, a closes": false,
+		"p feeds, a writes, p drops 0, a closes":    true,
+		"a writes, a ends 143":                      false,
+		"a writes, a ends hidden":                   false,
+		"a writes, a fails, a closes":               false,
+		"ab writes, ab ends KILL, a closes":         false,
 	} {
 		require.Equal(t, want, play(t, story).use.Commits(idOf("a")), story)
 	}

@@ -54,28 +54,31 @@ func (w *watch) IsDirected() bool {
 // findFeeders follows standard input, and the pipes that stand for files, back to the programs that a shell started to write them.
 // If there is none, the parent itself may write it, as tar does for its gzip.
 func (w *watch) findFeeders() {
-	if input := pipeOf(w.id, 0); input != "" && !w.followPipe(0, input) && w.feeders == nil {
+	if input := pipeOf(w.id, 0); input != "" && !w.followPipe(w.id, 0, input) && w.feeders == nil {
 		if stat, _ := w.table.stat(uint32(w.id)); writesPipe(stat.parent, input) {
-			w.addFeeder(stat.parent)
-			w.parentsPipe = input
-		} else if shell, _ := commandOf(stat.parent); pipeOf(stat.parent, 0) != input {
-			w.lostProducer = finished.Command{Executable: nameOf(shell)}.IsShell()
+			if !takesErrorsOf(stat.parent, input) {
+				w.addFeeder(stat.parent, input)
+				w.parentsPipe = input
+			}
+		} else if !w.followSubstitution(input) && pipeOf(stat.parent, 0) != input {
+			w.lostProducer = isShell(stat.parent)
 		}
 	}
 	for fd := firstSubstitution; fd > lowDescriptors && pipeOf(w.id, fd) != ""; fd-- {
-		w.followPipe(fd, pipeOf(w.id, fd))
+		w.followPipe(w.id, fd, pipeOf(w.id, fd))
 	}
+	w.followNamedPipes()
 }
 
 // followPipe looks among a reader's children and earlier siblings, and then those of each ancestor that it has the pipe from.
-func (w *watch) followPipe(fd int, pipe string) (found bool) {
-	for reader, climbed := w.id, 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
+func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found bool) {
+	for climbed := 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
 		stat, _ := w.table.stat(uint32(reader))
-		siblings, children, input := w.table.childrenOf(stat.parent), w.table.childrenOf(reader), pipe
-		siblings = siblings[:max(0, slices.Index(siblings, reader))]
-		for _, near := range slices.Backward(slices.Concat(siblings[max(0, len(siblings)-nearSiblings):], children[:min(len(children), nearSiblings)])) {
+		earlier, _ := w.table.siblingsOf(reader)
+		children, input := w.table.childrenOf(reader), pipe
+		for _, near := range slices.Backward(slices.Concat(earlier, children[:min(len(children), nearSiblings)])) {
 			if input != "" && near != w.id && w.table.feeds(near, input) {
-				w.addFeeder(near)
+				w.addFeeder(near, input)
 				found, input = true, pipeOf(near, 0)
 			}
 		}
@@ -93,15 +96,15 @@ func (t *Table) feeds(p files.Process, pipe string) bool {
 	return stat.forked && !stat.exiting && (writesPipe(p, pipe) || pipeOf(p, 1) == pipe)
 }
 
-func (w *watch) addFeeder(p files.Process) {
+func (w *watch) addFeeder(p files.Process, pipe string) {
 	feeder := w.table.watch(p)
 	if slices.Contains(w.feeders, feeder) {
 		feeder.release()
 		return
 	}
 	w.feeders, w.lostProducer = append(w.feeders, feeder), false
-	if !feeder.feeds {
-		feeder.feeds = true
+	isNew := feeder.feeds == ""
+	if feeder.feeds = pipe; isNew {
 		feeder.identifySoon(firstLook)
 	}
 }
@@ -117,21 +120,24 @@ func (t *Table) childrenOf(p files.Process) (children []files.Process) {
 
 func writesPipe(p files.Process, pipe string) bool {
 	for fd := range lowDescriptors {
-		// The link's own mode says which end it is.
-		if pipeOf(p, fd) == pipe {
-			if link, err := os.Lstat(descriptorPath(p, fd)); err == nil && link.Mode()&0o200 != 0 {
-				return true
-			}
+		if pipeOf(p, fd) == pipe && isForWriting(p, fd) {
+			return true
 		}
 	}
 	return false
+}
+
+// isForWriting goes by the link's own mode.
+func isForWriting(p files.Process, fd int) bool {
+	link, err := os.Lstat(descriptorPath(p, fd))
+	return err == nil && link.Mode()&0o200 != 0
 }
 
 func descriptorPath(p files.Process, fd int) string { return fmt.Sprintf("/proc/%d/fd/%d", p, fd) }
 
 // pipeOf names the pipe that a descriptor belongs to, if it does and the client may look.
 func pipeOf(p files.Process, fd int) string {
-	if target, _ := os.Readlink(descriptorPath(p, fd)); strings.HasPrefix(target, "pipe:") {
+	if target := targetOf(p, fd); strings.HasPrefix(target, "pipe:") {
 		return target
 	}
 	return ""

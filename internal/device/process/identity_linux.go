@@ -22,8 +22,8 @@ type identity struct {
 	forked   bool
 	command  finished.Command
 
-	feeds                      bool
-	mergesErrors, closedOutput bool // Asked only of a feeder.
+	feeds                      string // The pipe by which it was last found to be a feeder.
+	mergesErrors, closedOutput bool   // Asked only of a feeder.
 	lostProducer               bool
 }
 
@@ -34,11 +34,9 @@ func nameOf(executable string) string {
 
 // identify takes the stat of the process's first thread.
 func (w *watch) identify(stat threadStat) {
-	if w.feeds && !stat.exiting {
-		output, err := os.Readlink(descriptorPath(w.id, 1))
-		if w.closedOutput = errors.Is(err, fs.ErrNotExist); err == nil {
-			w.mergesErrors = w.mergesErrors || output == pipeOf(w.id, 2)
-		}
+	if w.feeds != "" && !stat.exiting {
+		_, err := os.Readlink(descriptorPath(w.id, 1))
+		w.closedOutput, w.mergesErrors = errors.Is(err, fs.ErrNotExist), w.mergesErrors || targetOf(w.id, 2) == w.feeds
 	}
 	if stat.name == w.statName && stat.forked == w.forked {
 		return

@@ -1,0 +1,118 @@
+package process
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+)
+
+// A producer that is no earlier step of the writer's pipeline: one that writes to >(…), or to a named pipe.
+
+// maxSubstitutions is how many of one command's are searched.
+const maxSubstitutions = 4
+
+// firstFiles are the descriptors that a filter's input and output get.
+var firstFiles = []int{0, 1, 3, 4, 5}
+
+// followSubstitution climbs to the shell's fork that runs what is inside >(…). The producer is its parent, or was started just after it.
+func (w *watch) followSubstitution(pipe string) bool {
+	reader := w.id
+	for climbed := 0; climbed <= maxClimb && pipeOf(reader, 0) == pipe; climbed++ {
+		stat, _ := w.table.stat(uint32(reader))
+		above, _ := w.table.stat(uint32(stat.parent))
+		if stat.forked && isShell(reader) && writesPipe(stat.parent, pipe) {
+			return w.addSideFeeder(stat.parent, pipe)
+		}
+		// A shell keeps a command's descriptor while that runs, and writes nothing to it.
+		if (above.forked || !isShell(stat.parent)) && hasSubstitution(stat.parent, pipe) {
+			return w.addSideFeeder(stat.parent, pipe)
+		}
+		_, later := w.table.siblingsOf(reader)
+		for _, sibling := range later {
+			if hasSubstitution(sibling, pipe) && pipeOf(sibling, 0) == pipeOf(stat.parent, 0) { // Unlike the command's next >(…).
+				return w.addSideFeeder(sibling, pipe)
+			}
+		}
+		reader = stat.parent
+	}
+	return false
+}
+
+// followNamedPipes goes by names, since asking what a file is could wait for its disk. So it also finds who fills a plain file that is being read.
+func (w *watch) followNamedPipes() {
+	inputs := filesOf(w.id, false)
+	if len(inputs) == 0 {
+		return
+	}
+	for _, sibling := range slices.Concat(w.table.siblingsOf(w.id)) {
+		for _, output := range filesOf(sibling, true) {
+			if slices.Contains(inputs, output) {
+				w.addSideFeeder(sibling, output)
+			}
+		}
+	}
+}
+
+// addSideFeeder takes in the producer's own pipeline too. It returns true.
+func (w *watch) addSideFeeder(p files.Process, pipe string) bool {
+	if !takesErrorsOf(p, pipe) {
+		w.addFeeder(p, pipe)
+		if input := pipeOf(p, 0); input != "" && !isShell(p) {
+			w.followPipe(p, 0, input)
+		}
+	}
+	return true
+}
+
+// takesErrorsOf reports a pipe that leads to a program's log of errors, which is whole however that ends.
+func takesErrorsOf(p files.Process, pipe string) bool {
+	return targetOf(p, 2) == pipe && targetOf(p, 1) != pipe
+}
+
+func hasSubstitution(p files.Process, pipe string) bool {
+	for fd := firstSubstitution; fd > firstSubstitution-maxSubstitutions; fd-- {
+		if pipeOf(p, fd) == pipe && isForWriting(p, fd) {
+			return true
+		}
+	}
+	return false
+}
+
+// filesOf names the first files that a program has open, for writing or only for reading.
+func filesOf(p files.Process, forWriting bool) (names []string) {
+	for _, fd := range firstFiles {
+		if name := targetOf(p, fd); path.IsAbs(name) && !isDevice(name) && isForWriting(p, fd) == forWriting {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func isDevice(name string) bool {
+	return strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/dev/shm/")
+}
+
+func targetOf(p files.Process, fd int) string {
+	target, _ := os.Readlink(descriptorPath(p, fd))
+	return target
+}
+
+func isShell(p files.Process) bool {
+	executable, _ := commandOf(p)
+	return finished.Command{Executable: nameOf(executable)}.IsShell()
+}
+
+// siblingsOf lists the nearest.
+func (t *Table) siblingsOf(p files.Process) (earlier, later []files.Process) {
+	stat, _ := t.stat(uint32(p))
+	all := t.childrenOf(stat.parent)
+	at := slices.Index(all, p)
+	if at < 0 {
+		return nil, nil
+	}
+	return all[max(0, at-nearSiblings):at], all[at+1 : min(len(all), at+1+nearSiblings)]
+}
