@@ -22,6 +22,14 @@ func checkNewState(state, ownMount string) error {
 			return fmt.Errorf("%s is inside the mount %s, where the device's key would sync: choose another --state", state, point.Dir)
 		}
 	}
+	if within(resolved(ownMount), resolved(state)) {
+		return fmt.Errorf("%s leads into the state %s: choose another --mount", ownMount, state)
+	}
+	for _, point := range points {
+		if dir := resolved(ownMount); dir != point.Dir && within(dir, point.Dir) {
+			return fmt.Errorf("%s is inside the mount %s, where a colleague could delete it: choose another --mount", ownMount, point.Dir)
+		}
+	}
 	entries, _ := os.ReadDir(state)
 	for _, entry := range entries {
 		leftOver := slices.Contains([]string{"lost+found", SettingsFile, ownerFile, identity.PendingKeyFile, identity.CredentialsFile}, entry.Name())

@@ -58,7 +58,13 @@ func TestAStateMustBeEmptyAndOutsideEveryMount(t *testing.T) {
 		testbed.Run(t, "enrol", token, "--state", state, "--mount", mount).Fails(1, why)
 		require.NoFileExists(t, filepath.Join(state, identity.PendingKeyFile))
 	}
-	testbed.Run(t, "enrol", token, "--state", filepath.Join(dir, "state"), "--mount", mount).OK()
+	state := filepath.Join(dir, "state")
+	require.NoError(t, errors.Join(os.Mkdir(state, 0o700), os.Symlink(state, filepath.Join(dir, "to-state"))))
+	for _, mount := range []string{dev.Path("mount"), filepath.Join(dir, "to-state/mount")} {
+		testbed.Run(t, "enrol", token, "--state", state, "--mount", mount).Fails(1, "choose another --mount")
+		require.NoDirExists(t, mount)
+	}
+	testbed.Run(t, "enrol", token, "--state", state, "--mount", mount).OK()
 }
 
 func TestADemoStartsAfterAnEnrolmentWhoseAnswerWasLost(t *testing.T) {
