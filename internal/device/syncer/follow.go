@@ -27,6 +27,7 @@ func (s *Syncer) inSession(do func(ctx context.Context)) {
 func (s *Syncer) onWelcome(welcome *wire.Welcome) {
 	s.inSession(func(context.Context) {
 		s.contact.made(welcome.TimeNs)
+		s.catchUps.restart()
 		if s.cfg.Restrictions != nil && welcome.Restrictions != nil {
 			s.cfg.Restrictions.Keep(welcome.Restrictions)
 		}
@@ -69,6 +70,7 @@ func (s *Syncer) unfollow(folder uint64) {
 		cancel()
 		delete(s.followers, folder)
 		s.link.Unsubscribe(folder)
+		s.catchUps.note(folder, false)
 	}
 }
 
@@ -92,11 +94,7 @@ func (s *Syncer) follow(folder uint64, cause error, needsSnapshot bool) {
 			_ = s.problems.attempt(ctx, task{folder, learning}, func(context.Context) error { return cause })
 		}
 		for needsSnapshot = needsSnapshot || s.cursor(folder) == nil; needsSnapshot && ctx.Err() == nil; {
-			needsSnapshot = s.problems.attempt(ctx, task{folder, learning}, func(ctx context.Context) error {
-				return s.core.LearnSnapshot(folder, func(page []byte) (*wire.SnapshotReply, error) {
-					return s.link.SnapshotPage(ctx, &wire.SnapshotRequest{Folder: folder, Page: page})
-				})
-			}) != nil
+			needsSnapshot = s.problems.attempt(ctx, task{folder, learning}, func(ctx context.Context) error { return s.learnSnapshot(ctx, folder) }) != nil
 		}
 		cursor := s.cursor(folder)
 		s.mu.Lock()
@@ -104,6 +102,14 @@ func (s *Syncer) follow(folder uint64, cause error, needsSnapshot bool) {
 		if ctx.Err() == nil {
 			s.link.Subscribe(folder, cursor)
 		}
+	})
+}
+
+func (s *Syncer) learnSnapshot(ctx context.Context, folder uint64) error {
+	defer s.catchUps.note(folder, false)
+	return s.core.LearnSnapshot(folder, func(page []byte) (*wire.SnapshotReply, error) {
+		s.catchUps.note(folder, true)
+		return s.link.SnapshotPage(ctx, &wire.SnapshotRequest{Folder: folder, Page: page})
 	})
 }
 
@@ -119,7 +125,7 @@ func (s *Syncer) cursor(folder uint64) *wire.Cursor {
 func (s *Syncer) onUpdate(update *wire.Update) {
 	s.inSession(func(ctx context.Context) {
 		var err error
-		if !update.NeedsSnapshot {
+		if s.catchUps.note(update.Folder, update.More); !update.NeedsSnapshot {
 			bytes := wire.DataBytes(update.Blocks...)
 			err = s.core.Learn(update)
 			if s.down.charge(ctx, bytes); err == nil {

@@ -52,6 +52,7 @@ type Syncer struct {
 	reach    *reach
 	problems *problems
 	contact  contact
+	catchUps catchUps
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
 	// switching makes Pause and Resume take turns.
