@@ -6,3 +6,4 @@
 - **Fix:** Rules whose revision the servers have lost go on applying, as those of an absent file do. That ends when they come back, or when a file that only they keep is accepted.
 - **Cost:** If the author comes back with other rules, that takes one `vouch accept`.
 - **Test:** `TestARuleThatARestoreTookBackKeepsItsFilesHere`.
+- **A second route:** A second restore, from an older backup, overwrote the rules that the first had taken back, and a secret left. They are now a list. `TestRulesThatTwoRestoresTookBackBothKeepTheirFilesHere`.

@@ -102,15 +102,32 @@ func (c *Core) recallRulesFile(r *rulesFile) {
 	if hash := wire.Sum(text); len(text) > 0 {
 		r.rulesRead = &wire.Content{Size: uint64(len(text)), Hashes: hash[:]}
 	}
-	for text := range strings.FieldsFuncSeq(string(c.index.Get(r.keyIn(formerTable))), func(r rune) bool { return r == 0 }) {
-		former, _ := r.parse([]byte(text))
-		r.rules.Former, r.rules.Since = append(r.rules.Former, former), c.cfg.Stopwatch()
-	}
-	if text := c.index.Get(r.takenBackKey()); text != nil {
-		r.rules.TakenBack, _ = r.parse(text)
+	r.rules.Former, r.rules.TakenBack = c.recallRuleList(r, r.keyIn(formerTable)), c.recallRuleList(r, r.takenBackKey())
+	if r.rules.Former != nil {
+		r.rules.Since = c.cfg.Stopwatch()
 	}
 	if carried := c.index.Get(r.keyIn(nestedTable)); len(carried) > len(present) {
 		r.rules.Carried = ignore.Of(strings.Split(string(carried[len(present):]), "\n"))
+	}
+}
+
+func (c *Core) recallRuleList(r *rulesFile, key []byte) (list []*ignore.Rules) {
+	for text := range strings.FieldsFuncSeq(string(c.index.Get(key)), func(r rune) bool { return r == 0 }) {
+		rules, _ := r.parse([]byte(text))
+		list = append(list, rules)
+	}
+	return list
+}
+
+func (c *Core) saveRuleList(key []byte, list []*ignore.Rules) {
+	var texts []byte
+	for _, rules := range list {
+		texts = append(append(texts, rules.Text()...), 0)
+	}
+	if texts == nil {
+		c.index.Delete(key)
+	} else {
+		c.index.Put(key, texts)
 	}
 }
 
@@ -177,16 +194,8 @@ func (c *Core) setRules(r *rulesFile, rules sharing.Rules) {
 	if r.rules = rules; r.isForgotten() {
 		return
 	}
-	c.index.Put(r.takenBackKey(), []byte(rules.TakenBack.Text()))
-	var former []byte
-	for _, old := range rules.Former {
-		former = append(append(former, old.Text()...), 0)
-	}
-	if former == nil {
-		c.index.Delete(r.keyIn(formerTable))
-	} else {
-		c.index.Put(r.keyIn(formerTable), former)
-	}
+	c.saveRuleList(r.keyIn(formerTable), rules.Former)
+	c.saveRuleList(r.takenBackKey(), rules.TakenBack)
 	if !r.isTop() {
 		c.index.Put(r.keyIn(nestedTable), slices.Concat(present, []byte(rules.Carried.Text())))
 	}

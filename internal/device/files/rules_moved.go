@@ -10,7 +10,7 @@ import (
 
 // carryRules runs as a directory that syncs is moved, by anyone. It takes along the rules whose reach it leaves.
 func (c *Core) carryRules(e *file, from *wire.Place) {
-	if f := e.folder; len(f.nested)+len(f.rules.Former) == 0 && f.rules.TakenBack == nil && !f.rules.Current.NamePaths() && c.match(e, from) == sharing.None {
+	if f := e.folder; len(f.nested)+len(f.rules.Former)+len(f.rules.TakenBack) == 0 && !f.rules.Current.NamePaths() && c.match(e, from) == sharing.None {
 		return
 	}
 	var before, after []string
@@ -38,9 +38,8 @@ func (c *Core) keepLostRules(e *file) {
 	if !e.exists() || !isRulesFile(e.Place) {
 		return
 	}
-	if r := e.folder.rulesIn(e.Place.Directory); r != nil && r.rules.Current.Text() != "" {
-		r.rules.TakenBack = r.rules.Current
-		c.setRules(r, r.rules)
+	if r := e.folder.rulesIn(e.Place.Directory); r != nil {
+		c.setRules(r, r.rules.Lose())
 	}
 }
 
@@ -60,7 +59,7 @@ func (c *Core) endRules(e *file) {
 		if e.isDir() && rules.Carried != nil {
 			rules.Carried = rules.Carried.Without(path)
 		}
-		if len(rules.Former) != len(r.rules.Former) || rules.Carried != r.rules.Carried || rules.TakenBack != r.rules.TakenBack {
+		if len(rules.Former) != len(r.rules.Former) || rules.Carried != r.rules.Carried || len(rules.TakenBack) != len(r.rules.TakenBack) {
 			c.setRules(r, rules)
 		}
 	}

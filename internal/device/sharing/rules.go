@@ -37,8 +37,8 @@ type Rules struct {
 	Since   time.Time       // When Current came.
 	// Carried are those that reached into the directory before it was moved, or nil.
 	Carried *ignore.Rules
-	// TakenBack are those of a revision that the servers have lost, or nil. Nobody removed them.
-	TakenBack *ignore.Rules
+	// TakenBack are those of revisions that the servers have lost. Nobody removed them.
+	TakenBack []*ignore.Rules
 }
 
 // Then returns the rules once their file has changed. An absent file is an empty one.
@@ -49,10 +49,16 @@ func (r Rules) Then(next *ignore.Rules, now time.Time) Rules {
 	if len(former) > maxFormer {
 		former = slices.Delete(former, 1, 2) // The oldest are those that had stood.
 	}
-	if r.TakenBack != nil && extends(next, r.TakenBack) {
-		r.TakenBack = nil
+	takenBack := slices.DeleteFunc(slices.Clone(r.TakenBack), func(old *ignore.Rules) bool { return extends(next, old) })
+	return Rules{next, former, now, r.Carried, takenBack}
+}
+
+// Lose returns the rules once the servers have lost the current ones.
+func (r Rules) Lose() Rules {
+	if !isBlank(r.Current) && !slices.ContainsFunc(r.TakenBack, func(old *ignore.Rules) bool { return old.Text() == r.Current.Text() }) {
+		r.TakenBack = append(slices.Clone(r.TakenBack), r.Current)
 	}
-	return Rules{next, former, now, r.Carried, r.TakenBack}
+	return r
 }
 
 // At returns the rules without the former ones, if the current ones have stood.
@@ -65,12 +71,13 @@ func (r Rules) At(now time.Time) Rules {
 
 // Match takes a slash-separated path within the directory.
 func (r Rules) Match(path string, isDir bool) Match {
+	matches := func(old *ignore.Rules) bool { return old.Match(path, isDir) }
 	switch {
 	case r.Current.Match(path, isDir):
 		return Current
-	case r.Carried != nil && r.Carried.Match(path, isDir), r.TakenBack != nil && r.TakenBack.Match(path, isDir):
+	case r.Carried != nil && r.Carried.Match(path, isDir), slices.ContainsFunc(r.TakenBack, matches):
 		return Missing
-	case !slices.ContainsFunc(r.Former, func(old *ignore.Rules) bool { return old.Match(path, isDir) }):
+	case !slices.ContainsFunc(r.Former, matches):
 		return None
 	case r.areMissing():
 		return Missing
@@ -83,7 +90,7 @@ const AnyName = "\x01"
 
 // Beneath is as in package ignore, for all of them.
 func (r Rules) Beneath(directory string) (rules []string) {
-	for _, some := range append(slices.Clone(r.Former), r.TakenBack, r.Carried, r.Current) {
+	for _, some := range append(slices.Concat(r.Former, r.TakenBack), r.Carried, r.Current) {
 		if some != nil {
 			rules = append(rules, some.Beneath(directory)...)
 		}
