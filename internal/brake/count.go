@@ -44,10 +44,10 @@ type Event struct {
 	File    uint64
 	Harm    Harm
 	Deletes bool
-	Noise   bool  // It creates a file of noise.
-	SavedNs int64 // By the shard's clock.
-	DatedNs int64 // By the device's, or zero.
-	SweptNs int64 // When the sweep began that leads up to it, or zero.
+	Noise   bool        // It creates a file of noise.
+	SavedNs int64       // By the shard's clock.
+	DatedNs int64       // By the device's, or zero.
+	Sweep   *wire.Sweep // The one that leads up to it, or nil.
 }
 
 // Commit is a commit's events, in order.
@@ -94,8 +94,12 @@ func Count(before *wire.Brake, c Commit) *wire.Brake {
 	}
 	refused.State, refused.StateNs, refused.LastNs, refused.Cleared = wire.Brake_STOPPED, c.NowNs, c.NowNs, false
 	refused.ForScrambling, refused.BeganNs, refused.FirstNs = b.Scrambled*uint32(Scrambled) > b.Destroyed, b.BeganNs, b.FirstNs
-	if Through(refused) == 0 && c.Sweep != nil && c.Sweep.LatestNs >= refused.BeganNs {
-		refused.Destroyed = c.Sweep.Files
+	if s := c.Sweep; Through(refused) == 0 && Continues(s, refused.BeganNs) && s.LatestNs >= refused.FirstNs {
+		if refused.EarlierDestroyed += s.Earlier; s.LatestNs >= refused.BeganNs {
+			refused.Destroyed = s.Files
+		} else {
+			refused.EarlierDestroyed += s.Files
+		}
 	}
 	return refused
 }
@@ -148,8 +152,11 @@ func add(b *wire.Brake, e Event, c Commit) bool {
 		b.Destroyed++
 	}
 	began := e.SavedNs
-	if e.SweptNs > b.StateNs { // One that was under way at the last decision was decided on.
-		began = min(began, e.SweptNs)
+	if e.Sweep.GetBeganNs() > b.StateNs { // One that was under way at the last decision was decided on.
+		began = min(began, e.Sweep.BeganNs)
+	}
+	if b.BeganNs == 0 && e.Sweep.GetFirstNs() > b.StateNs {
+		b.EarlierDestroyed, b.FirstNs = b.EarlierDestroyed+e.Sweep.Earlier, cmp.Or(b.FirstNs, e.Sweep.FirstNs)
 	}
 	b.BeganNs, b.FirstNs = min(cmp.Or(b.BeganNs, began), began), min(cmp.Or(b.FirstNs, began), began)
 	return true
@@ -201,12 +208,4 @@ func Resume(b *wire.Brake, nowNs, latestNs, oldestNs int64) *wire.Brake {
 		return Decide(b, wire.BrakeRequest_DISCARDED, nowNs)
 	}
 	return b
-}
-
-// Restored returns an order to discard as a backup is to give it back. Its device may have obeyed since,
-// so Resume ends it for any work that was begun after it was given.
-func Restored(order *wire.Brake) *wire.Brake {
-	order = order.CloneVT()
-	order.StateNs -= int64(runPause)
-	return order
 }

@@ -1,6 +1,7 @@
 package brake
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,7 +34,16 @@ func Sweep(s *wire.Sweep, device string, savedNs int64) *wire.Sweep {
 	if !Continues(s, savedNs) {
 		return &wire.Sweep{Device: device, BeganNs: savedNs, LatestNs: savedNs, Files: 1}
 	}
-	return &wire.Sweep{Device: device, BeganNs: min(s.BeganNs, savedNs), LatestNs: max(s.LatestNs, savedNs), Files: s.Files + 1}
+	return &wire.Sweep{Device: device, BeganNs: min(cmp.Or(s.BeganNs, savedNs), savedNs), LatestNs: max(s.LatestNs, savedNs), Files: s.Files + 1, Earlier: s.Earlier, FirstNs: s.FirstNs}
+}
+
+// Break returns a sweep after another kind of save. An undo will not go back past that, but says what it leaves.
+// A job that removes no more than it saves leaves nothing.
+func Break(s *wire.Sweep, savedNs int64) *wire.Sweep {
+	if !Continues(s, savedNs) || s.Earlier+s.Files <= 1 {
+		return nil
+	}
+	return &wire.Sweep{Device: s.Device, LatestNs: s.LatestNs, Earlier: s.Earlier + s.Files - 1, FirstNs: cmp.Or(s.FirstNs, s.BeganNs)}
 }
 
 // WithSweep returns a folder's brakes with a device's sweep replaced, or with nil ended.

@@ -176,6 +176,9 @@ func (d *Device) release(ctx context.Context, request *wire.BrakeRequest) (Decis
 	if err != nil {
 		return Decision{}, err
 	}
+	if stop != nil && request.Verb == wire.BrakeRequest_DISCARDED {
+		d.core.NoteDiscarded(request.Folder, stop.LastNs)
+	}
 	d.core.Released(request.Folder)
 	decision := d.decisionOn(stop)
 	decision.Released = decision.Stopped
@@ -191,14 +194,14 @@ func (d *Device) decisionOn(stop *wire.Brake) Decision {
 	return decision
 }
 
-// listening is the core, as a source of work that passes on administrators' orders to discard.
+// listening is the core, as a source of work that passes on administrators' orders to discard, and stops that may have been settled.
 type listening struct {
 	*files.Core
 	orders chan<- uint64
 }
 
 func (l listening) Defer(folder uint64, deferral *wire.Deferral) {
-	if l.Core.Defer(folder, deferral); deferral.Reason == wire.Discard {
+	if l.Core.Defer(folder, deferral); deferral.Reason == wire.Discard || deferral.Reason == wire.Braked && l.LastDiscarded(folder) != 0 {
 		select {
 		case l.orders <- folder:
 		default: // It comes again with the folder's next try, as one that fails does.
@@ -224,8 +227,15 @@ func (d *Device) obeyDiscards(ctx context.Context) {
 }
 
 // obeyDiscard asks whether the order stands, since it may have been waiting while it was carried out.
+// A restore can bring back a stop whose work is gone. What is queued then is later work.
 func (d *Device) obeyDiscard(ctx context.Context, folder files.Subscription) {
-	if stop, _ := d.stopIn(ctx, folder.Folder); stop.GetState() != wire.Brake_DISCARDING {
+	stop, _ := d.stopIn(ctx, folder.Folder)
+	if stop != nil && stop.LastNs == d.core.LastDiscarded(folder.Folder) {
+		if _, err := d.syncer.Brake(ctx, &wire.BrakeRequest{Folder: folder.Folder, Verb: wire.BrakeRequest_DISCARDED, StopNs: stop.LastNs}); err == nil {
+			d.core.Released(folder.Folder)
+		}
+		return
+	} else if stop.GetState() != wire.Brake_DISCARDING {
 		return
 	}
 	braked, err := d.core.DiscardBraked(ctx, folder.Name)

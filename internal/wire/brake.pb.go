@@ -399,11 +399,14 @@ func (x *FolderBrakes) GetSweeps() []*Sweep {
 
 // Sweep is an unbroken series of one device's removals, whether or not they count as harm. Times are of saves.
 type Sweep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	BeganNs       int64                  `protobuf:"varint,2,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
-	LatestNs      int64                  `protobuf:"varint,3,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`
-	Files         uint32                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Device   string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	BeganNs  int64                  `protobuf:"varint,2,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`
+	LatestNs int64                  `protobuf:"varint,3,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`
+	Files    uint32                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	// The removals before other saves broke in, less one for each of those, and when they began.
+	Earlier       uint32 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	FirstNs       int64  `protobuf:"varint,6,opt,name=first_ns,json=firstNs,proto3" json:"first_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +465,20 @@ func (x *Sweep) GetLatestNs() int64 {
 func (x *Sweep) GetFiles() uint32 {
 	if x != nil {
 		return x.Files
+	}
+	return 0
+}
+
+func (x *Sweep) GetEarlier() uint32 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
+}
+
+func (x *Sweep) GetFirstNs() int64 {
+	if x != nil {
+		return x.FirstNs
 	}
 	return 0
 }
@@ -788,12 +805,14 @@ const file_brake_proto_rawDesc = "" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12$\n" +
-	"\x06sweeps\x18\x03 \x03(\v2\f.vouch.SweepR\x06sweeps\"m\n" +
+	"\x06sweeps\x18\x03 \x03(\v2\f.vouch.SweepR\x06sweeps\"\xa2\x01\n" +
 	"\x05Sweep\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x19\n" +
 	"\bbegan_ns\x18\x02 \x01(\x03R\abeganNs\x12\x1b\n" +
 	"\tlatest_ns\x18\x03 \x01(\x03R\blatestNs\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\rR\x05files\"\x98\x03\n" +
+	"\x05files\x18\x04 \x01(\rR\x05files\x12\x18\n" +
+	"\aearlier\x18\x05 \x01(\rR\aearlier\x12\x19\n" +
+	"\bfirst_ns\x18\x06 \x01(\x03R\afirstNs\"\x98\x03\n" +
 	"\fBrakeRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12,\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x18.vouch.BrakeRequest.VerbR\x04verb\x12\x16\n" +

@@ -102,6 +102,8 @@ func (m *Sweep) CloneVT() *Sweep {
 	r.BeganNs = m.BeganNs
 	r.LatestNs = m.LatestNs
 	r.Files = m.Files
+	r.Earlier = m.Earlier
+	r.FirstNs = m.FirstNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -358,6 +360,12 @@ func (this *Sweep) EqualVT(that *Sweep) bool {
 		return false
 	}
 	if this.Files != that.Files {
+		return false
+	}
+	if this.Earlier != that.Earlier {
+		return false
+	}
+	if this.FirstNs != that.FirstNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -756,6 +764,16 @@ func (m *Sweep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstNs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Earlier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earlier))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Files != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Files))
 		i--
@@ -1150,6 +1168,12 @@ func (m *Sweep) SizeVT() (n int) {
 	}
 	if m.Files != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Files))
+	}
+	if m.Earlier != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earlier))
+	}
+	if m.FirstNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1990,6 +2014,44 @@ func (m *Sweep) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Files |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			m.Earlier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Earlier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstNs", wireType)
+			}
+			m.FirstNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3375,6 +3437,44 @@ func (m *Sweep) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Files |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			m.Earlier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Earlier |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstNs", wireType)
+			}
+			m.FirstNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,7 +2,9 @@
 
 - **Found by:** A model testing the operator's tools.
 - **How it showed:** A backup was taken between `device discard` and the device obeying. After the restore the device discarded all its later work.
-- **Cause:** The order is a state of the brake, and was restored with it.
-- **Fix:** A restored order stands if the first change that its device sends was saved before the order was given, and otherwise ends.
-- **What failed:** Turning it back into a stop held a healthy device's work until a person approved it. Letting it lapse and keeping the count was worse, as a second model showed: the count drains while the device is away, so the deletions and the ransom note that were to be discarded reached everyone.
-- **Test:** `TestARestoredOrderToDiscardCoversOnlyEarlierWork`.
+  So it did if the backup was taken between the stop and the order, and the administrator repeated that, as the manual says.
+- **Cause:** The stop and the order are states of the brake, and were restored with it.
+- **Fix:** A device remembers the last stop that its discard ended. If that stop comes back, it ends it again and discards nothing.
+- **What failed:** Three rules on the servers, which cannot know whether the device has obeyed. Turning the order back into a stop held a healthy device's work until a person approved it. Letting it lapse and keeping the count was worse: the count drains while the device is away, so the deletions and the ransom note that were to be discarded reached everyone. Comparing the queue's age with the order's missed a repeated order, and trusted clocks.
+- **Cost:** Eight bytes in the index for such a folder, and one more request with each try of a later stop. A crash just after the release forgets it.
+- **Tests:** `TestARestoredStopTakesNoLaterWork`, `TestARestoredOrderToDiscardIsObeyed` (test/backup).

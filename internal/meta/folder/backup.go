@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 
-	"vouch/internal/brake"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
@@ -36,7 +35,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})
 		}
-		for e := range withOrdersRestored(withoutLocks(entries)) {
+		for e := range withoutLocks(entries) {
 			if order := bytes.Compare(e.Key, key); order == 0 {
 				stored.Set(e.Key, e.Value)
 			} else if order > 0 && !passed && !pass() || !yield(e) {
@@ -61,22 +60,6 @@ func withoutLocks(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
 				if state := kv.Decode[wire.FolderState](e.Key, e.Value); state.Locks != nil {
 					state.Locks = nil
 					e.Value, _ = state.MarshalVT() // Cannot fail.
-				}
-			}
-			if !yield(e) {
-				return
-			}
-		}
-	}
-}
-
-// withOrdersRestored keeps each order to discard from reaching its device's later work.
-func withOrdersRestored(entries iter.Seq[pages.Entry]) iter.Seq[pages.Entry] {
-	return func(yield func(pages.Entry) bool) {
-		for e := range entries {
-			if e.Key[0] == brakeTag {
-				if b := kv.Decode[wire.Brake](e.Key, e.Value); b.State == wire.Brake_DISCARDING {
-					e.Value, _ = brake.Restored(b).MarshalVT() // Cannot fail.
 				}
 			}
 			if !yield(e) {

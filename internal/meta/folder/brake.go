@@ -126,7 +126,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 		if spared {
 			e.Harm = brake.None
 		}
-		e.SweptNs, sweep = w.sweep(sweep, op, spared)
+		e.Sweep, sweep = w.sweep(sweep, op, spared)
 		if (e.Harm != brake.None || e.Noise) && !w.rewinds(op) && w.memo(op.Id) == nil {
 			if e.SavedNs = w.saveTime(op); e.Deletes && w.format >= 5 && !dated {
 				e.SavedNs, dated = min(e.SavedNs, w.replacedAt(op, e.SavedNs, commit.Ops)), true
@@ -137,24 +137,25 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 	return events, sweep
 }
 
-// sweep returns when the sweep began that leads up to an op, and the sweep after it. Anything but a removal ends one, so undoing it loses no work.
+// sweep returns the sweep that leads up to an op, and the sweep after it. Anything but a removal breaks one, so undoing it loses no work.
 // A directory's times change with each removal in it, and say nothing.
-func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (beganNs int64, after *wire.Sweep) {
+func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (leading, after *wire.Sweep) {
 	empties := op.GetVerb() == wire.Op_WRITE && op.Content != nil && op.Content.Size == 0
 	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !w.rewinds(op)
 	if w.format < 5 || op == nil || before == nil && !removes {
-		return 0, nil
+		return nil, nil
 	}
 	savedNs := w.saveTime(op)
 	if brake.Continues(before, savedNs) {
-		beganNs = before.BeganNs
+		leading = before
 	}
-	if removes {
-		after = brake.Sweep(before, w.device, savedNs)
-	} else if op.Kind == wire.Kind_DIRECTORY && op.Verb == wire.Op_SET_ATTRIBUTES {
-		after = before
+	switch {
+	case removes:
+		return leading, brake.Sweep(before, w.device, savedNs)
+	case op.Kind == wire.Kind_DIRECTORY && op.Verb == wire.Op_SET_ATTRIBUTES:
+		return leading, before
 	}
-	return beganNs, after
+	return leading, brake.Break(before, savedNs)
 }
 
 // replacedAt returns when the device began to replace a file that it deletes: when it saved

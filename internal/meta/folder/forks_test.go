@@ -1,15 +1,10 @@
 package folder
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/brake"
-	"vouch/internal/meta/kv"
-	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
 )
 
@@ -40,16 +35,4 @@ func TestAFolderRecordsWhereEachRecoveryWentOn(t *testing.T) {
 	require.Zero(t, commit().Fork)
 	m.Fork(8)
 	require.Equal(t, [][2]uint64{{7, 1}, {8, 3}}, forks())
-}
-
-func TestARestoredOrderToDiscardCoversOnlyEarlierWork(t *testing.T) {
-	const given, second = int64(24 * time.Hour), int64(time.Second)
-	order, _ := (&wire.Brake{Folder: 1, Device: "dev1", State: wire.Brake_DISCARDING, StateNs: given}).MarshalVT()
-	restored := kv.NewMemory()
-	for e := range Restored(slices.Values([]pages.Entry{{Key: view{id: 1}.brakeKey("dev1"), Value: order}}), &wire.Restore{Number: 1}) {
-		restored.Set(e.Key, e.Value)
-	}
-	for saved, want := range map[int64]wire.Brake_State{given - second: wire.Brake_DISCARDING, given + second: wire.Brake_COUNTING} {
-		require.Equal(t, want, brake.Resume(view{restored, 1}.brake("dev1"), 3*given, 3*given, saved).State)
-	}
 }

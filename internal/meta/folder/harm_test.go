@@ -72,6 +72,28 @@ func TestHarmBeginsWithTheRemovalsThatLedUpToIt(t *testing.T) {
 	}
 }
 
+func TestRemovalsAmongOtherSavesAreReportedAsEarlierHarm(t *testing.T) {
+	for removalsPerSave, want := range map[int]bool{10: true, 1: false} {
+		w := brakeWorld(t)
+		for i := range 60 {
+			w.commit("dev2", w.create(w.place(fmt.Sprint("mine", i)), "1"))
+		}
+		w.mark()
+		for i := range 60 {
+			w.now = w.now.Add(time.Millisecond)
+			if w.commit("dev2", w.on(w.at(fmt.Sprint("mine", i)), wire.Op_DELETE)); (i+1)%removalsPerSave == 0 {
+				w.commit("dev2", w.create(w.place(fmt.Sprint("log", i)), "x"))
+			}
+		}
+		require.Equal(t, wire.Braked, w.looking("dev2", 0, w.deletions()...))
+		stop := w.decide(&wire.BrakeRequest{Verb: wire.BrakeRequest_DISCARDED}).Stop
+		_, grave := brake.Earlier(stop)
+		require.Equal(t, want, grave)
+		w.undo("dev2", stop.FirstNs-1)
+		require.Equal(t, want, w.tree()["mine0"] == "1")
+	}
+}
+
 func TestCuttingAThirdOfAColleaguesTextDestroysIt(t *testing.T) {
 	for size, want := range map[uint64]string{80: "", 55: wire.Braked} {
 		w := brakeWorld(t)
