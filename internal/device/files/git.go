@@ -72,6 +72,16 @@ func (c *Core) isRefresh(n *node) bool {
 	return n.orphan != nil && slices.ContainsFunc(c.refreshed.Values(), func(r refreshed) bool { return r.node == n })
 }
 
+// deniesRefresh reports whether Mercurial is about to lock a working copy only to make such a rewrite of its dirstate.
+// Unlike git, it gives the same answers without the lock, as it does where it may not write.
+func (c *Core) deniesRefresh(p Process, directory *file, name string) bool {
+	if name != "wlock" {
+		return false
+	}
+	dirstate := c.at(directory.folder, placeIn(directory.id, "dirstate"))
+	return dirstate != nil && c.targetOf(dirstate).Theirs != 0 && c.seen.Program(p).OnlyLooks()
+}
+
 const lostPush = "git cannot fetch from this repository here, because a push from this device raced another and is now a conflict copy. " +
 	"Rename that copy to a branch name of its own, or delete it, and then merge with git pull --no-rebase"
 

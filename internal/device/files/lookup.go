@@ -29,6 +29,8 @@ func (c *Core) LookupFor(p Process, directory Node, name string, again bool) (at
 		return attr, false, err
 	}
 	switch path := c.pathOf(parent.folder, placeIn(parent.id, name)); {
+	case errors.Is(err, syscall.ENOENT) && c.deniesRefresh(p, parent, name):
+		return attr, true, syscall.EACCES
 	case errors.Is(err, syscall.ENOENT):
 		c.seen.Miss(p, path)
 		return attr, true, err

@@ -29,6 +29,22 @@ func onlyLooks(command string) bool {
 	return slices.Contains([]string{"status", "diff", "describe", "diff-index", "diff-files", "ls-files"}, command)
 }
 
+var hgReports = regexp.MustCompile(`^(st|sta|stat|status|di|diff|sum|summary|id|identify|log|files|parents|annotate|blame|grep)$`)
+
+// hgOnlyLooks is onlyLooks for a command line of Mercurial, which begins with its interpreter.
+func hgOnlyLooks(arguments string) bool {
+	words := strings.Split(arguments, "\x00")
+	for i := slices.IndexFunc(words, func(word string) bool { return path.Base(word) == "hg" }) + 1; i < len(words); i++ {
+		switch word := words[i]; {
+		case slices.Contains([]string{"-R", "--repo", "--repository", "--cwd", "--config", "--color", "--encoding", "--pager"}, word):
+			i++
+		case !strings.HasPrefix(word, "-"):
+			return hgReports.MatchString(word)
+		}
+	}
+	return false
+}
+
 var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)
 
 // backsUp reports an editor that may copy a file just before it saves that.

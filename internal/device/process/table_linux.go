@@ -164,6 +164,8 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	if info.IsVersionControl || path.Base(executable) == "git-upload-pack" {
 		command := gitCommand(argumentsOf(p))
 		info.OnlyLooks, info.ServesFetch = onlyLooks(command), command == "upload-pack"
+	} else if stat.name == "hg" {
+		info.OnlyLooks = hgOnlyLooks(argumentsOf(p))
 	}
 	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }

@@ -22,7 +22,7 @@ type ProcessInfo struct {
 	IsPlugIn         bool    // Its executable lies under a directory named plug-ins or plugins.
 	IsShell          bool
 	IsVersionControl bool    // It keeps what it replaces or deletes, as git does in a checkout.
-	OnlyLooks        bool    // It is a command of git that reports, such as status.
+	OnlyLooks        bool    // It is a command of git or Mercurial that reports, such as status.
 	ServesFetch      bool    // It is git, reading a repository for a fetch or a clone.
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsViewer         bool    // It puts what it reads before a person, as a pager does.
