@@ -24,6 +24,7 @@ type work struct {
 
 	author     *seen.Program // Whose save it is. Nil if it only appends.
 	lastWriter Process
+	makers     seen.Makers
 
 	begunBy uint64 // When the program that first wrote it started. Zero if that is not known.
 	writers []Process
@@ -152,6 +153,9 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	private := c.editsPrivately(n, p)
 	if record = c.judgeEdit(n, p, h, change) || record; private != isPrivate(w.Parent) {
 		w.Parent, record = parentFor(private, w.Parent), true
+	}
+	if p != 0 && !slices.Contains(w.writers, p) {
+		w.makers = c.seen.Program(p).Join(w.makers)
 	}
 	w.noteRepeated(change)
 	w.noteWriter(p, h)

@@ -117,7 +117,13 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 			c.want(e.key, stored.Content)
 			c.noteStarved()
 		}
-		c.noteSaveBy(w.author, e, stored.CloneVT(), op, parent, e.Saved.GetContent())
+		changed := entry.VersionOf(e.Saved).Content
+		if w.Truncated || e.Saved.GetContent().GetSize() == 0 {
+			changed = 0
+		}
+		if c.noteSaveBy(w.author, e, stored.CloneVT(), op, parent, e.Saved.GetContent()); parent == nil && !w.author.IsVersionControl() {
+			c.seen.Credit(entry.SumOf(stored.Content), changed, w.makers)
+		}
 		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
 			c.noteStep(e, w.author, settle.Evidence{Step: settle.Clear})
 		}

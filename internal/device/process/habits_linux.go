@@ -50,6 +50,11 @@ var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)
 // backsUp reports an editor that may copy a file just before it saves that.
 func backsUp(executable string) bool { return editorsThatBackUp.MatchString(path.Base(executable)) }
 
+var wrappers = regexp.MustCompile(`^(timeout|xargs|find|time|flock|sudo|doas)$`)
+
+// isWrapper reports a program that stays while the command that it was given runs, and hands that its own input and output.
+func isWrapper(executable string) bool { return wrappers.MatchString(nameOf(executable)) }
+
 var viewers = regexp.MustCompile(`^(cat|less|more|bat|batcat|nl)$`)
 
 // isViewer reports a program whose output is the text that it reads.

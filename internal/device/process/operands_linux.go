@@ -6,7 +6,10 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
@@ -58,12 +61,17 @@ func (t *Table) outsideOf(p, parent files.Process) (outside seen.Outside) {
 			continue
 		}
 		switch inherited, _ := os.Readlink(descriptorPath(parent, number)); {
+		case open == inherited && number == output:
+			outside.Shared = []string{open}
 		case open == inherited:
 		case number == output:
 			outside.To = append(outside.To, open)
 		default:
 			outside.From = append(outside.From, open)
 		}
+	}
+	if strings.HasPrefix(held[output], "pipe:") {
+		outside.Shared = t.outputsOfJob(p, parent)
 	}
 	resolve := func(names []string) (resolved []string) {
 		for _, name := range names {
@@ -76,8 +84,32 @@ func (t *Table) outsideOf(p, parent files.Process) (outside seen.Outside) {
 		}
 		return resolved
 	}
-	return seen.Outside{From: resolve(outside.From), To: resolve(outside.To), IsHidden: len(held) == 0}
+	return seen.Outside{From: resolve(outside.From), To: resolve(outside.To), Shared: outside.Shared, IsHidden: len(held) == 0}
 }
+
+// outputsOfJob returns where the commands of a typed pipeline are redirected to outside, as far as they have got. A script's have no job of their own.
+func (t *Table) outputsOfJob(p, shell files.Process) (outputs []string) {
+	const output = 1
+	job, _ := unix.Getpgid(int(p))
+	if own, _ := unix.Getpgid(int(shell)); shell == 0 || own == job {
+		return nil
+	}
+	inherited, _ := os.Readlink(descriptorPath(shell, output))
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", shell))
+	words := strings.Fields(string(children))
+	for _, word := range words[max(0, len(words)-maxPipeline):] {
+		child, _ := strconv.Atoi(word)
+		if group, _ := unix.Getpgid(child); group == job {
+			if open, _ := os.Readlink(descriptorPath(files.Process(child), output)); open != inherited && t.isOutside(open) {
+				outputs = append(outputs, open)
+			}
+		}
+	}
+	return outputs
+}
+
+// maxPipeline is how many of a shell's newest children are looked at.
+const maxPipeline = 16
 
 // isOutside reports a path beyond the mount that may hold a copy.
 func (t *Table) isOutside(name string) bool {

@@ -160,6 +160,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	}
 	info.IsPlugIn = strings.Contains(executable, "/plug-ins/") || strings.Contains(executable, "/plugins/")
 	info.IsShell = finished.Command{Executable: nameOf(executable)}.IsShell()
+	info.HasJobControl, info.IsWrapper = info.IsShell && stat.ignores&(1<<(unix.SIGTSTP-1)) != 0, isWrapper(executable)
 	info.IsVersionControl = isVersionControl(p, executable)
 	if info.IsVersionControl || path.Base(executable) == "git-upload-pack" {
 		command := gitCommand(argumentsOf(p))

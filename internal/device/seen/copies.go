@@ -20,7 +20,8 @@ const (
 type Outside struct {
 	// From may be its input. To is surely its output.
 	From, To []string
-	IsHidden bool // It may have any others open.
+	Shared   []string // The output of its parent or its pipeline, if its own goes there. That may be a mere log.
+	IsHidden bool     // It may have any others open.
 }
 
 // outlets is where a program's output went when it first read.
@@ -39,12 +40,6 @@ type identity struct {
 type batch struct {
 	shell identity
 	group Process
-}
-
-// maker is a program whose output went into some content.
-type maker struct {
-	identity
-	batch
 }
 
 // trace is a reading whose text may live on.
@@ -66,16 +61,32 @@ func (p *Program) isInJobOf(q *Program) bool {
 	return p.info.Group != 0 && p.info.Group == q.info.Group
 }
 
+// head is script, but also goes past wrappers.
+func (p *Program) head() *Program {
+	for p.parent != nil && p.isStepOf(p.parent) {
+		p = p.parent
+	}
+	return p
+}
+
+// isStepOf allows for timeout, which gives itself a job, and may still be taken for the shell that it was.
+func (p *Program) isStepOf(q *Program) bool {
+	if p.info.IsWrapper && p.info.Group == p.process && q.info.IsShell {
+		return !q.info.HasJobControl
+	}
+	return (q.info.IsShell || q.info.IsWrapper) && (p.isInJobOf(q) || p.info.Group == q.process)
+}
+
 // starter returns the shell that laid the pipes of p's batch, or else p.
 func (p *Program) starter() *Program {
-	if p = p.script(); p.parent.IsShell() && p.info.Group != 0 {
+	if p = p.head(); p.parent.IsShell() && p.info.Group != 0 {
 		return p.parent
 	}
 	return p
 }
 
 func (p *Program) identity() identity { return identity{p.process, p.info.Stamp} }
-func (p *Program) batch() batch       { return batch{p.starter().identity(), p.info.Group} }
+func (p *Program) batch() batch       { return batch{p.starter().identity(), p.head().info.Group} }
 
 // isPiped leaves out a pipe that the whole batch was given.
 func (p *Program) isPiped(descriptor int) bool {
@@ -99,6 +110,10 @@ func (p *Program) noteTrace(t Target) {
 	if p.output == nil {
 		p.output = &outlets{p.outside(), p.isPiped(standardOutput)}
 	}
+	if (p.output.isPiped || p.output.IsHidden) && len(p.input) > 0 {
+		p.table.piped.Add(p.batch(), p.input)
+	}
+	copies := slices.Concat(p.output.To, p.output.Shared)
 	traces, _ := p.table.traces.Peek(t.Path)
 	traces = slices.DeleteFunc(traces, func(old trace) bool {
 		return old.reader == p || p.info.HasTerminal && len(p.output.To) == 0 && !p.isInJobOf(old.reader) && old.isBehind(t)
@@ -107,7 +122,7 @@ func (p *Program) noteTrace(t Target) {
 		if old.reader.batch() == p.batch() {
 			traces[i].isLast = false
 		}
-		if slices.Equal(old.copies, p.output.To) {
+		if slices.Equal(old.copies, copies) {
 			traces[i].copies = nil
 		}
 	}
@@ -115,21 +130,8 @@ func (p *Program) noteTrace(t Target) {
 		idle := max(0, slices.IndexFunc(traces, func(old trace) bool { return len(old.copies) == 0 && !old.reader.hasMade }))
 		traces = slices.Delete(traces, idle, idle+1)
 	}
-	p.table.traces.Add(t.Path, append(traces, trace{p, true, p.output.To}))
+	p.table.traces.Add(t.Path, append(traces, trace{p, true, copies}))
 }
-
-// noteMade records who made a content. A stale save is kept for a person to judge, so it binds nobody.
-func (p *Program) noteMade(replaced, saved Target) {
-	if p.Stale(replaced, Replace) || p.IsVersionControl() {
-		p.table.makers.Remove(saved.Content)
-		return
-	}
-	p.hasMade = true
-	p.table.makers.Add(saved.Content, append([]maker{{p.identity(), p.batch()}}, p.input[:min(len(p.input), maxTraces-1)]...))
-}
-
-// TakeIn records that what p writes next may be this content, which it has opened or is moving.
-func (p *Program) TakeIn(content Sum) { p.input, _ = p.table.makers.Peek(content) }
 
 // TraceOpen runs before p opens the target. It has p work for the last reader whose outside copy it takes in, so
 // that only what p then reads counts: rsync opens what it is about to replace.
@@ -152,6 +154,7 @@ func (p *Program) trace(t Target, changes bool) {
 		func(old trace) bool { return old.isAmong(from) },
 		func(old trace) bool { return changes && slices.ContainsFunc(p.input, old.wentInto) },
 		func(old trace) bool { return changes && old.mayReach(p, from) },
+		func(old trace) bool { return changes && slices.ContainsFunc(p.pipedInput(), old.wentInto) },
 	} {
 		for _, old := range slices.Backward(traces) {
 			if informs(old) {

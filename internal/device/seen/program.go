@@ -24,7 +24,7 @@ type Program struct {
 	isSketch bool       // It was described for a lookup.
 
 	output    *outlets // Nil until it reads.
-	input     []maker  // Of the last file that it took in.
+	input     Makers   // Of the last file that it took in.
 	hasMade   bool
 	source    *Program         // The reader that its latest change draws on. See Program.TraceChange.
 	descended map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
@@ -118,6 +118,9 @@ func (p *Program) Read(t Target) {
 	p.noteViewing(t)
 	p.noteTrace(t)
 	for _, l := range p.listeners() {
+		if l.substitutes && len(p.input) > 0 {
+			l.input = p.input
+		}
 		switch old, knows := l.own(t); {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
 			l.put(t, recordOf(t, ByReading))

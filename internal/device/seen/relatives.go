@@ -47,14 +47,14 @@ type listener struct {
 	isGuess     bool // It is a shell that only may. That can make it stale, and never brings it up to date.
 }
 
-// listeners returns the programs that take in p's output, directly or through shells, as in $(sort f | uniq).
+// listeners returns the programs that take in p's output, directly or through shells and wrappers, as in $(sort f | uniq).
 func (p *Program) listeners() []listener {
 	if p.heardBy != nil {
 		return p.heardBy
 	}
 	const output = 1
 	p.heardBy = []listener{}
-	for q := p; q.parent != nil && (q == p || q.info.IsShell); q = q.parent {
+	for q := p; q.parent != nil && (q == p || q.info.IsShell || q.info.IsWrapper); q = q.parent {
 		held := q.descriptors()
 		switch pipe := held[output]; {
 		case q.info.IsFork && !q.info.IsShell: // A worker hands its results back by any means.

@@ -21,6 +21,8 @@ type ProcessInfo struct {
 	Parent           Process // Zero if it has none, or leads a terminal's session, where a person gives the orders.
 	IsPlugIn         bool    // Its executable lies under a directory named plug-ins or plugins.
 	IsShell          bool
+	HasJobControl    bool    // It is a shell that gives each pipeline a job, as on a terminal.
+	IsWrapper        bool    // It only runs another command, as timeout and xargs do.
 	IsVersionControl bool    // It keeps what it replaces or deletes, as git does in a checkout.
 	OnlyLooks        bool    // It is a command of git or Mercurial that reports, such as status.
 	ServesFetch      bool    // It is git, reading a repository for a fetch or a clone.
@@ -61,7 +63,8 @@ type Table struct {
 	ways      *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
 	misses    *simplelru.LRU[uint64, []*miss] // By path.
 	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
-	makers    *simplelru.LRU[Sum, []maker]    // The last first.
+	makers    *simplelru.LRU[Sum, Makers]     // The last first.
+	piped     *simplelru.LRU[batch, Makers]   // Of the last file that went into one of its pipes.
 	left      *simplelru.LRU[uint64, origin]  // By path.
 }
 
@@ -71,11 +74,12 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
-	makers, _ := simplelru.NewLRU[Sum, []maker](maxTracedPaths, nil)
+	makers, _ := simplelru.NewLRU[Sum, Makers](maxTracedPaths, nil)
+	piped, _ := simplelru.NewLRU[batch, Makers](maxTracedPaths, nil)
 	left, _ := simplelru.NewLRU[uint64, origin](maxOwnSaves, nil)
 	return &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
-		ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers, left: left,
+		ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers, piped: piped, left: left,
 	}
 }
 
