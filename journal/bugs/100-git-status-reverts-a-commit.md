@@ -17,3 +17,5 @@
 - **What was rejected:** refusing only a rebase, which git decides later and from its settings. Giving the copy a branch's name keeps the commit in the repository, but still drops it from her branch in silence.
 - **Cost:** that device cannot fetch the branch until a person has renamed or deleted the copy.
 - **Test:** `TestTheLoserOfTwoPushesCannotPullUntilHerCommitIsSafe`.
+
+A model testing the client found that a colleague's `git gc` ended that guard, since it moves the branch into `packed-refs`. That file is now refused too. The same test shows it.

@@ -85,18 +85,23 @@ func (c *Core) deniesRefresh(p Process, directory *file, name string) bool {
 const lostPush = "git cannot fetch from this repository here, because a push from this device raced another and is now a conflict copy. " +
 	"Rename that copy to a branch name of its own, or delete it, and then merge with git pull --no-rebase"
 
-// hidesLostPush reports whether git is about to fetch a ref that has beaten this device's push.
+// hidesLostPush reports whether git is about to fetch a ref that has beaten this device's push, or the pack that it may be in by now.
 // It would take the branch for one that was rewritten, and a rebase would drop the pushed commits in silence.
 func (c *Core) hidesLostPush(p Process, n *node) bool {
 	if !c.seen.Program(p).ServesFetch() {
 		return false
 	}
 	ref := c.entryOf(n)
-	if ref == nil || !strings.Contains(c.path(ref), "/refs/heads/") {
+	if ref == nil {
+		return false
+	}
+	repository, isPacked := strings.CutSuffix(c.path(ref), "/packed-refs")
+	if !isPacked && !strings.Contains(c.path(ref), "/refs/heads/") {
 		return false
 	}
 	for _, copied := range c.conflictCopies(ref.folder) {
-		if copied.ConflictOf == ref.id && (copied.Remote == nil || copied.Remote.Device == c.cfg.Device) {
+		lost := !isPacked && copied.ConflictOf == ref.id || isPacked && strings.HasPrefix(c.path(copied), repository+"/refs/heads/")
+		if lost && (copied.Remote == nil || copied.Remote.Device == c.cfg.Device) {
 			if !slices.Contains(c.notices, report.Problem{Path: c.path(copied), Message: lostPush}) {
 				c.notify(c.path(copied), lostPush)
 			}

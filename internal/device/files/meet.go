@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"iter"
 	"math"
 	"path"
@@ -19,7 +20,10 @@ import (
 // meet runs before a program's call on a file is judged. If a colleague has put the file behind
 // a path by which the program knows another, its content is the colleague's, as if they had moved the file itself.
 func (c *Core) meet(program *seen.Program, e *file) {
-	if e.Kind != wire.Kind_FILE || e.Saved == nil || !program.KnowsAnything() {
+	if e.Kind != wire.Kind_FILE || e.Saved == nil {
+		return
+	}
+	if c.noteSuccessor(program, e); !program.KnowsAnything() {
 		return
 	}
 	t, ways := c.targetOf(e), c.waysTo(e.folder, whereabouts(e))
@@ -31,11 +35,23 @@ func (c *Core) meet(program *seen.Program, e *file) {
 	}
 }
 
+// noteSuccessor has a file that was made here be built on a colleague's content that left its path, whoever made it.
+func (c *Core) noteSuccessor(program *seen.Program, e *file) {
+	if entry.VersionOf(e.Saved).Theirs != 0 {
+		return
+	}
+	isUnsent := e.Unsent != nil && e.Unsent.Parent == nil && !bytes.Equal(e.Agreed.GetParent(), noRevision)
+	if theirs := program.Succeeds(c.targetOf(e), isUnsent); theirs != 0 {
+		e.Saved.BuiltOn = uint64(theirs)
+		c.saveQuietly(e)
+	}
+}
+
 // meetToChange is meet for a call that may destroy the file's content.
 func (c *Core) meetToChange(program *seen.Program, e *file) {
 	program.BeginChange(e.id)
 	c.meet(program, e)
-	program.TraceChange(c.targetOf(e))
+	program.TraceChange(c.targetOf(e), func() string { return c.path(e) })
 }
 
 // descend runs before a process finds or writes the file at a place.

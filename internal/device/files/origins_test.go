@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,4 +58,35 @@ func TestADirectoryThatAStaleProgramPutsAsideLeavesItsNameFree(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Subset(t, contents(requireSame(a, b)), []string{unread, "step 0 of a"})
 	})
+}
+
+func TestAFileThatLeavesAndComesBackStillHoldsTheColleaguesContent(t *testing.T) {
+	for _, play := range []string{
+		"u d/A|rm d/A;s;u d/A", "u d/A|rm d;s;md d;u d/A", "u d/A|mv d/A d/A~;s;s;u d/A;rm d/A~", "u d/A|u d/C;rm d/A;s;mv d/C d/A",
+		"u d/A|md g;u g/A;mv d f;mv g d;rm f", "rm d/A;s;u d/A|rm d/A;s;u d/A",
+	} {
+		for _, save := range []string{"w d/A", "w d/A.tmp;mv d/A.tmp d/A"} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				theirs, commands, _ := strings.Cut(play, "|")
+				a, b, _ := stage(s, "|")
+				old, current, later := a.as(newEditor()), a.as(newEditor()), a.as(newEditor())
+				old.read("d/A")
+				b.play(theirs)
+				settle(b, a)
+				current.read("d/A")
+				a.play(commands)
+				settle(a, b)
+				later.read("d/A")
+				for range 2 {
+					old.play(save)
+					time.Sleep(time.Minute)
+					require.Equal(t, unread, requireSame(a, b)["d/A"], "%s|%s", play, save)
+				}
+				current.write("d/A", "built on theirs")
+				later.write("d/A", "built on that")
+				require.Equal(t, "built on that", requireSame(a, b)["d/A"], "%s|%s", play, save)
+				require.Len(t, b.Conflicts(), 1, "%s|%s", play, save)
+			})
+		}
+	}
 }

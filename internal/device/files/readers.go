@@ -42,7 +42,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
 		c.takeIn(program, e)
-		program.TraceOpen(t)
+		program.TraceOpen(t, func() string { return c.path(e) })
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case c.isPartOfOfficeSave(h, e, stale), stale && n.hidesLastSave():

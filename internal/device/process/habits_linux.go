@@ -59,3 +59,10 @@ var viewers = regexp.MustCompile(`^(cat|less|more|bat|batcat|nl)$`)
 
 // isViewer reports a program whose output is the text that it reads.
 func isViewer(executable string) bool { return viewers.MatchString(path.Base(executable)) }
+
+var textTools = regexp.MustCompile(`^(emacs.*|vi|view|vimdiff|micro|hx|kak|joe|mcedit|s?diff|colordiff|meld)$`)
+
+// showsText reports a program that a person starts in order to see a file's text.
+func showsText(executable string) bool {
+	return isViewer(executable) || backsUp(executable) || textTools.MatchString(nameOf(executable))
+}

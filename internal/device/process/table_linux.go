@@ -169,6 +169,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 		info.OnlyLooks = hgOnlyLooks(argumentsOf(p))
 	}
 	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
+	info.ShowsText, info.OnlyCopies = showsText(executable), nameOf(executable) == "rsync"
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
 	info.Outside = func() seen.Outside { return t.outsideOf(p, info.Parent) }
 	return info, true

@@ -127,12 +127,21 @@ func (p *Program) Create(t Target) {
 			return false
 		}
 		informant, _ := p.informantBelow(m.program.parent, t)
-		return informant == nil
+		return informant == nil && !m.program.hasCommandRead(t)
 	}
 	if t.Theirs != 0 && slices.ContainsFunc(misses, binds) {
 		p.put(t, Record{})
 	}
 	p.Fill(t.Path)
+}
+
+// hasCommandRead reports whether p is a shell, one of whose commands has read what the target now holds.
+func (p *Program) hasCommandRead(t Target) bool {
+	traces, _ := p.table.traces.Peek(t.Path)
+	return p.info.IsShell && slices.ContainsFunc(traces, func(old trace) bool {
+		known, knows := old.reader.own(t)
+		return knows && known.covers(t.Version, Replace) && old.reader.isCommandOf(p)
+	})
 }
 
 // isCommandOf reports whether q is a shell above p, or started p's script as a part of its own job.

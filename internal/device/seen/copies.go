@@ -115,8 +115,9 @@ func (p *Program) noteTrace(t Target) {
 	}
 	copies := slices.Concat(p.output.To, p.output.Shared)
 	traces, _ := p.table.traces.Peek(t.Path)
+	isShown := p.info.ShowsText && p.info.HasTerminal && !p.output.isPiped && len(p.output.To) == 0
 	traces = slices.DeleteFunc(traces, func(old trace) bool {
-		return old.reader == p || p.info.HasTerminal && len(p.output.To) == 0 && !p.isInJobOf(old.reader) && old.isBehind(t)
+		return old.reader == p || isShown && !p.isInJobOf(old.reader) && old.isBehind(t)
 	})
 	for i, old := range traces {
 		if old.reader.batch() == p.batch() {
@@ -135,13 +136,13 @@ func (p *Program) noteTrace(t Target) {
 
 // TraceOpen runs before p opens the target. It has p work for the last reader whose outside copy it takes in, so
 // that only what p then reads counts: rsync opens what it is about to replace.
-func (p *Program) TraceOpen(t Target) { p.trace(t, false) }
+func (p *Program) TraceOpen(t Target, path func() string) { p.trace(t, path, false) }
 
 // TraceChange runs before p writes over the target or deletes it. Failing such a copy, p works for a reader
 // that made its input, or else for its batch's last reader if text may have passed between them.
-func (p *Program) TraceChange(t Target) { p.trace(t, true) }
+func (p *Program) TraceChange(t Target, path func() string) { p.trace(t, path, true) }
 
-func (p *Program) trace(t Target, changes bool) {
+func (p *Program) trace(t Target, path func() string, changes bool) {
 	if _, knows := p.source.own(t); knows || changes {
 		p.source = nil
 	}
@@ -149,9 +150,9 @@ func (p *Program) trace(t Target, changes bool) {
 	if t.Theirs == 0 || !slices.ContainsFunc(traces, func(old trace) bool { return old.isBehind(t) }) || p.Knows(t) {
 		return
 	}
-	from := p.outside().From
+	from, names := p.outside().From, strings.Split(path(), "/")
 	for _, informs := range []func(trace) bool{
-		func(old trace) bool { return old.isAmong(from) },
+		func(old trace) bool { return old.isAmong(from, names) },
 		func(old trace) bool { return changes && slices.ContainsFunc(p.input, old.wentInto) },
 		func(old trace) bool { return changes && old.mayReach(p, from) },
 		func(old trace) bool { return changes && slices.ContainsFunc(p.pipedInput(), old.wentInto) },
@@ -170,9 +171,12 @@ func (old trace) isBehind(t Target) bool {
 	return knows && !known.covers(t.Version, Replace)
 }
 
-func (old trace) isAmong(inputs []string) bool {
+// isAmong takes the names in the file's path. A copy into a directory keeps them, and the rest of that directory is no copy.
+func (old trace) isAmong(inputs, names []string) bool {
 	return slices.ContainsFunc(old.copies, func(copied string) bool {
-		return slices.ContainsFunc(inputs, func(input string) bool { return strings.HasPrefix(input+"/", copied+"/") })
+		return slices.ContainsFunc(inputs, func(input string) bool {
+			return input == copied || strings.HasPrefix(input, copied+"/") && slices.Contains(names, input[strings.LastIndex(input, "/")+1:])
+		})
 	})
 }
 

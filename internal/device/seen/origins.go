@@ -1,5 +1,7 @@
 package seen
 
+import "cmp"
+
 // Whose content a file is built on usually passes from each save to the next. These keep it true where it cannot.
 
 // origin is the colleague's content in a file that has left its path.
@@ -11,6 +13,7 @@ type origin struct {
 func (t *Table) noteLeft(target Target) {
 	if t.left.Remove(target.Path); target.Theirs != 0 {
 		t.left.Add(target.Path, origin{target.Theirs, target.Arrived})
+		t.left.Add(target.File, origin{target.Theirs, target.Arrived}) // Its directory may have left the path first.
 	}
 }
 
@@ -23,15 +26,57 @@ func (p *Program) BuildsOn(path uint64) (theirs Sum, arrived int64) {
 	return 0, 0
 }
 
+// Succeeds runs before p meets a file that was made here. If p, or an earlier reader, knew another file at its path and
+// missed a colleague's content in that, this one may be made from it. It is then built on that content, which is returned.
+// isUnsent says that its last save is yet to be sent, and is not stale: a stale one is built on nothing.
+func (p *Program) Succeeds(t Target, isUnsent bool) (theirs Sum) {
+	sent, _ := p.table.ownSaves.Peek(t.File)
+	if t.Theirs != 0 || !isUnsent && sent.Content != t.Content {
+		return 0
+	}
+	informant, _ := p.informant(Target{Path: t.Path})
+	traces, _ := p.table.traces.Peek(t.Path)
+	theirs = informant.missed(t)
+	for _, old := range traces {
+		theirs = cmp.Or(theirs, old.reader.missed(t))
+	}
+	if theirs == 0 {
+		return 0
+	}
+	if sent.Content == t.Content {
+		p.table.Sent(t.File, Version{t.Content, theirs})
+	}
+	p.table.relabel(t.File, t.Version, theirs)
+	return theirs
+}
+
+// missed returns the colleague's content that came, unread, to the file that p knew at the target's path, and has left it here.
+func (p *Program) missed(t Target) Sum {
+	if p == nil || p.byPath[t.Path] == nil || p.byPath[t.Path].File == t.File {
+		return 0
+	}
+	known := p.byPath[t.Path]
+	known = cmp.Or(p.byFile[known.File], known)
+	for _, by := range []uint64{t.Path, known.File} {
+		if was, left := p.table.left.Peek(by); left && was.arrived > known.since && !known.covers(Version{was.theirs, was.theirs}, Replace) {
+			return was.theirs
+		}
+	}
+	return 0
+}
+
 // Relabel hears that a file's content is about to count as a colleague's, since they have moved it.
 // That is for those who know another file by its new path. Whoever could replace this one still can.
 func (t *Table) Relabel(file uint64, v Version) {
-	if v.Theirs == v.Content {
-		return
+	if v.Theirs != v.Content {
+		t.relabel(file, v, v.Content)
 	}
+}
+
+func (t *Table) relabel(file uint64, v Version, theirs Sum) {
 	for _, p := range t.programs {
 		if d := p.byFile[file]; d != nil && (v.Theirs == 0 || d.covers(v, Replace)) {
-			d.Theirs = v.Content
+			d.Theirs = theirs
 			t.log(p.recordEntry(d))
 		}
 	}

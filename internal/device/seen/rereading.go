@@ -25,7 +25,8 @@ type Rereading struct {
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
 func (p *Program) Reread(t Target, name string, size int64) *Rereading {
-	return &Rereading{program: p, target: t, name: name, size: size, known: p.Known(t)}
+	compares := p.info.OnlyCopies && p.source != nil // With the old copy that it is about to put there.
+	return &Rereading{program: p, target: t, name: name, size: size, known: p.Known(t), isBackup: compares}
 }
 
 // Reach hears where a read of a version ended. One into the kernel's cache may be filling a mapping.

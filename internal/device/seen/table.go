@@ -28,6 +28,8 @@ type ProcessInfo struct {
 	ServesFetch      bool    // It is git, reading a repository for a fetch or a clone.
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsViewer         bool    // It puts what it reads before a person, as a pager does.
+	ShowsText        bool    // It is a viewer, an editor or diff.
+	OnlyCopies       bool    // What it reads of its destination goes into nothing that it writes.
 	IsFork           bool    // It still runs the program of the process that started it.
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
@@ -65,7 +67,7 @@ type Table struct {
 	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
 	makers    *simplelru.LRU[Sum, Makers]     // The last first.
 	piped     *simplelru.LRU[batch, Makers]   // Of the last file that went into one of its pipes.
-	left      *simplelru.LRU[uint64, origin]  // By path.
+	left      *simplelru.LRU[uint64, origin]  // By path, and by file.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -76,7 +78,7 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
 	makers, _ := simplelru.NewLRU[Sum, Makers](maxTracedPaths, nil)
 	piped, _ := simplelru.NewLRU[batch, Makers](maxTracedPaths, nil)
-	left, _ := simplelru.NewLRU[uint64, origin](maxOwnSaves, nil)
+	left, _ := simplelru.NewLRU[uint64, origin](2*maxOwnSaves, nil)
 	return &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
 		ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers, piped: piped, left: left,

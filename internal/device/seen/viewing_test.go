@@ -32,3 +32,18 @@ func TestAPersonWhoHasViewedAFileMayReplaceIt(t *testing.T) {
 		require.True(t, m.Program(shell).Stale(theirs, seen.Replace), name)
 	}
 }
+
+func TestOnlyShowingAFileEndsTheHoldOfAnOldCopy(t *testing.T) {
+	const copier, typed, restorer = 21, 22, 23
+	uses := func(o seen.Outside) func() seen.Outside { return func() seen.Outside { return o } }
+	for _, showsText := range []bool{true, false} {
+		m := newMachine()
+		m.processes[copier] = seen.ProcessInfo{Stamp: 1, Group: copier, Outside: uses(seen.Outside{To: []string{"/tmp/x"}})}
+		m.processes[typed] = seen.ProcessInfo{Stamp: 1, Group: typed, HasTerminal: true, ShowsText: showsText}
+		m.processes[restorer] = seen.ProcessInfo{Stamp: 1, Group: restorer, Outside: uses(seen.Outside{From: []string{"/tmp/x"}})}
+		m.Program(copier).Read(first)
+		m.Program(typed).Read(theirs)
+		m.Program(restorer).TraceChange(theirs, func() string { return "shared/f" })
+		require.Equal(t, !showsText, m.Program(restorer).Stale(theirs, seen.Replace))
+	}
+}
