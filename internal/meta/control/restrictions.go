@@ -12,10 +12,11 @@ import (
 )
 
 // A removal, a freeze or a revocation must outlast the loss of the cluster. So each device keeps those that concern it
-// or its folders, and hands them back to servers that have gone back. Only they travel: nothing is granted that way.
-// Any later decision on the same matter is stored with its place in the order of decisions, and so wins.
+// or its folders, and hands them back to servers that have gone back. Later decisions on the same matters travel too,
+// and the last wins, whichever comes first. No device need know the very last, so none grants more than the servers had.
 
 const (
+	ceilingTag = 'u'
 	// RestrictionsFormat is the first that keeps them.
 	RestrictionsFormat = 3
 	// restrictionMemory outlasts any backup that is worth restoring.
@@ -33,7 +34,10 @@ func matter(key kv.Key, r *wire.Restriction) kv.Key {
 
 func restrictionsKey(folder uint64) kv.Key { return kv.Table(restrictionTag).Number(folder) }
 
-// lastDecision returns nil if none is stored. One that restricts nothing has no time.
+// ceilingKey holds what the servers allowed before devices handed anything back. An administrator's decision ends it.
+func ceilingKey(about *wire.Restriction) kv.Key { return matter(kv.Table(ceilingTag), about) }
+
+// lastDecision returns nil if none is stored. One that does not travel has no time.
 func lastDecision(r kv.Reader, about *wire.Restriction) *wire.Restriction {
 	return kv.Load[wire.Restriction](r, matter(kv.Table(decisionTag), about))
 }
@@ -52,13 +56,20 @@ func (e *edit) decide(r *wire.Restriction, restricts bool) {
 	if e.command.Format < RestrictionsFormat || !restricts && last == nil && e.state.Restored == 0 {
 		return
 	}
+	if r.Kind == wire.Restriction_FREEZE && !restricts {
+		r.Permission = wire.Permission_WRITE
+	}
 	if r.Restored, r.Version = e.state.Restored, e.state.Version+1; e.reimposing != nil {
 		r = e.reimposing
-	} else if restricts {
+	} else if e.tx.Delete(ceilingKey(r)); restricts || last.GetTimeNs() != 0 {
 		r.TimeNs = max(e.command.TimeNs, 1)
 	}
+	e.keepDecision(r)
+}
+
+func (e *edit) keepDecision(r *wire.Restriction) {
 	kv.Save(e.tx, matter(kv.Table(decisionTag), r), r)
-	if !restricts && last.GetTimeNs() == 0 {
+	if r.TimeNs == 0 {
 		return
 	}
 	folders := []uint64{r.Folder}
@@ -70,9 +81,8 @@ func (e *edit) decide(r *wire.Restriction, restricts bool) {
 		})
 	}
 	for _, folder := range folders {
-		if e.tellMembers(folder); restricts {
-			kv.Save(e.tx, matter(restrictionsKey(folder).Number(r.Restored).Number(r.Version), r), r)
-		}
+		e.tellMembers(folder)
+		kv.Save(e.tx, matter(restrictionsKey(folder).Number(r.Restored).Number(r.Version), r), r)
 	}
 }
 
@@ -106,9 +116,15 @@ func (e *edit) tellMembers(folder uint64) {
 
 func (e *edit) decideMembership(device string, folder uint64, permission wire.Permission) {
 	r := &wire.Restriction{Device: device, Folder: folder, Permission: permission}
-	if last, had := lastDecision(e.tx, r), permissionOf(e.tx, device, folder); permission != had || last.GetTimeNs() == 0 {
+	last, had := lastDecision(e.tx, r), permissionOf(e.tx, device, folder)
+	if permission != had || last.GetTimeNs() == 0 || last.Restored != e.state.Restored {
 		e.decide(r, permission < had)
 	}
+}
+
+// forgetCeilings keeps a name's next device from being given back what its last one had.
+func (e *edit) forgetCeilings(device string) {
+	e.deleteAll(kv.Table(ceilingTag).Name(device), func(key, _ []byte) kv.Key { return bytes.Clone(key) })
 }
 
 // restrictionsFor returns what a device is to keep, encoded and as yet unsigned.
@@ -133,16 +149,16 @@ func restrictionsFor(r kv.Reader, device string, grants []*wire.Grant) []byte {
 	return encoded
 }
 
-// isForgotten reports whether a restriction would take something away, and is the last word on its matter.
+// isForgotten reports whether a decision is later than the group's last on a matter that the group knows.
 func isForgotten(r kv.Reader, one *wire.Restriction) bool {
 	device := loadDevice(r, one.Device)
 	switch {
 	case device == nil || compareDecisions(one, lastDecision(r, one)) <= 0:
 		return false
 	case one.Kind == wire.Restriction_MEMBERSHIP:
-		return one.Permission < permissionOf(r, one.Device, one.Folder)
+		return kv.Get(r, FolderNameKey(one.Folder)) != nil
 	case one.Kind == wire.Restriction_FREEZE:
-		return !frozen(r, one.Device)
+		return true
 	}
 	return one.Kind == wire.Restriction_REVOCATION && enrolled(device) && bytes.Equal(one.Key, device.PublicKey)
 }
@@ -159,16 +175,10 @@ func forgotten(r kv.Reader, list *wire.Restrictions) []*wire.Restriction {
 
 func (m *machine) reimpose(list *wire.Restrictions) {
 	e := &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}}
-	// None can be refused: its device exists, and so does a folder in which that has a permission.
-	_ = each(e, forgotten(m.tx, list), func(one *wire.Restriction) (action string, err error) {
-		switch e.reimposing, e.writes = one, nil; one.Kind {
-		case wire.Restriction_MEMBERSHIP:
-			action, err = e.setMembership(&wire.Membership{Folder: string(kv.Get(m.tx, FolderNameKey(one.Folder))), Device: one.Device, Permission: one.Permission})
-		case wire.Restriction_FREEZE:
-			action, err = e.freeze(one.Device)
-		default:
-			action, err = e.revoke(one.Device)
-		}
+	// None can be refused: its device and its folder exist.
+	_ = each(e, forgotten(m.tx, list), func(one *wire.Restriction) (string, error) {
+		e.reimposing, e.writes = one, nil
+		action, err := e.follow(one)
 		for _, write := range e.writes {
 			write()
 		}
@@ -177,4 +187,31 @@ func (m *machine) reimpose(list *wire.Restrictions) {
 	if len(e.actions) > 0 {
 		m.record(m.command.Actor, e.actions, slices.Sorted(maps.Keys(e.devices)))
 	}
+}
+
+// follow stages a decision that was handed back. One that changes nothing is kept too, against an older one that comes later.
+func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
+	if one.Kind == wire.Restriction_REVOCATION {
+		return e.revoke(one.Device)
+	}
+	had := permissionOf(e.tx, one.Device, one.Folder)
+	if one.Kind == wire.Restriction_FREEZE && !frozen(e.tx, one.Device) {
+		had = wire.Permission_WRITE
+	}
+	ceiling := had
+	if stored := kv.Get(e.tx, ceilingKey(one)); stored != nil {
+		ceiling = wire.Permission(stored[0])
+	}
+	e.tx.Set(ceilingKey(one), []byte{byte(ceiling)})
+	switch allowed := min(one.Permission, ceiling); {
+	case allowed == had:
+		e.device(one.Device) // It is welcomed again, to keep this.
+		e.keepDecision(one)
+		return "leave device " + one.Device + " as it is, and note what came last", nil
+	case one.Kind == wire.Restriction_MEMBERSHIP:
+		return e.setMembership(&wire.Membership{Folder: string(kv.Get(e.tx, FolderNameKey(one.Folder))), Device: one.Device, Permission: allowed})
+	case allowed == wire.Permission_NONE:
+		return e.freeze(one.Device)
+	}
+	return e.thaw(one.Device)
 }

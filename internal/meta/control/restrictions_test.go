@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,7 +85,9 @@ func TestALaterDecisionBeatsARestrictionThatIsHandedBack(t *testing.T) {
 		}
 		g.grant("removed", wire.Permission_WRITE)
 		g.change(&wire.Change{ThawDevices: []string{"frozen"}})
-		require.Empty(t, g.keptBy("ana").All, when)
+		for _, one := range g.keptBy("ana").All {
+			require.Equal(t, wire.Permission_WRITE, one.Permission, when)
+		}
 		g.backUp()()
 		require.Empty(t, forgotten(g, kept), when)
 	}
@@ -108,4 +111,61 @@ func TestOldRestrictionsAreNotHandedOut(t *testing.T) {
 	g.now = g.now.Add(restrictionMemory)
 	g.grant("reader", wire.Permission_READ)
 	require.Len(t, g.keptBy("ana").All, 1)
+}
+
+func (g *group) permission(name string) wire.Permission {
+	if grants := g.access(name).Grants; len(grants) > 0 {
+		return grants[0].Permission
+	}
+	return wire.Permission_NONE
+}
+
+func TestTheLastDecisionWinsInWhateverOrderDevicesHandThemBack(t *testing.T) {
+	permissions := []wire.Permission{wire.Permission_NONE, wire.Permission_READ, wire.Permission_WRITE}
+	for seed := range uint64(300) {
+		g, random := sharedGroup(t), rand.New(rand.NewPCG(seed, 0))
+		var lists []*wire.Restrictions
+		decide := func(times int) {
+			for range times {
+				g.grant("removed", permissions[random.IntN(3)])
+				g.change([]*wire.Change{{FreezeDevices: []string{"frozen"}}, {ThawDevices: []string{"frozen"}}}[random.IntN(2)])
+				lists = append(lists, g.keptBy("ana"))
+			}
+		}
+		decide(random.IntN(3))
+		restore, permission, isFrozen := g.backUp(), g.permission("removed"), g.access("frozen").Frozen
+		decide(1 + random.IntN(4))
+		permission, isFrozen = min(permission, g.permission("removed")), isFrozen || g.access("frozen").Frozen
+		for range 2 {
+			restore()
+			for _, i := range random.Perm(len(lists)) {
+				g.apply(&wire.ControlCommand{Reimpose: lists[i]})
+			}
+			require.Equal(t, permission, g.permission("removed"), "seed %d", seed)
+			require.Equal(t, isFrozen, g.access("frozen").Frozen, "seed %d", seed)
+			lists = []*wire.Restrictions{lists[0], g.keptBy("ana")}
+		}
+	}
+}
+
+func TestNothingIsHandedBackThatAnAdministratorHasSinceTaken(t *testing.T) {
+	for name, take := range map[string]func(g *group){
+		"removed again": func(g *group) { g.grant("removed", wire.Permission_NONE) },
+		"its name reused": func(g *group) {
+			g.change(&wire.Change{RevokeDevices: []string{"removed"}})
+			require.NoError(t, g.change(&wire.Change{AddDevices: []*wire.Device{device("removed")}}).Refusal)
+		},
+	} {
+		g := sharedGroup(t)
+		restore := g.backUp()
+		g.grant("removed", wire.Permission_NONE)
+		older := g.keptBy("ana")
+		g.grant("removed", wire.Permission_WRITE)
+		newer := g.keptBy("ana")
+		restore()
+		g.apply(&wire.ControlCommand{Reimpose: older})
+		take(g)
+		g.apply(&wire.ControlCommand{Reimpose: newer})
+		require.Empty(t, g.access("removed").Grants, name)
+	}
 }

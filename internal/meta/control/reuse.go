@@ -15,6 +15,7 @@ func keeps(keep wire.Change_Keep, old *wire.Device) bool {
 // forget deletes all that is kept under a device's name, but for the audit log and a mass change, which is still in the folders.
 func (e *edit) forget(device string) {
 	e.decide(&wire.Restriction{Device: device, Kind: wire.Restriction_FREEZE}, false)
+	e.forgetCeilings(device)
 	e.deleteAll(grantsKey(device), func(key, _ []byte) kv.Key { return membersKey(kv.LastNumber(key)).Raw([]byte(device)) })
 	e.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
 	e.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
