@@ -23,6 +23,7 @@ import (
 
 const (
 	chunkBytes = 1 << 20
+	mapTime    = 3 * time.Second
 	// unseen is more maps, and more folders, than a cluster makes between a backup and its loss.
 	unseen = 1 << 20
 )
@@ -58,7 +59,16 @@ func (a *Archive) Load(ctx context.Context, m *Manifest, cluster Cluster, foundi
 	}
 	if err := a.eachGroup(ctx, 0, len(m.Groups), func(ctx context.Context, s store) error {
 		for _, server := range founding.Groups[s.group].Servers {
-			if err := persist(ctx, func() error { return s.loadState(ctx, m.Groups[s.group], cluster, founding, server) }); err != nil {
+			if err := persist(ctx, func() error {
+				if hasLeft(cluster.Meta.Map(), founding, server) {
+					return nil
+				}
+				err := s.loadState(ctx, m.Groups[s.group], cluster, founding, server)
+				if err != nil && hasLeft(presentMap(ctx, cluster), founding, server) {
+					return nil
+				}
+				return err
+			}); err != nil {
 				return err
 			}
 		}
@@ -88,6 +98,19 @@ func (a *Archive) Load(ctx context.Context, m *Manifest, cluster Cluster, foundi
 		return cmp.Or(err, r.err)
 	})
 	return gaps.Load(), err
+}
+
+// presentMap returns nil unless the cluster is running.
+func presentMap(ctx context.Context, cluster Cluster) *wire.ClusterMap {
+	ctx, cancel := context.WithTimeout(ctx, mapTime)
+	defer cancel()
+	present, _ := cluster.Meta.FetchMap(ctx)
+	return present
+}
+
+// hasLeft reports a founding server that has been removed since an earlier load. The others fill its successor.
+func hasLeft(present, founding *wire.ClusterMap, server string) bool {
+	return present.GetVersion() > founding.Version && !bytes.Equal(present.Server(server).GetPublicKey(), founding.Server(server).GetPublicKey())
 }
 
 func (s store) loadState(ctx context.Context, g Group, cluster Cluster, founding *wire.ClusterMap, server string) error {

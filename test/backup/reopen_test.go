@@ -10,7 +10,9 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/config"
+	"vouch/internal/demo"
 	"vouch/internal/identity"
+	"vouch/internal/node"
 	"vouch/internal/testbed"
 	"vouch/internal/wire"
 )
@@ -75,6 +77,33 @@ func TestALoadFailsOnServersThatRunWithoutTheBackup(t *testing.T) {
 	require.Eventually(t, func() bool { return bed.RunAdmin("cluster", "recover", "--accept-loss").Code == 0 }, testbed.Patience, 100*time.Millisecond)
 	bed.RunAdmin("restore", "load", archive).Fails(1, "running without the backup")
 	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").Fails(1, "has not finished")
+}
+
+func TestALoadIsRepeatedAfterAFoundingServerWasReplaced(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 1), t.TempDir()
+	take(bed, archive)
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.Kill("meta1")
+
+	addresses, err := cluster.FreeAddresses(2)
+	require.NoError(t, err)
+	home := filepath.Join(bed.Dir, "meta4")
+	bed.RunAdmin("server", "add", "meta4", home, "--role", "meta", "--address", addresses[0], "--listen", addresses[0], "--http", addresses[1]).OK()
+	child, err := demo.Start(demo.Process{
+		Name: "meta4", Argv: []string{testbed.Program, "server", "--config", filepath.Join(home, node.SettingsFile)}, Log: filepath.Join(home, "log"),
+	})
+	require.NoError(t, err)
+	t.Cleanup(child.Stop)
+	require.Eventually(t, func() bool { return node.CheckReady(t.Context(), "http://"+addresses[1]+"/ready") == nil }, testbed.Patience, 100*time.Millisecond)
+	bed.RunAdmin("server", "remove", "meta1", "--dead").OK()
+
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	bed.Restart("gateway1")
+	bed.Device(1).Write("saved", "after the restore")
+	bed.Device(1).Wait()
 }
 
 func TestDamageThatALoadMeetsIsMendedByTheNextBackup(t *testing.T) {
