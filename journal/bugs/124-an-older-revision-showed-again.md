@@ -8,8 +8,22 @@
 
 **Fix.** When the index cannot be synced while it holds changes by sync, the client syncs the whole disk and renames the marker `files.current` to a name that holds the index's position. A rename needs no room. A start takes that name as one more witness, so it finds the rollback and rebuilds.
 
-**Tried, and left.** An earlier attempt wrote the witness in place, which such a disk refuses. After a power cut on a healthy disk a device still goes back by up to its last second, until it connects. Ending that needs an fsync before each arrival is shown, and was not tried.
+**Tried, and left.** An earlier attempt wrote the witness in place, which such a disk refuses.
 
 **Cost.** One more name in the state directory while the disk is full. The previous release ignores it.
 
 **Test.** `TestAnIndexFromABackupIsFoundOutThoughTheDiskWasFull`, and `TestRandomLossesOfTheIndexShowNothingOld -seed 500244`.
+
+## After a power cut on a healthy disk
+
+**Found by** a model reading the independent check's allowances. A program read a revision, the power went, and the device showed the one before until it connected.
+
+**Cause.** Arrivals are shown at once, and synced in rounds up to 800 ms later.
+
+**Fix.** Opening an arrival for reading first syncs it and the index, if no round has yet. The open waits a second at most, and no other waits while that sync is overdue, so a hung disk still serves what it can.
+
+**Left.** A name, a size or a deletion that was only looked at can still go back, and so can a file of over 4 MiB whose download ends after the open. The same rule for lookups would put an fsync in every `ls` of a busy folder. `TestAPowerCutTakesBackNoNameThatWasSeen` shows it.
+
+**Cost.** One wait for the disk when a file is opened within a second of its arrival. It was not measured.
+
+**Test.** `TestAPowerCutShowsNothingOlderThanWasRead`.

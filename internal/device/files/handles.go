@@ -104,7 +104,11 @@ func (c *Core) OpenFile(p Process, number Node, flags int) (Handle, error) {
 	if err != nil {
 		return 0, err
 	}
-	return c.open(p, n, flags)
+	h, err := c.open(p, n, flags)
+	if err == nil && flags&(os.O_WRONLY|os.O_TRUNC) == 0 {
+		c.makeArrivalDurable(n)
+	}
+	return h, err
 }
 
 func (c *Core) open(p Process, n *node, flags int) (Handle, error) {

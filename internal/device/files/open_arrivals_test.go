@@ -13,23 +13,20 @@ import (
 	"vouch/internal/testbed/known"
 )
 
-func TestAPowerCutShowsNothingOlderThanWasRead(t *testing.T) {
+func TestAPowerCutTakesBackNoNameThatWasSeen(t *testing.T) {
 	var err error
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		b.write("doc", "old")
 		settle(b, a)
 		time.Sleep(time.Minute)
-		for b.write("doc", "new"); a.read("doc") != "new"; {
+		for b.write("doc", "new"); len(a.names("")) == 0; {
 			time.Sleep(time.Millisecond)
 		}
 		a.cutPower(faultdisk.LoseEverything)
 		a.start()
-		if text, _ := a.tryRead("doc"); text == "old" {
-			err = fmt.Errorf("it shows the %s revision again", text)
-		}
+		_, err = a.stat("doc")
 	})
-	known.Fails(t, "shows the old revision again", err)
+	known.Fails(t, "no such file", err)
 }
 
 func TestNewsPassesTheListOfFilesAfterALostIndex(t *testing.T) {

@@ -276,9 +276,11 @@ func TestAPowerCutAfterADownloadLeavesTheNameInPlace(t *testing.T) {
 				settle(b, a)
 				time.Sleep(time.Minute)
 				change(b)
-				for a.read("doc") != "second" {
+				for attr, _ := a.stat("doc"); int(attr.Size) != len("second"); attr, _ = a.stat("doc") { // An open would sync it.
 					time.Sleep(time.Millisecond)
 				}
+				time.Sleep(time.Millisecond)
+				require.Zero(t, a.Status().DownloadBytes)
 				require.NoError(t, a.SyncDir(files.Root)) // The index reaches the disk, and the download does not.
 				a.cutPower(faultdisk.LoseEverything)
 				a.start()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
@@ -19,7 +20,10 @@ import (
 
 var errUnrecorded = fmt.Errorf("it has changed, and the disk cannot record that: %w", syscall.EIO)
 
-const wellWrittenName = "files.current"
+const (
+	wellWrittenName = "files.current"
+	maxDurableWait  = time.Second
+)
 
 type recording struct {
 	round      uint64          // Counts the syncs of the index that have begun.
@@ -27,6 +31,7 @@ type recording struct {
 	durableOps uint64          // The last position in the queue that a round has synced.
 	halted     bool            // The last round failed, or left the index no room to spare.
 	refusal    atomic.Uintptr  // The errno of the last round, if it could not sync the index.
+	overdue    int             // Syncs for a reader that it has stopped waiting for.
 	distrusted bool            // The next start would rebuild the index anyway.
 	// wellWritten exists while rounds succeed. Removing it works on a full disk too.
 	wellWritten   marker.Marker
@@ -66,6 +71,39 @@ func (c *Core) checkRecorded(s spot) error {
 		return errUnrecorded
 	}
 	return nil
+}
+
+// makeArrivalDurable keeps a power cut from taking back a revision that a program is about to read. It unlocks the core meanwhile.
+// A disk that is slow or failing does not keep the program from its file.
+func (c *Core) makeArrivalDurable(n *node) {
+	e := c.entryShowing(n)
+	if !e.exists() || e.Saved == nil || e.Saved.CtimeNs != 0 || n.version == nil || n.work != nil || c.halted || c.overdue > 0 || c.closed {
+		return
+	} else if _, changed := c.changedIn[spotOf(e.folder, e.Place)]; !changed && !e.Saved.Fresh {
+		return
+	}
+	version, err := c.openSaved(e) // Its download may have ended since the node was opened.
+	if err != nil {
+		return
+	}
+	done := make(chan struct{})
+	c.spawn(func() {
+		defer close(done)
+		defer version.Close()
+		_ = together(func() error { return c.store.Sync(version) }, c.index.Sync) // The next round meets the same failure.
+	})
+	c.unlock()
+	select {
+	case <-done:
+		c.mu.Lock()
+	case <-time.After(maxDurableWait):
+		c.mu.Lock()
+		c.overdue++
+		c.spawn(func() {
+			<-done
+			c.locked(func() { c.overdue-- })
+		})
+	}
 }
 
 // syncIndex begins each round.

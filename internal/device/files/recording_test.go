@@ -197,3 +197,23 @@ func TestADownloadThatTheDiskWouldNotSyncIsKeptOnDemand(t *testing.T) {
 		require.Equal(t, tree{"doc": "newer"}, requireSame(a, b))
 	})
 }
+
+func TestAPowerCutShowsNothingOlderThanWasRead(t *testing.T) {
+	for _, size := range []int{10, megabyte} {
+		for _, name := range []string{"doc", "new"} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, want := s.join("a"), s.join("b"), noise(2, size)
+				b.write("doc", noise(1, size))
+				settle(b, a)
+				time.Sleep(time.Minute)
+				b.write(name, want)
+				for text := ""; text != want; time.Sleep(time.Millisecond) {
+					text, _ = a.tryRead(name)
+				}
+				a.cutPower(faultdisk.LoseEverything)
+				a.start()
+				require.True(t, a.read(name) == want, "%s of %d bytes", name, size)
+			})
+		}
+	}
+}
