@@ -10,9 +10,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// authorSuffix ends the author's name in an administrator's revisions. No device's name can, so none lends its locks or takes them for its own.
-const authorSuffix = " (administrator)"
-
 // PlanRewind works out every step of a rewind, and changes nothing.
 func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (steps rewind.Plan, _ error) {
 	for {
@@ -63,7 +60,7 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
-		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + authorSuffix, Ops: ops, Epoch: epoch})
+		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix, Ops: ops, Epoch: epoch})
 		if !reply.GetReconfirm() {
 			return reply.GetOutcomes(), err
 		}

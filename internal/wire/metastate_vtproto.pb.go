@@ -252,6 +252,7 @@ func (m *Moves) CloneVT() *Moves {
 	r.Last = m.Last
 	r.By = m.By
 	r.Others = m.Others
+	r.Relayed = m.Relayed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +731,9 @@ func (this *Moves) EqualVT(that *Moves) bool {
 		return false
 	}
 	if this.Others != that.Others {
+		return false
+	}
+	if this.Relayed != that.Relayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1649,6 +1653,13 @@ func (m *Moves) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relayed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relayed))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Others != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Others))
 		i--
@@ -2384,6 +2395,9 @@ func (m *Moves) SizeVT() (n int) {
 	}
 	if m.Others != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Others))
+	}
+	if m.Relayed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relayed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4443,6 +4457,25 @@ func (m *Moves) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Others |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			m.Relayed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relayed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7535,6 +7568,25 @@ func (m *Moves) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Others |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			m.Relayed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Relayed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -224,6 +224,7 @@ func (m *Op) CloneVT() *Op {
 	r.Sum = m.Sum
 	r.VersionControl = m.VersionControl
 	r.Surroundings = m.Surroundings
+	r.Crossed = m.Crossed
 	r.ShownAsCopy = m.ShownAsCopy
 	r.Remade = m.Remade
 	if rhs := m.Id; rhs != nil {
@@ -677,6 +678,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.Sum != that.Sum {
+		return false
+	}
+	if this.Crossed != that.Crossed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,6 +1354,18 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crossed {
+		i--
+		if m.Crossed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Sum != 0 {
 		i -= 4
@@ -2081,6 +2097,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Sum != 0 {
 		n += 6
+	}
+	if m.Crossed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3814,6 +3833,26 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crossed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crossed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6179,6 +6218,26 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crossed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crossed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"strings"
 )
 
 // WroteContent tells a save from a move or a touch, which carry an earlier revision's content.
@@ -20,4 +21,20 @@ func CheckRevisions(revisions []*Revision) error {
 		}
 	}
 	return nil
+}
+
+// AdministratorSuffix ends the author's name in an administrator's revisions. No device's name can, so none lends its locks or takes them for its own.
+const AdministratorSuffix = " (administrator)"
+
+// ByAdministrator reports a revision that no device made.
+func (r *Revision) ByAdministrator() bool { return strings.HasSuffix(r.Device, AdministratorSuffix) }
+
+// IsRelayedMove reports a move that a member sent for its author after a restore. It has an origin, but none for its place.
+func (r *Revision) IsRelayedMove() bool {
+	return r.Origin != nil && r.Origin.Place == 0 && !r.Deleted && !r.WroteContent()
+}
+
+// IsRelayedMove is as for a revision.
+func (op *Op) IsRelayedMove() bool {
+	return op.Verb == Op_MOVE && op.Origin != nil && op.Origin.Place == 0 && op.Surroundings == 0
 }

@@ -8,6 +8,22 @@
 
 **Fix.** Links and directories under `files/` that the rules ignore are adopted like ignored files. Each `pin` and `unpin` leaves an empty file under `pins/`, from which a rebuild restores the choice.
 
-**Cost.** A pin made by an earlier release is not recorded until it is made again. **Still open:** a state that is put back from a backup drops edits in place that were unsent, and a lost index drops the last seconds' moves, without a word. Neither was attempted. `TestAMoveJustBeforeTheIndexIsLostIsKeptOrReported` shows the second.
+**Cost.** A pin made by an earlier release is not recorded until it is made again.
 
 **Tests.** `TestARebuildKeepsIgnoredLinksAndEmptyDirectories`, `TestARebuildKeepsPins`.
+
+## A state that went back dropped unsent work in silence
+
+**Found by** a model reading the manual. An edit in place was gone after `drafts/` was put back, and a move after a crash that lost the index. `vouch status` was clean.
+
+**Cause.** Every record of unsent work lay in the state directory and shared its fate. The list `waiting` is also synced, so it is written late, and it has only ops.
+
+**Fix.** Each transaction notes how a file differs from the servers' in the device's directory in `/dev/shm`, which needs no sync. The index stores the last note's serial. A start that finds later notes lists them in `undone.txt`, through the rebuild if there is one. That also covers a state that is put back or lost whole, which nothing in it can show.
+
+**What failed.** Quarantining by a new file's note, as by a listed save. A file that was renamed aside is such a new file, and its sent content was set aside.
+
+**No fix is possible** for the bytes: putting a backup over the only copy destroys it. Nor is anything said if the machine restarts in between, since then no record is left anywhere.
+
+**Cost.** A few writes to memory for each save, and about 300 bytes for each unsent file, up to 8,192. A second reader added that bound: a long queue would have filled `/dev/shm`, and every save would then have written all the notes again.
+
+**Tests.** `unsent_test.go` in `internal/device/files`.

@@ -2,16 +2,17 @@ package backup_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/cluster"
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
+	"vouch/internal/wire"
 )
 
 func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
@@ -19,8 +20,13 @@ func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
 	bed, archive := testbed.Start(t, 5), t.TempDir()
 	stays, removed, frozen, absent, revoked := bed.Device(1), bed.Device(2), bed.Device(3), bed.Device(4), bed.Device(5)
 	stays.Write("before", "moved later")
+	stays.Write("rewound", "good")
+	bed.Sync()
+	moment := time.Now()
+	frozen.Write("rewound", "scrambled")
 	bed.Sync()
 	take(bed, archive)
+	rewindAsAdministrator(t, bed, moment)
 	require.NoError(t, os.Rename(absent.Path("before"), absent.Path("after")))
 	bed.Sync()
 	bed.Shutdown(absent.Name)
@@ -38,10 +44,8 @@ func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
 	bed.RunAdmin("restore", "load", archive).OK()
 	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
 	bed.Restart("gateway1")
-	for _, d := range []testbed.Device{removed, stays} {
-		bed.Restart(d.Name)
-		require.Eventually(t, func() bool { return d.Run("status").Code == 0 }, testbed.Patience, 10*time.Millisecond)
-	}
+	comeBack(t, bed, removed)
+	comeBack(t, bed, stays)
 	stays.Write("secret", "for members")
 	stays.Wait()
 	removed.Run("wait")
@@ -51,12 +55,6 @@ func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
 	frozen.Run("wait", "--timeout", "3s")
 	stays.Wait()
 
-	found := func(path, fault string) error {
-		if _, err := os.Stat(path); err != nil {
-			return nil
-		}
-		return errors.New(fault)
-	}
 	require.NoFileExists(t, removed.Path("secret"))
 	require.NoFileExists(t, revoked.Path("secret"))
 	require.FileExists(t, frozen.Path("secret"))
@@ -65,5 +63,93 @@ func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
 	frozen.Wait()
 	stays.Wait()
 	require.FileExists(t, stays.Path("harm"))
-	known.Fails(t, "an absent author", found(stays.Path("before"), "the move of an absent author is undone"))
+	require.NoFileExists(t, stays.Path("before"))
+	require.Equal(t, "moved later", stays.Read("after"))
+	require.Equal(t, "good", frozen.Read("rewound"))
+}
+
+func TestMembersDoNotRepeatTheMovesOfADeviceThatIsFrozenForARestore(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 2), t.TempDir()
+	healthy, sick := bed.Device(1), bed.Device(2)
+	healthy.Write("doc", "work")
+	bed.Sync()
+	take(bed, archive)
+	require.NoError(t, os.Rename(sick.Path("doc"), sick.Path("doc.locked")))
+	bed.Sync()
+	bed.Shutdown(healthy.Name)
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.RunAdmin("device", "freeze", sick.Name).OK()
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	bed.Restart("gateway1")
+	comeBack(t, bed, healthy)
+	healthy.Wait()
+	require.Equal(t, "work", healthy.Read("doc"))
+}
+
+func TestAMemberWhoMissedLaterDecisionsBringsNoOldOnesBack(t *testing.T) {
+	t.Parallel()
+	bed, archive := testbed.Start(t, 4), t.TempDir()
+	away, thawed, readmitted, reader := bed.Device(1), bed.Device(2), bed.Device(3), bed.Device(4)
+	kept := func(d testbed.Device) (all []*wire.Restriction) {
+		var signed wire.SignedRestrictions
+		var list wire.Restrictions
+		data, _ := os.ReadFile(filepath.Join(d.State, "restrictions"))
+		if signed.UnmarshalVT(data) != nil || list.UnmarshalVT(signed.Restrictions) != nil {
+			return nil
+		}
+		return list.All
+	}
+	bed.Sync()
+	take(bed, archive)
+	bed.RunAdmin("device", "freeze", thawed.Name).OK()
+	bed.RunAdmin("member", "remove", "shared", readmitted.Name).OK()
+	bed.RunAdmin("member", "remove", "shared", reader.Name).OK()
+	require.Eventually(t, func() bool { return len(kept(away)) == 3 }, testbed.Patience, 10*time.Millisecond)
+	bed.Shutdown(away.Name)
+	bed.RunAdmin("device", "thaw", thawed.Name).OK()
+	bed.RunAdmin("member", "add", "shared", readmitted.Name).OK()
+	bed.RunAdmin("member", "add", "shared", reader.Name, "--read-only").OK()
+	for _, d := range []testbed.Device{thawed, readmitted, reader} {
+		require.Eventually(t, func() bool {
+			all := kept(d)
+			return len(all) == 3 && !slices.ContainsFunc(all, func(r *wire.Restriction) bool { return r.Permission == wire.Permission_NONE })
+		}, testbed.Patience, 10*time.Millisecond)
+		bed.Shutdown(d.Name)
+	}
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	bed.Restart("gateway1")
+	for _, d := range []testbed.Device{away, thawed, readmitted} {
+		comeBack(t, bed, d)
+		d.Wait()
+		d.Write(d.Name, "work")
+		d.Wait()
+	}
+	comeBack(t, bed, reader)
+	reader.Wait()
+	require.FileExists(t, reader.Path(thawed.Name))
+	require.FileExists(t, reader.Path(readmitted.Name))
+	require.Error(t, os.WriteFile(reader.Path("no"), nil, 0o644))
+}
+
+func rewindAsAdministrator(t *testing.T, bed *testbed.Bed, to time.Time) {
+	admin, err := cluster.OpenAdmin(bed.Admin)
+	require.NoError(t, err)
+	defer admin.Close()
+	folder, err := admin.Meta.Folder(t.Context(), "shared")
+	require.NoError(t, err)
+	plan, err := admin.PlanRewind(t.Context(), &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano()})
+	require.NoError(t, err)
+	_, err = admin.Rewind(t.Context(), folder, plan, 0, "in a test")
+	require.NoError(t, err)
+}
+
+func comeBack(t *testing.T, bed *testbed.Bed, d testbed.Device) {
+	bed.Restart(d.Name)
+	require.Eventually(t, func() bool { return d.Run("status").Code == 0 }, testbed.Patience, 10*time.Millisecond)
 }

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/device/ignore"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/verdict"
+	"vouch/internal/device/waiting"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -49,6 +50,7 @@ type rebuilder struct {
 	unexplained map[entry.ContentKey][]*mystery
 	judged      map[content.ID]*mystery // Of the unclaimed.
 	unsent      map[unsentSave]bool
+	lostSaves   []waiting.Op
 	strangers   []*finding
 	explained   map[uint64]bool // By inode, for those that may have another name.
 	needRepair  map[uint64]bool

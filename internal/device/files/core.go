@@ -68,6 +68,7 @@ type Core struct {
 	orphanage
 	relinker
 	recording
+	unsentWork
 	waiting  waitingList
 	watchers *watchers
 	copies   database.Copies[Process]
@@ -135,6 +136,9 @@ func (c *Core) Close() error {
 	c.background.Wait()
 	c.publishDue(true) // So that each has its id, and no copy of this index can send it twice.
 	c.closeKnowledge()
+	if c.unsentNotes != nil {
+		defer c.unsentNotes.Close()
+	}
 	return errors.Join(c.settle(true), c.index.Close(), c.store.Close())
 }
 

@@ -42,12 +42,15 @@ const (
 	orderTable     table = 'O' // → the content store's order as of the last draft that the index heard of
 	unheardTable   table = 'U' // version: a save that the index never heard of, and that is yet to be judged
 	workTable      table = 'M' // folder, file → resend.Work
+	abandonedTable table = 'H' // folder, a lost history's last fork → how far it was followed
+	gapTable       table = 'G' // folder, file → resend.Gaps
 	restoreTable   table = 'R' // folder → the number of the last restore that it has caught up with
 	incidentTable  table = 'I' // time, id → wire.Incident that the servers have yet to hear of
 	lockTable      table = 'L' // folder, directory, name → wire.Lock, as last heard of
 	patternsTable  table = 'P' // folder → the last good bytes of its list of files that lock
 	deferralTable  table = 'B' // folder → the wire.Deferral that it last met, if a discard may answer that
 	withdrawnTable table = 'Y' // folder, op's id: discarded, and the servers have yet to hear of that
+	notedTable     table = 'N' // → the serial of the last waiting.Note
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
 

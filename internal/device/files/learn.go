@@ -70,6 +70,7 @@ func (c *Core) takeRemote(f *folder, revision *wire.Revision) {
 		c.changeKind(e, revision.Kind)
 	}
 	c.noteWork(e, revision)
+	c.fillGaps(k, revision)
 	c.noteRival(e, revision)
 	c.weighAgainstMoves(e, revision)
 	e.Remote, e.ConflictOf = revision.CloneVT(), revision.ConflictOf
@@ -133,9 +134,15 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	if err != nil {
 		return err
 	}
+	if diverged {
+		across.barred, across.contested = c.barredFrom(f), map[uint64]bool{}
+	}
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
 	c.locked(func() {
-		across.from = f.Cursor.GetSeq()
+		across.from, across.followed = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks)
+		if diverged && across.parting != 0 {
+			c.abandonHistory(f)
+		}
 		c.beginSnapshot(f, cursor, diverged)
 	})
 	defer c.locked(func() {
@@ -164,6 +171,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		if !diverged {
 			return take(page.Revisions)
 		}
+		c.noteGaps(f, page.Revisions)
 		own, others := c.splitOwn(f, across, page.Revisions)
 		last = append(last, own...)
 		return take(others)
@@ -177,6 +185,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		}
 	})
 	if diverged {
+		c.noteGaps(f, deletions)
 		if deletions, err = c.sendAgain(f, across, last, deletions); err != nil {
 			return err
 		}

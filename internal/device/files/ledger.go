@@ -252,6 +252,7 @@ func (c *Core) record(e *file) {
 	c.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(old)
 	c.reviewKeep(e, old)
 	c.markMirror(e, old)
+	c.noteUnsent(e)
 	c.watchRules(e, old)
 	c.watchJournal(e, old)
 	if e.Refused != "" {

@@ -42,6 +42,7 @@ func TestADeletionNeverBeatsAMoveAcrossARestore(t *testing.T) {
 						a.wait()
 					}
 					if when == "acknowledged" {
+						b.disconnect() // Or it would send a's move again itself.
 						c.lost(a)
 						a.wait()
 						strike()

@@ -2,7 +2,6 @@ package files_test
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,24 +10,6 @@ import (
 
 	"vouch/internal/testbed/known"
 )
-
-func TestAnUnsentEditIsKeptOrReportedWhenTheStateIsPutBack(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		old := noise(1, megabyte)
-		a.write("doc", old)
-		rollBack := a.queueInBackup(func() {})
-		a.open("doc", os.O_WRONLY).write("new").sync().close()
-		a.kill()
-		rollBack()
-		a.comeBack()
-		var fault error
-		if a.read("doc") == old && len(a.quarantined())+len(a.Status().Problems) == 0 {
-			fault = errors.New("it was dropped without a word")
-		}
-		known.Fails(t, "without a word", fault)
-	})
-}
 
 func TestAnEditorReplacesNoUnreadSaveThatAnOldDiskBringsBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
@@ -82,5 +63,25 @@ func TestADeviceWorksOfflineAfterLosingItsIndex(t *testing.T) {
 		a.start()
 		_, err := a.tryRead("doc")
 		known.Fails(t, "input/output error", err)
+	})
+}
+
+func TestADeletionOutlastsARestoreThatLeftNothingToSendAndThenANewerOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		older := s.disaster(a)
+		a.write("brief", "work")
+		newer := s.disaster(a)
+		a.remove("brief")
+		a.wait()
+		for _, strike := range []func(){older, newer} {
+			strike()
+			connectInTurn(a)
+		}
+		var fault error
+		if len(a.tree()) > 0 {
+			fault = errors.New("the deleted file is back")
+		}
+		known.Fails(t, "is back", fault)
 	})
 }

@@ -49,6 +49,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.loadMarks(f)
 		c.recoverQueue(r, f)
 	}
+	c.recallUnsent()
 	r.failure = cmp.Or(r.failure, c.recoverStore())
 	c.recoverAsides(r)
 	c.loadKnowledge()

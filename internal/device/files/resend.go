@@ -21,6 +21,30 @@ func (c *Core) workOn(k key) resend.Work {
 	return resend.Decode(c.index.Get(workTable.in(k.folder, k.id)))
 }
 
+// relayKey is where others' work on a file is kept, beside this device's.
+func relayKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
+
+func (c *Core) relayOn(k key, barred resend.Barred) resend.Work {
+	return resend.Decode(c.index.Get(relayKey(k))).Without(barred)
+}
+
+func (c *Core) barredFrom(f *folder) resend.Barred {
+	var kept wire.Restrictions
+	if c.cfg.Restrictions != nil {
+		_ = kept.UnmarshalVT(c.cfg.Restrictions().Restrictions) // The welcome has just brought them.
+	}
+	return resend.Bar(kept.All, f.Id, c.cfg.Device)
+}
+
+// relayAgainst returns others' work that a snapshot's revision may undo, or nil.
+func (c *Core) relayAgainst(f *folder, across crossing, revision *wire.Revision) *resend.File {
+	k := key{f, revision.File}
+	if work := c.relayOn(k, across.barred); f.Writer && work.Seq != 0 && work.Lacks(revision, c.peek(k).GetRemote(), across.parting) {
+		return &resend.File{ID: k.id, Device: c.cfg.Device, Work: work, Parting: across.parting}
+	}
+	return nil
+}
+
 // noteWork runs before an entry takes a revision.
 func (c *Core) noteWork(e *file, revision *wire.Revision) {
 	if revision.Device == c.cfg.Device {
@@ -29,6 +53,8 @@ func (c *Core) noteWork(e *file, revision *wire.Revision) {
 		work.VersionControl = len(ops) > 0 && ops[0].Op.VersionControl
 		work.Half = len(ops) > 0 && ops[0].Op.Verb == wire.Op_DELETE && ops[0].Op.SavedAfter == 0
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
+	} else if e.Remote != nil || revision.ByAdministrator() {
+		c.index.Put(relayKey(e.key), c.relayOn(e.key, resend.Barred{}).Relaying(e.Remote, revision).Encode())
 	}
 }
 
@@ -95,7 +121,7 @@ func (f *folder) isResending() bool {
 }
 
 // workAgainst returns this device's work that a snapshot's revision may undo, or none.
-func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
+func (c *Core) workAgainst(f *folder, across crossing, revision *wire.Revision) resend.Work {
 	k := key{f, revision.File}
 	last := c.peek(k).GetRemote()
 	if !revision.Deleted && bytes.Equal(last.GetId(), revision.Id) {
@@ -107,6 +133,8 @@ func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
 	if taker := c.at(f, revision.Place); taker != nil && taker.id != k.id && !revision.Deleted && taker.Alive() && taker.Remote.Place.EqualVT(revision.Place) {
 		if taken := c.workOn(taker.key); taken.Took(revision.Place) {
 			return work.Displacing(k.id, last, taken)
+		} else if taken = c.relayOn(taker.key, across.barred); last == nil && revision.Kind != wire.Kind_DIRECTORY && f.Writer && across.parting != 0 && taken.Seq >= across.parting && taken.Took(revision.Place) {
+			return work.Displacing(k.id, last, taken.Apart())
 		}
 	}
 	return work
@@ -115,7 +143,10 @@ func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
 // splitOwn sets apart those of a snapshot's revisions that may undo this device's work, or bear on its deletions and moves.
 func (c *Core) splitOwn(f *folder, across crossing, revisions []*wire.Revision) (own, others []*wire.Revision) {
 	inChunks(c, revisions, func(revision *wire.Revision) {
-		if c.workAgainst(f, revision).Seq != 0 || c.movesDirectoryUnseen(f, across, revision) {
+		if taker := c.at(f, revision.Place); taker != nil && taker.id != revision.File && !revision.Deleted {
+			across.contested[taker.id] = true
+		}
+		if c.workAgainst(f, across, revision).Seq != 0 || c.relayAgainst(f, across, revision) != nil || c.movesDirectoryUnseen(f, across, revision) {
 			own = append(own, revision)
 		} else {
 			others = append(others, revision)
@@ -128,14 +159,20 @@ func (c *Core) splitOwn(f *folder, across crossing, revisions []*wire.Revision) 
 // splitOwn set apart and the snapshot's deletions, and returns those that are still to be taken.
 func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revision) ([]*wire.Revision, error) {
 	gone, others := c.splitOwn(f, across, deletions)
-	gone = append(gone, c.beneathOwnMoves(f, others, slices.Concat(own, gone))...)
+	gone = append(gone, c.beneathOwnMoves(f, across, others, slices.Concat(own, gone))...)
 	var files []*resend.File
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(8)
 	for _, head := range slices.Concat(own, gone) {
 		file := &resend.File{ID: head.File, Device: c.cfg.Device, Parting: across.parting, Expired: across.expired}
-		c.locked(func() { file.Work = c.workAgainst(f, head) })
-		if files = append(files, file); !head.Deleted && (file.Work.Seq == 0 || file.SeeOnly(head)) {
+		c.locked(func() {
+			k := key{f, file.ID}
+			file.Work, file.Relay, file.Known = c.workAgainst(f, across, head), c.relayAgainst(f, across, head), c.workOn(k).Seq != 0 || c.peek(k) != nil
+			if file.Others = c.relayOn(k, resend.Barred{}); !c.gapsIn(k).Before(f.history()) {
+				file.Followed = across.followed
+			}
+		})
+		if files = append(files, file); !head.Deleted && (!file.HasWork() || file.SeeOnly(head)) {
 			continue
 		}
 		group.Go(func() error {
@@ -167,7 +204,7 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	c.locked(func() {
 		if !f.Rebuilding { // Its index cannot say what is this device's.
 			c.findMissedMoves(f, &across, own, files)
-			c.queueFirst(f, across, c.planResending(f, files, absent))
+			c.queueFirst(f, across, c.planResending(f, across, files, absent, blocksOf(own)))
 			c.carryDeleted(f, files)
 		}
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { e := c.get(key{f, d.File}); return e == nil || !e.Alive() })
@@ -175,22 +212,26 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	return slices.Concat(own, deletions), nil
 }
 
-func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]bool) resend.Plan {
+func (c *Core) planResending(f *folder, across crossing, files []*resend.File, absent map[uint64]bool, onServers map[wire.Hash]bool) resend.Plan {
 	last := func(id uint64) *wire.Revision {
 		if e := c.get(key{f, id}); e != nil && e.Alive() {
 			return e.Remote
 		}
 		return nil
 	}
-	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
+	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return !file.HasWork() })
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
 			e := c.get(key{f, file.ID})
-			file.HasBytes = e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) && c.storesChanges(e, file.Base())
+			shown := e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content)
+			if file.HasBytes = shown && c.hasChanges(e, file.Base(), onServers); file.Relay != nil {
+				file.Relay.HasBytes = shown && c.hasChanges(e, file.Relay.Base(), onServers)
+			}
 		}
+		c.index.Delete(relayKey(key{f, file.ID}))
 		c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
 	}
-	tree := resend.Tree{Directory: last, Absent: absent}
+	tree := resend.Tree{Directory: last, Absent: absent, Contested: across.contested}
 	for _, o := range f.queue.Ops {
 		if o.Op.Verb != wire.Op_DELETE {
 			tree.Used = append(tree.Used, o.Op.Place.Directory)
@@ -199,8 +240,19 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 	return resend.Make(files, tree)
 }
 
-// storesChanges reports whether the blocks in which a file differs from a base are on this disk.
-func (c *Core) storesChanges(e *file, base *wire.Content) bool {
+// blocksOf takes the files that this device's work replaces or deletes. Their content may only have moved, as by a rename over another file.
+func blocksOf(heads []*wire.Revision) map[wire.Hash]bool {
+	blocks := map[wire.Hash]bool{}
+	for _, head := range heads {
+		for _, hash := range wire.SplitHashes(head.Content.GetHashes()) {
+			blocks[hash] = true
+		}
+	}
+	return blocks
+}
+
+// hasChanges reports whether each block in which a file differs from a base is on the servers or on this disk.
+func (c *Core) hasChanges(e *file, base *wire.Content, onServers map[wire.Hash]bool) bool {
 	if !e.Saved.Partial {
 		return true
 	}
@@ -210,6 +262,9 @@ func (c *Core) storesChanges(e *file, base *wire.Content) bool {
 	}
 	defer version.Close()
 	return !slices.ContainsFunc(entry.ChangedBlocks(base, e.Saved.Content), func(block uint32) bool {
+		if onServers[e.Saved.Content.BlockHash(int(block))] {
+			return false
+		}
 		_, err := version.ReadAt(withoutFetch(c.ctx), make([]byte, 1), int64(block)*wire.BlockSize)
 		return err != nil
 	})
@@ -236,7 +291,7 @@ func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 		o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
 		if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
 			o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
-			o.Op.SavedAfter = c.seenAcross(f, across, o.Op)
+			o.Op.SavedAfter, o.Op.Crossed = c.seenAcross(f, across, o.Op), true
 		} else if across.parting != 0 && o.Op.SavedAfter >= across.parting { // That position would date it after the restore.
 			o.Op = o.Op.CloneVT()
 			o.Op.SavedAfter = across.parting - 1
@@ -267,7 +322,7 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 	queued, e := &entry.Queued{Op: step.Op, Entry: step.Op.File, From: step.From}, c.get(key{f, step.Op.File})
 	if step.Op.Kind == wire.Kind_FILE && (step.Op.Verb == wire.Op_CREATE || step.Op.Verb == wire.Op_WRITE) {
 		queued.Blocks = entry.ChangedBlocks(step.Base, step.Op.Content)
-		queued.Bytes = &entry.Stored{Body: e.Saved.Body, Version: e.Saved.Version}
+		queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}
 	}
 	k, versionControl := key{f, queued.Entry}, step.Op.VersionControl
 	c.push(f, queued, 0)
@@ -275,7 +330,7 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 		step.Op.SavedNs, step.Op.ContactNs = min(c.now(), c.now()-cmp.Or(c.cfg.Contact(), c.now())+step.TimeNs), 0
 	}
 	if step.Op.Verb == wire.Op_DELETE {
-		if step.Op.SavedAfter = 0; !step.Half {
+		if step.Op.SavedAfter, step.Op.Crossed = 0, true; !step.Half {
 			step.Op.SavedAfter = c.seenAcross(f, across, step.Op)
 		}
 	}

@@ -180,3 +180,130 @@ func TestWorkIsSentAgainAfterEachRestoreFromAnOlderBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestARenameOfAFileOnDemandOverAnotherIsSentAgainWhole(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ben.write("final", noise(1, 6*megabyte))
+		ben.write("take", noise(2, 6*megabyte))
+		strike := s.disaster(ben, ana)
+		ben.disconnect()
+		_, err := ana.Evict("shared", nil)
+		require.NoError(t, err)
+		ana.rename("take", "final")
+		ana.wait()
+		strike()
+		connectInTurn(ana, ben)
+		require.Equal(t, brief(tree{"final": noise(2, 6*megabyte)}), brief(ben.tree()))
+	})
+}
+
+func TestContentThatWasNeverHereIsNotCalledDamaged(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ben.write("final", noise(1, 6*megabyte))
+		strike := s.disaster(ben, ana)
+		ben.write("take", noise(2, 6*megabyte))
+		settle(ben, ana)
+		_, err := ana.Evict("shared", nil)
+		require.NoError(t, err)
+		strike()
+		ana.rename("take", "final")
+		time.Sleep(time.Minute)
+		connectInTurn(ana)
+		ana.requireNothingSetAside()
+		require.Contains(t, fmt.Sprint(ana.Status().Problems), "no longer have its content")
+		require.Equal(t, brief(tree{"final": noise(1, 6*megabyte)}), brief(ana.tree()))
+	})
+}
+
+func TestWorkIsSentAgainAfterARestoreFromAnOlderBackupAndThenANewer(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inBubble(t, func(t *testing.T, s *servers) {
+				random := rand.New(rand.NewPCG(seed, 4))
+				a, b := s.join("a"), s.join("b")
+				work := func(steps int) {
+					for range steps {
+						a.changeSomething(random, fmt.Sprint(random.Int()))
+						settle(a, b)
+					}
+				}
+				work(10)
+				older := s.disaster(a, b)
+				a.write("stays", "so that the histories differ")
+				work(8)
+				newer := s.disaster(a, b)
+				work(random.IntN(8))
+				for _, strike := range []func(){older, newer} {
+					want := a.tree()
+					strike()
+					connectInTurn(a, b)
+					require.Equal(t, want, requireSame(a, b))
+					work(random.IntN(4))
+				}
+				require.Empty(t, a.keptAside())
+			})
+		})
+	}
+}
+
+// Each letter is an edit by that device. The backups are taken at the start and at the bar, and the older is restored at the dot.
+func TestEditsInTurnSurviveARestoreFromAnOlderBackupAndThenANewer(t *testing.T) {
+	for _, story := range []string{"a|.", "a|a.", "a|.a", "a|a.a", "a|b.", "a|.b", "ab|.", "ab|a.", "ab|.a", "ab|b.", "a|bb.b", "a|ba.", "b|ba.", "a|a.b", "a|b.a", "a|.ba", "ab|ab.ab"} {
+		for _, isNew := range []bool{false, true} {
+			for _, first := range []string{"a", "b"} {
+				t.Run(fmt.Sprint(story, "/", isNew, "/", first), func(t *testing.T) {
+					inBubble(t, func(t *testing.T, s *servers) {
+						members := map[rune]*member{'a': s.join("a"), 'b': s.join("b")}
+						all := []*member{members['a'], members['b']}
+						if first == "b" {
+							slices.Reverse(all)
+						}
+						if !isNew {
+							members['a'].write("doc", "first")
+						}
+						older, want := s.disaster(all...), ""
+						var newer func()
+						for i, step := range story {
+							switch step {
+							case '|':
+								newer = s.disaster(all...)
+							case '.':
+								older()
+								connectInTurn(all...)
+								require.Equal(t, tree{"doc": want}, requireSame(all...), "after the first")
+							default:
+								want = fmt.Sprint("edit ", i)
+								_, _ = members[step].tryRead("doc")
+								members[step].write("doc", want)
+								settle(members[step], all[0], all[1])
+							}
+						}
+						newer()
+						connectInTurn(all...)
+						require.Equal(t, tree{"doc": want}, requireSame(all...))
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestWorkDoesNotOverwriteWhatWasSeenOnceButNeverSentAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ben.write("doc", "base")
+		older := s.disaster(ana, ben)
+		ben.write("doc", "ben's")
+		newer := s.disaster(ben, ana)
+		older()
+		connectInTurn(ana)
+		ana.write("doc", "ana's, on "+ana.read("doc"))
+		ana.wait()
+		newer()
+		connectInTurn(ana)
+		require.Equal(t, tree{"doc": "ben's", "doc (conflict from ana": "ana's, on base"}, withoutDates(ana.tree()))
+	})
+}

@@ -33,7 +33,10 @@ func (r *rebuilder) findUndone() error {
 	var others []waiting.Op
 	for _, w := range lost {
 		if w.Kind == wire.Kind_FILE && (w.Verb == wire.Op_CREATE || w.Verb == wire.Op_WRITE) {
-			r.unsent[unsentSave{contentOf(w), path.Base(string(w.Path))}] = true
+			if w.Verb == wire.Op_WRITE || w.Size == 0 { // A new file's bytes speak for themselves.
+				r.unsent[unsentSave{contentOf(w), path.Base(string(w.Path))}] = true
+			}
+			r.lostSaves = append(r.lostSaves, w)
 		} else {
 			others = append(others, w)
 		}
@@ -99,7 +102,7 @@ func (c *Core) undone() (problems []report.Problem) {
 	all := waiting.ReadUndone(c.cfg.Disk)
 	for _, u := range all[:min(len(all), maxProblems)] {
 		problems = append(problems, report.Problem{Path: u.Path, Message: fmt.Sprintf(
-			"%s, but the index was lost before that was sent, so it is undone. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
+			"%s, but the index was lost or put back before that was sent, so it is undone. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
 			u.Deed, c.cfg.Disk.Path(waiting.UndoneName), len(all))})
 	}
 	return problems

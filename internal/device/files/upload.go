@@ -18,7 +18,10 @@ import (
 // maxReadFailures is how often a save's own disk may fail it before it counts as lost.
 const maxReadFailures = 2
 
-const damagedUnsent = "it was damaged on this disk before it could be sent"
+const (
+	damagedUnsent = "it was damaged on this disk before it could be sent"
+	partlyAbsent  = "it was on demand, and a part of it is neither here nor on the servers"
+)
 
 // upload reads the blocks of an op for the syncer.
 type upload struct {
@@ -191,8 +194,18 @@ func (u *upload) finish(err error) {
 	case o.State != outbox.Uploading:
 	case err == nil:
 		o.failures = 0
+	case o.failures >= maxReadFailures && o.Bytes.GetPartial() && o.tracked == nil && c.cachedBytes(o.Bytes.Body) == 0:
+		c.giveUpAbsent(o)
+	case o.failures >= maxReadFailures && o.Bytes.GetPartial():
+		c.giveUp(o, partlyAbsent)
 	case o.failures >= maxReadFailures, u.version == nil && o.failures > 0 && o.folder.Rebuilding: // Applications are waiting.
 		c.giveUp(o, damagedUnsent)
 	}
 	c.outbox.FinishUpload(o, err)
+}
+
+// giveUpAbsent forgets a save that only gave content on demand another name. This disk never had it, so there is nothing to keep or to blame.
+func (c *Core) giveUpAbsent(o *op) {
+	c.notify(c.pathAt(o.folder, o.Op.Place), "a file on demand was moved or copied here, and that was undone because the servers no longer have its content")
+	c.unwind(o)
 }

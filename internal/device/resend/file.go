@@ -14,22 +14,57 @@ type File struct {
 	// Parting is the first position that the two histories cannot share, or zero if that is not known.
 	// The servers' log is whole after Expired.
 	Parting, Expired uint64
+	// Followed is how far the device followed the servers' history before an earlier restore, or zero if the file has Gaps.
+	Followed uint64
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
 	HasBytes bool // The device has what Last's content does not share with Base.
+	Known    bool // The lost history had it, as far as the device remembers.
+	// Relay, if set, is the same file with others' work, which this device sends for them. Work may then be none.
+	Relay *File
+	// Others is all that the device knows of others' work, whether or not the servers lack it.
+	Others Work
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	kept       bool           // The servers have the work.
+	stirred    bool           // The file has been moved since base, if only away and back.
+	relayed    bool           // This is another's Relay.
 	builtOn    bool           // They have Work.BuiltOn, so no later revision of another device's was seen here.
 }
 
 // See takes the servers' revisions of the file, oldest first.
 func (f *File) See(r *wire.Revision) {
 	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0)) || f.asOf(r) == f.Work.Revision
-	if r.File == f.ID && f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) {
-		f.base = r
+	if r.File == f.ID && f.isBase(r) {
+		f.base, f.stirred = r, false
+	} else if f.base != nil && !r.Place.EqualVT(f.base.Place) {
+		f.stirred = true
+	}
+	if f.Relay != nil {
+		f.Relay.relayed = true
+		f.Relay.See(r)
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
+}
+
+// isBase reports whether the work counts as built on a revision.
+func (f *File) isBase(r *wire.Revision) bool {
+	return f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) ||
+		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r) ||
+		!f.relayed && f.Known && f.Parting != 0 && isRelayed(r, f.base)
+}
+
+// repeatsRewind reports an administrator's revision that leaves the file as a lost one did.
+func (f *File) repeatsRewind(r *wire.Revision) bool {
+	if f.Parting == 0 || f.Others.Seq < f.Parting || !r.ByAdministrator() || r.Deleted || f.base == nil {
+		return false
+	}
+	return (contentSum(r) == f.Others.Content || contentSum(r) == contentSum(f.base)) && (f.Others.Took(r.Place) || r.Place.EqualVT(f.base.Place))
+}
+
+// isRegained reports a revision that an earlier restore had lost. Its position says nothing beside the work's.
+func (f *File) isRegained(r *wire.Revision) bool {
+	return f.Parting != 0 && f.Parting <= r.Seq && r.Seq <= f.Followed
 }
 
 // asOf stands for this device's work up to a revision, which may be anybody's.
@@ -47,8 +82,12 @@ func (f *File) Remaining(w Work) Work {
 		return Work{}
 	}
 	w.Revision, w.Seq, w.TimeNs, w.Deleted, w.WroteSeq = f.asOf(f.base), f.base.Seq, f.base.TimeNs, false, min(w.WroteSeq, f.base.Seq)
+	w.MovedSeq = min(w.MovedSeq, f.base.Seq)
 	return w
 }
+
+// HasWork reports whether anything may have to be sent.
+func (f *File) HasWork() bool { return f.Work.Seq != 0 || f.Relay != nil }
 
 // Base returns the content that the servers have of what the work was built on, or nil.
 func (f *File) Base() *wire.Content { return f.base.GetContent() }
@@ -57,6 +96,9 @@ func (f *File) Base() *wire.Content { return f.base.GetContent() }
 func (f *File) SeeOnly(head *wire.Revision) bool {
 	known := head.Device == f.Device || bytes.Equal(head.Id, f.Work.BuiltOn[:])
 	enough := known && f.Work.follows(head, f.Parting) || bytes.Equal(head.Id, f.Work.Revision[:])
+	if f.Relay != nil {
+		enough = (enough || f.Work.Seq == 0) && head.Seq < f.Parting
+	}
 	if enough {
 		f.See(head)
 	}
@@ -78,13 +120,14 @@ func (f *File) MovedThere() bool {
 func (f *File) DeletedThere() bool { return f.head.GetDeleted() && f.head.Device != f.Device }
 
 func (f *File) movedHere() bool {
-	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place)
+	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && (!f.isRegained(f.base) || f.Work.MovedSeq >= f.Parting)
 }
 
 // change is what is to be done about a File.
 type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
+	relaysMove, relaysContent                       bool
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool
 }
@@ -102,7 +145,7 @@ func (f *File) decide() change {
 	}
 	wrote, shared := f.Work.Content == contentSum(f.Last), alive(f.base) && contentSum(f.base) == contentSum(f.Last)
 	// Content that was written back is sent again too, or the work that it undid would return unopposed.
-	rewritten := !shared || f.Work.WroteSeq > f.base.Seq
+	rewritten := !shared || f.Work.WroteSeq > f.base.Seq && !f.isRegained(f.base)
 	if f.Last.Kind == wire.Kind_DIRECTORY {
 		c.creates = wrote && f.head == f.base && !alive(f.head)
 	} else if wrote && f.HasBytes && rewritten {
@@ -111,6 +154,8 @@ func (f *File) decide() change {
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.
 		c.moves = f.movedHere() && !f.MovedThere()
+		// A move away and back is sent too, or a member who saw only half of it would relay that.
+		c.moves = c.moves || !f.stirred && f.Parting != 0 && f.Work.MovedSeq >= f.Parting && f.Work.Took(f.Last.Place) && f.Last.Place.EqualVT(f.base.Place)
 		c.setsAttributes = shared && !c.writes && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
 	} else if alive(f.base) && f.DeletedThere() { // A deletion never beats a move. An edit brings the file back by itself.
 		c.moves = f.movedHere() && !c.writes

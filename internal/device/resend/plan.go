@@ -14,8 +14,18 @@ type Tree struct {
 	Directory func(id uint64) *wire.Revision
 	// Absent holds the files that are not alive on the servers.
 	Absent map[uint64]bool
+	// Contested holds the files whose names others have there.
+	Contested map[uint64]bool
 	// Used lists the directories that queued ops put something in.
 	Used []uint64
+}
+
+// isBlocked reports whether bringing back a directory, and those above it, would give one of them a conflict name.
+func (t Tree) isBlocked(directory uint64) bool {
+	for depth := 0; t.Absent[directory] && !t.Contested[directory] && depth < wire.MaxDepth; depth++ {
+		directory = t.Directory(directory).GetPlace().GetDirectory()
+	}
+	return t.Absent[directory] && t.Contested[directory]
 }
 
 // Step is an op, with what the queue needs to know of it.
@@ -41,7 +51,10 @@ type Plan struct {
 func Make(files []*File, tree Tree) Plan {
 	p := planner{Plan: Plan{Parents: map[uint64][]byte{}}, tree: tree, changes: map[uint64]*change{}, last: map[uint64][]byte{}}
 	for _, f := range files {
-		p.add(f.decide())
+		if f.Relay != nil && f.Last != nil && tree.isBlocked(f.Last.Place.Directory) {
+			f.Relay.Work.Place = 0 // Only the author can clear the way.
+		}
+		p.add(f.decideAll())
 	}
 	for _, c := range slices.Clone(p.all) {
 		if c.arrives() {
@@ -233,6 +246,11 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		op.Attributes = c.Last.Attributes
 	case wire.Op_MOVE, wire.Op_DELETE:
 		s.From = c.head.Place
+	}
+	if c.relaysContent || c.relaysMove && verb == wire.Op_MOVE {
+		if op.Origin = cmp.Or(op.Origin, &wire.Origin{}); verb == wire.Op_MOVE {
+			op.Id = relayID(op.Parent, place)
+		}
 	}
 	p.Steps, p.last[c.ID] = append(p.Steps, s), op.Id
 }

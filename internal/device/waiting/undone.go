@@ -56,6 +56,8 @@ func (op Op) deed(folder string) string {
 		return "its permissions, time or attributes were changed"
 	case op.Kind == wire.Kind_SYMLINK:
 		return fmt.Sprintf("it was made a link to %q", op.Target)
+	case op.Kind == wire.Kind_FILE:
+		return "it was saved"
 	default:
 		return "this directory was made"
 	}

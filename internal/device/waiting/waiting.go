@@ -26,7 +26,7 @@ const (
 type Op struct {
 	Version    int // Absent from the first lists, which are of version 1.
 	Folder     uint64
-	ID         []byte
+	ID         []byte // Zeros for a change that had no op yet.
 	Verb       wire.Op_Verb
 	Kind       wire.Kind
 	Path, From []byte // In the folder.
@@ -48,9 +48,14 @@ func Append(fsys disk.FS, ops []Op) error {
 // Read returns a folder's ops, but for the lines that a crash or rot has spoilt, and those of a later version.
 func Read(fsys disk.FS, folder uint64) (ops []Op, _ error) {
 	lines, err := readLines(fsys, listName)
+	listed := map[wire.ID]bool{}
 	for _, line := range lines {
-		if op := (Op{}); json.Unmarshal(line, &op) == nil && op.Version <= version && op.Folder == folder && len(op.ID) == wire.IDSize && len(op.Hashes) == wire.HashSize {
-			ops = append(ops, op)
+		op := Op{}
+		if json.Unmarshal(line, &op) != nil || op.Version > version || op.Folder != folder || len(op.ID) != wire.IDSize || len(op.Hashes) != wire.HashSize {
+			continue
+		}
+		if id := wire.ID(op.ID); !listed[id] {
+			ops, listed[id] = append(ops, op), id != wire.ID{}
 		}
 	}
 	return ops, err

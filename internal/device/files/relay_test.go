@@ -1,0 +1,211 @@
+package files_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/meta/folder"
+	"vouch/internal/wire"
+)
+
+func TestMembersSendAnAbsentAuthorsMovesAgain(t *testing.T) {
+	for _, name := range []string{"a move", "a swap", "upside down", "into a new one"} {
+		for _, together := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", together), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := studio(s)
+					c := s.join("c")
+					strike := s.disaster(a, b, c)
+					lostChanges[name](b)
+					whole := requireSame(b, a, c)
+					want := a.tree()
+					if name == "into a new one" {
+						delete(want, "d") // That is new, and its author's to send.
+					}
+					strike()
+					if a.connect(); !together {
+						a.wait()
+					}
+					connectInTurn(c, a)
+					require.Equal(t, want, requireSame(a, c))
+					require.Empty(t, c.Status().Problems)
+					connectInTurn(b)
+					require.Equal(t, whole, requireSame(a, b, c))
+				})
+			})
+		}
+	}
+}
+
+func TestARelayGivesNoDirectoryAConflictName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := studio(s)
+		strike := s.disaster(a, b)
+		b.remove("a")
+		b.wait()
+		b.mkdir("a")
+		b.rename("b", "a/b")
+		want := requireSame(b, a)
+		strike()
+		connectInTurn(a, b)
+		require.Equal(t, want, requireSame(a, b))
+	})
+}
+
+func TestAnAuthorsMoveFollowsAnOlderOneThatAMemberSent(t *testing.T) {
+	for _, then := range []string{"mv first second", "rm first", "w first"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := studio(s)
+			strike := s.disaster(a, b)
+			b.rename("a", "first")
+			settle(b, a)
+			a.disconnect()
+			b.play(then + ";s")
+			b.wait()
+			want := b.tree()
+			strike()
+			connectInTurn(a, b)
+			require.Equal(t, want, requireSame(a, b), then)
+		})
+	}
+}
+
+func TestAMembersOlderMoveThatComesLateChangesNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := studio(s)
+		strike := s.disaster(a, b)
+		b.rename("a", "first")
+		settle(b, a)
+		a.disconnect()
+		b.rename("first", "second")
+		b.wait()
+		want := b.tree()
+		strike()
+		s.defers.Store(&wire.Deferral{Reason: wire.Frozen})
+		a.connect()
+		time.Sleep(time.Second)
+		a.disconnect()
+		s.defers.Store(nil)
+		connectInTurn(b, a)
+		require.Equal(t, want, requireSame(a, b))
+	})
+}
+
+func TestADeletionThatHadNotSeenAMoveDoesNotBeatItsRelay(t *testing.T) {
+	for i, move := range []string{"mv d/e/f f", "mv d kept", "mv d/e/f f", "mv d kept"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := studio(s)
+			away := s.join("away")
+			strike := s.disaster(a, b, away)
+			away.disconnect()
+			away.play("rm d/e/f;s")
+			b.play(move + ";s")
+			want := requireSame(b, a)
+			if strike(); i >= 2 {
+				connectInTurn(away)
+			}
+			connectInTurn(a, away, b)
+			require.Equal(t, want, requireSame(a, b, away), i)
+		})
+	}
+}
+
+func TestMembersSendAnAdministratorsRewindAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, sick := studio(s)
+		c := s.join("c")
+		want := requireSame(a, sick, c)
+		time.Sleep(time.Hour)
+		moment := time.Now()
+		time.Sleep(time.Hour)
+		sick.write("a", "scrambled")
+		sick.write("b", "scrambled")
+		sick.play("s;mv b b.locked;rm d/e;s")
+		strike := s.disaster(sick, a, c)
+		sick.write("large", "scrambled after the backup")
+		sick.wait()
+		sick.disconnect()
+		s.rewindAsAdministrator(t, moment, wire.ID{1})
+		require.Equal(t, want, requireSame(a, c))
+		strike()
+		connectInTurn(sick, a, c)
+		require.Equal(t, brief(want), brief(requireSame(a, c, sick)))
+		require.Empty(t, a.keptAside())
+	})
+}
+
+// One author's folder ends as that author has it, whether members come at once, or in turn and having seen only a part.
+func TestRandomWorkIsSentAgainWholeThoughMembersRelayIt(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			inBubble(t, func(t *testing.T, s *servers) {
+				random := rand.New(rand.NewPCG(seed, 3))
+				members := []*member{s.join("author"), s.join("a"), s.join("b")}
+				work := func(steps int, seeing ...*member) {
+					for range steps {
+						members[0].changeSomething(random, fmt.Sprint(random.Int()))
+						settle(seeing...)
+					}
+				}
+				work(15, members...)
+				strike := s.disaster(members...)
+				work(8, members...)
+				if seed%2 == 0 {
+					members[2].disconnect()
+				}
+				work(8, members[:2]...)
+				want := members[0].tree()
+				strike()
+				for _, i := range random.Perm(len(members)) {
+					if members[i].connect(); seed%2 == 0 {
+						members[i].wait()
+					}
+				}
+				settle(members...)
+				require.Equal(t, want, requireSame(members...))
+			})
+		})
+	}
+}
+
+func TestWorkOnARewoundFileFollowsTheRewindThatAnAdministratorRepeats(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, sick := studio(s)
+			settle(a, sick)
+			time.Sleep(time.Hour)
+			moment := time.Now()
+			time.Sleep(time.Hour)
+			sick.write("a", "scrambled")
+			sick.write("b", "scrambled")
+			sick.write("large", "scrambled")
+			sick.play("s;mv b b.locked;s")
+			strike := s.disaster(sick, a)
+			sick.disconnect()
+			s.rewindAsAdministrator(t, moment, wire.ID{1})
+			a.wait()
+			a.write("a", a.read("a")+", edited")
+			a.play("mv b c;rm large;s")
+			a.wait()
+			want := a.tree()
+			if strike(); repeated {
+				s.rewindAsAdministrator(t, moment, wire.ID{2})
+			}
+			connectInTurn(a, sick)
+			require.Equal(t, want, requireSame(a, sick), repeated)
+		})
+	}
+}
+
+func (s *servers) rewindAsAdministrator(t *testing.T, to time.Time, seed wire.ID) {
+	plan, err := folder.Rewind(s.meta.View(), &wire.RewindRequest{Folder: folderID, ToTimeNs: to.UnixNano()}, seed)
+	require.NoError(t, err)
+	for _, step := range plan.Steps {
+		s.commit("root"+wire.AdministratorSuffix, &wire.CommitRequest{Ops: step.Ops})
+	}
+}

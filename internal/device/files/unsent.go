@@ -1,0 +1,122 @@
+package files
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/waiting"
+	"vouch/internal/wire"
+)
+
+// A state that goes back takes its own record of unsent work with it. So that work is also noted outside it.
+
+type unsentWork struct {
+	unsentNotes *waiting.Unsent // Nil without Config.Outside.
+	lastNote    uint64
+}
+
+// unsentNote describes an entry as the servers have yet to hear of it.
+func (c *Core) unsentNote(e *file) *waiting.Note {
+	note := &waiting.Note{Op: waiting.Op{Folder: e.folder.Id, Kind: e.Kind}, FolderName: e.folder.Name, File: e.id}
+	ops, held := c.queued[e.key], e.Draft.GetHeld() != ""
+	unqueued := e.Unsent != nil || e.AttributesUnsent || e.Vacated() || held
+	if e.isRoot() || e.Ignored || len(ops) == 0 && !unqueued || e.Place == nil && !e.Alive() {
+		return note
+	}
+	place, saved := e.Place, e.Saved.GetContent()
+	switch {
+	case place == nil:
+		note.Verb, place = wire.Op_DELETE, e.Remote.Place
+	case !e.Alive():
+		note.Verb = wire.Op_CREATE
+	case held || !entry.SameContent(saved, e.Remote.Content):
+		note.Verb = wire.Op_WRITE
+	case !place.EqualVT(e.Remote.Place):
+		note.Verb, note.From = wire.Op_MOVE, []byte(c.pathWithin(e.folder, e.Remote.Place, whereabouts))
+	case !entry.SameAttributes(e.Saved.GetAttributes(), e.Remote.Attributes):
+		note.Verb = wire.Op_SET_ATTRIBUTES
+	default:
+		return note
+	}
+	if note.ID = make([]byte, wire.IDSize); !unqueued {
+		copy(note.ID, ops[len(ops)-1].Op.Id)
+	}
+	k := entry.KeyOf(saved)
+	note.Path, note.Size, note.Hashes, note.Target = []byte(c.pathWithin(e.folder, place, whereabouts)), k.Size, k.Hashes[:], saved.GetLinkTarget()
+	note.Sum = xxh3.Hash(fmt.Append(nil, note.Verb, place.Directory, place.Name, k, note.Target, held)) | 1
+	return note
+}
+
+// noteUnsent runs as an entry is recorded.
+func (c *Core) noteUnsent(e *file) {
+	if c.unsentNotes == nil {
+		return
+	}
+	note := c.unsentNote(e)
+	if note.Serial = max(c.lastNote+1, uint64(c.now())); !c.unsentNotes.Add(note) {
+		return
+	}
+	if c.lastNote = note.Serial; note.Sum != 0 {
+		c.index.Put(notedTable.key(), encodeCount(note.Serial))
+	}
+	c.afterwards(func() {
+		if c.index.Flush() {
+			c.unsentNotes.Write(note.Serial)
+		}
+	})
+}
+
+// recallUnsent runs before recovery changes any entry. What the index never heard of is lost: a rebuild
+// finds out what became of it, and otherwise the whole state has gone back, and its bytes with it.
+func (c *Core) recallUnsent() {
+	if c.cfg.Outside == nil {
+		return
+	}
+	var notes []*waiting.Note
+	c.unsentNotes, notes = waiting.OpenUnsent(c.cfg.Outside)
+	known, lost := decodeCount(c.index.Get(notedTable.key())), map[string][]waiting.Op{}
+	c.lastNote = known
+	for _, note := range notes {
+		c.lastNote = max(c.lastNote, note.Serial)
+		if f := c.folderWithID(note.Folder); f != nil && c.get(key{f, note.File}) != nil && c.unsentNote(c.get(key{f, note.File})).Sum == note.Sum {
+			c.unsentNotes.Add(note)
+		} else if note.Serial > known {
+			lost[note.FolderName] = append(lost[note.FolderName], note.Op)
+		}
+	}
+	for name, ops := range lost {
+		var err error
+		if c.inDoubt() {
+			err = waiting.Append(c.cfg.Disk, ops)
+		} else {
+			err = waiting.NoteUndone(c.cfg.Disk, name, ops)
+		}
+		if err != nil {
+			c.cfg.Logger.Warn("cannot list the unsent changes that were lost with the state", "folder", name, "changes", len(ops), "error", err)
+		}
+	}
+	c.unsentNotes.Write(c.lastNote)
+}
+
+// reportLostSaves names the unsent saves that left nothing for the quarantine. While the journal of drafts is sound, one may be there under a later name.
+func (r *rebuilder) reportLostSaves() error {
+	if len(r.lostSaves) == 0 {
+		return nil
+	}
+	items, err := r.quarantine.List()
+	if err != nil {
+		return err
+	}
+	var name string
+	r.locked(func() { name = r.folder.Name })
+	paths := map[uint64][]string{} // By size.
+	for _, item := range items {
+		paths[uint64(item.Size)] = append(paths[uint64(item.Size)], item.Path)
+	}
+	return waiting.NoteUndone(r.cfg.Disk, name, slices.DeleteFunc(r.lostSaves, func(w waiting.Op) bool {
+		return paths[w.Size] != nil && (!r.anyBody.Holds() || slices.Contains(paths[w.Size], name+"/"+string(w.Path)))
+	}))
+}

@@ -1,0 +1,30 @@
+# A restore undid administrators' rewinds and absent authors' moves
+
+**Found by** a model reading the journal and the manual.
+
+**How it showed.** After a restore, files that an administrator had rewound were scrambled again, and a file was back under its old name if whoever had moved it did not return.
+
+**Cause.** Devices sent only their own work again, and a rewind has no device.
+
+**Fix.** Each member also remembers others' moves and administrators' content, and relays what lies past the fork. The ops have the same ids on every member, so each takes effect once, and the brake passes them as it does a rewind.
+A member may have seen less than the author, so a relayed move is weak: the servers drop it if the file has moved meanwhile, and the author's own change follows it.
+
+**What failed,** each found by 800 seeded stories with an author and two members:
+- A relayed move of a directory made its author's racing deletions count as not having seen it. Not counting such moves at all would let an offline deletion beat one. So a deletion says whether it crossed from the lost history.
+- A member brought back what it saw deleted beneath its queued relay, as the author of a move does. It now does so only for deletions in the snapshot.
+- A member that had seen half of a move away and back relayed that half. The author now sends both.
+- A directory that a member made for a move kept the name that the member knew. The author now follows that too.
+- A member's attempt to delete a directory in the way was dropped, and used up the id of the author's deletion.
+
+**What a second reader found.** Members also relayed the moves of a device that had been frozen for doing harm, so the restore no longer undid a mass rename. A member now leaves out the moves of any device that the welcome lists as frozen, revoked or no longer a writer. A frozen member relays nothing, or it would hold unsent changes that nobody made there.
+And a rewind that the administrator repeated after the restore, as the manual asks, counted as a rival of the work done on the first: an edit became a conflict copy, and a move and a deletion were dropped. An administrator's revision that leaves a file as the lost one did now counts as seen.
+
+More seeds then showed conflict names though the author was there, in 5 of 1,000 stories. A member's deletion of a file in the way shared the author's id, and was dropped for the member's own relayed move.
+And a member made a directory whose name only the author could free. The first now has an id of its own, and the second is left to the author. 1,500 stories then passed.
+
+**Left.** Earlier, 4 of 800 stories in which a member both missed the author's last changes and raced it ended with a wrong name. That was not run again. Nothing was lost.
+Deletions are not relayed, since a restore may be meant to undo an administrator's `empty`.
+
+**Cost.** About 100 bytes in each member's index for each file that a colleague moves, for 90 days. `vouch log` names the member that relayed. Two older tests now disconnect the colleague who is meant not to know of a move.
+
+**Tests.** `relay_test.go` in `internal/device/files`, and `forgotten_test.go` in `test/backup`.
