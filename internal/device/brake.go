@@ -100,6 +100,9 @@ func (d *Device) Discard(ctx context.Context, path string) (decision Decision, _
 	held := d.core.Status().Held
 	heldErr := d.core.Discard(path)
 	wasHeld := d.core.Status().Held < held
+	if wasHeld && d.core.IsUnbrakedFile(path) { // It has gone back to its last save. If that waits, a second call takes it back.
+		return Decision{WasHeld: true}, heldErr
+	}
 	braked, err := d.core.DiscardBraked(ctx, path)
 	if err == nil && braked == (files.Discarded{}) && !wasHeld && (heldErr == nil || files.IsNotHeld(heldErr)) {
 		braked, err = d.discardOnceStopped(ctx, path)

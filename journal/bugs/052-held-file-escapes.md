@@ -41,3 +41,20 @@ now starts its reader before the writer, so that it still tests the comparison o
 **Cost.** The last 64 are remembered, and only until the client restarts.
 
 **Test.** `TestAHeldFileThatComesBackFromAStashIsHeld`.
+
+## Through `sed -i` beside an ignored file, and a second or empty stash
+
+**Found by** a model testing the client.
+
+**How it showed.** `sed -i -f IGNORED held` published the stump. So did `git stash pop` of a file that was held empty, or after `git stash apply` and a checkout.
+
+**Cause.** sed's working copy stayed here until its rename, and ignored files are not held. Empty files were not remembered, and the others only until they first came back.
+
+**Fix.** A file from `mkstemp` outside the ignored directories can be held. What version control has read is remembered until it is accepted.
+
+**Cost.** While an empty stump is remembered, any file that git empties is held.
+
+**Test.** `TestAnEditThatAlsoReadsAnIgnoredFileReleasesNoHeldOne`, `TestAStashHoldsWhatItBringsBackUntilThatIsAccepted`.
+
+**Left.** A copy in an ignored directory that is moved back leaves, as one from outside the mount does: holding it there, unreported, would hold all that a build makes of it. A copy of a file whose writer is
+still running leaves, as a copy of a live log must. `gzip` of a held file deletes it for others, as `rm` would, and history keeps the good revision.

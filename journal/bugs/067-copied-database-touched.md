@@ -27,3 +27,17 @@ late the journal is, and also if it never comes. That look runs apart from the w
 A late write-ahead log is not looked for: copies of live databases would all be held, and lack only commits.
 
 **Test.** `TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate`, `TestACopiedDatabaseWaitsForTheNextStepsOfItsScript`, and `TestACopiedDatabaseLeavesIfItsJournalComesLate` for what is open.
+
+## A copy of a database that is in the mount
+
+**Found by** a model testing the client.
+
+**How it showed.** `cp a.db backup.db`, in the midst of a transaction that had spilled, gave everyone a malformed backup.
+
+**Cause.** The look beside the source skips FUSE, and nothing took its place for this mount.
+
+**Fix.** As a header is written, the files here that are open only for reading are asked the same question.
+
+**Cost.** A pass over the open files for each database that is copied. A transaction that spills after the header was copied is not seen.
+
+**Test.** `TestACopyOfADatabaseHereThatIsInMidTransactionIsHeld`.

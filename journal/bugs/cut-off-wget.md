@@ -11,3 +11,6 @@
 **Cost.** With a server that sends no `Last-Modified`, `wget --wait` or a slow next address holds a whole file. A download that aria2c resumes needs `accept`, since it writes in place.
 
 **Test.** `TestADownloaderThatRetriesOrKeepsNotesPublishesNoHalf`, and five stories in `TestJudge`.
+
+**With several addresses,** wget's exit code may be about an earlier one, so a file that it has dated now syncs. One that is cut off with no tries left still syncs if wget goes straight on to the next: it is
+closed undated, like a whole page from a server that gives no date.

@@ -13,3 +13,15 @@ and the trace of a command that writes nothing has fewer. A file that is left em
 `( [ -e missing ] && cat in ) > f`, `exec 3>f; echo message; exec 3>&-` and a loop that ends in a failing `ls`, in both shells, and `grep nomatch in | tee f` once.
 
 **Test.** "a mistyped command" and the three after it in `TestOnlyWhatAProgramEndedOnPurposeSyncs`, and six stories in `TestJudge`.
+
+## At the head of three steps
+
+**Found by** a model testing the client: `nosuch | sort | uniq >f` emptied the file 4 times in 10.
+
+**Cause.** Only the writer's own pipe was asked whether it had lost its producer.
+
+**Fix.** So is that of the first step that is seen. One that ends just as it is looked at counts as lost: without that, 2 runs of 20 still failed, and with it none of 80.
+
+**Cost.** A quick `grep x f | sort | uniq >out` that finds nothing can be held if it empties a file, as with two steps.
+
+**Test.** "that two steps up" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

@@ -13,3 +13,18 @@
 **Cost.** It left two routes open, which were taken up later: [a shell's new file](061-rule-comes-too-late.md), and [an archive](secret-ahead-of-its-rules.md).
 
 **Tests.** `TestAMatchingFileThatIsEditedThroughABackupGoesOnSyncing`, `TestTheTemporaryFileOfARewriteStays`, `TestALinkOverASyncedFileKeepsItsPlace`, `TestOneProgramsLinkAndUnlinkIsAMove`.
+
+## A count with everyday programs
+
+Short jobs of 25 programs ran beside an ignored `.env`, ignored directories and a held file: make, git, hg, svn, vim, sed, patch, tar, zip, zstd, rsync, cp, flake8, shellcheck, Python, pip, npm, cargo, go, javac,
+sqlite3, dpkg-deb, jq, bash and wget. As root they made 3,213 revisions, and five files stayed back. As an ordinary user, without cargo, three of 3,200 did.
+
+| Rule | Good saves kept back | Now |
+|---|---|---|
+| A failing exit | 1: `jq -e` | Its 1 is an answer |
+| wget sleeps and has not dated the file | 2, both with `--wait` | Left: it looks like a retry |
+| A link to an ignored file | 1: `ln target/debug/app .` | As decided |
+| A backup by a program that has read an ignored file | 1: `store.bak`, from Python's `shelve` after `.env` | Left: it looks like an editor's |
+| Made from a held file, a copied database, an ignored link, a mistyped command, rules in a draft | 0 | |
+
+`TestEverydayProgramsSyncUnaided` keeps 16 of the jobs.

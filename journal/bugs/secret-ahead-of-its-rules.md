@@ -16,3 +16,13 @@ an hour's copy would stop every other save of the folder; without one, markers w
 Keeping back what waited at a crash was left out: every interrupted copy would need `accept`, fsynced files included.
 
 **Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` for what is open.
+
+## With extended attributes
+
+**Found by** a model testing the client: `tar --xattrs -x` published an `.env` that had one.
+
+**Cause.** tar makes such a file empty, and then fills it. That only adds to a file, so the save had no author, and was not taken for a copier's. The empty file's wait also stood in for the longer one.
+
+**Fix.** Its opener stands for the author, and the wait begins anew. It costs nothing more.
+
+**Test.** `TestAFileThatIsUnpackedInTwoStepsWaitsForItsRules`.

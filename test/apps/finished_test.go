@@ -89,6 +89,7 @@ var endings = map[string]ending{
 	"that under dash":                   {script: `dash -c "no-such-command >$f; true"`, needs: laterStatus | tracing | processTable},
 	"a script that may not be run":      {script: `: >$OUTSIDE/plain; dash -c "$OUTSIDE/plain >$f; true"`, needs: tracing},
 	"a mistyped producer":               {script: `no-such-command | sort >$f`, needs: laterStatus | tracing | processTable},
+	"that two steps up":                 {script: `no-such-command | sort | uniq >$f`, needs: laterStatus | tracing | processTable},
 	"an exception in a loop before tee": {script: `for i in 1; do w say=half size=4 sleep=1 exit=1; done | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"a script stops at a failure":       {script: `dash -ec 'echo half; ls $OUTSIDE/absent; echo rest' >$f`, kept: "half\n", needs: tracing},
 	"an exception before tee":           {script: `w say=half size=4 exit=1 | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},

@@ -58,6 +58,36 @@ func TestAHeldFileThatComesBackFromAStashIsHeld(t *testing.T) {
 	require.NotEqual(t, "half", sh(t, b, `cat doc || true`))
 }
 
+func TestAStashHoldsWhatItBringsBackUntilThatIsAccepted(t *testing.T) {
+	need(t, "dash", "git")
+	bed, a, b := pair(t)
+	sh(t, a, `echo good | tee half >empty; git init -q; git add .; git commit -qm one`)
+	bed.Sync()
+	sh(t, a, `dash -c 'echo half; exit 143' >half || dash -c 'exit 143' >empty || true`)
+	for _, step := range []string{`true`, `git stash -q`, `git stash apply -q`, `git checkout -q .`, `git stash apply -q`} {
+		sh(t, a, step)
+		bed.Sync()
+		require.Equal(t, "good\ngood", sh(t, b, `cat half empty`), step)
+	}
+	require.Equal(t, 2, a.Status().Held)
+	a.Run("accept", a.Path(".")).OK()
+	sh(t, a, `git checkout -q .; git stash pop -q`)
+	requireUntroubled(t, bed)
+}
+
+func TestAnEditThatAlsoReadsAnIgnoredFileReleasesNoHeldOne(t *testing.T) {
+	need(t, "dash")
+	bed, a, b := pair(t)
+	sh(t, a, `echo script >.vouchignore; echo good >doc`)
+	bed.Sync()
+	sh(t, a, `echo s/half/HALF/ >script; dash -c 'echo half; exit 143' >doc || true`)
+	bed.Sync()
+	sh(t, a, `sed -i -f script doc`)
+	bed.Sync()
+	require.Equal(t, "good\n", b.Read("doc"))
+	require.Equal(t, 1, a.Status().Held)
+}
+
 func TestABatchHoldsOnlyWhatItMakesOfAHeldFile(t *testing.T) {
 	need(t, "dash", "python3")
 	bed, a, b := pair(t)

@@ -27,3 +27,16 @@ func TestADatabaseThatIsCopiedInMidTransactionWaitsForItsJournalHoweverLate(t *t
 	require.Len(t, settle(t, bed), 3)
 	require.Equal(t, "ok kept", sql(t, b, "rows cp"))
 }
+
+func TestACopyOfADatabaseHereThatIsInMidTransactionIsHeld(t *testing.T) {
+	need(t, "sqlite3")
+	bed, a, b := pair(t)
+	sh(t, a, `sqlite3 db 'create table t(x); insert into t select randomblob(1000) from generate_series(1, 300)'; cp db backup`)
+	bed.Sync()
+	whole := b.Read("backup")
+	sh(t, a, `cp db $OUTSIDE/earlier; printf '%s\n' 'pragma cache_size=10; begin; update t set x = randomblob(1200);' \
+		'.shell cp $OUTSIDE/earlier earlier; cp db backup' 'commit;' | sqlite3 db; cp db later`)
+	bed.Sync()
+	require.True(t, b.Read("backup") == whole && b.Read("earlier") == whole && b.Read("later") == a.Read("db"))
+	require.Equal(t, 1, a.Status().Held)
+}

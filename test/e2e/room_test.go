@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -214,6 +215,24 @@ func TestBlocksThatAreNeverCommittedCountAgainstAQuota(t *testing.T) {
 	writer.Wait()
 	require.Equal(t, 1, writer.Status().Quarantined)
 	require.Equal(t, usage.Folder{Name: "shared", Files: 1, FileBytes: 4, StoredBytes: 4, QuotaBytes: 16 << 20}, usageOf(bed, "shared"))
+}
+
+func TestDiscardingAHeldFileKeepsItsSaveThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	writer := bed.Device(1)
+	writer.Write("doc", "one")
+	writer.Wait()
+	bed.RunAdmin("folder", "quota", "shared", "1MiB").OK()
+	whole := strings.Repeat("two", 1<<20)
+	writer.Write("doc", whole)
+	awaitProblem(t, writer, "quota")
+	require.Error(t, exec.Command("sh", "-c", `exec >"$0"; echo half; exit 143`, writer.Path("doc")).Run())
+	awaitProblem(t, writer, "held")
+	writer.Run("discard", writer.Path("doc")).OK()
+	bed.RunAdmin("folder", "quota", "shared", "none").OK()
+	bed.Sync()
+	require.True(t, writer.Read("doc") == whole)
 }
 
 func TestADeviceIsEnrolledWithADiskBudget(t *testing.T) {

@@ -80,6 +80,19 @@ func IsCopiedInTransaction(header []byte, source func(suffix string) []byte) boo
 	return rollbackJournal.begins(source(rollbackJournal.suffix)) && bytes.HasPrefix(source(""), header)
 }
 
+// Source shows a database to IsCopiedInTransaction.
+func (d Directory) Source(name string) func(suffix string) []byte {
+	return func(suffix string) []byte {
+		f := d(name + suffix)
+		if f == nil {
+			return nil
+		}
+		start := make([]byte, min(f.Size, wholeHeader))
+		n, _ := f.Bytes.ReadAt(start, 0)
+		return start[:n]
+	}
+}
+
 func mayHaveJournal(f *File) bool {
 	if f.Size == 0 || f.Size%minPageSize != 0 {
 		return false

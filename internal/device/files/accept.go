@@ -100,7 +100,10 @@ func (c *Core) acceptable(e *file) error {
 // accept publishes a draft as it stands, or a database whose journal has been taken away.
 func (c *Core) accept(n *node) (err error) {
 	c.locked(func() {
-		if n.work != nil {
+		if w := n.work; w != nil {
+			if w.draft != nil && !w.ending {
+				c.removed.Forget(w.draft.Size(), c.sampleOf(w.draft))
+			}
 			return
 		}
 		if c.journalOf(n, database.Directory.Journal).Needed() {

@@ -123,6 +123,15 @@ func (c *Core) Released(folder uint64) {
 	})
 }
 
+// IsUnbrakedFile reports a file, and no directory, in a folder where the brake is off.
+func (c *Core) IsUnbrakedFile(path string) (is bool) {
+	c.locked(func() {
+		e, err := c.findKnown(path)
+		is = err == nil && !e.isDir() && !e.folder.queue.Deferral.Braked()
+	})
+	return is
+}
+
 // Discarded is what became of a discard of braked work.
 type Discarded struct {
 	Folder      uint64 // Zero unless the brake is on.

@@ -185,6 +185,7 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	if !h.wrote && !h.writable() {
 		return false
 	}
+	w.lastUse = cmp.Or(w.lastUse, h.use) // It may only have made the file.
 	w.ended = w.ended.Worse(verdict)
 	w.ended = w.ended.Worse(c.judgeSource(h))
 	w.turn = h.use.keptTurn()

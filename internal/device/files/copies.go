@@ -31,6 +31,10 @@ func (c *Core) lookBesideSource(p Process, n *node, header []byte) {
 	if header == nil {
 		return
 	}
+	if c.isBeingReadInTransaction(header) {
+		n.work.lacksJournal = true
+		return
+	}
 	watch := c.cfg.Processes.Watch(p)
 	defer watch.Close()
 	w, sources := n.work, watch.Sources()
@@ -39,6 +43,18 @@ func (c *Core) lookBesideSource(p Process, n *node, header []byte) {
 			c.locked(func() { c.requireJournal(n, w) })
 		}
 	}()
+}
+
+// isBeingReadInTransaction looks for the source among the files here, whichever step of a pipeline reads it.
+func (c *Core) isBeingReadInTransaction(header []byte) bool {
+	for _, h := range c.handles {
+		if e := c.entryOf(h.node); e != nil && !h.writable() && ask(c, e.folder, e.Place, func(d database.Directory, name string) bool {
+			return database.IsCopiedInTransaction(header, d.Source(name))
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // requireJournal takes a draft, which may have become a save that is settling.

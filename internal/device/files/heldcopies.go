@@ -113,8 +113,15 @@ func (c *Core) place(p Process) held.Program {
 // reported, so a cache that was made from a held file would hold all its readers' work for good.
 func (c *Core) mayLeave(n *node) bool {
 	return c.sharedName(n) != nil || slices.ContainsFunc(c.entriesOf(n), func(e *file) bool {
-		return !c.isCompanion(e) && slices.ContainsFunc(strings.Split(c.pathWithin(e.folder, e.Place, whereabouts), "/"), sharing.Temporary)
+		isOnItsWay := slices.ContainsFunc(strings.Split(c.pathWithin(e.folder, e.Place, whereabouts), "/"), sharing.Temporary)
+		return !c.isCompanion(e) && (isOnItsWay || c.isWorkingCopy(e))
 	})
+}
+
+// isWorkingCopy reports a file with a name drawn at random, which is outside the ignored directories.
+func (c *Core) isWorkingCopy(e *file) bool {
+	born, _ := c.births.Peek(e.inode())
+	return born.unique && !c.parent(e).Ignored && c.match(e, e.Place) != sharing.Current
 }
 
 // sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file.
@@ -128,10 +135,16 @@ func (c *Core) sampleOf(d *content.Draft) func() uint64 {
 	}
 }
 
-// heldLike lists the held drafts that a node's draft may be a copy of. An empty one that replaces nothing is a copy of none.
+// mayBeCopy leaves out an empty draft that replaces nothing.
+func (c *Core) mayBeCopy(n *node) bool {
+	u := n.work.lastUse
+	return u != nil && u.writer.Line != nil && (n.work.draft.Size() > 0 || c.savedOf(n).GetContent().GetSize() > 0)
+}
+
+// heldLike lists the held drafts that a node's draft may be a copy of.
 func (c *Core) heldLike(n *node) (like []*work) {
 	u := n.work.lastUse
-	if u == nil || u.writer.Line == nil || n.work.draft.Size() == 0 && c.savedOf(n).GetContent().GetSize() == 0 {
+	if !c.mayBeCopy(n) {
 		return nil
 	}
 	for other, w := range c.readHeld {
@@ -145,7 +158,7 @@ func (c *Core) heldLike(n *node) (like []*work) {
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, map[*content.Draft]entry.Recovery{}
-	if u := w.lastUse; u != nil && u.writer.Line != nil && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(w.draft)) {
+	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(w.draft)) {
 		w.ended = w.ended.Worse(held.Copied)
 		return true
 	}

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -18,22 +19,24 @@ const maxProvisional = 1 << 17
 // noteProvisional runs as a draft becomes a save.
 func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
 	e := c.entryOf(n)
-	if e == nil || w.lastUse == nil || w.author == nil || saved.Content.GetSize() == 0 {
+	if e == nil || w.lastUse == nil || saved.Content.GetSize() == 0 {
 		return
 	}
+	writer := cmp.Or(w.lastWriter, w.opener) // What only adds to a file has no author.
 	hasEnded := func(p Process) bool { return w.lastUse.HasEnded(finished.ID(p)) }
 	rewrites := func(p Process) bool { return c.sources.MayFeed(c.seen.Program(p), c.parent(e).key, hasEnded(p)) }
 	wait := func(kind settle.Step, job seen.Lineage) {
 		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job})
+		delete(c.due, e.key) // An earlier step's wait, as for the empty file that tar makes first, is not this one.
 	}
 	switch isCopier := settle.BringsTrees(string(w.Writer)); {
-	case c.copies.Has(n.inode) && !w.InPlace && (isCopier || hasEnded(w.lastWriter)):
+	case w.author != nil && c.copies.Has(n.inode) && !w.InPlace && (isCopier || hasEnded(writer)):
 		wait(settle.Unpack, w.author.Lineage())
 	case e.Agreed != nil:
-	case slices.ContainsFunc(w.writers, rewrites):
+	case w.author != nil && slices.ContainsFunc(w.writers, rewrites):
 		wait(settle.Rewrite, w.author.Lineage())
-	case isCopier && !hasEnded(w.lastWriter):
-		wait(settle.Unpack, seen.Alone(w.lastWriter))
+	case isCopier && !hasEnded(writer):
+		wait(settle.Unpack, seen.Alone(writer))
 	}
 }
 

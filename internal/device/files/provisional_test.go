@@ -118,6 +118,21 @@ func TestAFileThatIsUnpackedBeforeItsRulesStays(t *testing.T) {
 	})
 }
 
+func TestAFileThatIsUnpackedInTwoStepsWaitsForItsRules(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		tar := a.tool("tar")
+		tar.mkdir("project")
+		tar.write("project/key", "") // To give it its extended attributes.
+		time.Sleep(time.Millisecond)
+		tar.open("project/key", os.O_WRONLY).write("secret").close()
+		time.Sleep(5 * time.Second)
+		tar.write("project/"+rulesName, "key\n")
+		tar.exit()
+		requireNoLeak(a, b)
+	})
+}
+
 func TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		cp := s.join("a").tool("cp")

@@ -65,7 +65,7 @@ func init() {
 	for names, codes := range map[string][]int{
 		// There are differences, conflicts or no matches.
 		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp git patch merge expr":               {1},
-		"grep egrep fgrep zgrep bzgrep xzgrep zstdgrep rg ag ack pgrep":                      {1},
+		"grep egrep fgrep zgrep bzgrep xzgrep zstdgrep rg ag ack pgrep jq":                   {1},
 		"md5sum sha1sum sha224sum sha256sum sha384sum sha512sum b2sum shasum cksum":          {1},
 		"shellcheck flake8 pycodestyle pyflakes pydocstyle ruff mypy pyright black isort":    {1},
 		"bandit eslint prettier biome rubocop golangci-lint staticcheck hadolint clang-tidy": {1},
@@ -91,7 +91,7 @@ func init() {
 }
 
 // compiled are the tools that are never scripts, and whose names a person's own script may have.
-var compiled = strings.Fields("diff cmp git patch merge expr grep rg ag tidy go make tar unzip gzip xz rsync")
+var compiled = strings.Fields("diff cmp git patch merge expr grep rg ag jq tidy go make tar unzip gzip xz rsync")
 
 // tool is its name, unless it is only a namesake.
 func (c Command) tool() string {

@@ -127,7 +127,7 @@ func (h *history) isResponsible(p *program) bool {
 func (h *history) judge(p *program, save Save) Verdict {
 	closedIt := p.atClose.State == Running
 	switch signal := p.stoppedBy(); {
-	case closedIt && save.Synced && !p.failed:
+	case closedIt && (save.Synced || p.command.retries() && save.Dated) && !p.failed:
 		return Verdict{}
 	case p.mayRetry(save) && (save.Waited >= Limit || save.Waited >= retryPause*9/10 && !p.status.Busy):
 		return cutOff

@@ -319,6 +319,7 @@ var stories = map[string]struct {
 	"that of xargs does":              {"p feeds, p runs xargs, a writes, p stumbles, p drops 123, a ends 0", starved},
 	"wget sleeps before it retries":   {"a runs wget, a streams, a closes, release, later, waited 1s", cutOff},
 	"wget has dated it":               {"dated, a runs wget, a streams, a closes, release, later, waited 1s", finished},
+	"wget reports an earlier failure": {"dated, a runs wget, a streams, a closes, a drops 2", finished},
 	"wget begins its next file":       {"a runs wget, a streams, a closes, a moves on", finished},
 	"aria2c gives up":                 {"a runs aria2c, a streams, a closes, a moves on, a drops 1", brokeOff},
 	"aria2c goes on with others":      {"controlled, a runs aria2c, a streams, a closes, waited 2s", cutOff},

@@ -15,12 +15,12 @@ const maxRemoved = 64
 
 // Note takes a draft as it is deleted. sample is a hash of some of its bytes.
 func (s *Removed) Note(r *Record, size int64, sample func() uint64) {
-	if r.StaysHeld() && len(r.readers) > 0 && size > 0 {
+	if r.StaysHeld() && len(r.readers) > 0 && (size > 0 || isVersioned(r.readers)) {
 		*s = append((*s)[max(0, len(*s)+1-maxRemoved):], removed{size, sample(), r.readers})
 	}
 }
 
-// TakeBack reports whether a save brings one back, which is then no longer removed.
+// TakeBack reports whether a save brings one back. Only version control can do that again.
 func (s *Removed) TakeBack(writer Program, size int64, sample func() uint64) bool {
 	handsOn := func(reader Program) bool {
 		return reader.worksWith(writer) || reader.IsVersionControl && writer.IsVersionControl
@@ -28,8 +28,17 @@ func (s *Removed) TakeBack(writer Program, size int64, sample func() uint64) boo
 	i := slices.IndexFunc(*s, func(r removed) bool {
 		return r.size == size && slices.ContainsFunc(r.readers, handsOn) && r.sample == sample()
 	})
-	if i >= 0 {
+	if i >= 0 && !writer.IsVersionControl {
 		*s = slices.Delete(*s, i, i+1)
 	}
 	return i >= 0
+}
+
+// Forget takes bytes that a person has accepted.
+func (s *Removed) Forget(size int64, sample func() uint64) {
+	*s = slices.DeleteFunc(*s, func(r removed) bool { return r.size == size && r.sample == sample() })
+}
+
+func isVersioned(readers []Program) bool {
+	return slices.ContainsFunc(readers, func(p Program) bool { return p.IsVersionControl })
 }

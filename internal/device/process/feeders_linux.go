@@ -28,13 +28,16 @@ const (
 func (w *watch) Feeders() map[finished.ID]finished.Watch {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
+	isFirst := w.searches == 0
 	if w.searches < maxSearches && w.pidfd >= 0 {
 		w.searches++
 		w.findFeeders()
 	}
 	var running map[finished.ID]finished.Watch
 	for _, feeder := range w.feeders {
-		if !feeder.isReaped() {
+		if feeder.isReaped() {
+			w.lostProducer = w.lostProducer || isFirst // It went as it was found.
+		} else {
 			if running == nil {
 				running = map[finished.ID]finished.Watch{}
 			}
@@ -75,12 +78,16 @@ func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found boo
 	for climbed := 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
 		stat, _ := w.table.stat(uint32(reader))
 		earlier, _ := w.table.siblingsOf(reader)
-		children, input := w.table.childrenOf(reader), pipe
+		children, input, first := w.table.childrenOf(reader), pipe, reader
 		for _, near := range slices.Backward(slices.Concat(earlier, children[:min(len(children), nearSiblings)])) {
 			if input != "" && near != w.id && w.table.feeds(near, input) {
 				w.addFeeder(near, input)
-				found, input = true, pipeOf(near, 0)
+				found, input, first = true, w.table.inputOf(near, input), near
 			}
+		}
+		// The first step that was seen may have had a producer too, if it reads a pipe or has just ended.
+		if found && fd == 0 && isShell(stat.parent) && (input != "" && input != pipeOf(stat.parent, 0) || targetOf(first, 0) == "") {
+			w.lostProducer = true
 		}
 		reader = stat.parent
 	}
@@ -94,6 +101,18 @@ func (t *Table) feeds(p files.Process, pipe string) bool {
 	}
 	stat, _ := t.stat(uint32(p))
 	return stat.forked && !stat.exiting && (writesPipe(p, pipe) || pipeOf(p, 1) == pipe)
+}
+
+// inputOf allows for a shell's fork that has yet to make a pipe its standard input.
+func (t *Table) inputOf(p files.Process, output string) string {
+	if stat, _ := t.stat(uint32(p)); stat.forked {
+		for fd := 3; fd < lowDescriptors; fd++ {
+			if pipe := pipeOf(p, fd); pipe != "" && pipe != output && pipe != pipeOf(stat.parent, fd) && !isForWriting(p, fd) {
+				return pipe
+			}
+		}
+	}
+	return pipeOf(p, 0)
 }
 
 func (w *watch) addFeeder(p files.Process, pipe string) {
