@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -17,6 +16,7 @@ import (
 // other. So the map that lists those keys outlives the loss of the data, and a recovery goes on from it.
 const (
 	savedMapFile     = "map"
+	saveMapPatience  = 500 * time.Millisecond
 	shareMapInterval = 100 * time.Millisecond
 )
 
@@ -38,24 +38,59 @@ func (s *Server) savedMap() *wire.ClusterMap {
 
 // mapFile is how far the saving has got.
 type mapFile struct {
+	write func(path string, data []byte) error
+
 	mu            sync.Mutex
-	saved, failed uint64 // Versions.
+	newest        *wire.ClusterMap // To be saved.
+	saved, failed uint64           // Versions.
+	written       chan struct{}    // Set while a writer runs, and closed by it.
+	due           time.Time
+	writers       sync.WaitGroup
 }
 
+// saveMap waits for the disk, but not for one that hangs: the control group applies nothing meanwhile.
 func (s *Server) saveMap(m *wire.ClusterMap) {
 	f := &s.mapFile
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	if m.GetVersion() <= f.saved || s.cfg.SettingsDir == "" {
+		f.mu.Unlock()
 		return
 	}
-	encoded, _ := m.MarshalVT() // Cannot fail.
-	if err := disk.WritePrivateFile(filepath.Join(s.cfg.SettingsDir, savedMapFile), append(s.mapSum(encoded), encoded...)); err == nil {
-		f.saved = m.Version
-	} else if f.failed != m.Version {
-		f.failed = m.Version
-		s.cfg.Logger.Warn("cannot keep the cluster map beside the settings", "error", err)
+	if m.Version > f.newest.GetVersion() {
+		f.newest = m
 	}
+	if f.written == nil {
+		f.written, f.due = make(chan struct{}), time.Now().Add(saveMapPatience)
+		f.writers.Go(s.writeMap)
+	}
+	written, due := f.written, f.due
+	f.mu.Unlock()
+	select {
+	case <-written:
+	case <-time.After(time.Until(due)):
+	}
+}
+
+// writeMap ends once the newest map is saved, or has failed to be.
+func (s *Server) writeMap() {
+	f := &s.mapFile
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for tried := (*wire.ClusterMap)(nil); tried != f.newest; {
+		tried = f.newest
+		f.mu.Unlock()
+		encoded, _ := tried.MarshalVT() // Cannot fail.
+		err := f.write(filepath.Join(s.cfg.SettingsDir, savedMapFile), append(s.mapSum(encoded), encoded...))
+		f.mu.Lock()
+		if err == nil {
+			f.saved = tried.Version
+		} else if f.failed != tried.Version {
+			f.failed = tried.Version
+			s.cfg.Logger.Warn("cannot keep the cluster map beside the settings", "error", err)
+		}
+	}
+	close(f.written)
+	f.written = nil
 }
 
 // shareMap takes up a map that a peer has passed on, which may be all there is of a rotation until there is a majority.

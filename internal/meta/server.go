@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"vouch/internal/disk"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
@@ -58,6 +59,7 @@ func Open(cfg Config) (*Server, error) {
 	s.keys = signing.Open(cfg.SettingsDir, cfg.Dialer.Credentials, cfg.Authority)
 	s.control.server, s.control.changed, s.control.large = s, make(chan struct{}), semaphore.NewWeighted(1)
 	s.readers = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	s.mapFile.write = disk.WritePrivateFile
 	s.rounds.submit, s.rounds.overdue = s.submit, s.outgoing.Flush
 	var err error
 	s.host, err = replica.Open(replica.Config{
@@ -97,6 +99,7 @@ func (s *Server) Register(mux *rpc.Mux) {
 
 // Run serves until ctx ends, then closes everything.
 func (s *Server) Run(ctx context.Context) error {
+	defer s.mapFile.writers.Wait()
 	defer s.peers.Close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.host.Run(ctx) })

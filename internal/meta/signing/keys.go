@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"vouch/internal/disk"
 	"vouch/internal/identity"
@@ -25,14 +26,16 @@ type Keys struct {
 	dir    string
 	holder *identity.Credentials
 
-	mu      sync.Mutex
-	current *identity.Authority
-	next    map[string]*identity.Authority // By path.
+	current atomic.Pointer[identity.Authority] // Changed under mu.
+
+	mu   sync.Mutex
+	next map[string]*identity.Authority // By path.
 }
 
 // Open reads the keys in dir. current, which may be nil, is the one in its identity.AuthorityFile.
 func Open(dir string, holder *identity.Credentials, current *identity.Authority) *Keys {
-	k := &Keys{dir: dir, holder: holder, current: current, next: map[string]*identity.Authority{}}
+	k := &Keys{dir: dir, holder: holder, next: map[string]*identity.Authority{}}
+	k.current.Store(current)
 	entries, _ := os.ReadDir(dir) // A key that cannot be read is fetched from a peer.
 	for _, entry := range entries {
 		if is, _ := filepath.Match(fmt.Sprintf(nextFile, "*"), entry.Name()); is {
@@ -51,13 +54,13 @@ func (k *Keys) Hold(key *identity.Authority) error {
 	if k.dir == "" {
 		return errors.New("this metadata server has nowhere to keep a signing key")
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
 	sum := sha256.Sum256(key.Certificates()[key.Number()-1])
 	path := filepath.Join(k.dir, fmt.Sprintf(nextFile, fmt.Sprintf("%x", sum[:8])))
 	if err := disk.WritePrivateFile(path, key.Encode()); err != nil {
 		return err
 	}
+	k.mu.Lock() // Only now, so that a disk that hangs keeps nobody from the key in use.
+	defer k.mu.Unlock()
 	k.next[path] = key
 	return nil
 }
@@ -68,23 +71,28 @@ func (k *Keys) Current() (*identity.Authority, error) {
 	defer k.mu.Unlock()
 	for _, key := range k.next {
 		// A holder that crashed may for a moment know less than its key does.
-		if key.IsNewestFor(k.holder) && (k.current == nil || key.Number() >= k.current.Number()) {
+		if current := k.current.Load(); key.IsNewestFor(k.holder) && (current == nil || key.Number() >= current.Number()) {
 			if err := k.takeUp(key); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if k.current == nil || !k.current.IsNewestFor(k.holder) {
-		return nil, ErrLacking
+	return k.TakenUp()
+}
+
+// TakenUp is Current for a caller that must not wait for the disk. It takes up no new key.
+func (k *Keys) TakenUp() (*identity.Authority, error) {
+	if current := k.current.Load(); current != nil && current.IsNewestFor(k.holder) {
+		return current, nil
 	}
-	return k.current, nil
+	return nil, ErrLacking
 }
 
 func (k *Keys) takeUp(key *identity.Authority) error {
 	if err := key.Save(k.dir); err != nil {
 		return err
 	}
-	k.current = key
+	k.current.Store(key)
 	for path, other := range k.next {
 		if other.Number() <= key.Number() {
 			_ = os.Remove(path) // If it stays, the next start removes it.
