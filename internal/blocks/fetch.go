@@ -64,8 +64,10 @@ func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Bloc
 	var mu sync.Mutex
 	var pulls sync.WaitGroup
 	for _, block := range wanted {
-		if ctx.Err() != nil || store.Full() {
+		if ctx.Err() != nil {
 			break
+		} else if found, _ := store.Look(block.Key); found.State != wire.CopyState_BAD && store.Full() {
+			continue
 		}
 		s.fetchSlots <- struct{}{}
 		pulls.Go(func() {

@@ -1,11 +1,14 @@
 package blocks
 
 import (
+	"cmp"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blocks/blockclient"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -40,4 +43,38 @@ func TestRepairGivesAStoppedFolderNoMoreOfTheReserve(t *testing.T) {
 	}
 	require.Equal(t, wire.CopyState_ABSENT, fetch(true))
 	require.Equal(t, wire.CopyState_GOOD, fetch(false), "a block with one copy needs another")
+}
+
+// filling is a disk that can be left with only the room that is kept for rewriting.
+type filling struct {
+	disk.FS
+	full *atomic.Bool
+}
+
+func (f filling) Space() (disk.Space, error) {
+	if f.full.Load() {
+		return disk.Space{Total: 1 << 30, Free: 63 << 20}, nil
+	}
+	return disk.Space{Total: 1 << 30, Free: 1 << 30}, nil
+}
+
+func TestAFullServerHealsItsBadCopies(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	c := startCluster(t, 3, func(cfg *Config) { cfg.FS = filling{cfg.FS, &full} })
+	block := c.save(1, 5000)[0]
+	c.eventually("three copies", c.settled)
+	full.Store(true)
+	c.eventually("all are full", func() error {
+		for _, n := range c.nodes {
+			if status, err := c.peers.Status(t.Context(), n.Server, &wire.BlockStatusRequest{}); !status.GetFull() {
+				return cmp.Or(err, errors.New("not yet"))
+			}
+		}
+		return nil
+	})
+	c.rot(c.nodes[0], block)
+	require.EqualValues(t, 1, c.fsck(false).Corrupt)
+	c.eventually("healed unasked", c.copiesOf([]blockclient.Block{block}, 3))
+	require.True(t, c.fsck(false).OK())
 }

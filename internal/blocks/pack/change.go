@@ -15,6 +15,8 @@ type packInfo struct {
 	live    int64 // The bytes of the records that entries rely on.
 	copies  int64
 	writing bool // Not stored.
+	// stranded is live, as of a rewrite that could not read those bytes. Not stored.
+	stranded int64
 }
 
 func (p *packInfo) dead() int64 { return p.size - p.live }

@@ -71,6 +71,7 @@ type record struct {
 	// isNew says that the block had no entry when Store.changes stood at changes.
 	isNew   bool
 	changes uint64
+	mends   bool // It replaces a bad copy.
 }
 
 // after returns the entry once a record in the numbered pack is durable.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -28,7 +29,7 @@ func (s *Store) Reclaim(ctx context.Context, minShare float64, lastPack uint32) 
 	s.mu.Lock()
 	var best *packInfo
 	for _, p := range s.packs {
-		if p.id.number > lastPack || p.writing && p.dead() == 0 || share(p) < minShare {
+		if p.id.number > lastPack || p.writing && p.dead() == 0 || p.live != 0 && p.live == p.stranded || share(p) < minShare {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(share(p), share(best)), cmp.Compare(best.id.number, p.id.number)) > 0 {
@@ -42,10 +43,14 @@ func (s *Store) Reclaim(ctx context.Context, minShare float64, lastPack uint32) 
 	if best == nil {
 		return 0, false, nil
 	}
-	return freed, true, s.rewrite(ctx, best.id)
+	if err = s.rewrite(ctx, best.id); s.needs(best.id.number) {
+		freed = 0
+	}
+	return freed, true, err
 }
 
-// rewrite moves all that is needed out of a pack, and removes it.
+// rewrite moves all that is needed out of a pack, and removes it. A pack with
+// copies that the disk will not read stays until they are read, replaced or deleted.
 func (s *Store) rewrite(ctx context.Context, id packID) error {
 	select {
 	case s.rewrites <- struct{}{}:
@@ -56,20 +61,30 @@ func (s *Store) rewrite(ctx context.Context, id packID) error {
 	s.stopWriting(id)
 	keys, _, err := s.contents(id.number)
 	if err == nil {
-		err = s.move(ctx, id.number, keys)
+		_, err = s.move(ctx, id.number, keys)
 	}
+	unread := 0
 	if err == nil && s.needs(id.number) {
-		// Some headers are unreadable, so only the index knows what is left.
+		// Some headers or copies are unreadable, so only the index knows what is left.
 		if keys, err = s.entriesIn(id.number); err == nil {
-			err = s.move(ctx, id.number, keys)
+			unread, err = s.move(ctx, id.number, keys)
 		}
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if s.needs(id.number) {
+	case !s.needs(id.number):
+		return s.remove(ctx, id)
+	case unread == 0:
 		return fmt.Errorf("%s is still in use after being rewritten", id.path())
 	}
-	return s.remove(ctx, id)
+	s.log.Warn("keeping a pack that the disk cannot read in full", "pack", id.path(), "blocks", unread)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if info := s.packs[id.number]; info != nil {
+		info.stranded = info.live
+	}
+	return nil
 }
 
 func (s *Store) info(number uint32) packInfo {
@@ -119,8 +134,14 @@ func (s *Store) entriesIn(number uint32) (keys []wire.BlockKey, err error) {
 	return keys, err
 }
 
-// move writes anew whatever the keys' entries need from a pack.
-func (s *Store) move(ctx context.Context, number uint32, keys []wire.BlockKey) error {
+// isLost tells a bad copy that is wrong or gone from one that the disk may yet read, which could be the last.
+func (s *Store) isLost(key wire.BlockKey, e entry) bool {
+	_, err := s.readAt(key, e, nil)
+	return errors.Is(err, errMismatch) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
+}
+
+// move writes anew whatever the keys' entries need from a pack, and counts the copies that it has to leave.
+func (s *Store) move(ctx context.Context, number uint32, keys []wire.BlockKey) (unread int, _ error) {
 	var records []record
 	bytes := 0
 	for _, key := range keys {
@@ -132,9 +153,12 @@ func (s *Store) move(ctx context.Context, number uint32, keys []wire.BlockKey) e
 		r := stampRecord(key, e.stamp)
 		switch {
 		case err != nil:
-			return err
+			return 0, err
 		case e.pack == number && !e.rotten:
 			r = dataRecord(Block{Key: key, Stamp: e.stamp, Data: data, Compressed: e.compressed})
+		case e.pack == number && !s.isLost(key, e):
+			unread++
+			continue
 		case e.pack != number && e.stampPack != number:
 			continue
 		}
@@ -142,12 +166,12 @@ func (s *Store) move(ctx context.Context, number uint32, keys []wire.BlockKey) e
 		// The floor on a record's weight bounds how long indexing holds writers up.
 		if records, bytes = append(records, r), bytes+max(len(r.data), 16<<10); bytes >= wire.BlockSize {
 			if err := cmp.Or(ctx.Err(), s.write(largeLane, records)); err != nil {
-				return err
+				return 0, err
 			}
 			records, bytes = nil, 0
 		}
 	}
-	return s.write(largeLane, records)
+	return unread, s.write(largeLane, records)
 }
 
 // remove deletes a pack, but not before the index on disk has let go of it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -55,6 +56,7 @@ func (s *Store) RecentRoom() (total, room int64) {
 }
 
 // submitIfRoom counts the writes under way, which together could take what rewriting needs.
+// Mending may take a quarter of that, since servers fill together, and rot would then spread unhealed.
 func (s *Store) submitIfRoom(records []record, done func(error)) {
 	bytes := sizeOf(records)
 	others := s.putting.Add(bytes) - bytes
@@ -62,7 +64,11 @@ func (s *Store) submitIfRoom(records []record, done func(error)) {
 		s.putting.Add(-bytes)
 		done(err)
 	}
-	if _, room := s.RecentRoom(); room < others {
+	_, room := s.RecentRoom()
+	if room < others && !slices.ContainsFunc(records, func(r record) bool { return !r.mends }) {
+		room += s.packSize / 2
+	}
+	if room < others {
 		finish(ErrFull)
 	} else {
 		s.submit(s.laneFor(records), records, finish)

@@ -113,7 +113,7 @@ func (s *Store) check(blocks []Block) (states []wire.CopyState, records []record
 		// race with a delete, and Put must not fail for that.
 		if e.state() != wire.CopyState_GOOD || e.stamp < block.Stamp {
 			r := dataRecord(block)
-			r.isNew, r.changes = !e.exists(), changes
+			r.isNew, r.changes, r.mends = !e.exists(), changes, e.state() == wire.CopyState_BAD
 			records = append(records, r)
 		}
 	}
@@ -297,6 +297,8 @@ func (s *Store) judge(key wire.BlockKey, read entry, rotten bool) (e entry, curr
 		if rotten {
 			s.rotFound++
 			s.log.Warn("a stored block is damaged", "block", key, "pack", e.pack, "offset", e.offset)
+		} else if info := s.packs[e.pack]; info != nil {
+			info.stranded = 0
 		}
 		return nil
 	})

@@ -421,3 +421,33 @@ func TestStampAndDeleteRace(t *testing.T) {
 	}
 	r.requireBooksBalance()
 }
+
+func TestARewriteKeepsWhatTheDiskCannotReadJustNow(t *testing.T) {
+	for name, rewrite := range map[string]func(*rig){"scrub": (*rig).scrubAll, "reclaim": (*rig).reclaim} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			blocks := r.put(r.block(100, 1), r.block(100, 4), r.block(100, 1))
+			require.True(t, r.delete(blocks[2], 2, 0))
+			r.disk.Fail(faultdisk.Failure{Calls: faultdisk.Reads, Count: 1000})
+			rewrite(r)
+			r.disk.Heal()
+			r.requireHeld(blocks[:2]...)
+			r.reclaim()
+			require.Equal(t, r.Usage().LiveBytes, r.Usage().StoredBytes)
+			r.rebuild()
+			r.requireHeld(blocks[:2]...)
+		})
+	}
+}
+
+func TestAPackThatCannotBeReadGoesOnceItsBlocksAreMended(t *testing.T) {
+	r := newRig(t, 1)
+	blocks := r.put(r.block(100, 1), r.block(100, 1))
+	require.True(t, r.delete(blocks[1], 2, 0))
+	r.disk.Fail(faultdisk.Failure{Calls: faultdisk.Reads, Count: 1000})
+	r.reclaim()
+	require.Equal(t, bad, r.look(blocks[0]).State)
+	r.put(blocks[0])
+	r.reclaim()
+	require.Equal(t, r.Usage().LiveBytes, r.Usage().StoredBytes)
+}

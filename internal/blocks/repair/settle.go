@@ -143,7 +143,10 @@ func (r round) spread(ctx context.Context, blocks []*block, spare bool) {
 		for _, b := range blocks {
 			// With no copy to make more from, asking further servers is no use.
 			sourceless := len(b.good) == 0 && len(b.tried) > 0
-			untried := func(s *wire.Server) bool { return canTake(s) && !sourceless && !placement.Has(b.tried, s.Name) }
+			untried := func(s *wire.Server) bool {
+				mends := s.Name == r.cfg.Name && b.State == wire.CopyState_BAD // Even a full server does that.
+				return (canTake(s) || mends) && !sourceless && !placement.Has(b.tried, s.Name)
+			}
 			counted := b.counted()
 			order := r.layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return counted[s.Name] || untried(s) })
 			fetch, owe := plan(order, counted, untried)
