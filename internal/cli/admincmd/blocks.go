@@ -26,6 +26,7 @@ func gcCommand() *cobra.Command {
 	asJSON := cliutil.JSONFlag(cmd)
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Collecting")()
+		admin.Meta.GiveUpAfter(answerTimeout)
 		report, err := admin.Collect(ctx, *grace)
 		if err != nil {
 			return err
@@ -50,6 +51,7 @@ func fsckCommand() *cobra.Command {
 	asJSON := cliutil.JSONFlag(cmd)
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Checking")()
+		admin.Meta.GiveUpAfter(answerTimeout)
 		health, err := admin.Collector().Fsck(ctx, *repair)
 		if err != nil {
 			return err

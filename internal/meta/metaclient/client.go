@@ -36,6 +36,7 @@ type Client struct {
 	learning   sync.Mutex    // Keeps the credentials' list of servers in step with the map.
 	selections atomic.Uint64 // Numbers the follows.
 	confirmed  moment        // The map, by a quorum.
+	maxOutage  atomic.Int64  // A duration, or zero for no limit.
 	life       context.Context
 	end        context.CancelFunc
 
@@ -56,6 +57,9 @@ func New(cfg Config) *Client {
 	}
 	return c
 }
+
+// GiveUpAfter ends each call that has found no leader for so long, for work that is too long to have a deadline.
+func (c *Client) GiveUpAfter(outage time.Duration) { c.maxOutage.Store(int64(outage)) }
 
 // Close ends the connections and fails every call.
 func (c *Client) Close() { c.end() }

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -197,6 +198,7 @@ type attempt func(ctx context.Context, leader *rpc.Conn, slow *time.Timer) error
 // onLeader repeats try until it succeeds, fails for good or runs out of time.
 func (c *Client) onLeader(ctx context.Context, id uint32, lane lane, try attempt) error {
 	var last error
+	var failing time.Time
 	for {
 		if m := c.Map(); m != nil && !slices.ContainsFunc(m.Groups, func(g *wire.Group) bool { return g.Id == id }) {
 			return rpc.Errorf(rpc.NotFound, "the cluster has no shard %d", id)
@@ -220,6 +222,11 @@ func (c *Client) onLeader(ctx context.Context, id uint32, lane lane, try attempt
 		}
 		if err := g.denial(); err != nil {
 			return err
+		}
+		if failing.IsZero() {
+			failing = time.Now()
+		} else if limit := time.Duration(c.maxOutage.Load()); limit != 0 && time.Since(failing) > limit {
+			return g.giveUp(ctx, cmp.Or(last, errors.New("it has no leader")))
 		}
 		c.locate(g)
 		select {
