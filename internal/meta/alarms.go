@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/health"
 	"vouch/internal/meta/activity"
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/folder"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -27,6 +29,8 @@ type recentActivity struct {
 	mu sync.Mutex
 	activity.Tally
 	sinceNs int64 // When it began to count.
+	// unrecalled is how far each folder's log went then, if it had news that still counts.
+	unrecalled map[uint64]uint64
 }
 
 // withActivity counts the commits applied so far, and then lends the tally.
@@ -55,6 +59,50 @@ func (s *Server) countActivity(context.Context) {
 	}
 }
 
+// countedSince is the earliest time that a tally can cover.
+func countedSince(now time.Time) int64 {
+	return (now.UnixNano()/int64(activity.Window) - 1) * int64(activity.Window)
+}
+
+// recallActivity has leaders count what was committed before they started, from the folders' logs.
+func (s *Server) recallActivity(ctx context.Context) {
+	for _, m := range s.ledShards() {
+		m.recent.mu.Lock()
+		heads := maps.Clone(m.recent.unrecalled)
+		m.recent.mu.Unlock()
+		for id, head := range heads {
+			earlier, err := m.recall(ctx, id, head)
+			if err != nil { // The next round tries again.
+				break
+			}
+			m.withActivity(func(tally *activity.Tally, _ bool) {
+				tally.Absorb(earlier, s.now())
+				delete(m.recent.unrecalled, id)
+			})
+		}
+	}
+}
+
+// recall rests for as long as it reads, since a server that has just started has better things to do.
+func (m *shardMachine) recall(ctx context.Context, id, head uint64) (*activity.Tally, error) {
+	const page = 1024
+	var tally activity.Tally
+	for after, since := uint64(0), countedSince(m.server.now()); ; {
+		began := time.Now()
+		entries, err := view(m.server, m.id, func(r kv.Reader) ([]*wire.LogEntry, error) {
+			return folder.EntriesSince(r, id, since, after, head, page)
+		})
+		for _, entry := range entries {
+			if after = entry.Revision.Seq; entry.Revision.TimeNs >= since {
+				tally.Count(&wire.FolderCommit{Folder: id, Revisions: []*wire.Revision{entry.Revision}, VersionControl: entry.VersionControl})
+			}
+		}
+		if !clock.Sleep(ctx, time.Since(began)) || len(entries) < page {
+			return &tally, cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
 func (s *Server) activity(_ context.Context, _ *rpc.Conn, request *wire.ActivityRequest) (*wire.ActivityReply, error) {
 	report := &wire.ActivityReply{Commits: s.metrics.commits.Load()}
 	limit := min(cmp.Or(request.Limit, wire.MaxActivity), wire.MaxActivity)
@@ -62,7 +110,9 @@ func (s *Server) activity(_ context.Context, _ *rpc.Conn, request *wire.Activity
 		m.withActivity(func(tally *activity.Tally, leading bool) {
 			if tally.Forget(request.ClearedNs); leading {
 				report.Devices = append(report.Devices, tally.Busiest(s.now(), request.Device, int(limit))...)
-				report.SinceNs = max(report.SinceNs, m.recent.sinceNs)
+				if len(m.recent.unrecalled) > 0 {
+					report.SinceNs = max(report.SinceNs, m.recent.sinceNs)
+				}
 			}
 		})
 	}

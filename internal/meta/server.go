@@ -106,6 +106,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.followMap(ctx) })
 	tasks.Go(func() error { return every(ctx, choreInterval, s.doChores) })
 	tasks.Go(func() error { return every(ctx, countInterval, s.countActivity) })
+	tasks.Go(func() error { return every(ctx, countInterval, s.recallActivity) })
 	tasks.Go(func() error { return every(ctx, alarmInterval, s.storeMassChanges) })
 	tasks.Go(func() error { return every(ctx, keyInterval, s.followKey) })
 	tasks.Go(func() error { return every(ctx, clockInterval, s.checkClock) })

@@ -41,6 +41,9 @@ func (s *Server) openShard(id uint32, r kv.Reader) (replica.Machine, error) {
 	m.running.follow(state.RunningNs, s.cfg.Clock)
 	m.reign.renew()
 	m.recent.sinceNs = s.now().UnixNano()
+	if m.recent.unrecalled, err = folder.HeadsSince(r, countedSince(s.now())); err != nil {
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shards[id] = m

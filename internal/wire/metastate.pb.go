@@ -522,15 +522,16 @@ func (x *Ticket) GetNumber() uint64 {
 }
 
 type LogEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      *Revision              `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Replaces      uint64                 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"` // The position of the file's previous revision.
-	Period        uint64                 `protobuf:"varint,3,opt,name=period,proto3" json:"period,omitempty"`
-	Continues     bool                   `protobuf:"varint,4,opt,name=continues,proto3" json:"continues,omitempty"` // The next entry belongs to the same commit.
-	Look          uint64                 `protobuf:"fixed64,14,opt,name=look,proto3" json:"look,omitempty"`         // The content's brake.Look.
-	Writer        string                 `protobuf:"bytes,15,opt,name=writer,proto3" json:"writer,omitempty"`       // Who wrote the content, if not the revision's device.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Revision       *Revision              `protobuf:"bytes,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Replaces       uint64                 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"` // The position of the file's previous revision.
+	Period         uint64                 `protobuf:"varint,3,opt,name=period,proto3" json:"period,omitempty"`
+	Continues      bool                   `protobuf:"varint,4,opt,name=continues,proto3" json:"continues,omitempty"`                                  // The next entry belongs to the same commit.
+	Look           uint64                 `protobuf:"fixed64,14,opt,name=look,proto3" json:"look,omitempty"`                                          // The content's brake.Look.
+	Writer         string                 `protobuf:"bytes,15,opt,name=writer,proto3" json:"writer,omitempty"`                                        // Who wrote the content, if not the revision's device.
+	VersionControl bool                   `protobuf:"varint,16,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // As in its op, from format 5.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
@@ -603,6 +604,13 @@ func (x *LogEntry) GetWriter() string {
 		return x.Writer
 	}
 	return ""
+}
+
+func (x *LogEntry) GetVersionControl() bool {
+	if x != nil {
+		return x.VersionControl
+	}
+	return false
 }
 
 // TreeNode is a file's current position, small enough to walk ancestors by.
@@ -1317,14 +1325,15 @@ const file_metastate_proto_rawDesc = "" +
 	"\vhas_tickets\x18Q \x01(\bR\n" +
 	"hasTickets\" \n" +
 	"\x06Ticket\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\"\xb5\x01\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"\xde\x01\n" +
 	"\bLogEntry\x12+\n" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x1c\n" +
 	"\tcontinues\x18\x04 \x01(\bR\tcontinues\x12\x12\n" +
 	"\x04look\x18\x0e \x01(\x06R\x04look\x12\x16\n" +
-	"\x06writer\x18\x0f \x01(\tR\x06writer\"\xa7\x02\n" +
+	"\x06writer\x18\x0f \x01(\tR\x06writer\x12'\n" +
+	"\x0fversion_control\x18\x10 \x01(\bR\x0eversionControl\"\xa7\x02\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x06R\tdirectory\x12!\n" +

@@ -203,6 +203,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Continues = m.Continues
 	r.Look = m.Look
 	r.Writer = m.Writer
+	r.VersionControl = m.VersionControl
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -660,6 +661,9 @@ func (this *LogEntry) EqualVT(that *LogEntry) bool {
 		return false
 	}
 	if this.Writer != that.Writer {
+		return false
+	}
+	if this.VersionControl != that.VersionControl {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1472,6 +1476,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VersionControl {
+		i--
+		if m.VersionControl {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Writer) > 0 {
 		i -= len(m.Writer)
@@ -2332,6 +2348,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	l = len(m.Writer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VersionControl {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4070,6 +4089,26 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Writer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionControl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VersionControl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7176,6 +7215,26 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Writer = stringValue
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionControl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VersionControl = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/health"
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 // raised gives an alarm several of its rounds to show in `cluster status`.
@@ -39,7 +38,7 @@ func TestAMassChangeIsCountedAcrossARestartOfEveryServer(t *testing.T) {
 	bed.Resume(1)
 	require.NoError(t, os.RemoveAll(d.Path("1")))
 	d.Wait()
-	known.Races(t, "no alarm", raised(bed, "dev1 changed"))
+	require.NoError(t, raised(bed, "dev1 changed"))
 }
 
 func TestAFrozenDevicesLostSaveIsReported(t *testing.T) {

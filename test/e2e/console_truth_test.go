@@ -31,7 +31,7 @@ func TestAnAlarmStaysUntilItsHarmIsSeenAndUndone(t *testing.T) {
 	address, password, _ := startConsole(t, bed)
 	b := startBrowser(t)
 	b.logIn(address, password)
-	b.shows("are unknown: a metadata server started then")
+	require.NotContains(t, b.text(), "are unknown", "a server that has just started counts from the logs")
 	b.visit(chromedp.Navigate(address + "/device?name=dev2"))
 	for i := range 3 {
 		require.NoError(t, os.Remove(sick.Path(fmt.Sprint(i))))

@@ -108,6 +108,23 @@ func (c *counts) destroy(r *wire.Revision) bool {
 	return true
 }
 
+// Absorb takes in, and uses up, the counts of earlier commits.
+func (t *Tally) Absorb(earlier *Tally, now time.Time) {
+	t.turnTo(now.UnixNano())
+	if earlier.turnTo(t.window * int64(Window)); t.previous == nil {
+		t.previous = map[writer]*counts{}
+	}
+	for _, pair := range [][2]map[writer]*counts{{t.current, earlier.current}, {t.previous, earlier.previous}} {
+		for w, c := range pair[1] {
+			if later := pair[0][w]; later != nil {
+				later.Add(&c.Activity)
+			} else {
+				pair[0][w] = c
+			}
+		}
+	}
+}
+
 // Forget drops each device's counts that began by its time.
 func (t *Tally) Forget(clearedNs map[string]int64) {
 	if len(clearedNs) == 0 {

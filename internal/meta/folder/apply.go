@@ -249,7 +249,7 @@ func (w *writer) log(entry *wire.LogEntry) {
 	if !joins {
 		w.parts, w.partBytes = append(w.parts, &wire.FolderCommit{Folder: w.id}), 0
 	}
-	entry.Continues = w.opsLeft > 0
+	entry.Continues, entry.VersionControl = w.opsLeft > 0, w.format >= forkFormat && w.op.GetVersionControl()
 	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
 	part := w.parts[len(w.parts)-1]
 	part.Revisions, part.VersionControl = append(part.Revisions, w.result.announce(entry.Revision, size)), part.VersionControl || w.op.GetVersionControl()
