@@ -81,6 +81,7 @@ func (g *controlGroup) nextChange() <-chan struct{} {
 func (s *Server) registerControlCalls(mux *rpc.Mux) {
 	wire.MetaWatch.Handle(mux, s.watch)
 	wire.MetaChange.Handle(mux, s.change)
+	wire.MetaTryChange.Handle(mux, s.tryChange)
 	s.registerTrustCalls(mux)
 	wire.MetaAccess.Handle(mux, s.access)
 	wire.MetaReimpose.Handle(mux, s.reimpose)
@@ -105,8 +106,8 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 		return &wire.Empty{}, nil
 	})
 	wire.MetaNote.Handle(mux, func(ctx context.Context, conn *rpc.Conn, note *wire.AuditNote) (*wire.Empty, error) {
-		if len(note.Action) > maxNoteBytes {
-			return nil, rpc.Errorf(rpc.Invalid, "a note of %d bytes is over the limit of %d", len(note.Action), maxNoteBytes)
+		if size := len(note.Action) + max(0, len(note.Id)-wire.IDSize); size > maxNoteBytes {
+			return nil, rpc.Errorf(rpc.Invalid, "a note of %d bytes is over the limit of %d", size, maxNoteBytes)
 		}
 		_, err := s.decide(ctx, conn, &wire.ControlCommand{Note: note})
 		return &wire.Empty{}, err
@@ -234,6 +235,11 @@ func (s *Server) watch(ctx context.Context, _ *rpc.Conn, request *wire.WatchRequ
 		}
 	}
 	return readControl(ctx, s, changes)
+}
+
+func (s *Server) tryChange(ctx context.Context, conn *rpc.Conn, change *wire.Change) (*wire.Empty, error) {
+	command := &wire.ControlCommand{Format: s.controlFormat(), TimeNs: s.now().UnixNano(), Actor: conn.Peer().Name, Change: change}
+	return readControl(ctx, s, func(r kv.Reader) (*wire.Empty, error) { return &wire.Empty{}, control.Try(r, command) })
 }
 
 func (s *Server) change(ctx context.Context, conn *rpc.Conn, change *wire.Change) (*wire.ChangeReply, error) {

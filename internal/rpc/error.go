@@ -79,10 +79,17 @@ func errorFrame(call uint32, err error) Frame {
 // notServed ends the answer to an unknown method. Earlier releases send the same words, and no code of its own.
 const notServed = " is not served here"
 
+const needUpgrading = "the servers need upgrading for this"
+
+// IsNotServed reports whether a call failed because the server is of an earlier release, which lacks the method.
+func IsNotServed(err error) bool {
+	return CodeOf(err) == Invalid && strings.HasPrefix(AsError(err).Message, needUpgrading)
+}
+
 // explainNotServed says what to do about a server that lacks a method.
 func explainNotServed(e *Error, from identity.Peer) *Error {
 	if e.Code == Invalid && from.Role != identity.Device && strings.HasPrefix(e.Message, "method ") && strings.HasSuffix(e.Message, notServed) {
-		e.Message = fmt.Sprintf("the servers need upgrading for this: %s is of an earlier release, and lacks %s", from, strings.TrimSuffix(e.Message, notServed))
+		e.Message = fmt.Sprintf(needUpgrading+": %s is of an earlier release, and lacks %s", from, strings.TrimSuffix(e.Message, notServed))
 	}
 	return e
 }

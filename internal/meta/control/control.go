@@ -11,7 +11,7 @@
 //	g device 0 folder   Grant
 //	m folder device     a member's permission
 //	c version           the devices whose access that version changed
-//	x id                the ChangeReply, for a retry
+//	x id                the ChangeReply, for a retry; a note's is empty
 //	a version           AuditEntry
 //	i number            Incident
 //	j device 0 ordinal  the number of one of the device's incidents
@@ -118,6 +118,21 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 	kv.Save(tx, kv.Table(stateTag), m.state)
 	return m.Result, nil
 }
+
+// Try returns what Apply would refuse, and changes nothing.
+func Try(r kv.Reader, command *wire.ControlCommand) error {
+	result, err := Apply(unwritten{r}, command)
+	if err != nil {
+		return err
+	}
+	return result.Refusal
+}
+
+// unwritten serves for a change, which decides everything before it writes.
+type unwritten struct{ kv.Reader }
+
+func (unwritten) Set(_, _ []byte) {}
+func (unwritten) Delete([]byte)   {}
 
 type machine struct {
 	*Result

@@ -106,6 +106,17 @@ func TestARetriedChangeIsNotAppliedAgain(t *testing.T) {
 	require.Len(t, audit.Entries, 1)
 }
 
+func TestACopyOfANoteIsNotLogged(t *testing.T) {
+	g := newGroup(t)
+	for range 2 {
+		g.apply(&wire.ControlCommand{Note: &wire.AuditNote{Action: "rewind", Id: []byte("once")}})
+	}
+	audit, err := Audit(g, &wire.ListRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"rewind"}, audit.Entries[0].Actions)
+	require.NotEqual(t, []string{"rewind"}, audit.Entries[1].Actions)
+}
+
 func TestABulkChangeIsSplitAndListedInPages(t *testing.T) {
 	g := newGroup(t)
 	const devices = wire.MaxChangeItems/2 + 500

@@ -40,6 +40,12 @@ func listFrozen(r kv.Reader, alarms *wire.Alarms) {
 }
 
 func (m *machine) note(note *wire.AuditNote) {
+	if key := kv.Table(replyTag).Raw(note.Id); m.command.Format >= UpkeepFormat && len(note.Id) != 0 {
+		if kv.Get(m.tx, key) != nil {
+			return
+		}
+		m.tx.Set(key, []byte{byte(m.command.Format)})
+	}
 	var changed []string
 	if m.command.Format >= 2 && note.Device != "" {
 		changed = []string{note.Device}

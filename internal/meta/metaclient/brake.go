@@ -22,6 +22,5 @@ func (c *Client) Stops(ctx context.Context, shard uint32, devices ...string) (*w
 
 // NoteAbout is Note that also has a device ask again about its deferred work.
 func (c *Client) NoteAbout(ctx context.Context, device, action string) error {
-	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaNote, &wire.AuditNote{Action: action, Device: device})
-	return err
+	return c.Record(ctx, &wire.AuditNote{Action: action, Device: device})
 }

@@ -57,11 +57,16 @@ func (c *Client) ReportSightings(ctx context.Context, report *wire.Sightings) er
 }
 
 // Change applies an administrator's edit, drawing its id if it has none. One of
-// over wire.MaxChangeItems is applied in parts, each whole or not at all.
+// over wire.MaxChangeItems is applied in parts, once a trial has found nothing in it to refuse.
 func (c *Client) Change(ctx context.Context, change *wire.Change) (*wire.ChangeReply, error) {
 	if len(change.Id) == 0 {
 		change = change.CloneVT()
 		change.Id = newID()
+	}
+	for _, trial := range change.Trials() {
+		if _, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaTryChange, trial); err != nil && !rpc.IsNotServed(err) {
+			return nil, err
+		}
 	}
 	whole, done := &wire.ChangeReply{}, 0
 	for _, part := range change.Split() {
@@ -83,6 +88,8 @@ func (c *Client) Note(ctx context.Context, action string) error {
 
 // Record is Note, for an action that devices are to hear of.
 func (c *Client) Record(ctx context.Context, note *wire.AuditNote) error {
+	note = note.CloneVT()
+	note.Id = newID()
 	_, err := call(ctx, c, wire.ControlGroup, bulk, wire.MetaNote, note)
 	return err
 }
