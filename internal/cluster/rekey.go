@@ -20,7 +20,7 @@ func (a *Admin) Rekey(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	client := a.Dialer.Client(server.Address, identity.Role(server.Role), nil)
+	client := a.Dialer.To(name).Client(server.Address, identity.Role(server.Role), nil)
 	defer client.Close()
 	keys, err := wire.ServerDrawKey.Do(ctx, client, &wire.Empty{})
 	switch {
@@ -28,9 +28,8 @@ func (a *Admin) Rekey(ctx context.Context, name string) error {
 		return fmt.Errorf("the server %s has to be upgraded first", name)
 	case err != nil:
 		return fmt.Errorf("the server %s cannot draw a new key: %w", name, err)
-	case keys.Server != name:
-		return fmt.Errorf("another server, which calls itself %q, is at %s", keys.Server, server.Address)
 	}
+	keys.Server = name // The handshake has shown it, whatever the reply says.
 	if err := a.changeTrust(ctx, &wire.TrustChange{KeyChange: keys}); err != nil {
 		return err
 	}

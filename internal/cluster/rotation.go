@@ -68,11 +68,11 @@ func (a *Admin) askServers(ctx context.Context, m *wire.ClusterMap) []serverProg
 		asking.Go(func() {
 			p := &answers[i]
 			var conn *rpc.Conn
-			if conn, p.err = a.Dialer.Dial(ctx, server.Address, identity.Role(server.Role), nil); p.err != nil {
+			if conn, p.err = a.Dialer.To(server.Name).Dial(ctx, server.Address, identity.Role(server.Role), nil); p.err != nil {
 				return
 			}
 			defer conn.Close()
-			if p.peer = conn.Peer(); p.peer.Name != server.Name || !m.ServerList().Includes(p.peer) {
+			if p.peer = conn.Peer(); !m.ServerList().Includes(p.peer) {
 				p.err = fmt.Errorf("another server, which calls itself %s, is at %s", p.peer.Name, server.Address)
 				return
 			}

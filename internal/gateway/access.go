@@ -177,8 +177,9 @@ func (s *Server) watchControl() {
 			continue
 		}
 		m := s.meta.Map()
-		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion()}
-		moved := s.adoptMap(m)
+		signedVersion, relisted := s.adoptSigned(reply.Gateways)
+		request = &wire.WatchRequest{AfterVersion: reply.Version, MapVersion: m.GetVersion(), SignedVersion: signedVersion}
+		moved := s.adoptMap(m) || relisted
 		if reply.EverythingChanged {
 			s.roster.proposals.withdraw()
 		}

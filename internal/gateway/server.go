@@ -79,6 +79,7 @@ type Server struct {
 	address  string           // This gateway's, unless the map lacks it.
 	gateways []string         // The addresses that devices are told of.
 	listed   *wire.ClusterMap // Whom devices may take for a gateway.
+	signed   *wire.SignedList // The same, in the authority's word.
 	draining atomic.Bool
 	// blockless says that it is cut off from block servers that another gateway reaches.
 	blockless atomic.Bool
@@ -179,11 +180,8 @@ func (s *Server) Ready() error {
 // adoptMap follows new shards and gateways, and reports whether devices should hear of it.
 func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 	var others []string
-	addresses, listed, draining := m.Addresses(identity.Gateway), &wire.ClusterMap{Version: m.GetVersion(), Trust: m.GetTrust().ForDevices()}, false
+	addresses, listed, draining := m.Addresses(identity.Gateway), m.ForDevices(), false
 	for _, server := range m.GetServers() {
-		if server.Role == "gateway" {
-			listed.Servers = append(listed.Servers, &wire.Server{Name: server.Name, Role: server.Role, PublicKey: server.PublicKey, NextKey: server.NextKey})
-		}
 		if server.Role == "gateway" && server.Name != s.cfg.Name {
 			others = append(others, server.Address)
 		}
@@ -206,6 +204,16 @@ func (s *Server) adoptMap(m *wire.ClusterMap) bool {
 	s.address, s.gateways, s.listed = m.Server(s.cfg.Name).GetAddress(), addresses, listed
 	s.draining.Store(draining && len(addresses) > 0)
 	return changed
+}
+
+// adoptSigned keeps a list, if there is one. It returns the version of the one kept, and whether devices should hear of it.
+func (s *Server) adoptSigned(signed *wire.SignedList) (version uint64, changed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was := s.signed.Map()
+	s.signed = cmp.Or(signed, s.signed)
+	now := s.signed.Map()
+	return now.GetVersion(), !slices.EqualFunc(now.GetServers(), was.GetServers(), (*wire.Server).EqualVT) || !now.GetTrust().EqualVT(was.GetTrust())
 }
 
 // shardOf returns nil for a folder id that no shard could have issued.

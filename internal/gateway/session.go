@@ -167,7 +167,7 @@ func (c *session) count(extra bool) {
 func (c *session) welcome() {
 	s := c.server
 	s.mu.RLock()
-	gateways, listed := s.gateways, s.listed
+	gateways, listed, signed := s.gateways, s.listed, s.signed
 	s.mu.RUnlock()
 	c.mu.Lock() // An older welcome must not overtake a newer one.
 	defer c.mu.Unlock()
@@ -175,7 +175,7 @@ func (c *session) welcome() {
 	if a == nil || a.refusal != nil || c.hello.Load() == nil || c.owesRestrictions(a) {
 		return
 	}
-	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a.isLike(c.welcomed)}
+	welcome := &wire.Welcome{Grants: a.grants, Gateways: gateways, Listed: listed, Signed: signed, TimeNs: s.cfg.Clock().UnixNano(), SameAccess: a.isLike(c.welcomed)}
 	welcome.Restrictions = a.restrictions
 	c.welcomed = a
 	wire.DeviceWelcome.Insist(c.conn, welcome)

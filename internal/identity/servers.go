@@ -15,7 +15,8 @@ import (
 type ServerList struct {
 	Version uint64         `json:"version"`
 	Servers []ListedServer `json:"servers"`
-	Only    Role           `json:"only,omitempty"` // If set, it says nothing of other roles.
+	Only    Role           `json:"only,omitempty"`   // If set, it says nothing of other roles.
+	Signed  bool           `json:"signed,omitempty"` // By the authority, so that no list which is not may follow it.
 	Trust
 }
 

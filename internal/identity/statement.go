@@ -1,6 +1,10 @@
 package identity
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"slices"
+)
 
 // statement sets what an authority says apart from its certificates, which begin otherwise.
 func statement(subject string, text []byte) []byte {
@@ -15,4 +19,22 @@ func (a *Authority) Attest(subject string, text []byte) (signature []byte) {
 // Attested reports whether this very authority signed a text. An earlier one's key may have been stolen.
 func (a *Authority) Attested(subject string, text, signature []byte) bool {
 	return ed25519.Verify(PublicKey(a.key), statement(subject, text), signature)
+}
+
+// Attested reports whether a text was signed by the last of some authorities, which must be the holder's or follow from them.
+// None means the first alone.
+func (c *Credentials) Attested(authorities [][]byte, subject string, text, signature []byte) bool {
+	known := c.held.Load().authorities
+	named, err := x509.ParseCertificates(slices.Concat(authorities...))
+	if len(authorities) == 0 {
+		named = known[:1]
+	}
+	if err == nil {
+		known, err = known.extendTo(named)
+	}
+	if err != nil {
+		return false
+	}
+	key, is := known.newest().PublicKey.(ed25519.PublicKey)
+	return is && ed25519.Verify(key, statement(subject, text), signature)
 }

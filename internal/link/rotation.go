@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -32,6 +33,21 @@ func (n *connection) greet(ctx context.Context) error {
 		}
 	}
 	return n.hello(ctx)
+}
+
+// confirmGateways takes only the authority's word for who has been removed, or one gateway could shut out the others for good.
+// A gateway's own word serves until the first signed list, since devices may be upgraded before the servers.
+func confirmGateways(credentials *identity.Credentials, welcome *wire.Welcome) {
+	listed := welcome.Signed.Map()
+	signed := listed != nil && credentials.Attested(listed.Trust.GetAuthorities(), wire.ListSubject, welcome.Signed.List, welcome.Signed.Signature)
+	if !signed {
+		listed = welcome.Listed
+	}
+	if signed || listed != nil && !credentials.Known().Signed {
+		list := listed.ServerList()
+		list.Only, list.Signed = identity.Gateway, signed
+		credentials.ConfirmServers(list, welcome.Gateways)
+	}
 }
 
 func (n *connection) noteRotation(welcome *wire.Welcome) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"vouch/internal/blockcodec"
-	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/stack"
 	"vouch/internal/wire"
@@ -141,11 +140,7 @@ func (c *Client) applyWelcome() {
 	}
 	c.current.welcome = nil
 	c.gateways = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.cfg.Gateways, welcome.Gateways))))
-	if welcome.Listed != nil {
-		list := welcome.Listed.ServerList()
-		list.Only = identity.Gateway
-		c.cfg.Dialer.Credentials.ConfirmServers(list, welcome.Gateways)
-	}
+	confirmGateways(c.cfg.Dialer.Credentials, welcome)
 	c.current.noteRotation(welcome)
 	c.restored = c.current.terms.restored
 	c.renew(c.current)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -219,7 +220,7 @@ func (s *Server) decideAs(ctx context.Context, actor string, command *wire.Contr
 	return result, result.Refusal
 }
 
-func (s *Server) watch(ctx context.Context, _ *rpc.Conn, request *wire.WatchRequest) (*wire.WatchReply, error) {
+func (s *Server) watch(ctx context.Context, conn *rpc.Conn, request *wire.WatchRequest) (*wire.WatchReply, error) {
 	changes := func(r kv.Reader) (*wire.WatchReply, error) { return control.Changes(r, request) }
 	wait, cancel := context.WithTimeout(ctx, wire.WatchWait)
 	defer cancel()
@@ -234,7 +235,11 @@ func (s *Server) watch(ctx context.Context, _ *rpc.Conn, request *wire.WatchRequ
 		case <-wait.Done():
 		}
 	}
-	return readControl(ctx, s, changes)
+	reply, err := readControl(ctx, s, changes)
+	if m := cmp.Or(reply.GetMap(), s.peers.Map()); err == nil && conn.Peer().Role == identity.Gateway && m.GetVersion() != request.SignedVersion {
+		reply.Gateways = s.signGateways(m)
+	}
+	return reply, err
 }
 
 func (s *Server) tryChange(ctx context.Context, conn *rpc.Conn, change *wire.Change) (*wire.Empty, error) {

@@ -51,6 +51,16 @@ func (s *Server) keyAndList() (*identity.Authority, identity.ServerList, error) 
 	return key, list, err
 }
 
+// signGateways keeps a gateway from turning devices against the others. It returns nil until this server has the map's key.
+func (s *Server) signGateways(m *wire.ClusterMap) *wire.SignedList {
+	key, err := s.keys.TakenUp()
+	if err != nil || key.Number() != int(m.GetTrust().Authority()) {
+		return nil
+	}
+	list, _ := m.ForDevices().MarshalVT() // Cannot fail.
+	return &wire.SignedList{List: list, Signature: key.Attest(wire.ListSubject, list)}
+}
+
 // renew needs no majority, since a metadata server may need its certificate before there can be one.
 // Signing from an old list is harmless: whoever has been removed is refused by their key.
 func (s *Server) renew(_ context.Context, conn *rpc.Conn, _ *wire.Empty) (*wire.CertificateReply, error) {
@@ -159,10 +169,10 @@ func (s *Server) askMetas(ctx context.Context, m *wire.ClusterMap, ask func(cont
 		}
 		asked++
 		asking.Go(func() {
-			conn, err := s.cfg.Dialer.Dial(ctx, server.Address, identity.Meta, nil)
+			conn, err := s.cfg.Dialer.To(server.Name).Dial(ctx, server.Address, identity.Meta, nil)
 			if err == nil {
 				defer conn.Close()
-				if err = errors.New("another server is at its address"); conn.Peer().Name == server.Name && m.ServerList().Includes(conn.Peer()) {
+				if err = errors.New("a server with another key is at its address"); m.ServerList().Includes(conn.Peer()) {
 					err = ask(ctx, conn)
 				}
 			}

@@ -24,6 +24,29 @@ func (m *ClusterMap) Server(name string) *Server {
 	return nil
 }
 
+// ForDevices returns all that devices are told of the map: its gateways, by name and key, and its authorities.
+func (m *ClusterMap) ForDevices() *ClusterMap {
+	listed := &ClusterMap{Version: m.GetVersion(), Trust: m.GetTrust().ForDevices()}
+	for _, server := range m.GetServers() {
+		if server.Role == string(identity.Gateway) {
+			listed.Servers = append(listed.Servers, &Server{Name: server.Name, Role: server.Role, PublicKey: server.PublicKey, NextKey: server.NextKey})
+		}
+	}
+	return listed
+}
+
+// ListSubject is what the signature of a SignedList is about.
+const ListSubject = "gateways 1"
+
+// Map returns the list without checking its signature, or nil.
+func (s *SignedList) Map() *ClusterMap {
+	listed := &ClusterMap{}
+	if s == nil || listed.UnmarshalVT(s.List) != nil {
+		return nil
+	}
+	return listed
+}
+
 // ServerList returns whose certificates the map vouches for.
 func (m *ClusterMap) ServerList() identity.ServerList {
 	list := identity.ServerList{Version: m.GetVersion(), Trust: m.GetTrust().listed()}

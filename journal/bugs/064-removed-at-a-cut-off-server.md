@@ -13,9 +13,11 @@ It tells its peers that it is full, not that it is down, so that an outage of th
 
 **Cost.** `fsck`, `gc` and backups count such a server as unreachable. Repair pauses while the control group has no leader.
 
-**Left.** A gateway's list of the others is not signed.
+**The list of gateways.** One gateway could tell a device that all the others had been removed. The control group's leader now signs the list, and a device that has had a signed one takes no other.
+Until then it takes a gateway's word, because devices may be upgraded first. The leader signs without waiting for its settings disk, since gateways' leases come by the same call.
+An old signed list can be shown again, but shuts out nobody who joined later. It costs a signature for each gateway and version of the map, and a check for each welcome.
 
-An upgraded cluster admits holders of the old signing key until its first rotation, and no program can end that by itself. The release that gave every administrator that key recorded nothing of who they were,
+**Left.** An upgraded cluster admits holders of the old signing key until its first rotation, and no program can end that by itself. The release that gave every administrator that key recorded nothing of who they were,
 so a thief and an administrator who has yet to run a command show the same things. Someone has to name those who stay, which is `authority rotate --keep`.
 
-**Tests.** `TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus`, which no longer reads as a gateway during the cut; `TestAServerThatWouldNotHearOfARemovalServesNoGateway`; `TestBlockServersThatReachNoMetadataServerGoThroughGateways`.
+**Tests.** `TestAServerThatWouldNotHearOfARemovalTellsAdministratorsOnlyItsStatus`, which no longer reads as a gateway during the cut; `TestAServerThatWouldNotHearOfARemovalServesNoGateway`; `TestBlockServersThatReachNoMetadataServerGoThroughGateways`; `TestOnlyTheAuthorityCanTurnADeviceAgainstAGateway`.
