@@ -195,7 +195,13 @@ func TestNoRevisionHasTheTimeOfOneWrongClock(t *testing.T) {
 	c := newCluster(t, 1)
 	folder := c.newFolder("shared")
 	for i, skew := range []time.Duration{365 * day, 0, -day, day, 0} {
-		c.shardLeader().skew.Store(int64(skew))
+		leader := c.shardLeader()
+		for _, n := range c.nodes {
+			if n != leader { // It may have led before, and only one clock is to be wrong.
+				n.skew.Store(0)
+			}
+		}
+		leader.skew.Store(int64(skew))
 		outcome := c.commit(folder, create(fmt.Sprint("f", i), "x"))
 		history, err := c.gateway.History(c.ctx, &wire.HistoryRequest{Folder: folder, Revision: outcome.Revision})
 		require.NoError(t, err)
