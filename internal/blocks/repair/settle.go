@@ -80,12 +80,12 @@ func (r *Repairer) settle(ctx context.Context, keys []wire.BlockKey, patient boo
 		exposed = i
 	}
 	this.spread(ctx, blocks[:exposed], false)
-	this.spread(ctx, blocks[exposed:], !this.draining())
+	this.spread(ctx, blocks[exposed:], !r.drains(this.layout))
 	return this.owed, cmp.Or(this.handOver(ctx, blocks), ctx.Err())
 }
 
-func (r round) draining() bool {
-	return r.layout.Map.Server(r.cfg.Name).GetState() == wire.Server_DRAINING
+func (r *Repairer) drains(layout *placement.Layout) bool {
+	return layout.Map.Server(r.cfg.Name).GetState() == wire.Server_DRAINING
 }
 
 // withoutGarbage leaves out what the others may have collected while this server was away. Its own copy waits for
@@ -97,7 +97,7 @@ func (r round) withoutGarbage(ctx context.Context, blocks []*block) []*block {
 			short = append(short, pack.Block{Key: b.key, Stamp: b.Stamp})
 		}
 	}
-	if len(short) == 0 || r.cfg.Collectable == nil || r.draining() {
+	if len(short) == 0 || r.cfg.Collectable == nil || r.drains(r.layout) {
 		return blocks
 	}
 	garbage := r.cfg.Collectable(ctx, short)

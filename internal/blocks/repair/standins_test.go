@@ -1,11 +1,13 @@
 package repair
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/blocks/pack"
 	"vouch/internal/blocks/placement"
 	"vouch/internal/wire"
 )
@@ -52,6 +54,22 @@ func TestADrainEndsBesideAFullServer(t *testing.T) {
 	for _, key := range keys {
 		require.Len(t, s.othersWith(key), 3)
 	}
+}
+
+func TestADrainMovesTheCopiesThatItTookForOthers(t *testing.T) {
+	s := newScene(t, "abcde")
+	s.full = "b"
+	var anywhere []pack.Block
+	for i := range 500 {
+		data := fmt.Append(nil, i)
+		anywhere = append(anywhere, pack.Block{Key: wire.BlockKey{Folder: 1, Hash: wire.Sum(data)}, Data: data})
+	}
+	_, err := s.repairer.cfg.Store.Put(anywhere)
+	require.NoError(t, err)
+	s.work()
+	s.changeMap(func(m *wire.ClusterMap) { m.Servers[0].State = wire.Server_DRAINING })
+	s.work()
+	require.Zero(t, len(s.localKeys()))
 }
 
 func TestADrainKeepsWhatTooFewOthersCanTake(t *testing.T) {

@@ -111,6 +111,7 @@ func (r *Repairer) finishSweep(failed bool) {
 }
 
 // followMap marks the partitions whose homes or stand-ins have changed.
+// A draining server marks all, since it may have stood in where no map would put it.
 func (r *Repairer) followMap(layout *placement.Layout) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -118,9 +119,12 @@ func (r *Repairer) followMap(layout *placement.Layout) {
 	if r.swept = layout; slices.EqualFunc(before.Servers, layout.Servers, (*wire.Server).EqualVT) {
 		return
 	}
-	canTake := r.takersLocked("")
+	canTake, least := r.takersLocked(""), byte(0)
+	if r.drains(layout) {
+		least = moved
+	}
 	for _, p := range r.occupied() {
-		r.unswept.raise(p, urgencyOfChange(before, layout, p, canTake))
+		r.unswept.raise(p, max(least, urgencyOfChange(before, layout, p, canTake)))
 	}
 	for _, p := range r.peers {
 		p.replaced = false // Its stand-ins may have changed too.
