@@ -41,3 +41,15 @@ A late write-ahead log is not looked for: copies of live databases would all be 
 **Cost.** A pass over the open files for each database that is copied. A transaction that spills after the header was copied is not seen.
 
 **Test.** `TestACopyOfADatabaseHereThatIsInMidTransactionIsHeld`.
+
+## That fix outlived the recovery
+
+**Found by** CI.
+
+**How it showed.** A crashed database was copied with its journal, and SQLite recovered the copy. It never reached the colleague, whose `sqlite3` made an empty one. Without the journal, the copy took two `accept`s.
+
+**Cause.** The copy is held as a draft, since its source is. The mark that it lacks a journal stayed on that draft, and passed to the save that SQLite or `accept` made of it.
+
+**Fix.** The mark ends with the hold, unless an append ended that. It costs nothing.
+
+**Test.** `TestSQLiteReleasesTheCopyOfADatabaseThatItRecovers`, `TestOneAcceptReleasesTheCopyOfAHeldDatabase`.

@@ -115,6 +115,19 @@ func TestSQLiteReleasesTheCopyOfADatabaseThatItRecovers(t *testing.T) {
 	require.Equal(t, "ok kept 1", sql(t, b, "rows copy/app.db"))
 }
 
+func TestOneAcceptReleasesTheCopyOfAHeldDatabase(t *testing.T) {
+	need(t, "sqlite3", "python3")
+	bed, a, b := pair(t)
+	sql(t, a, `fill app.db delete; crash app.db`)
+	bed.Sync()
+	sh(t, a, `cp app.db copy.db`)
+	bed.Sync()
+	require.NoFileExists(t, b.Path("copy.db"))
+	a.Run("accept", a.Path("copy.db")).OK()
+	bed.Sync()
+	require.FileExists(t, b.Path("copy.db"))
+}
+
 func TestAnFsyncedSaveSurvivesThoughIdleChildrenInheritedIt(t *testing.T) {
 	need(t, "python3")
 	if testbed.AsUser() {

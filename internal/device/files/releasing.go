@@ -144,7 +144,7 @@ func (c *Core) noteFinished(n *node, w *work, version *content.Version, stored *
 		saved := &database.File{Bytes: database.ReaderFunc(read), Size: int64(stored.Content.Size), Inode: n.inode}
 		c.copies.NoteSave(saved, w.opener, c.cfg.Stopwatch())
 	}
-	stored.NeedsJournal = w.lacksJournal
+	stored.NeedsJournal = w.lacksJournal && (w.Held == "" || w.Appended) // Any other hold was ended by SQLite, or by a person.
 	if e := c.entryOf(n); w.Appended && e != nil {
 		stored.Resumed = true
 		c.notify(c.path(e), "it was unfinished, and was released when the same program came back and appended to it. Check it where the two parts meet; `vouch log` marks the revision")
