@@ -1,0 +1,20 @@
+# Fresh seeds
+
+CI plays fixed seeds. These are the runs of seeds that nobody had seen, on one 32-core machine, with the failed ones too.
+
+## The independent check
+
+Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of runnable threads, since other tests ran beside most of them.
+
+| Seeds | Commit | Load | Result |
+|---|---|---|---|
+| 8101 to 8105 | Just before `ed04e858` | | All passed |
+| 8201 to 8212 | About `5ec2ce4b` | 95 to 130 | 9 passed. 8202: a new file that waited for ignore rules lost its name. 8208: a needless second conflict copy. 8209: a silent overwrite |
+
+## The campaign
+
+`vouch-sim campaign --seed N --faults 100000`.
+
+| Seed | Commit | Result |
+|---|---|---|
+| 120000000 | `e77eb7e5` | Stopped from outside at 90,425 faults, with no violation printed |
