@@ -85,3 +85,22 @@ func TestADeletionOutlastsARestoreThatLeftNothingToSendAndThenANewerOne(t *testi
 		known.Fails(t, "is back", fault)
 	})
 }
+
+func TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		strike := s.disaster(a)
+		a.mkdir("partial")
+		a.write("partial/frames", "all")
+		a.wait()
+		a.rename("partial", "shot")
+		a.wait()
+		strike()
+		connectInTurn(a)
+		var fault error
+		if story := s.story(); slices.Index(story, "shot/") < slices.Index(story, "frames=all") {
+			fault = errors.New("the directory showed first")
+		}
+		known.Fails(t, "showed first", fault)
+	})
+}

@@ -157,6 +157,23 @@ func TestWorkIsSentAgainInTheOrderInWhichItWasSaved(t *testing.T) {
 	})
 }
 
+func TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		strike := s.disaster(ana)
+		for _, step := range []func(){
+			func() { ana.write("working", "job") }, func() { ana.write("frames", "many frames") }, func() { ana.rename("working", "done") },
+		} {
+			step()
+			ana.wait()
+			time.Sleep(time.Minute)
+		}
+		strike()
+		connectInTurn(ana)
+		require.Equal(t, []string{"frames=many frames", "done=job"}, s.story())
+	})
+}
+
 func TestWorkIsSentAgainAfterEachRestoreFromAnOlderBackup(t *testing.T) {
 	for seed := range uint64(30) {
 		inBubble(t, func(t *testing.T, s *servers) {

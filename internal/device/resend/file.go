@@ -82,7 +82,7 @@ func (f *File) Remaining(w Work) Work {
 		return Work{}
 	}
 	w.Revision, w.Seq, w.TimeNs, w.Deleted, w.WroteSeq = f.asOf(f.base), f.base.Seq, f.base.TimeNs, false, min(w.WroteSeq, f.base.Seq)
-	w.MovedSeq = min(w.MovedSeq, f.base.Seq)
+	w.MovedSeq, w.SavedNs = min(w.MovedSeq, f.base.Seq), f.base.SavedNs
 	return w
 }
 
@@ -128,6 +128,7 @@ type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
 	relaysMove, relaysContent                       bool
+	marks                                           bool // It takes its move's turn, and not its content's.
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool
 }

@@ -33,7 +33,7 @@ type Step struct {
 	Op   *wire.Op
 	From *wire.Place   // The place that it frees, if any.
 	Base *wire.Content // What the servers have of the file.
-	// TimeNs is when the work was first committed, by the servers' clock.
+	// TimeNs is when the work was saved, by the servers' clock.
 	TimeNs int64
 	// Half is Work.Half, for a deletion.
 	Half bool
@@ -64,6 +64,7 @@ func Make(files []*File, tree Tree) Plan {
 	for _, directory := range tree.Used {
 		p.need(directory)
 	}
+	p.findMarkers()
 	emptiedLate, wanted := p.emptiedByMoves(), p.wantedPlaces()
 	doomed := p.sorted(func(c *change) bool { return c.deletes }, func(c *change) int { return -p.doomedAbove(c) })
 	early := map[uint64]bool{} // It is in the way, or in a directory that is.
@@ -189,10 +190,26 @@ func (p *planner) sorted(keep func(*change) bool, rank func(*change) int) []*cha
 
 // turn is a change's position in the lost log. A later move or touch does not put content behind what was saved after it.
 func (c *change) turn() uint64 {
-	if c.creates || c.writes {
+	switch {
+	case c.marks:
+		return c.Work.MovedSeq
+	case c.creates || c.writes:
 		return cmp.Or(c.Work.WroteSeq, c.Work.Seq)
 	}
 	return c.Work.Seq
+}
+
+// findMarkers finds the files that were renamed after a larger one had been saved. Each is sent once, under its last name,
+// and so either too soon or too late. Of two files, the smaller is the one that may vouch for the other.
+func (p *planner) findMarkers() {
+	var larger []*change // Those that come later, nearest last.
+	for _, c := range slices.Backward(p.sorted(func(c *change) bool { return c.creates || c.writes }, func(*change) int { return 0 })) {
+		for len(larger) > 0 && larger[len(larger)-1].Last.Content.GetSize() <= c.Last.Content.GetSize() {
+			larger = larger[:len(larger)-1]
+		}
+		c.marks = c.Last.Kind != wire.Kind_DIRECTORY && len(larger) > 0 && larger[len(larger)-1].Work.WroteSeq < c.Work.MovedSeq
+		larger = append(larger, c)
+	}
 }
 
 func (p *planner) bringBack(c *change) {
@@ -231,7 +248,7 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		Id: opID(c.Work.Revision[:], step), Verb: verb, File: c.ID, Parent: p.parent(c), Kind: cmp.Or(c.Last, c.head).Kind, Place: place,
 		VersionControl: c.Work.VersionControl,
 	}
-	s := Step{Op: op, Base: c.Base(), TimeNs: c.Work.TimeNs, Half: c.Work.Half}
+	s := Step{Op: op, Base: c.Base(), TimeNs: cmp.Or(c.Work.SavedNs, c.Work.TimeNs), Half: c.Work.Half}
 	switch verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
 		if op.Attributes, op.Content = c.Last.Attributes, c.Last.Content; verb == wire.Op_CREATE {

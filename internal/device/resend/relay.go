@@ -23,7 +23,8 @@ func (w Work) Relaying(before, r *wire.Revision) Work {
 			w.Mover = xxh3.HashString(r.Device)
 		}
 	case alive(before) && !before.Place.EqualVT(r.Place) && r.ConflictOf == 0:
-		if w.Seq, w.TimeNs, w.Place, w.Mover = r.Seq, r.TimeNs, sum(r.Place), xxh3.HashString(r.Device); w.Content == 0 {
+		w.Seq, w.TimeNs, w.SavedNs = r.Seq, r.TimeNs, r.SavedNs
+		if w.Place, w.Mover = sum(r.Place), xxh3.HashString(r.Device); w.Content == 0 {
 			w.Revision = wire.ID(r.Id)
 		}
 	}

@@ -31,6 +31,7 @@ type Work struct {
 	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 	MovedSeq uint64 // The position at which Place was taken. Earlier releases did not store it.
 	Mover    uint64 // A sum of the name of who took it, in work that is relayed.
+	SavedNs  int64  // When the latest was saved, if that was before TimeNs.
 }
 
 // Encode returns what the index stores, which is nothing for none.
@@ -58,7 +59,7 @@ func (w Work) After(before, r *wire.Revision) Work {
 	if before != nil && !bytes.Equal(before.Id, w.Revision[:]) {
 		w.BuiltOn = wire.ID(before.Id)
 	}
-	w.Revision, w.Seq, w.TimeNs, w.Deleted = wire.ID(r.Id), r.Seq, r.TimeNs, r.Deleted
+	w.Revision, w.Seq, w.TimeNs, w.SavedNs, w.Deleted = wire.ID(r.Id), r.Seq, r.TimeNs, r.SavedNs, r.Deleted
 	if before == nil || contentSum(before) != contentSum(r) {
 		if r.WroteContent() || r.Kind == wire.Kind_DIRECTORY {
 			w.Content, w.WroteSeq = contentSum(r), r.Seq
@@ -81,7 +82,7 @@ func (w Work) Took(place *wire.Place) bool { return w.Place == sum(place) }
 func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 	if w.Seq < taker.Seq {
 		w.Revision = wire.ID(opID(binary.BigEndian.AppendUint64(taker.Revision[:], file), 0))
-		w.Seq, w.TimeNs, w.BuiltOn = taker.Seq, taker.TimeNs, wire.ID{}
+		w.Seq, w.TimeNs, w.SavedNs, w.BuiltOn = taker.Seq, taker.TimeNs, taker.SavedNs, wire.ID{}
 	}
 	if w.Deleted = last == nil; !w.Deleted {
 		w.Place = sum(last.Place)

@@ -24,7 +24,11 @@ func (w *writer) saveTime(op *wire.Op) int64 {
 	if w.format < 4 || w.sentNs == 0 || op.SavedNs == 0 || age < promptAge {
 		return w.timeNs
 	}
-	claimed, contact := w.timeNs-int64(age), max(op.ContactNs, w.earliestWith(op.SavedAfter))
+	had := op.SavedAfter
+	if w.format >= 5 && op.Crossed { // It was saved in another history, and its position only says which moves it has seen.
+		had = 0
+	}
+	claimed, contact := w.timeNs-int64(age), max(op.ContactNs, w.earliestWith(had))
 	if claimed < contact-int64(clockSlack) {
 		return w.timeNs
 	}
