@@ -101,7 +101,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 			}
 		}
 		if op.VersionControl {
-			sweep = nil
+			_, sweep = w.sweep(sweep, op, false)
 			continue
 		}
 		e := brake.Event{File: file, Deletes: op.Verb == wire.Op_DELETE, DatedNs: op.SavedNs}
@@ -141,7 +141,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 // A directory's times change with each removal in it, and say nothing.
 func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (leading, after *wire.Sweep) {
 	empties := op.GetVerb() == wire.Op_WRITE && op.Content != nil && op.Content.Size == 0
-	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !w.rewinds(op)
+	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !op.GetVersionControl() && !w.rewinds(op)
 	if w.format < 5 || op == nil || before == nil && !removes {
 		return nil, nil
 	}

@@ -94,6 +94,26 @@ func TestRemovalsAmongOtherSavesAreReportedAsEarlierHarm(t *testing.T) {
 	}
 }
 
+func TestRemovalsBeforeAChangeByVersionControlAreReportedAsEarlierHarm(t *testing.T) {
+	w := brakeWorld(t)
+	for i := range 60 {
+		w.commit("dev2", w.create(w.place(fmt.Sprint("mine", i)), "1"))
+	}
+	w.mark()
+	for i := range 60 {
+		w.now = w.now.Add(time.Millisecond)
+		op := w.on(w.at(fmt.Sprint("mine", i)), wire.Op_DELETE)
+		op.VersionControl = i == 59
+		w.commit("dev2", op)
+	}
+	require.Equal(t, wire.Braked, w.looking("dev2", 0, w.deletions()...))
+	stop := w.decide(&wire.BrakeRequest{Verb: wire.BrakeRequest_DISCARDED}).Stop
+	_, grave := brake.Earlier(stop)
+	require.True(t, grave)
+	w.undo("dev2", stop.FirstNs-1)
+	require.Equal(t, "1", w.tree()["mine0"])
+}
+
 func TestCuttingAThirdOfAColleaguesTextDestroysIt(t *testing.T) {
 	for size, want := range map[uint64]string{80: "", 55: wire.Braked} {
 		w := brakeWorld(t)
