@@ -180,7 +180,7 @@ func (d *Device) release(ctx context.Context, request *wire.BrakeRequest) (Decis
 		return Decision{}, err
 	}
 	if stop != nil && request.Verb == wire.BrakeRequest_DISCARDED {
-		d.core.NoteDiscarded(request.Folder, stop.LastNs)
+		d.core.NoteStopEnded(request.Folder, stop.LastNs)
 	}
 	d.core.Released(request.Folder)
 	decision := d.decisionOn(stop)
@@ -204,7 +204,7 @@ type listening struct {
 }
 
 func (l listening) Defer(folder uint64, deferral *wire.Deferral) {
-	if l.Core.Defer(folder, deferral); deferral.Reason == wire.Discard || deferral.Reason == wire.Braked && l.LastDiscarded(folder) != 0 {
+	if l.Core.Defer(folder, deferral); deferral.Reason == wire.Discard || deferral.Reason == wire.Braked {
 		select {
 		case l.orders <- folder:
 		default: // It comes again with the folder's next try, as one that fails does.
@@ -230,11 +230,12 @@ func (d *Device) obeyDiscards(ctx context.Context) {
 }
 
 // obeyDiscard asks whether the order stands, since it may have been waiting while it was carried out.
-// A restore can bring back a stop whose work is gone. What is queued then is later work.
+// A stop that a restore has brought back is ended again, and the brake judges what is queued afresh.
 func (d *Device) obeyDiscard(ctx context.Context, folder files.Subscription) {
 	stop, _ := d.stopIn(ctx, folder.Folder)
-	if stop != nil && stop.LastNs == d.core.LastDiscarded(folder.Folder) {
+	if stop != nil && d.core.IsPastStop(folder.Folder, stop.LastNs) {
 		if _, err := d.syncer.Brake(ctx, &wire.BrakeRequest{Folder: folder.Folder, Verb: wire.BrakeRequest_DISCARDED, StopNs: stop.LastNs}); err == nil {
+			d.core.NoteStopEnded(folder.Folder, stop.LastNs)
 			d.core.Released(folder.Folder)
 		}
 		return

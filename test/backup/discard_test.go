@@ -60,6 +60,43 @@ func TestARestoredStopTakesNoLaterWork(t *testing.T) {
 	}
 }
 
+func TestARestoredOrderTakesNoLaterWorkThoughAnotherStopFollowed(t *testing.T) {
+	t.Parallel()
+	for _, decision := range []string{"discard", "approve"} {
+		t.Run(decision, func(t *testing.T) {
+			t.Parallel()
+			bed, sick := stopped(t)
+			archive := t.TempDir()
+			take(bed, archive)
+			bed.RunAdmin("device", decision, sick.Name).OK()
+			awaitRelease(t, sick)
+			sick.Write("later", "good work")
+			for i := range 30 {
+				bed.Device(1).Write(fmt.Sprint("more", i), "theirs")
+			}
+			bed.Sync()
+			for i := range 30 {
+				require.NoError(t, os.Remove(sick.Path(fmt.Sprint("more", i))))
+			}
+			sick.Run("wait").Fails(1, "brake")
+			bed.RunAdmin("device", "discard", sick.Name).OK()
+			awaitRelease(t, sick)
+			bed.Sync()
+
+			beginRestore(t, bed, archive)
+			bed.RunAdmin("restore", "load", archive).OK()
+			bed.RunAdmin("folder", "threshold", "shared", "default").OK() // So that what was approved passes.
+			bed.RunAdmin("device", "discard", sick.Name).OK()
+			bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+			bed.Restart("gateway1")
+			require.Eventually(t, func() bool { return bed.RunAdmin("device", "discard", sick.Name, "shared").Code == 1 }, testbed.Patience, 100*time.Millisecond)
+			awaitRelease(t, sick)
+			bed.Sync()
+			require.Equal(t, "good work", bed.Device(1).Read("later"))
+		})
+	}
+}
+
 func TestARestoredOrderToDiscardIsObeyed(t *testing.T) {
 	t.Parallel()
 	bed, sick := stopped(t)

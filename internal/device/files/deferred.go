@@ -44,25 +44,6 @@ func (c *Core) recallDeferral(f *folder) {
 	}
 }
 
-const discardedTable table = 'D' // folder → when the last stop began that a discard ended
-
-// NoteDiscarded records the stop that a discard has ended.
-func (c *Core) NoteDiscarded(folder uint64, stopNs int64) {
-	c.locked(func() {
-		c.index.Put(discardedTable.in(c.folderWithID(folder)), appendParts(nil, []uint64{uint64(stopNs)}))
-	})
-}
-
-// LastDiscarded returns that, or zero.
-func (c *Core) LastDiscarded(folder uint64) (stopNs int64) {
-	c.locked(func() {
-		if value := c.index.Get(discardedTable.in(c.folderWithID(folder))); value != nil {
-			stopNs = int64(lastPart(value))
-		}
-	})
-	return stopNs
-}
-
 // RetryDeferred has every resting folder ask again.
 func (c *Core) RetryDeferred() {
 	c.locked(func() {

@@ -50,6 +50,7 @@ const (
 	patternsTable  table = 'P' // folder → the last good bytes of its list of files that lock
 	deferralTable  table = 'B' // folder → the wire.Deferral that it last met, if a discard may answer that
 	withdrawnTable table = 'Y' // folder, op's id: discarded, and the servers have yet to hear of that
+	unbrakedTable  table = 'D' // folder → a restore's number, and the time up to which every stop was then over
 	notedTable     table = 'N' // → the serial of the last waiting.Note
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )

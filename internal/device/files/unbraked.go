@@ -1,0 +1,27 @@
+package files
+
+// A restore can bring back a stop that has since been ended, and an order to discard with it. What is
+// queued then is later work. Only the device can tell, so it remembers how far it is past the brake.
+
+// noteUnbraked records that every stop up to a time of the servers' is over.
+func (c *Core) noteUnbraked(f *folder, untilNs int64) {
+	c.index.Put(unbrakedTable.in(f), appendParts(nil, []uint64{f.restored, uint64(untilNs)}))
+}
+
+// NoteStopEnded records that the stop which began at a time is over.
+func (c *Core) NoteStopEnded(folder uint64, stopNs int64) {
+	c.locked(func() { c.noteUnbraked(c.folderWithID(folder), stopNs) })
+}
+
+// IsPastStop reports whether the stop which began at a time has been over. Times are
+// compared only across a restore, so that a clock that steps back releases no new stop.
+func (c *Core) IsPastStop(folder uint64, stopNs int64) (is bool) {
+	c.locked(func() {
+		f := c.folderWithID(folder)
+		if value := c.index.Get(unbrakedTable.in(f)); value != nil {
+			restored, untilNs := decodeCount(value[:8]), int64(lastPart(value))
+			is = stopNs == untilNs || stopNs < untilNs && restored != f.restored
+		}
+	})
+	return is
+}
