@@ -87,6 +87,7 @@ func (s *Server) recallActivity(ctx context.Context) {
 func (m *shardMachine) recall(ctx context.Context, id, head uint64) (*activity.Tally, error) {
 	const page = 1024
 	var tally activity.Tally
+	commit := &wire.FolderCommit{Folder: id} // It is judged as a whole, as it was when it applied.
 	for after, since := uint64(0), countedSince(m.server.now()); ; {
 		began := time.Now()
 		entries, err := view(m.server, m.id, func(r kv.Reader) ([]*wire.LogEntry, error) {
@@ -94,7 +95,11 @@ func (m *shardMachine) recall(ctx context.Context, id, head uint64) (*activity.T
 		})
 		for _, entry := range entries {
 			if after = entry.Revision.Seq; entry.Revision.TimeNs >= since {
-				tally.Count(&wire.FolderCommit{Folder: id, Revisions: []*wire.Revision{entry.Revision}, VersionControl: entry.VersionControl})
+				commit.Revisions, commit.VersionControl = append(commit.Revisions, entry.Revision), commit.VersionControl || entry.VersionControl
+			}
+			if !entry.Continues {
+				tally.Count(commit)
+				commit = &wire.FolderCommit{Folder: id}
 			}
 		}
 		if !clock.Sleep(ctx, time.Since(began)) || len(entries) < page {

@@ -10,3 +10,6 @@ func (s *Server) StoredRunningNs(shard uint32) (ns int64, hosted bool) {
 	defer m.mu.Unlock()
 	return m.running.storedNs, true
 }
+
+// CommandFormat is the format that a shard's next command would have.
+func (s *Server) CommandFormat(shard uint32) uint32 { return s.commandFormat(shard) }

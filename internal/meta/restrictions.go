@@ -32,6 +32,7 @@ func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.Signed
 	}
 	list := &wire.Restrictions{}
 	if !key.Attested(restrictionsSubject, kept.Restrictions, kept.Signature) || list.UnmarshalVT(kept.Restrictions) != nil {
+		s.cfg.Logger.Warn("a device's list of restrictions is from before a rotation, or damaged: repeat any removal, freeze or revocation that came after the backup")
 		return nil, rpc.Errorf(rpc.Invalid, "those restrictions are damaged, or from before a rotation")
 	}
 	list, err = readControl(ctx, s, func(r kv.Reader) (*wire.Restrictions, error) { return control.Forgotten(r, list) })

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -49,4 +50,23 @@ func TestRacingMovesThatTogetherGoTooDeepBothStand(t *testing.T) {
 		fault = errors.New(outcome.Reason)
 	}
 	known.Fails(t, "levels deep", fault)
+}
+
+func TestARewindFindsItsMomentAfterMostClocksHaveJumped(t *testing.T) {
+	w := newWorld(t)
+	w.put("doc", "first")
+	w.put("other", "1") // The search by time then starts at the next entry.
+	w.now = w.now.Add(day)
+	w.put("during the jump", "1")
+	w.now = w.now.Add(-day + time.Minute)
+	w.apply(w.write(w.at("doc"), "good"))
+	moment := w.now.Add(time.Minute)
+	w.now = w.now.Add(time.Hour)
+	w.apply(w.write(w.at("doc"), "bad"))
+	w.rewind(&wire.RewindRequest{ToTimeNs: moment.UnixNano()})
+	var fault error
+	if got := w.tree(); got["doc"] != "good" || got["during the jump"] == "" {
+		fault = fmt.Errorf("it undid work from before the moment: %v", got)
+	}
+	known.Fails(t, "before the moment", fault)
 }
