@@ -38,7 +38,7 @@ now starts its reader before the writer, so that it still tests the comparison o
 
 **Fix.** A held file that was read and is then deleted leaves its size and a hash of its two ends (`held.Removed`). A save that matches is held, if it is of the reader's job, or both are version control. A loop's commands count as its reads.
 
-**Cost.** The last 64 are remembered, and only until the client restarts.
+**Cost.** The last 64 are remembered.
 
 **Test.** `TestAHeldFileThatComesBackFromAStashIsHeld`.
 
@@ -58,3 +58,16 @@ now starts its reader before the writer, so that it still tests the comparison o
 
 **Left.** A copy in an ignored directory that is moved back leaves, as one from outside the mount does: holding it there, unreported, would hold all that a build makes of it. A copy of a file whose writer is
 still running leaves, as a copy of a live log must. `gzip` of a held file deletes it for others, as `rm` would, and history keeps the good revision.
+`TestAHeldFileThatPassesThroughAnIgnoredNameStays` is marked for the first.
+
+## A stash that outlasts the client
+
+**Found by** a model testing the client: `git stash`, a restart, and `git stash pop` published the half.
+
+**Cause.** `held.Removed` was only in memory.
+
+**Fix.** Those that version control has read are kept in the index.
+
+**Cost.** One new row, of up to 1 KiB, which an older client ignores. A lost index forgets them.
+
+**Test.** `TestAStashedHeldFileComesBackHeldAfterARestart`.

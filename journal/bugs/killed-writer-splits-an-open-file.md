@@ -13,3 +13,13 @@
 **Cost.** The `flock` case needs `accept`, as the killed writer's bytes are in the file. Its script expects them to be taken back, and so still fails; no line is lost, and there is no conflict copy.
 
 **Test.** `TestAKilledWriterDoesNotPartAnotherFromItsFile` and `TestLMDBGoesOnSyncingAfterAWriterIsKilled`.
+
+## A reader did not release LMDB
+
+**Found by** a model checking the manual, which says that the next program to open and close the database releases it.
+
+**Cause.** A draft is judged again only when a handle that could write to it ends, and a reader opens the data read-only.
+
+**Fix.** Even a reader opens the lock table for writing, so its close has the held draft judged again. It costs nothing.
+
+**Test.** `TestAReaderReleasesLMDBAfterItsWriterIsKilled`, `TestReadingLMDBChangesNothing`.

@@ -15,7 +15,7 @@ since they end when they are done. By behaviour, a renderer that makes a directo
 an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
 Keeping back what waited at a crash was left out: every interrupted copy would need `accept`, fsynced files included.
 
-**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` for what is open.
+**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
 
 ## With extended attributes
 

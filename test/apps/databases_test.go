@@ -285,6 +285,13 @@ print(*(int(env.begin().get(b"n")) for env in envs))`
 	eventually(t, "the lock tables are closed", func() bool { return b.Status().Open == 0 })
 	require.Len(t, requireUntroubled(t, bed), 5)
 	require.Equal(t, "201 201", sh(t, a, "/usr/bin/python3 -c '"+read+"'"))
+
+	sh(t, a, `/usr/bin/python3 -c 'import lmdb, os; txn = lmdb.open("env").begin(write=True); txn.put(b"n", b"7"); txn.commit(); os.kill(os.getpid(), 9)' || true`)
+	bed.Sync()
+	require.Equal(t, "7 201", sh(t, a, "/usr/bin/python3 -c '"+read+"'"))
+	eventually(t, "the reader has released it", func() bool { return a.Status().Held+a.Status().Open == 0 })
+	requireUntroubled(t, bed)
+	require.Equal(t, "7 201", sh(t, b, "/usr/bin/python3 -c '"+read+"'"))
 }
 
 func TestCommitsLeftInALogSyncUnlessTheirProgramWasKilled(t *testing.T) {

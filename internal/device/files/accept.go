@@ -103,6 +103,7 @@ func (c *Core) accept(n *node) (err error) {
 		if w := n.work; w != nil {
 			if w.draft != nil && !w.ending {
 				c.removed.Forget(w.draft.Size(), c.sampleOf(w.draft))
+				c.saveRemoved()
 			}
 			return
 		}

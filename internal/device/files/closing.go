@@ -151,6 +151,7 @@ func (c *Core) endHandle(number Handle, h *handle, verdict finished.Verdict) {
 	n := h.node
 	c.dropHandle(number)
 	c.applyLeftLog(h, verdict)
+	c.releaseOnceRead(h, verdict)
 	ends := n.work != nil && c.noteRelease(h, verdict)
 	if !ends {
 		c.letGo(n)

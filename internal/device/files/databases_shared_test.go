@@ -45,6 +45,25 @@ func TestLMDBGoesOnSyncingAfterAWriterIsKilled(t *testing.T) {
 	})
 }
 
+func TestAReaderReleasesLMDBAfterItsWriterIsKilled(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		const magic = "\xde\xc0\xef\xbe"
+		a, b := s.join("a"), s.join("b")
+		a.write("data.mdb", magic+"....")
+		writer, reader := a.program(), a.program()
+		table := writer.open("lock.mdb", os.O_RDWR|os.O_CREATE).write(magic)
+		writer.open("data.mdb", os.O_RDWR).seek(4).write("ok").die()
+		table.die()
+		settle(a, b)
+		require.Equal(t, magic+"....", b.read("data.mdb"))
+		data, table := reader.open("data.mdb", os.O_RDONLY), reader.open("lock.mdb", os.O_RDWR|os.O_CREATE).write(magic)
+		data.close()
+		table.closeAndExit(0)
+		time.Sleep(time.Minute)
+		require.Equal(t, magic+"ok..", b.read("data.mdb"))
+	})
+}
+
 func TestAPowerCutInACheckpointKeepsTheLog(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		old, log := databaseHeader+noise(1, 8192), "\x37\x7f\x06\x82"+strings.Repeat("\x00", 28)+"commits"

@@ -124,6 +124,16 @@ func (c *Core) isWorkingCopy(e *file) bool {
 	return born.unique && !c.parent(e).Ignored && c.match(e, e.Place) != sharing.Current
 }
 
+func (c *Core) saveRemoved() {
+	switch k, value := removedTable.key(), c.removed.Encode(); {
+	case bytes.Equal(c.index.Get(k), value):
+	case value == nil:
+		c.index.Delete(k)
+	default:
+		c.index.Put(k, value)
+	}
+}
+
 // sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file.
 func (c *Core) sampleOf(d *content.Draft) func() uint64 {
 	return func() uint64 {

@@ -58,6 +58,7 @@ func (c *Core) asideOf(e *file) *entry.Aside {
 func (c *Core) dropWork(n *node) {
 	if w := n.work; n.orphan != nil && w.draft != nil {
 		c.removed.Note(&w.Record, w.draft.Size(), c.sampleOf(w.draft))
+		c.saveRemoved()
 	}
 	aside := new(entry.Aside)
 	switch noted := c.index.Get(asideTable.key(n.work.Id)); {

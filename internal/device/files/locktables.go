@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"vouch/internal/device/database"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
 	"vouch/internal/wire"
 )
 
@@ -26,6 +28,21 @@ func (c *Core) forgetLocks(n *node) bool {
 		c.revert(n).Discard()
 	}
 	return true
+}
+
+// releaseOnceRead ends the hold of a database as another program closes its lock table, which even a reader opens for writing.
+func (c *Core) releaseOnceRead(h *handle, verdict finished.Verdict) {
+	table := c.entryOf(h.node)
+	if table == nil || !h.writable() || verdict.Outcome != finished.Finished {
+		return
+	}
+	e := c.ownerAt(table.folder, table.Place)
+	if e == nil || e.Draft.GetHeld() == "" || e.Draft.Recovery != entry.Recovery_JOURNALED || !ask(c, e.folder, table.Place, database.Directory.IsLockTable) {
+		return
+	}
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.opener != h.opener && !n.openForWriting() {
+		c.review(func() { _ = c.conclude(n, false) }) // If that fails, it is set aside.
+	}
 }
 
 // saveEmpty gives an entry a save with no bytes. Two devices that make one never conflict.

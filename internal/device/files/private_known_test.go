@@ -9,6 +9,37 @@ import (
 	"vouch/internal/testbed/known"
 )
 
+func TestAFileThatIsUnpackedAsTheClientIsKilledStays(t *testing.T) {
+	var fault error
+	inBubble(t, func(_ *testing.T, s *servers) {
+		a := s.join("a")
+		tar := a.tool("tar")
+		tar.write("key", "secret")
+		time.Sleep(time.Second)
+		a.crash() // Its rules never come.
+		if a.wait(); slices.Contains(s.story(), "key=secret") {
+			fault = errors.New("it was published")
+		}
+	})
+	known.Fails(t, "it was published", fault)
+}
+
+func TestAHeldFileThatPassesThroughAnIgnoredNameStays(t *testing.T) {
+	var fault error
+	inBubble(t, func(_ *testing.T, s *servers) {
+		a, _ := withSecrets(s)
+		a.program().open("doc", overwrite).write("half").closeAndExit(1)
+		a.wait()
+		cp := a.program()
+		cp.open("copy.key", overwrite).write(cp.read("doc")).closeAndExit(0)
+		a.rename("copy.key", "back")
+		if a.wait(); slices.Contains(s.story(), "back=half") {
+			fault = errors.New("it was published")
+		}
+	})
+	known.Fails(t, "it was published", fault)
+}
+
 func TestAFileThatIsUnpackedLongBeforeItsRulesStays(t *testing.T) {
 	var fault error
 	inBubble(t, func(_ *testing.T, s *servers) {

@@ -38,7 +38,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.removeOldMarkers()
 	c.loadFolders()
 	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
-	c.recordedBytes = c.storedBytes
+	c.recordedBytes, c.removed = c.storedBytes, held.DecodeRemoved(c.index.Get(removedTable.key()))
 	c.doubt(condition, len(recovered) > 0)
 	c.loadRecording(condition != index.Sound)
 	for _, f := range c.all {

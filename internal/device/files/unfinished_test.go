@@ -183,6 +183,25 @@ func TestAScratchFileThatIsMadeFromAHeldOneMayBeDeletedWhileItIsOpen(t *testing.
 	})
 }
 
+func TestAStashedHeldFileComesBackHeldAfterARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.program().open("doc", overwrite).write("half").closeAndExit(1)
+		a.wait()
+		stash := a.tool("git").read("doc")
+		a.remove("doc")
+		a.startAgain()
+		a.tool("git").open("doc", overwrite).write(stash).closeAndExit(0)
+		a.wait()
+		require.Empty(t, s.story())
+		require.NoError(t, a.Accept("shared/doc"))
+		a.startAgain()
+		a.tool("git").open("other", overwrite).write(stash).closeAndExit(0)
+		a.wait()
+		require.Equal(t, []string{"doc=half", "other=half"}, s.story())
+	})
+}
+
 func TestAHeldFilesBytesMadeAfreshAreNoCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

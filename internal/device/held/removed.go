@@ -1,6 +1,11 @@
 package held
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+
+	"vouch/internal/device/finished"
+)
 
 // Removed are the held files that were read and then deleted. Their bytes may come back, as from git's stash.
 type Removed []removed
@@ -41,4 +46,23 @@ func (s *Removed) Forget(size int64, sample func() uint64) {
 
 func isVersioned(readers []Program) bool {
 	return slices.ContainsFunc(readers, func(p Program) bool { return p.IsVersionControl })
+}
+
+// Encode keeps those that version control has read, since a stash outlasts the client.
+func (s *Removed) Encode() (data []byte) {
+	for _, r := range *s {
+		if isVersioned(r.readers) {
+			data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, uint64(r.size)), r.sample)
+		}
+	}
+	return data
+}
+
+// DecodeRemoved undoes Encode.
+func DecodeRemoved(data []byte) (s Removed) {
+	readers := []Program{{Line: []finished.ID{0}, IsVersionControl: true}}
+	for ; len(data) >= 16; data = data[16:] {
+		s = append(s, removed{int64(binary.BigEndian.Uint64(data)), binary.BigEndian.Uint64(data[8:]), readers})
+	}
+	return s
 }
