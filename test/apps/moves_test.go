@@ -1,15 +1,18 @@
 package apps
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -51,6 +54,29 @@ func TestAPathFollowsAMoveOutOfABusyDirectory(t *testing.T) {
 		path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", project.Fd()))
 		return strings.HasSuffix(path, "/quiet/project")
 	})
+}
+
+func TestAWorkingDirectoryKeepsItsPathWhileItsOldOneIsAskedFor(t *testing.T) {
+	bed, a, b := pair(t)
+	sh(t, a, "mkdir here")
+	bed.Sync()
+	inside := open(t, a, "here", os.O_RDONLY) // The kernel names it as it does a working directory.
+	var lost atomic.Bool
+	stop := hammer(t, 1, func(int) {
+		_, _ = os.Stat(a.Path("here"))
+		if path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", inside.Fd())); strings.HasSuffix(path, " (deleted)") {
+			lost.Store(true)
+		}
+	})
+	for i := 0; i < 5 && !lost.Load(); i++ {
+		sh(t, b, []string{"mv here there", "mv there here"}[i%2])
+		bed.Sync()
+	}
+	var fault error
+	if stop(); lost.Load() {
+		fault = errors.New("it had no path for a moment")
+	}
+	known.Races(t, "no path", fault)
 }
 
 func TestARenameIsRefusedOrLasts(t *testing.T) {
