@@ -35,15 +35,14 @@ func (c *Core) meet(program *seen.Program, e *file) {
 	}
 }
 
-// noteSuccessor has a file that was made here be built on a colleague's content that left its path, whoever made it.
+// noteSuccessor has a file that was made here count as a colleague's if it may be made from theirs, which left its path unread.
 func (c *Core) noteSuccessor(program *seen.Program, e *file) {
 	if entry.VersionOf(e.Saved).Theirs != 0 {
 		return
 	}
 	isUnsent := e.Unsent != nil && e.Unsent.Parent == nil && !bytes.Equal(e.Agreed.GetParent(), noRevision)
-	if theirs := program.Succeeds(c.targetOf(e), isUnsent); theirs != 0 {
-		e.Saved.BuiltOn = uint64(theirs)
-		c.saveQuietly(e)
+	if program.Succeeds(c.targetOf(e), isUnsent) {
+		c.markAsTheirs(e)
 	}
 }
 

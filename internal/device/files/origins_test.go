@@ -90,3 +90,10 @@ func TestAFileThatLeavesAndComesBackStillHoldsTheColleaguesContent(t *testing.T)
 		}
 	}
 }
+
+func TestAStaleProgramsNewFileAtTheOldPathDoesNotMakeItCurrent(t *testing.T) {
+	eachPlay(t, map[string]string{
+		"moved over theirs":    "w d/A|mv d/A d/C||w d/A;mv d/A d/C||w d/C",
+		"and their later move": "w d/A|mv d/A d/C||w d/A|mv d/C d/A|w d/A",
+	}, requireTurnsKeepUnread)
+}

@@ -191,3 +191,24 @@ func TestASaveThatMovesTheFileOverItsLastBackupIsStillBuiltOnIt(t *testing.T) {
 		require.Equal(t, []string{"*.ignored\n", "67", "mine"}, contents(requireSame(a, b)))
 	})
 }
+
+func TestAChildWhoseSaveWasStaleStaysSoWhenItsParentReads(t *testing.T) {
+	for _, save := range []string{"w d/A", "w d/A.tmp;mv d/A.tmp d/A", "mv d/A d/A~;w d/A;rm d/A~"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, _ := stage(s, "|")
+			parent := a.as(newEditor())
+			editor := parent.child()
+			parent.read("d/A")
+			b.play("u d/A")
+			settle(b, a)
+			for range 2 {
+				editor.play(save)
+				time.Sleep(time.Minute)
+				require.Equal(t, unread, parent.read("d/A"), save)
+			}
+			require.Len(t, b.Conflicts(), 1, save)
+			editor.play("r d/A;w d/A")
+			require.Equal(t, "step 1 of a", requireSame(a, b)["d/A"], save)
+		})
+	}
+}

@@ -26,28 +26,32 @@ func (p *Program) BuildsOn(path uint64) (theirs Sum, arrived int64) {
 	return 0, 0
 }
 
-// Succeeds runs before p meets a file that was made here. If p, or an earlier reader, knew another file at its path and
-// missed a colleague's content in that, this one may be made from it. It is then built on that content, which is returned.
+// Succeeds runs before p meets a file that was made here. If p, or an earlier reader, knew another file at its path and missed
+// a colleague's content in that, this one may be made from it. Its own content then counts as the colleague's: to say
+// that it is built on theirs would make its writer current on that. Whoever knows this file, or had read theirs, may replace it.
 // isUnsent says that its last save is yet to be sent, and is not stale: a stale one is built on nothing.
-func (p *Program) Succeeds(t Target, isUnsent bool) (theirs Sum) {
+func (p *Program) Succeeds(t Target, isUnsent bool) bool {
 	sent, _ := p.table.ownSaves.Peek(t.File)
 	if t.Theirs != 0 || !isUnsent && sent.Content != t.Content {
-		return 0
+		return false
 	}
 	informant, _ := p.informant(Target{Path: t.Path})
 	traces, _ := p.table.traces.Peek(t.Path)
-	theirs = informant.missed(t)
+	theirs := informant.missed(t)
 	for _, old := range traces {
 		theirs = cmp.Or(theirs, old.reader.missed(t))
 	}
 	if theirs == 0 {
-		return 0
+		return false
 	}
-	if sent.Content == t.Content {
-		p.table.Sent(t.File, Version{t.Content, theirs})
+	p.table.Relabel(t.File, t.Version)
+	t.Theirs = t.Content
+	for _, q := range p.table.programs {
+		if d := q.byPath[t.Path]; d != nil && d.File != t.File && d.covers(Version{theirs, theirs}, Replace) {
+			q.put(t, recordOf(t, d.Source))
+		}
 	}
-	p.table.relabel(t.File, t.Version, theirs)
-	return theirs
+	return true
 }
 
 // missed returns the colleague's content that came, unread, to the file that p knew at the target's path, and has left it here.
@@ -68,15 +72,12 @@ func (p *Program) missed(t Target) Sum {
 // Relabel hears that a file's content is about to count as a colleague's, since they have moved it.
 // That is for those who know another file by its new path. Whoever could replace this one still can.
 func (t *Table) Relabel(file uint64, v Version) {
-	if v.Theirs != v.Content {
-		t.relabel(file, v, v.Content)
+	if v.Theirs == v.Content {
+		return
 	}
-}
-
-func (t *Table) relabel(file uint64, v Version, theirs Sum) {
 	for _, p := range t.programs {
 		if d := p.byFile[file]; d != nil && (v.Theirs == 0 || d.covers(v, Replace)) {
-			d.Theirs = theirs
+			d.Theirs = v.Content
 			t.log(p.recordEntry(d))
 		}
 	}

@@ -150,16 +150,17 @@ func (p *Program) Glance(t Target) {
 func (p *Program) Unread(t Target, known Record) { p.put(t, known) }
 
 // Save records that p has made one target of another, which has no content if the name was free.
-// The save is its informant's, who may read again and hand it more. A new file is its own too.
+// The save is its informant's, who may read again and hand it more. A new file is its own too,
+// and so is a stale save, whose text it may still hold when its informant has moved on.
 // A shell keeps no document, so it has not known a file that it only wrote.
 func (p *Program) Save(replaced, saved Target) {
 	p.noteMade(replaced, saved)
 	informant, old := p.informant(replaced)
-	r := recordOf(saved, old.Source)
+	r, isOwn := recordOf(saved, old.Source), replaced.Content == 0 || p.Stale(replaced, Replace)
 	if informant != nil {
 		informant.put(saved, r)
 	}
-	if r.Source = BySaving; (informant == nil || informant != p && replaced.Content == 0) && !p.isShell() {
+	if r.Source = BySaving; (informant == nil || informant != p && isOwn) && !p.isShell() {
 		p.put(saved, r)
 	}
 }
