@@ -14,6 +14,6 @@ that old revision of the file. Deleting the file, or moving another over it, onc
 
 **Rejected.** Treating only the rename specially leaves the other commands. Refusing to delete the file fails ordinary work. Keeping the stand-in in memory loses it at the next start or connection.
 
-**Cost.** Who deletes or moves only the partial file offline gives everyone the stand-in as a new file, and a deleted one comes back once. No bytes are copied. Writing over the file in place still sends the stand-in to history, as any save does with the revision before.
+**Cost.** Who deletes or moves only the partial file offline gives everyone the stand-in as a new file, and a deleted one comes back once. No bytes are copied. Writing over the file in place sends the stand-in to history, and [is a conflict copy](a-failed-reading-counted-as-one.md).
 
 **Tests.** `TestWorkOnTheLastWholeRevisionDoesNotReplaceTheNewest`, `TestTheLastWholeRevisionOutlivesItsFileOnceSeen`, `…KeepsItsNameOnceSeen` and `…GoesWithItsFileIfNobodySawIt`. `…FollowsItsFile` demanded the fault, and now deletes both names.

@@ -64,6 +64,7 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 }
 
 func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testing.T) {
+	need(t, "python3")
 	const filter, apart = "sed s/first/mine/ ", "set -m; "
 	const slowly, finish = "mkfifo $OUTSIDE/read $OUTSIDE/go; " + filter + "d/f | { read x; echo >$OUTSIDE/read; read <$OUTSIDE/go; ", "echo >$OUTSIDE/go; wait"
 	for name, c := range map[string]struct{ before, after, want string }{
@@ -77,6 +78,7 @@ func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testi
 		"appended to":          {apart + filter + "d/f | tr -d '\\n' >sorted; echo >>sorted", "mv sorted d/f", keptBeside},
 		"patched":              {apart + "sed s/first/fine/ d/f >x; printf m | dd status=none conv=notrunc of=x", "mv x d/f", keptBeside},
 		"piped back":           {apart + "cp d/f x", "cat x | " + filter + ">d/f", keptBeside},
+		"by one that closes":   {apart + "cp d/f x", "cat x | " + filter + "| python3 -c 'import os; t = os.read(0, 99); os.close(0); os.write(1, t)' >d/f", keptBeside},
 		"piped on, and moved":  {apart + "cp d/f x; cat x | " + filter + ">y", "mv y d/f", keptBeside},
 		"by way of xargs":      {apart + "echo d/f | xargs " + filter + "| cat >sorted", "mv sorted d/f", keptBeside},
 		"a variable, by find":  {"v=$(find d -name f -exec " + filter + "{} +)", "echo $v >d/f", keptBeside},

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/order"
+	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
 
@@ -53,7 +54,23 @@ func (c *Core) goBack(e *file) {
 	}
 	c.invalidate(e, e.Place)
 	e.Saved, e.Earlier = whole, e.Earlier[:slices.Index(e.Earlier, whole)]
+	if copied := c.copyShowing(e); copied != nil && c.nextStep(copied) != plan.GoBack {
+		whole.Parent = c.newOpID() // By following that save, what is done to one name would befall the other.
+	}
 	e.Agreed, whole.Parent = &entry.Agreed{Parent: whole.Parent, Place: e.Place}, nil
+}
+
+// copyShowing returns the conflict copy of a file that holds what the file shows in the winner's stead, or nil.
+func (c *Core) copyShowing(e *file) *file {
+	if !e.Alive() || e.Saved == nil || entry.SameContent(e.Saved.Content, e.Remote.Content) {
+		return nil
+	}
+	for _, id := range c.lastParts(conflictTable.in(e.folder)) {
+		if copied := c.get(key{e.folder, id}); copied.exists() && copied.ConflictOf == e.id && copied.Agreed != nil && entry.SameContent(copied.Saved.GetContent(), e.Saved.Content) {
+			return copied
+		}
+	}
+	return nil
 }
 
 // leaveOnDemand gives up the download of what an entry shows.

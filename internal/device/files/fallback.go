@@ -52,6 +52,12 @@ func (c *Core) showsFallback(k key) bool {
 	return !b.dismissed && isComing(e) && e.LastWhole() != nil && c.at(k.folder, b.place) == nil
 }
 
+// hasShownFallback reports whether a file has one that any program has seen.
+func (c *Core) hasShownFallback(e *file) bool {
+	b := c.fallbacks[e.key]
+	return b != nil && b.node != 0 && c.showsFallback(e.key)
+}
+
 // fallbacksIn returns the files whose fallbacks show in a directory.
 func (c *Core) fallbacksIn(directory *file) (stuck []*file) {
 	for k, b := range c.fallbacks {
@@ -119,10 +125,10 @@ func (c *Core) dismissFallback(directory Node, name string) bool {
 // keepFallback runs before a program takes a file from its name. A fallback that any program has seen becomes
 // an ordinary file, since a call on one name must not take another away: it may be meant to take the first one's place.
 func (c *Core) keepFallback(e *file) (wasSeen bool) {
-	b := c.fallbacks[e.key]
-	if b == nil || b.node == 0 || !c.showsFallback(e.key) {
+	if !c.hasShownFallback(e) {
 		return false
 	}
+	b := c.fallbacks[e.key]
 	kept, whole := c.add(key{e.folder, c.newID()}, wire.Kind_FILE), e.LastWhole()
 	kept.Earlier, e.Earlier = e.Earlier[:slices.Index(e.Earlier, whole)], nil
 	for _, stored := range append(kept.Earlier, whole) {

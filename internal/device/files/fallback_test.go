@@ -171,3 +171,45 @@ func TestTheLastWholeRevisionMakesWay(t *testing.T) {
 		})
 	}
 }
+
+func TestNoProgramOverwritesARevisionThatNobodyHereCouldRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := peekedAtAndOffline(s)
+		a.as(newEditor()).read(lastWhole)
+		paster := a.as(newEditor())
+		for _, text := range []string{"first", "mine"} {
+			paster.write("data", text)
+			time.Sleep(time.Hour)
+		}
+		a.connect()
+		require.True(t, requireSame(a, b)["data"] == newData)
+		paster.write("data", "last")
+		got := requireSame(a, b)
+		require.True(t, got["data"] == newData && slices.Contains(contents(got), "last"))
+		require.Len(t, b.Conflicts(), 1)
+	})
+}
+
+func TestAReadingThatFailsLeavesAProgramStale(t *testing.T) {
+	for _, triesAgain := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := peekedAtAndOffline(s)
+			editor := a.as(newEditor())
+			editor.read(lastWhole)
+			file := editor.open("data", os.O_RDONLY)
+			_, err := editor.Read(t.Context(), file.handle, make([]byte, 1<<20), 0)
+			require.NoError(t, err)
+			_, err = file.readAll()
+			require.ErrorIs(t, err, syscall.EIO)
+			time.Sleep(time.Hour)
+			a.connect()
+			if settle(a, b); triesAgain {
+				_, err = file.readAll()
+				require.NoError(t, err)
+			}
+			file.close()
+			editor.write("data", "mine")
+			require.Equal(t, triesAgain, requireSame(a, b)["data"] == "mine")
+		})
+	}
+}

@@ -236,6 +236,9 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 		}
 		c.mu.Lock()
 		replaced := w != nil && w != n.work
+		if r := c.rereadings[h]; r != nil && !replaced && ctx.Err() == nil {
+			r.NoteFailure()
+		}
 		c.mu.Unlock()
 		if !replaced {
 			return 0, content.AsErrno(err)

@@ -80,6 +80,8 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 		}
 		if t := program.AsKnown(c.targetOf(e), c.formerPathsTo(n, e.Place, program)); program.Stale(t, harm) {
 			parent = c.continuation(e.folder, program, t, harm, noRevision)
+		} else if harm == seen.Replace && parent == nil && c.hasShownFallback(e) { // As in keepBothRevisions.
+			parent = noRevision
 		} else if harm != seen.Append {
 			program.Take(t)
 		}
@@ -132,9 +134,24 @@ func (c *Core) wentToCopy(e *file, saved seen.Sum) bool {
 	})
 }
 
+// parentInCopy has a save continue the conflict copy whose bytes a file has gone back to, if it is made from them. program is nil for an append.
+func (c *Core) parentInCopy(program *seen.Program, e *file) []byte {
+	if e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Unsent != nil || len(c.queued[e.key]) > 0 || bytes.Equal(e.Agreed.Parent, noRevision) {
+		return nil
+	}
+	copied := c.copyShowing(e)
+	if copied == nil || e.Saved.Foreign || copied.Unsent != nil || copied.Draft != nil || program != nil && !program.Holds(c.targetOf(e)) {
+		return nil
+	}
+	return copied.Agreed.Parent
+}
+
 // noteSaveBy is noteSave for a save that a program, if any, then knows.
 func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, op, staleParent []byte, known *wire.Content) {
 	defer func() { e.ByVersionControl = e.Unsent != nil && program.IsVersionControl() }()
+	if staleParent == nil {
+		staleParent = c.parentInCopy(program, e)
+	}
 	if program == nil || e.Kind != wire.Kind_FILE {
 		c.noteSave(e, saved, op, staleParent, known)
 		return

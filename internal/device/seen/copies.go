@@ -97,6 +97,12 @@ func (p *Program) isPiped(descriptor int) bool {
 	return strings.HasPrefix(pipe, "pipe:") && pipe != p.starter().descriptors()[descriptor]
 }
 
+// mayBeFed is isPiped for p's input, which it may have closed before it writes, as tr does.
+func (p *Program) mayBeFed() bool {
+	held := p.descriptors()
+	return p.isPiped(standardInput) || len(held) > 0 && held[standardInput] == ""
+}
+
 func (p *Program) outside() (o Outside) {
 	if p.info.Outside != nil {
 		o = p.info.Outside()
@@ -189,5 +195,5 @@ func (old trace) wentInto(m maker) bool {
 func (old trace) mayReach(p *Program, inputs []string) bool {
 	output := old.reader.output
 	return old.isLast && old.reader.batch() == p.batch() &&
-		(len(inputs) > 0 || len(output.To) > 0 || output.IsHidden || output.isPiped && p.isPiped(standardInput))
+		(len(inputs) > 0 || len(output.To) > 0 || output.IsHidden || output.isPiped && p.mayBeFed())
 }

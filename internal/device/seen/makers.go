@@ -60,7 +60,7 @@ func (p *Program) TakeIn(content Sum) {
 
 // pipedInput returns the makers of what was last piped in p's batch, if that may have reached p, and in those that made its input.
 func (p *Program) pipedInput() (m Makers) {
-	if piped, is := p.table.piped.Peek(p.batch()); is && (p.isPiped(standardInput) || p.outside().IsHidden) {
+	if piped, is := p.table.piped.Peek(p.batch()); is && (p.mayBeFed() || p.outside().IsHidden) {
 		m = piped
 	}
 	for _, made := range p.input {

@@ -210,6 +210,12 @@ func (p *Program) HasOnlySaved(t Target) bool {
 	return knows && r.Source == BySaving && r.Revision != (ID{}) && r.Content == t.Content
 }
 
+// Holds reports whether p, or a program that it works for, has read or saved just what the target holds.
+func (p *Program) Holds(t Target) bool {
+	r := p.Known(t)
+	return r.Content == t.Content && (r.Source == ByReading || r.Revision != (ID{}))
+}
+
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
 	p.table.noteLeft(from)

@@ -21,6 +21,7 @@ type Rereading struct {
 	readTo, askedTo int64  // The furthest end of any read, and of one that was surely the program's own.
 	readAt          int64
 	isBackup        bool
+	hasFailed       bool
 }
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
@@ -52,6 +53,14 @@ func (r *Rereading) NoteMappedWrite() {
 	}
 }
 
+// NoteFailure takes the reading back: a program that could not read on keeps the text that it had. Only a read to the end counts after that.
+func (r *Rereading) NoteFailure() {
+	if r.hasFailed = true; !r.isBackup && r.readTo > 0 && r.readTo < r.size {
+		r.program.Unread(r.target, r.known)
+		r.record()
+	}
+}
+
 // NoteSave hears of a save of another file. If that is the program's copy of the target, it was read only for that.
 func (r *Rereading) NoteSave(author *Program, content Sum) {
 	if !r.isBackup && author == r.program && content == r.target.Content {
@@ -60,7 +69,9 @@ func (r *Rereading) NoteSave(author *Program, content Sum) {
 	}
 }
 
-func (r *Rereading) isGlance(end int64) bool { return end < r.size && end <= maxGlance }
+func (r *Rereading) isGlance(end int64) bool {
+	return end < r.size && (end <= maxGlance || r.hasFailed)
+}
 
 func (r *Rereading) record() {
 	switch {

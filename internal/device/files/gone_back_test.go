@@ -1,0 +1,72 @@
+package files_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestANameThatGoesBackToASaveWhichBecameAConflictCopy(t *testing.T) {
+	theirs := noise(1, wire.MaxSmallBytes+1)
+	for name, c := range map[string]struct {
+		play   func(editor, other *member)
+		copies []string
+	}{
+		"is deleted":                 {func(_, other *member) { other.remove("doc") }, []string{"mine"}},
+		"is deleted by its editor":   {func(editor, _ *member) { editor.remove("doc") }, []string{"mine"}},
+		"is replaced unread":         {func(_, other *member) { other.write("doc", "other") }, []string{"mine", "other"}},
+		"is saved again":             {func(editor, _ *member) { editor.write("doc", "more"); editor.write("doc", "most") }, []string{"most"}},
+		"is saved again by a rename": {func(editor, _ *member) { editor.replace("doc", "more") }, []string{"more"}},
+		"is appended to":             {func(_, other *member) { other.open("doc", os.O_WRONLY).seek(4).write("!").close() }, []string{"mine!"}},
+		"is read and patched": {func(_, other *member) {
+			other.read("doc")
+			other.open("doc", os.O_WRONLY).write("f").close()
+		}, []string{"fine"}},
+		"is moved away for a save": {func(editor, _ *member) {
+			editor.read("doc")
+			editor.rename("doc", "doc~")
+			editor.write("doc", "more")
+			editor.remove("doc~")
+		}, []string{"more"}},
+	} {
+		for n := range 4 {
+			isNew, restarts := n&1 == 1, n&2 == 2
+			t.Run(fmt.Sprint(name, ", new ", isNew, ", restart ", restarts), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b, editor := s.join("a"), s.join("b"), newEditor()
+					if !isNew {
+						b.write("doc", "base")
+					}
+					settle(b, a)
+					a.disconnect()
+					a.as(editor).write("doc", "mine")
+					b.write("doc", theirs)
+					b.wait()
+					release := s.withhold(theirs)
+					a.connect()
+					time.Sleep(time.Minute)
+					if a.disconnect(); restarts {
+						a.kill()
+						a.start()
+					}
+					require.Equal(t, []string{"mine", "mine"}, contents(a.as(newEditor()).tree()))
+
+					c.play(a.as(editor), a.as(newEditor()))
+					time.Sleep(time.Minute)
+					release()
+					a.connect()
+					got := requireSame(a, b)
+					require.True(t, got["doc"] == theirs)
+					delete(got, "doc")
+					require.Equal(t, c.copies, contents(got))
+					require.NoError(t, a.Audit())
+				})
+			})
+		}
+	}
+}
