@@ -18,6 +18,8 @@ const (
 	mostStrikes    = 5
 	// silenceStrikes is when even a silent gateway is given until its connection ends.
 	silenceStrikes = 3
+	// longestSpell is how long greetings may be evenly slow before that counts as the link's own pace.
+	longestSpell = 30 * time.Second
 
 	slowCommit   = 500 * time.Millisecond
 	paceInterval = 5 * time.Second
@@ -29,6 +31,27 @@ const (
 type pace struct {
 	quickest time.Duration
 	strikes  int
+
+	// The slow greetings that were accepted since the last quick one.
+	spellBegan time.Time
+	spellBest  time.Duration
+}
+
+// onLink notes an accepted greeting. A laptop may have moved further away, and must not take that for congestion for ever.
+func (p pace) onLink(greeting time.Duration, now time.Time) pace {
+	switch {
+	case greeting < p.quickest+greetingMargin:
+		p.spellBegan = time.Time{}
+	case p.spellBegan.IsZero():
+		p.spellBegan, p.spellBest = now, greeting
+	case now.Sub(p.spellBegan) < longestSpell:
+		p.spellBest = min(p.spellBest, greeting)
+	case (greeting - p.spellBest).Abs() < greetingMargin:
+		p.quickest, p.spellBegan = min(p.spellBest, greeting), time.Time{}
+	default: // Uneven, so congested. The link's pace is judged afresh from here.
+		p.spellBegan, p.spellBest = now, greeting
+	}
+	return p
 }
 
 func (p pace) after(greeting time.Duration, accepted bool) pace {
@@ -75,6 +98,9 @@ func (c *Client) currentPace() pace {
 func (c *Client) timeGreeting(took time.Duration, accepted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if accepted {
+		c.pace = c.pace.onLink(took, time.Now())
+	}
 	c.pace = c.pace.after(took, accepted)
 }
 

@@ -48,9 +48,15 @@ func (c *Client) narrowMain() {
 	}
 }
 
-// stuck reports whether a gateway that is not silent takes over clogTime to answer an empty request.
+// clogLimit allows a far link the round trips in which TCP opens its window, which say nothing of its width.
+func clogLimit(roundTrip time.Duration) time.Duration {
+	const opening = 6
+	return min(max(clogTime, opening*roundTrip), 2*clogTime)
+}
+
+// stuck reports whether a gateway that is not silent takes over clogLimit to answer an empty request.
 func (n *connection) stuck() bool {
-	ctx, cancel := context.WithTimeout(n.Context(), clogTime)
+	ctx, cancel := context.WithTimeout(n.Context(), clogLimit(n.Path().RoundTrip))
 	defer cancel()
 	_, err := wire.GatewayHeads.Do(ctx, n.Conn, &wire.HeadsRequest{})
 	return errors.Is(err, context.DeadlineExceeded) && !n.Silent()

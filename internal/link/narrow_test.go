@@ -66,3 +66,11 @@ func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
 	}
 	require.False(t, <-hellos)
 }
+
+func TestAFarLinkHasTimeToOpenItsWindow(t *testing.T) {
+	const satellite = 600 * time.Millisecond
+	require.Greater(t, clogLimit(satellite), 4*satellite, "the last round of padding takes four round trips")
+	require.Equal(t, clogTime, clogLimit(0), "the path may not be known")
+	require.Equal(t, clogTime, clogLimit(300*time.Millisecond))
+	require.Less(t, clogLimit(time.Minute), greetTimeout/2, "a full queue is no distance")
+}
