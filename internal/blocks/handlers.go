@@ -215,6 +215,8 @@ func (s *Server) status(_ context.Context, current *session, request *wire.Block
 		reply.Problem = s.problem(current)
 	} else if !s.meta.InTouch() {
 		reply.Full = true // It takes no copies for now, and has lost none.
+	} else if trouble := current.store.Trouble(); trouble != nil {
+		reply.Problem = trouble.Error()
 	}
 	return reply, err
 }

@@ -2,7 +2,10 @@ package blocks
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +36,33 @@ func TestServersWhoseDisksTakeNoWritesSaySo(t *testing.T) {
 	require.NoError(t, put(c.nodes[0], "taken"))
 	require.NoError(t, c.nodes[0].running.Ready())
 	c.eventually("two can write", c.client.CheckEnough)
+}
+
+func TestAServerWhoseDiskTakesNoWritesIsStoodInFor(t *testing.T) {
+	c := startCluster(t, 4, func(cfg *Config) { cfg.ReplaceAfter = time.Second })
+	blocks, sick := c.save(40, 1000), c.nodes[0]
+	c.eventually("all are at home", c.settled)
+	put := func(text string) error {
+		current, err := sick.running.join()
+		require.NoError(t, err)
+		defer current.users.Done()
+		_, err = current.store.Put([]pack.Block{{Key: wire.BlockKey{Folder: testFolder, Hash: wire.Sum([]byte(text))}, Data: []byte(text)}})
+		return err
+	}
+	sick.disk.Fail(faultdisk.Failure{Calls: faultdisk.Writes, Under: "packs"})
+	c.eventually("the others hold every block", func() error {
+		require.Error(t, put("refused"))
+		for i, holders := range c.holders(blocks) {
+			if others := slices.DeleteFunc(holders, func(name string) bool { return name == sick.Name }); len(others) < 3 {
+				return fmt.Errorf("block %d is on %v", i, others)
+			}
+		}
+		return nil
+	})
+	sick.disk.Heal()
+	require.NoError(t, put("taken"))
+	c.eventually("the stand-ins drop their copies", c.copiesOf(blocks, 3))
+	c.requireReadable()
 }
 
 func TestOnlyBlocksThatARevisionNamesCountAsLost(t *testing.T) {

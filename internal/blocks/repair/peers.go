@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -27,6 +28,8 @@ type peer struct {
 	failed   bool      // The last question to it went unanswered. One that is only slow has not failed.
 	failedAt time.Time // Of the first such question. Its last turn before that may be long ago.
 	replaced bool      // It has been down so long that stand-ins were called for.
+
+	troubledAt time.Time // Since when its disk has taken no writes, or zero.
 
 	slow bool // A call has outlasted Config.Patience, and no batch has been prompt since.
 
@@ -122,6 +125,9 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err == nil {
+		err = r.judgeDisk(p, reply.Problem)
+	}
 	switch {
 	case err != nil || reply.Mark == nil:
 		if !p.failed {
@@ -154,6 +160,20 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	p.up, p.full, p.heard, p.replaced = true, reply.Full, r.cfg.Clock(), false
 	p.servedUs = p.servedUs || reply.PeerServed
 	p.owesUs = !p.servedUs
+}
+
+// judgeDisk takes a server that answers for away, once its disk has taken no writes for as long as a dead one is given.
+func (r *Repairer) judgeDisk(p *peer, problem string) error {
+	switch now := r.cfg.Clock(); {
+	case problem == "":
+		p.troubledAt = time.Time{}
+	case p.troubledAt.IsZero():
+		p.troubledAt = now
+	case now.Sub(p.troubledAt).Abs() > r.cfg.ReplaceAfter:
+		p.failed, p.failedAt = true, p.troubledAt
+		return errors.New(problem)
+	}
+	return nil
 }
 
 // sweepFor marks the partitions of which a server is a home or a stand-in.
