@@ -91,6 +91,28 @@ func TestAServerOutlastsAFullOrFailingDisk(t *testing.T) {
 	}
 }
 
+func TestAReadErrorThatPassesOnEveryServerLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	c.start(0, 1, 2)
+	c.commitMany(100, 64)
+	c.verify(0, 1, 2)
+	c.stopAll()
+	var failed [3]atomic.Bool
+	for i, s := range c.servers {
+		s.cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && filepath.Ext(op.Path) == ".sst" && !failed[i].Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	c.start(0, 1, 2)
+	c.awaitReady(0, 1, 2)
+	c.verify(0, 1, 2)
+	require.True(t, failed[0].Load() && failed[1].Load() && failed[2].Load())
+}
+
 func TestWritesThatFailAtRandomLoseNothing(t *testing.T) {
 	c, hook := faulty(t, 3)
 	var failures atomic.Int32

@@ -94,6 +94,10 @@ func (h *Host) Run(ctx context.Context) error {
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
 		began := time.Now()
 		err := h.runOnce(ctx)
+		if errors.Is(err, store.ErrUnreadable) && ctx.Err() == nil {
+			h.outage.Store(new("the metadata store failed, and is being read again: " + err.Error()))
+			err = errors.Join(err, h.disk.Reread(ctx))
+		}
 		if ctx.Err() != nil {
 			return nil
 		} else if errors.Is(err, store.ErrForeign) {
@@ -267,6 +271,9 @@ func (h *Host) Ready() error {
 	}
 	if r.placedBy.Load() != h.layout.Load() || h.layout.Load().ClusterMap == nil {
 		return errors.New("still learning the cluster map")
+	}
+	if h.Map().Server(h.cfg.Name).GetAwaited() {
+		return errors.New("has no groups until the control group's leader has reached it at its address")
 	}
 	if r.stuck.Load() {
 		return errors.New("the disk has not finished a write or a read for several seconds")

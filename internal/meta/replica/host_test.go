@@ -269,3 +269,17 @@ func TestAFormatIsCommonOnlyOnceEveryMemberHasIt(t *testing.T) {
 	}
 	requireCommon(2, 3)
 }
+
+func TestAnAddedServerIsNotReadyWhileItIsAwaited(t *testing.T) {
+	c := running(t, 3, 3, 0)
+	c.awaitReady(0)
+	m := c.host(0).Map().CloneVT()
+	m.Version++
+	m.Server(c.servers[0].cfg.Name).Awaited = true
+	c.host(0).SetMap(m)
+	c.awaitProblem(0, "until the control group's leader has reached it")
+	m.Version++
+	m.Server(c.servers[0].cfg.Name).Awaited = false
+	c.host(0).SetMap(m)
+	c.awaitReady(0)
+}

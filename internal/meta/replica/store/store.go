@@ -33,6 +33,8 @@ const (
 var (
 	// ErrDamaged means that stored bytes are wrong, and only peers can help.
 	ErrDamaged = errors.New("the metadata on this disk is damaged")
+	// ErrUnreadable means that a read failed. Disk.Reread tells whether that is damage.
+	ErrUnreadable = errors.New("a read of the metadata on this disk failed")
 	// ErrForeign means that another cluster, or another version of Vouch, wrote the database.
 	ErrForeign = errors.New("this server cannot use the metadata on its disk")
 )
@@ -130,8 +132,12 @@ func (s *Store) open() (err error) {
 // of its files, it does not always call that corruption.
 func classify(err error) error {
 	errno, fromSystem := errors.AsType[syscall.Errno](err)
-	passing := fromSystem && errno != syscall.EIO && !errors.Is(err, fs.ErrNotExist)
-	if passing || errors.Is(err, ErrDamaged) || errors.Is(err, ErrForeign) {
+	switch {
+	case errors.Is(err, ErrDamaged), errors.Is(err, ErrUnreadable), errors.Is(err, ErrForeign):
+		return err
+	case errno == syscall.EIO:
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	case fromSystem && !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
