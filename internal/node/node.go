@@ -21,6 +21,7 @@ import (
 	"vouch/internal/health/survey"
 	"vouch/internal/heap"
 	"vouch/internal/identity"
+	"vouch/internal/logpipe"
 	"vouch/internal/meta"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/rpc"
@@ -55,7 +56,8 @@ func Run(ctx context.Context, path string, seams Seams) error {
 	if err := level.UnmarshalText([]byte(settings.LogLevel)); err != nil {
 		return fmt.Errorf("%s: log_level must be debug, info, warn or error", path)
 	}
-	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("server", credentials.Peer().Name))
+	log := logpipe.New(context.WithoutCancel(ctx), os.Stderr) // Stopping is logged too.
+	slog.SetDefault(slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: level})).With("server", credentials.Peer().Name))
 
 	// Listening first stops a second copy of this server before it touches the data.
 	peers, err := listen(ctx, settings.Listen)

@@ -2,6 +2,7 @@ package devicecmd
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/config"
 	"vouch/internal/device"
 	"vouch/internal/heap"
+	"vouch/internal/logpipe"
 )
 
 func enrolCommand() *cobra.Command {
@@ -101,7 +103,8 @@ and unmounts on SIGINT or SIGTERM. After a crash, run it again.`,
 			return err
 		}
 		heap.FitClient(cmd.Context())
-		logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+		log := logpipe.New(context.WithoutCancel(cmd.Context()), cmd.ErrOrStderr()) // Stopping is logged too.
+		logger := slog.New(slog.NewTextHandler(log, options))
 		return device.Run(cmd.Context(), device.Config{State: state, Logger: logger, Build: cmd.Root().Version})
 	}
 	return cmd
