@@ -101,11 +101,16 @@ func (s *Server) watchFreshness() {
 		}
 		var now []uint32
 		var blockless bool
-		if others := len(s.neighbours.clients()); (len(stale) > 0 || len(lost) >= placement.Quorum) && others > 0 {
+		crawls := s.blocks.Crawls()
+		if others := len(s.neighbours.clients()); (len(stale) > 0 || len(lost) >= placement.Quorum || crawls) && others > 0 {
 			peers := s.askPeers()
-			sharing := others - countSpared(stale, lost, peers)
+			spared := countSpared(stale, lost, peers)
 			now, blockless = ownFault(fresh, stale, peers), cutOffFromBlocks(lost, servers, peers)
-			spell = spell.after(time.Since(slept), len(now) > 0 || blockless, sharing, others)
+			if crawls && len(lost) < placement.Quorum {
+				brisk := countBrisk(peers)
+				spared, blockless = min(spared, brisk), blockless || brisk > 0
+			}
+			spell = spell.after(time.Since(slept), len(now) > 0 || blockless, others-spared, others)
 		} else {
 			spell = trouble{}
 		}
@@ -156,6 +161,17 @@ func countSpared(stale []uint32, lost []string, peers map[string]*wire.Standing)
 		}
 	}
 	return spared
+}
+
+// countBrisk counts the gateways that would do better than one whose path to the block servers crawls.
+// One that has lost those servers asks less of its peers: their crawl may be long over.
+func countBrisk(peers map[string]*wire.Standing) (brisk int) {
+	for _, peer := range peers {
+		if !peer.Crawls && len(peer.DoubtedBlockServers) < placement.Quorum {
+			brisk++
+		}
+	}
+	return brisk
 }
 
 // ownFault returns the stale groups that another gateway hears from. If none

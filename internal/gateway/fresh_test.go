@@ -43,3 +43,11 @@ func TestSilentPeersDoNotLengthenAGatewaysWait(t *testing.T) {
 	}
 	require.InDelta(t, 5*time.Second, waited, float64(check))
 }
+
+func TestAPeerThatHasCrawledIsARefugeOnlyFromACut(t *testing.T) {
+	peers := map[string]*wire.Standing{"a": {Crawls: true}, "b": {DoubtedBlockServers: []string{"x", "y"}}}
+	require.True(t, cutOffFromBlocks([]string{"x", "y"}, 4, peers))
+	require.Zero(t, countBrisk(peers))
+	peers["c"] = &wire.Standing{DoubtedBlockServers: []string{"x"}}
+	require.Equal(t, 1, countBrisk(peers))
+}

@@ -118,6 +118,6 @@ func (s *Server) standing() *wire.Standing {
 	doubted, _ := s.blocks.Unreached()
 	return &wire.Standing{
 		FreshGroups: fresh, DoubtedBlockServers: doubted, Devices: uint32(s.load.devices.Load()), LagNs: s.load.lag.Load(),
-		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load(), PlansHomes: true,
+		Welcoming: len(stale) == 0 && !s.draining.Load() && !s.blockless.Load(), PlansHomes: true, Crawls: s.blocks.Crawls(),
 	}
 }

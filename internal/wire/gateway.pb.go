@@ -1500,6 +1500,7 @@ type Standing struct {
 	PlansHomes          bool                   `protobuf:"varint,40,opt,name=plans_homes,json=plansHomes,proto3" json:"plans_homes,omitempty"`                            // It would, if it came first by address.
 	DoubtedBlockServers []string               `protobuf:"bytes,4,rep,name=doubted_block_servers,json=doubtedBlockServers,proto3" json:"doubted_block_servers,omitempty"` // Those that have not answered it lately.
 	LagNs               int64                  `protobuf:"varint,5,opt,name=lag_ns,json=lagNs,proto3" json:"lag_ns,omitempty"`                                            // How late its updates reach most devices.
+	Crawls              bool                   `protobuf:"varint,41,opt,name=crawls,proto3" json:"crawls,omitempty"`                                                      // Content has lately hardly moved between it and the block servers.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1574,6 +1575,13 @@ func (x *Standing) GetLagNs() int64 {
 		return x.LagNs
 	}
 	return 0
+}
+
+func (x *Standing) GetCrawls() bool {
+	if x != nil {
+		return x.Crawls
+	}
+	return false
 }
 
 type GatewayStatsRequest struct {
@@ -2228,7 +2236,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\" \n" +
 	"\n" +
 	"CarryReply\x12\x12\n" +
-	"\x04full\x18\x01 \x01(\bR\x04full\"\xd1\x01\n" +
+	"\x04full\x18\x01 \x01(\bR\x04full\"\xe9\x01\n" +
 	"\bStanding\x12!\n" +
 	"\ffresh_groups\x18\x01 \x03(\rR\vfreshGroups\x12\x18\n" +
 	"\adevices\x18\x02 \x01(\rR\adevices\x12\x1c\n" +
@@ -2236,7 +2244,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\vplans_homes\x18( \x01(\bR\n" +
 	"plansHomes\x122\n" +
 	"\x15doubted_block_servers\x18\x04 \x03(\tR\x13doubtedBlockServers\x12\x15\n" +
-	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\"e\n" +
+	"\x06lag_ns\x18\x05 \x01(\x03R\x05lagNs\x12\x16\n" +
+	"\x06crawls\x18) \x01(\bR\x06crawls\"e\n" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +

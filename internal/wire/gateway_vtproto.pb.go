@@ -603,6 +603,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Welcoming = m.Welcoming
 	r.PlansHomes = m.PlansHomes
 	r.LagNs = m.LagNs
+	r.Crawls = m.Crawls
 	if rhs := m.FreshGroups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1635,6 +1636,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if this.PlansHomes != that.PlansHomes {
+		return false
+	}
+	if this.Crawls != that.Crawls {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3421,6 +3425,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crawls {
+		i--
+		if m.Crawls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.PlansHomes {
 		i--
 		if m.PlansHomes {
@@ -4563,6 +4579,9 @@ func (m *Standing) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagNs))
 	}
 	if m.PlansHomes {
+		n += 3
+	}
+	if m.Crawls {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8579,6 +8598,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlansHomes = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crawls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crawls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13661,6 +13700,26 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlansHomes = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crawls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crawls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

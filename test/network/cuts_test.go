@@ -91,6 +91,19 @@ func TestSavesFlowThroughAnyPartialCutOfOneServer(t *testing.T) {
 	}
 }
 
+func TestSavesLeaveAGatewayWhosePathToTheBlockServersIsSlow(t *testing.T) {
+	w := startWorld(t)
+	streams := w.startStreams(t)
+	awaitFlow(t, streams)
+	for _, block := range []string{"block1", "block2", "block3", "block4"} {
+		path := w.wires.between("gateway1", block)
+		path.thin.Store(true)
+		defer path.thin.Store(false)
+	}
+	time.Sleep(2 * time.Second) // Each stream reaches a large save.
+	t.Logf("the slowest save took %v", awaitFlow(t, streams))
+}
+
 // A block server serves nobody once it has been out of touch for 10 s, so it has to find another way.
 func TestBlockServersThatReachNoMetadataServerGoThroughGateways(t *testing.T) {
 	w := startWorld(t)

@@ -18,7 +18,10 @@ type wires struct {
 }
 
 // direction holds traffic back while it is cut, as a network that drops packets does under TCP.
-type direction struct{ cut atomic.Bool }
+type direction struct{ cut, thin atomic.Bool }
+
+// thinBytes pass a thin direction in a second, on each connection.
+const thinBytes = 16 << 10
 
 func newWires(plan cluster.Plan) *wires {
 	w := &wires{names: map[string]string{}}
@@ -86,7 +89,16 @@ func (c *wiredConn) Write(p []byte) (int, error) {
 	if c.out.pass(c.open) != nil {
 		return 0, net.ErrClosed
 	}
-	return c.Conn.Write(p)
+	written := 0
+	for c.out.thin.Load() && len(p) > thinBytes/10 {
+		n, err := c.Conn.Write(p[:thinBytes/10])
+		if p, written = p[n:], written+n; err != nil {
+			return written, err
+		}
+		time.Sleep(time.Second / 10)
+	}
+	n, err := c.Conn.Write(p)
+	return written + n, err
 }
 
 func (c *wiredConn) Close() error {

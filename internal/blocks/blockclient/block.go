@@ -39,3 +39,8 @@ func (b Block) Encode() *wire.Block {
 	}
 	return blockcodec.Encode(b.Hash, b.Data)
 }
+
+func (b Block) leastBytes() int {
+	data, _ := b.Smallest()
+	return len(data)
+}

@@ -43,6 +43,8 @@ type Client struct {
 	life       context.Context
 	close      context.CancelFunc
 	flights    flights
+	storing    pace
+	reading    pace
 	hedges     prometheus.Counter
 	abandoned  prometheus.Counter
 	putSeconds prometheus.Histogram

@@ -50,6 +50,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 	defer check.Stop()
 	var newest *read
 	var watch watch
+	moving := c.reading.begin()
 	var witness chan struct{} // Set while the next server is being asked an empty question.
 	var raced *read           // One that was slow, while the next is tried.
 	asked, failed, verdict := 0, 0, error(ErrNotFound)
@@ -70,6 +71,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 				if raced != nil && raced != r {
 					raced.from.slowAt.Store(new(time.Now()))
 				}
+				moving.succeeded(r.block.leastBytes())
 				return r.block, nil
 			} else if !hasNoGoodCopy(r.err) {
 				verdict = unavailable(r.err)
@@ -79,6 +81,7 @@ func (c *Client) GetBlock(ctx context.Context, folder uint64, hash wire.Hash) (B
 			}
 		case now := <-check.C:
 			if !watch.suspects(newest.progress(), now) {
+				moving.goesOn()
 				if witness = nil; raced == nil && asked < min(len(peers), placement.Copies) && now.Sub(newest.began) > longRead {
 					if end := race(newest.from, peers[asked]); end != nil {
 						endRace, raced = end, newest

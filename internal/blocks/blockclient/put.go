@@ -15,10 +15,12 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	layout := c.Layout()
 	p := &poll{ballots: make([]ballot, len(blocks)), spares: (*peer).lagging}
 	var large []wire.BlockKey
+	var sent int
 	for i, block := range blocks {
 		if len(block.Data) > wire.BlockSize {
 			return rpc.Errorf(rpc.Invalid, "a block of %d bytes is over the limit of %d", len(block.Data), wire.BlockSize)
 		}
+		sent += block.leastBytes()
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
 		servers := layout.WritableWhile(placement.PartitionOf(block.Hash), func(server *wire.Server) bool { return !c.peer(server).down() })
 		p.ballots[i] = ballot{unasked: c.rank(servers), weight: weight(block.Data)}
@@ -38,11 +40,12 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		}
 		return over, func(conn *rpc.Conn, done func(*wire.ProbeReply, error)) { over.store(conn, folder, epoch, batch, done) }
 	}
-	began := time.Now()
+	moving := c.storing.begin()
+	defer time.AfterFunc(crawlAfter, moving.goesOn).Stop()
 	if err := c.run(ctx, p, ask); err != nil {
 		return err
 	}
-	c.putSeconds.Observe(time.Since(began).Seconds())
+	c.putSeconds.Observe(time.Since(moving.began).Seconds())
 	for i := range p.ballots {
 		if b := &p.ballots[i]; p.hopeless(b) {
 			return rpc.Errorf(rpc.Corrupt, "block %s does not match its hash", blocks[i].Hash)
@@ -52,6 +55,7 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 			return unavailable(p.failure)
 		}
 	}
+	moving.succeeded(sent)
 	return nil
 }
 

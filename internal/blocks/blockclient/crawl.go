@@ -1,0 +1,54 @@
+package blockclient
+
+import (
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+const (
+	// The path crawls if a call has taken crawlAfter, and all others together have moved under crawlBytes meanwhile.
+	crawlAfter = 4 * time.Second
+	crawlBytes = 2 * wire.BlockSize
+	// That is believed for crawlFor, since an unused path shows nothing, or until a large call takes under briskWithin.
+	// It outlasts a call, so that work which has moved to an equally slow path can end there before it is moved back.
+	crawlFor    = callTimeout + 10*time.Second
+	briskWithin = 500 * time.Millisecond
+)
+
+// pace tells a slow path to all the servers, which empty questions still pass, from a few slow servers. Each direction has its own.
+type pace struct {
+	moved     atomic.Int64
+	crawledAt atomic.Pointer[time.Time]
+}
+
+// transfer is one store or read.
+type transfer struct {
+	pace  *pace
+	began time.Time
+	moved int64
+}
+
+func (p *pace) begin() transfer { return transfer{p, time.Now(), p.moved.Load()} }
+
+// goesOn runs now and then while a call's bytes are on their way.
+func (c transfer) goesOn() {
+	if time.Since(c.began) >= crawlAfter && c.pace.moved.Load()-c.moved < crawlBytes {
+		c.pace.crawledAt.Store(new(time.Now()))
+	}
+}
+
+func (c transfer) succeeded(bytes int) {
+	if c.pace.moved.Add(int64(bytes)); bytes > wire.MaxInlineBlockBytes && time.Since(c.began) < briskWithin {
+		c.pace.crawledAt.Store(nil)
+	}
+}
+
+// Crawls reports whether content has lately hardly moved between here and the servers.
+func (c *Client) Crawls() bool { return c.storing.crawls() || c.reading.crawls() }
+
+func (p *pace) crawls() bool {
+	at := p.crawledAt.Load()
+	return at != nil && time.Since(*at) < crawlFor
+}
