@@ -6,7 +6,7 @@
 
 **Cause.** Devices sent only their own work again, and a rewind has no device.
 
-**Fix.** Each member also remembers others' moves and administrators' content, and relays what lies past the fork. The ops have the same ids on every member, so each takes effect once, and the brake passes them as it does a rewind.
+**Fix.** Each member also remembers administrators' content and moves (at first, everybody's moves), and relays what lies past the fork. The ops have the same ids on every member, so each takes effect once, and the brake passes them as it does a rewind.
 A member may have seen less than the author, so a relayed move is weak: the servers drop it if the file has moved meanwhile, and the author's own change follows it.
 
 **What failed,** each found by 800 seeded stories with an author and two members:
@@ -22,9 +22,15 @@ And a rewind that the administrator repeated after the restore, as the manual as
 More seeds then showed conflict names though the author was there, in 5 of 1,000 stories. A member's deletion of a file in the way shared the author's id, and was dropped for the member's own relayed move.
 And a member made a directory whose name only the author could free. The first now has an id of its own, and the second is left to the author. 1,500 stories then passed.
 
-**Left.** Earlier, 4 of 800 stories in which a member both missed the author's last changes and raced it ended with a wrong name. That was not run again. Nothing was lost.
-Deletions are not relayed, since a restore may be meant to undo an administrator's `empty`.
+**The relay of devices' moves was then taken out.** A model testing the operator's tools showed three faults in the commonest restore, in which a colleague connects before the author:
+- A marker's rename came without the data that it vouched for, which only the author sends.
+- The move was the member's in the log, so `rewind --device` found nothing to undo.
+- A laptop that had been closed between a mass rename and its undoing renamed everything again.
 
-**Cost.** About 100 bytes in each member's index for each file that a colleague moves, for 90 days. `vouch log` names the member that relayed. Two older tests now disconnect the colleague who is meant not to know of a move.
+No one rule ends those. A member cannot know what followed a move, and the servers cannot take its word for who made one. They were worse than the bug, which lasts only until the author connects.
 
-**Tests.** `relay_test.go` in `internal/device/files`, and `forgotten_test.go` in `test/backup`.
+**Left.** An absent author's moves and deletions wait for it. A rewind's deletions are not relayed, since a restore may be meant to undo an administrator's `empty`.
+
+**Cost.** About 100 bytes in each member's index for each file that an administrator rewinds, for 90 days. `vouch log` names the member that relayed.
+
+**Tests.** `relay_test.go` in `internal/device/files`, and `forgotten_test.go` in `test/backup`, where the absent author's move is marked to fail.

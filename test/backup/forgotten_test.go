@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/cluster"
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -63,9 +64,14 @@ func TestWhatWasDecidedAfterABackupOutlastsItsRestore(t *testing.T) {
 	frozen.Wait()
 	stays.Wait()
 	require.FileExists(t, stays.Path("harm"))
+	require.Equal(t, "good", frozen.Read("rewound"))
+	_, undone := os.Stat(stays.Path("after"))
+	comeBack(t, bed, absent)
+	absent.Wait()
+	stays.Wait()
 	require.NoFileExists(t, stays.Path("before"))
 	require.Equal(t, "moved later", stays.Read("after"))
-	require.Equal(t, "good", frozen.Read("rewound"))
+	known.Fails(t, "no such file", undone) // An absent author's move waits for it.
 }
 
 func TestMembersDoNotRepeatTheMovesOfADeviceThatIsFrozenForARestore(t *testing.T) {

@@ -138,11 +138,11 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		return err
 	}
 	if diverged {
-		across.barred, across.contested = c.barredFrom(f), map[uint64]bool{}
+		across.relays, across.contested = !c.isFrozen(), map[uint64]bool{}
 	}
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
 	c.locked(func() {
-		across.from, across.followed = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks)
+		across.from, across.followed, across.relays = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks), across.relays && f.Writer
 		if diverged && across.parting != 0 {
 			c.abandonHistory(f)
 		}

@@ -16,7 +16,7 @@ type crossing struct {
 	parting   uint64            // The first position that they cannot share, or zero if no fork says.
 	followed  uint64            // How far the device followed the present one before an earlier restore.
 	expired   uint64            // The present one is whole after this position.
-	barred    resend.Barred     // Whose moves are not relayed.
+	relays    bool              // It may send administrators' work.
 	contested map[uint64]bool   // The entries whose names the servers have given to others.
 	missed    map[uint64]bool   // What the servers have moved, unseen here.
 	above     map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
@@ -76,7 +76,7 @@ func (c *Core) beneathOwnMoves(f *folder, across crossing, deletions, own []*wir
 	inChunks(c, own, func(head *wire.Revision) {
 		if e := c.peek(key{f, head.File}); head.Kind == wire.Kind_DIRECTORY && e.GetRemote() != nil {
 			moved[head.File] = (head.Deleted || !head.Place.EqualVT(e.Remote.Place)) &&
-				(c.workOn(key{f, head.File}).Took(e.Remote.Place) || c.relayOn(key{f, head.File}, across.barred).Took(e.Remote.Place))
+				(c.workOn(key{f, head.File}).Took(e.Remote.Place) || across.relays && c.relayOn(key{f, head.File}).Took(e.Remote.Place))
 		}
 	})
 	inChunks(c, deletions, func(deletion *wire.Revision) {

@@ -42,7 +42,6 @@ func TestADeletionNeverBeatsAMoveAcrossARestore(t *testing.T) {
 						a.wait()
 					}
 					if when == "acknowledged" {
-						b.disconnect() // Or it would send a's move again itself.
 						c.lost(a)
 						a.wait()
 						strike()

@@ -12,36 +12,48 @@ import (
 	"vouch/internal/wire"
 )
 
-func TestMembersSendAnAbsentAuthorsMovesAgain(t *testing.T) {
-	for _, name := range []string{"a move", "a swap", "upside down", "into a new one"} {
-		for _, together := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, "/", together), func(t *testing.T) {
-				inBubble(t, func(t *testing.T, s *servers) {
-					a, b := studio(s)
-					c := s.join("c")
-					strike := s.disaster(a, b, c)
-					lostChanges[name](b)
-					whole := requireSame(b, a, c)
-					want := a.tree()
-					if name == "into a new one" {
-						delete(want, "d") // That is new, and its author's to send.
-					}
-					strike()
-					if a.connect(); !together {
-						a.wait()
-					}
-					connectInTurn(c, a)
-					require.Equal(t, want, requireSame(a, c))
-					require.Empty(t, c.Status().Problems)
-					connectInTurn(b)
-					require.Equal(t, whole, requireSame(a, b, c))
-				})
-			})
+func TestAMoveWaitsForItsAuthorAndSoForTheSavesBeforeIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana, ben := s.join("ana"), s.join("ben")
+		ana.write("data", "half")
+		ana.write("running", "job")
+		strike := s.disaster(ana, ben)
+		ana.write("data", "whole")
+		ana.wait()
+		ana.rename("running", "done")
+		settle(ana, ben)
+		shared := len(s.revisions()) - 2
+		strike()
+		connectInTurn(ben)
+		require.Equal(t, tree{"data": "half", "running": "job"}, ben.tree())
+		connectInTurn(ana)
+		var log []string
+		for _, r := range s.revisions()[shared:] {
+			log = append(log, r.Device+" "+string(r.Place.Name))
 		}
-	}
+		require.Equal(t, []string{"ana data", "ana done"}, log)
+	})
 }
 
-func TestARelayGivesNoDirectoryAConflictName(t *testing.T) {
+func TestAMemberWhoMissedARewindRepeatsNoMoveThatItUndid(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, sick := studio(s)
+		away := s.join("away")
+		strike := s.disaster(a, sick, away)
+		want, moment := a.tree(), time.Now()
+		time.Sleep(time.Hour)
+		sick.rename("a", "a.locked")
+		settle(sick, away)
+		away.disconnect()
+		s.rewindAsAdministrator(t, moment, wire.ID{1})
+		settle(a, sick)
+		strike()
+		connectInTurn(a, sick, away)
+		require.Equal(t, want, requireSame(a, sick, away))
+	})
+}
+
+func TestAMemberWhoComesBeforeTheAuthorGivesNoDirectoryAConflictName(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := studio(s)
 		strike := s.disaster(a, b)
@@ -56,7 +68,7 @@ func TestARelayGivesNoDirectoryAConflictName(t *testing.T) {
 	})
 }
 
-func TestAnAuthorsMoveFollowsAnOlderOneThatAMemberSent(t *testing.T) {
+func TestAnAuthorsLastChangeStandsThoughAMemberSawOnlyAnOlderMove(t *testing.T) {
 	for _, then := range []string{"mv first second", "rm first", "w first"} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := studio(s)
@@ -95,7 +107,7 @@ func TestAMembersOlderMoveThatComesLateChangesNothing(t *testing.T) {
 	})
 }
 
-func TestADeletionThatHadNotSeenAMoveDoesNotBeatItsRelay(t *testing.T) {
+func TestADeletionThatHadNotSeenAMoveDoesNotBeatItAfterARestore(t *testing.T) {
 	for i, move := range []string{"mv d/e/f f", "mv d kept", "mv d/e/f f", "mv d kept"} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := studio(s)
@@ -139,7 +151,7 @@ func TestMembersSendAnAdministratorsRewindAgain(t *testing.T) {
 }
 
 // One author's folder ends as that author has it, whether members come at once, or in turn and having seen only a part.
-func TestRandomWorkIsSentAgainWholeThoughMembersRelayIt(t *testing.T) {
+func TestRandomWorkIsSentAgainWholeWhoeverComesFirst(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

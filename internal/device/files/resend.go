@@ -21,25 +21,26 @@ func (c *Core) workOn(k key) resend.Work {
 	return resend.Decode(c.index.Get(workTable.in(k.folder, k.id)))
 }
 
-// relayKey is where others' work on a file is kept, beside this device's.
+// relayKey is where administrators' work on a file is kept, beside this device's.
 func relayKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
 
-func (c *Core) relayOn(k key, barred resend.Barred) resend.Work {
-	return resend.Decode(c.index.Get(relayKey(k))).Without(barred)
-}
+func (c *Core) relayOn(k key) resend.Work { return resend.Decode(c.index.Get(relayKey(k))) }
 
-func (c *Core) barredFrom(f *folder) resend.Barred {
+// isFrozen goes by the last welcome.
+func (c *Core) isFrozen() bool {
 	var kept wire.Restrictions
 	if c.cfg.Restrictions != nil {
 		_ = kept.UnmarshalVT(c.cfg.Restrictions().Restrictions) // The welcome has just brought them.
 	}
-	return resend.Bar(kept.All, f.Id, c.cfg.Device)
+	return slices.ContainsFunc(kept.All, func(r *wire.Restriction) bool {
+		return r.Device == c.cfg.Device && r.Kind == wire.Restriction_FREEZE && r.Permission != wire.Permission_WRITE
+	})
 }
 
-// relayAgainst returns others' work that a snapshot's revision may undo, or nil.
+// relayAgainst returns an administrator's work that a snapshot's revision may undo, or nil.
 func (c *Core) relayAgainst(f *folder, across crossing, revision *wire.Revision) *resend.File {
 	k := key{f, revision.File}
-	if work := c.relayOn(k, across.barred); f.Writer && work.Seq != 0 && work.Lacks(revision, c.peek(k).GetRemote(), across.parting) {
+	if work := c.relayOn(k); across.relays && work.Seq != 0 && work.Lacks(revision, c.peek(k).GetRemote(), across.parting) {
 		return &resend.File{ID: k.id, Device: c.cfg.Device, Work: work, Parting: across.parting}
 	}
 	return nil
@@ -53,8 +54,8 @@ func (c *Core) noteWork(e *file, revision *wire.Revision) {
 		work.VersionControl = len(ops) > 0 && ops[0].Op.VersionControl
 		work.Half = len(ops) > 0 && ops[0].Op.Verb == wire.Op_DELETE && ops[0].Op.SavedAfter == 0
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
-	} else if e.Remote != nil || revision.ByAdministrator() {
-		c.index.Put(relayKey(e.key), c.relayOn(e.key, resend.Barred{}).Relaying(e.Remote, revision).Encode())
+	} else if revision.ByAdministrator() {
+		c.index.Put(relayKey(e.key), c.relayOn(e.key).Relaying(e.Remote, revision).Encode())
 	}
 }
 
@@ -133,7 +134,7 @@ func (c *Core) workAgainst(f *folder, across crossing, revision *wire.Revision) 
 	if taker := c.at(f, revision.Place); taker != nil && taker.id != k.id && !revision.Deleted && taker.Alive() && taker.Remote.Place.EqualVT(revision.Place) {
 		if taken := c.workOn(taker.key); taken.Took(revision.Place) {
 			return work.Displacing(k.id, last, taken)
-		} else if taken = c.relayOn(taker.key, across.barred); last == nil && revision.Kind != wire.Kind_DIRECTORY && f.Writer && across.parting != 0 && taken.Seq >= across.parting && taken.Took(revision.Place) {
+		} else if taken = c.relayOn(taker.key); last == nil && revision.Kind != wire.Kind_DIRECTORY && across.relays && across.parting != 0 && taken.Seq >= across.parting && taken.Took(revision.Place) {
 			return work.Displacing(k.id, last, taken.Apart())
 		}
 	}
@@ -168,7 +169,7 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 		c.locked(func() {
 			k := key{f, file.ID}
 			file.Work, file.Relay, file.Known = c.workAgainst(f, across, head), c.relayAgainst(f, across, head), c.workOn(k).Seq != 0 || c.peek(k) != nil
-			if file.Others = c.relayOn(k, resend.Barred{}); !c.gapsIn(k).Before(f.history()) {
+			if file.Others = c.relayOn(k); !c.gapsIn(k).Before(f.history()) {
 				file.Followed = across.followed
 			}
 		})

@@ -178,7 +178,6 @@ func TestNewWorkAfterARestoreIsNeverOverwritten(t *testing.T) {
 			a.write(name, "old")
 		}
 		strike := s.disaster(append(others, a, b)...)
-		a.disconnect() // Or it would send b's move again itself.
 		b.write("a", "lost")
 		b.remove("b")
 		b.write("new", "lost")

@@ -20,9 +20,9 @@ type File struct {
 	Last     *wire.Revision
 	HasBytes bool // The device has what Last's content does not share with Base.
 	Known    bool // The lost history had it, as far as the device remembers.
-	// Relay, if set, is the same file with others' work, which this device sends for them. Work may then be none.
+	// Relay, if set, is the same file with an administrator's work, which this device sends for them. Work may then be none.
 	Relay *File
-	// Others is all that the device knows of others' work, whether or not the servers lack it.
+	// Others is all that the device knows of administrators' work, whether or not the servers lack it.
 	Others Work
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
@@ -155,8 +155,6 @@ func (f *File) decide() change {
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.
 		c.moves = f.movedHere() && !f.MovedThere()
-		// A move away and back is sent too, or a member who saw only half of it would relay that.
-		c.moves = c.moves || !f.stirred && f.Parting != 0 && f.Work.MovedSeq >= f.Parting && f.Work.Took(f.Last.Place) && f.Last.Place.EqualVT(f.base.Place)
 		c.setsAttributes = shared && !c.writes && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
 	} else if alive(f.base) && f.DeletedThere() { // A deletion never beats a move. An edit brings the file back by itself.
 		c.moves = f.movedHere() && !c.writes

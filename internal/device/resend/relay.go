@@ -3,59 +3,26 @@ package resend
 import (
 	"bytes"
 
-	"github.com/zeebo/xxh3"
-
 	"vouch/internal/wire"
 )
 
-// A rewind by an administrator has no device to send it again, and whoever moved a file may never return. So every member
-// relays those, as ops whose ids are the same on all. A member may know less than the author, so a relayed move is weak:
-// the servers drop it if the file has been moved meanwhile, and the author's own move follows it.
+// A rewind by an administrator has no device to send it again. So every member relays it, as ops whose ids are the same on all.
+// A member may not know what followed, so a relayed move is weak: the servers drop it if the file has been moved meanwhile.
+// A device's move is never relayed. It would come without the saves before it, and under the wrong name.
 
-// Relaying is After for a revision that is not this device's. It ignores all but moves and an administrator's content.
+// Relaying is After for an administrator's revision. It ignores all but content and moves.
 func (w Work) Relaying(before, r *wire.Revision) Work {
 	switch {
 	case r.Deleted:
 		return Work{}
-	case r.ByAdministrator() && (r.WroteContent() || !alive(before) && r.Kind == wire.Kind_DIRECTORY):
+	case r.WroteContent() || !alive(before) && r.Kind == wire.Kind_DIRECTORY:
 		w = w.After(before, r)
-		if w.Content, w.WroteSeq, w.Attributes = contentSum(r), r.Seq, 0; w.MovedSeq == r.Seq {
-			w.Mover = xxh3.HashString(r.Device)
-		}
+		w.Content, w.WroteSeq, w.Attributes = contentSum(r), r.Seq, 0
 	case alive(before) && !before.Place.EqualVT(r.Place) && r.ConflictOf == 0:
 		w.Seq, w.TimeNs, w.SavedNs = r.Seq, r.TimeNs, r.SavedNs
-		if w.Place, w.Mover = sum(r.Place), xxh3.HashString(r.Device); w.Content == 0 {
+		if w.Place = sum(r.Place); w.Content == 0 {
 			w.Revision = wire.ID(r.Id)
 		}
-	}
-	return w
-}
-
-// Barred says which devices may no longer write. A restore may be meant to undo what they did.
-type Barred struct {
-	self   bool
-	movers map[uint64]bool
-}
-
-// Bar takes the decisions that a device keeps, for one of its folders.
-func Bar(decisions []*wire.Restriction, folder uint64, device string) Barred {
-	barred := Barred{movers: map[uint64]bool{}}
-	for _, one := range decisions {
-		if one.Permission == wire.Permission_WRITE || one.Kind == wire.Restriction_MEMBERSHIP && one.Folder != folder {
-			continue
-		}
-		barred.movers[xxh3.HashString(one.Device)] = true
-		barred.self = barred.self || one.Device == device && one.Kind == wire.Restriction_FREEZE
-	}
-	return barred
-}
-
-// Without leaves out a move that its author could not send, and everything if this device could not.
-func (w Work) Without(barred Barred) Work {
-	if barred.self {
-		return Work{}
-	} else if barred.movers[w.Mover] {
-		w.Place = 0
 	}
 	return w
 }
