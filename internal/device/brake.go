@@ -161,7 +161,9 @@ func (d *Device) withdrawDiscarded(ctx context.Context) {
 	for {
 		folders, err := d.core.AwaitWithdrawn(ctx)
 		for _, folder := range folders {
-			_, _ = d.stopIn(ctx, folder) // What it could not tell is still there next time.
+			if stop, _ := d.stopIn(ctx, folder); stop != nil { // What it could not tell is still there next time.
+				offer(d.discardOrders, folder)
+			}
 		}
 		if err != nil || !clock.Sleep(ctx, withdrawAgain) {
 			return
@@ -205,10 +207,14 @@ type listening struct {
 
 func (l listening) Defer(folder uint64, deferral *wire.Deferral) {
 	if l.Core.Defer(folder, deferral); deferral.Reason == wire.Discard || deferral.Reason == wire.Braked {
-		select {
-		case l.orders <- folder:
-		default: // It comes again with the folder's next try, as one that fails does.
-		}
+		offer(l.orders, folder)
+	}
+}
+
+func offer(orders chan<- uint64, folder uint64) {
+	select {
+	case orders <- folder:
+	default: // It comes again with the folder's next try, as one that fails does.
 	}
 }
 
@@ -230,16 +236,17 @@ func (d *Device) obeyDiscards(ctx context.Context) {
 }
 
 // obeyDiscard asks whether the order stands, since it may have been waiting while it was carried out.
-// A stop that a restore has brought back is ended again, and the brake judges what is queued afresh.
+// A stop that a restore has brought back, or an order whose work is gone, is only ended, and the brake judges what is queued afresh.
 func (d *Device) obeyDiscard(ctx context.Context, folder files.Subscription) {
 	stop, _ := d.stopIn(ctx, folder.Folder)
-	if stop != nil && d.core.IsPastStop(folder.Folder, stop.LastNs) {
+	ordered := stop.GetState() == wire.Brake_DISCARDING
+	if stop != nil && d.core.IsPastStop(folder.Folder, stop.LastNs) || ordered && d.core.HasOnlyLaterWork(folder.Folder) {
 		if _, err := d.syncer.Brake(ctx, &wire.BrakeRequest{Folder: folder.Folder, Verb: wire.BrakeRequest_DISCARDED, StopNs: stop.LastNs}); err == nil {
 			d.core.NoteStopEnded(folder.Folder, stop.LastNs)
 			d.core.Released(folder.Folder)
 		}
 		return
-	} else if stop.GetState() != wire.Brake_DISCARDING {
+	} else if !ordered {
 		return
 	}
 	braked, err := d.core.DiscardBraked(ctx, folder.Name)

@@ -26,4 +26,4 @@
 
 **Cost.** A few writes to memory for each save, and about 300 bytes for each unsent file, up to 8,192. A second reader added that bound: a long queue would have filled `/dev/shm`, and every save would then have written all the notes again.
 
-**Tests.** `unsent_test.go` in `internal/device/files`.
+**Tests.** `unsent_test.go` in `internal/device/files`, and `TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts`, marked to fail.

@@ -60,6 +60,30 @@ func TestARestoredStopTakesNoLaterWork(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatWasObeyedAfterTheBackupIsNotObeyedAgain(t *testing.T) {
+	t.Parallel()
+	bed, sick := stopped(t)
+	archive := t.TempDir()
+	bed.Shutdown(sick.Name)
+	bed.RunAdmin("device", "discard", sick.Name).OK()
+	take(bed, archive)
+	bed.Restart(sick.Name)
+	awaitRelease(t, sick)
+	sick.Write("later", "good work")
+	bed.Sync()
+	bed.Shutdown(bed.Device(1).Name)
+	sick.Run("pause").OK()
+	sick.Write("offline", "more work")
+
+	beginRestore(t, bed, archive)
+	bed.RunAdmin("restore", "load", archive).OK()
+	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+	bed.Restart("gateway1")
+	sick.Run("resume").OK()
+	awaitRelease(t, sick)
+	require.Equal(t, []string{"good work", "more work"}, []string{sick.Read("later"), sick.Read("offline")})
+}
+
 func TestARestoredOrderTakesNoLaterWorkThoughAnotherStopFollowed(t *testing.T) {
 	t.Parallel()
 	for _, decision := range []string{"discard", "approve"} {

@@ -1,6 +1,7 @@
 package brake
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -42,6 +43,32 @@ func TestADiscardWorksAfterARestartOffline(t *testing.T) {
 	sick.Run("resume").OK()
 	sick.WaitOrBrake()
 	require.Equal(t, before, approveTheRest(t, bed))
+}
+
+func TestAnOrderToDiscardTakesNothingThatIsSavedAfterTheDeviceIsBack(t *testing.T) {
+	t.Parallel()
+	for _, orderedFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("it is ordered first: ", orderedFirst), func(t *testing.T) {
+			t.Parallel()
+			bed, want := stopped(t)
+			sick := bed.Device(2)
+			sick.Run("pause").OK()
+			sick.Run("discard", "shared").Fails(1, "the brake is still on")
+			if orderedFirst {
+				bed.RunAdmin("device", "discard", sick.Name).OK()
+			}
+			sick.Run("resume").OK()
+			if sick.Wait(); !orderedFirst {
+				bed.RunAdmin("device", "discard", sick.Name).OK()
+			}
+			sick.Write("thesis", "good work")
+			soon(t, "the order is over", func() bool { return sick.Run("wait").Code == 0 })
+			after := bed.RequireSame()
+			require.Contains(t, after, "thesis")
+			delete(after, "thesis")
+			require.Equal(t, want, after)
+		})
+	}
 }
 
 func TestADiscardFailsWhileTheServersHaveYetToJudge(t *testing.T) {

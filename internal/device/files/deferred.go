@@ -18,6 +18,7 @@ func (c *Core) Defer(folder uint64, deferral *wire.Deferral) {
 			c.cfg.Logger.Warn("the servers refuse changes for now", "folder", f.Name, "why", deferral.Message)
 		}
 		f.queue.Deferral.Deferred(deferral)
+		f.cameClear = f.cameClear && deferral.Reason != wire.Braked
 		c.saveDeferral(f)
 		c.announceChange()
 	})

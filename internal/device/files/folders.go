@@ -26,6 +26,7 @@ type folder struct {
 
 	queue         *outbox.Queue[*op]
 	savedDeferral *wire.Deferral // As in deferralTable.
+	cameClear     bool           // It had nothing to send at the last welcome, and has not been braked since.
 
 	restored   uint64   // As in its grant.
 	recoveries []uint64 // Likewise.
@@ -146,7 +147,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	for _, f := range c.all {
 		f.Member, f.Writer = permissions[f.Id] != wire.Permission_NONE, permissions[f.Id] == wire.Permission_WRITE
 		if c.saveFolder(f); f.Member {
-			f.recoveries = recoveries
+			f.recoveries, f.cameClear = recoveries, len(f.unsent()) == 0
 			c.noteRestore(f, restored)
 		}
 	}

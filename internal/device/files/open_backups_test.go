@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,25 @@ import (
 
 	"vouch/internal/testbed/known"
 )
+
+func TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		old := noise(1, megabyte)
+		a.write("doc", old)
+		rollBack := a.queueInBackup(func() {})
+		a.open("doc", os.O_WRONLY).write("new").sync().close()
+		a.kill()
+		require.NoError(t, a.outside.Destroy("."))
+		rollBack()
+		a.comeBack()
+		var fault error
+		if a.read("doc") == old && len(a.quarantined())+len(a.Status().Problems) == 0 {
+			fault = errors.New("it was dropped without a word")
+		}
+		known.Fails(t, "without a word", fault)
+	})
+}
 
 func TestAnEditorReplacesNoUnreadSaveThatAnOldDiskBringsBack(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {

@@ -25,3 +25,9 @@ func (c *Core) IsPastStop(folder uint64, stopNs int64) (is bool) {
 	})
 	return is
 }
+
+// HasOnlyLaterWork reports that whatever the brake stopped in a folder had gone by the time that the device connected.
+func (c *Core) HasOnlyLaterWork(folder uint64) (has bool) {
+	c.locked(func() { has = c.folderWithID(folder).cameClear })
+	return has
+}
