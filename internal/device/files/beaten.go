@@ -173,14 +173,15 @@ func (c *Core) giveUpMovedFile(e *file, ops []*op, lost defeat) {
 		c.takeContentBeneath(e, before)
 		return
 	}
-	place := e.Place
-	e.Place, copied.ConflictOf = nil, 0
-	c.showSavesAs(e, copied, place)
+	c.passListing(copied, e)
+	c.passSaves(e, copied, e.Place)
 	c.rebind(e, copied)
 	if len(before) > 0 {
 		c.reassign(before, key{e.folder, c.newID()})
 	}
-	e.Agreed, e.Saved, e.Earlier = nil, nil, nil
+	e.Place, e.Agreed, e.Saved, e.Earlier, copied.ConflictOf = nil, nil, nil, nil, 0
+	c.save(e)
+	c.save(copied)
 	delete(c.defeats, e.key)
 }
 
@@ -220,6 +221,13 @@ func (c *Core) copyEndingIn(original *file, parent []byte) *file {
 
 // showSavesAs gives a file's last save and its queued ops to their conflict copy. The file then follows the servers.
 func (c *Core) showSavesAs(e, copied *file, place *wire.Place) {
+	c.passSaves(e, copied, place)
+	c.save(e)
+	c.save(copied)
+}
+
+// passSaves leaves both entries to be saved.
+func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 	kept, ops := e.CloneVT(), c.queued[e.key]
 	copied.Place, copied.Inode, copied.Saved, copied.Earlier = place, c.newID(), kept.Saved, kept.Earlier
 	copied.Agreed = &entry.Agreed{Parent: kept.Agreed.Parent, Place: place}
@@ -229,8 +237,6 @@ func (c *Core) showSavesAs(e, copied *file, place *wire.Place) {
 	c.noteSynced(e.folder, place)
 	c.keepApart(ops[0])
 	c.reassign(ops, copied.key)
-	c.save(e)
-	c.save(copied)
 }
 
 // keepApart stops a save from merging with the winner, where what is done to its copy would follow it.

@@ -3,12 +3,16 @@ package files_test
 import (
 	"fmt"
 	"io/fs"
+	"maps"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/device/watch"
 )
 
 func TestAColleaguesRevisionShowsWhileTheSaveThatLostToItIsQueued(t *testing.T) {
@@ -175,6 +179,41 @@ func TestAColleaguesRevisionShowsWhateverIsQueuedForItsFile(t *testing.T) {
 	}
 }
 
+func TestAWinnerShowsAndIsWatchedThoughTheLoserWasRenamed(t *testing.T) {
+	for _, theirs := range []string{"u doc", "u doc;mv doc final", "u doc;mv doc other"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "first")
+			settle(b, a)
+			lines := watch.NewQueue("shared")
+			defer a.Watch(lines)()
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.play("w doc;mv doc final;s")
+			b.play(theirs)
+			time.Sleep(10 * time.Second)
+			a.resumeUploads()
+			time.Sleep(time.Minute)
+			require.Contains(t, contents(a.tree()), unread, theirs)
+			shown := requireSame(a, b)
+			require.Len(t, shown, 3, theirs)
+
+			changes, err := lines.Next(t.Context())
+			require.NoError(t, err)
+			listed := map[string]bool{"doc": true}
+			for _, change := range changes {
+				name := path.Base(change.Path)
+				delete(listed, path.Base(change.From))
+				if listed[name] = true; change.Verb == watch.Delete {
+					delete(listed, name)
+				}
+			}
+			require.Equal(t, slices.Sorted(maps.Keys(shown)), slices.Sorted(maps.Keys(listed)), "%s: %v", theirs, changes)
+		})
+	}
+}
+
 func TestAnEditorThatLostOnAMovedFileGoesOnInItsCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
@@ -204,4 +243,25 @@ func brieflyAll(files tree) (all []string) {
 		all = append(all, briefly(text))
 	}
 	return all
+}
+
+func TestASaveInStepsOutlastsAColleaguesDeletionOfItsDirectory(t *testing.T) {
+	for steps, want := range map[string]int{"rm d/e/doc;u d/e/doc": 3, "mv d/e/doc old;u d/e/doc;rm old": 3, "rm d/e/doc": 0} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.play("md d;md d/e;w d/e/doc")
+			settle(b, a)
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.play("w d/e/doc;s")
+			b.play("rm d;s")
+			a.play(steps)
+			time.Sleep(10 * time.Second)
+			here := a.tree()
+			require.Len(t, brief(here), 1+want, steps)
+			a.resumeUploads()
+			require.Equal(t, here["d/e/doc"], requireSame(a, b)["d/e/doc"], steps)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -84,6 +85,10 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		if child := c.anyChild(e.key); child != nil {
 			// It stays for the sake of what is only here. Saving that brings it back everywhere.
 			c.block(e, child.id, false)
+			return false
+		}
+		if leavers := e.folder.vacated[e.id]; len(leavers) > 0 { // A save may be about to put one back.
+			c.block(e, slices.Min(slices.Collect(maps.Values(leavers))), false)
 			return false
 		}
 		if c.finishing[e.key] > 0 || c.awaitsSnapshot(e) {

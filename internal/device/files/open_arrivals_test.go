@@ -80,3 +80,20 @@ func TestQueuedEditsOfAHugeFileTakeLittleMemory(t *testing.T) {
 	})
 	known.Fails(t, "holds every hash", err)
 }
+
+func TestAColleaguesFileShowsInADirectoryWhoseTwinIsQueued(t *testing.T) {
+	var err error
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.connectWithoutUploads()
+		a.write("render", noise(1, 6*megabyte))
+		a.play("md today;s")
+		b.play("md today;w today/frame")
+		time.Sleep(time.Minute)
+		_, err = a.tryRead("today/frame")
+		a.resumeUploads()
+		require.Contains(t, requireSame(a, b), "today/frame")
+	})
+	known.Fails(t, "no such file", err)
+}
