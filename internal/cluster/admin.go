@@ -138,8 +138,8 @@ func (a *Admin) invite(ctx context.Context, change *wire.Change, names []string,
 		request.Subjects = append(request.Subjects, &wire.Subject{Role: string(identity.Enrolling), Name: name, PublicKey: identity.PublicKey(keys[i])})
 	}
 	if change.Keep != wire.Change_ALL { // First, since a name that is no longer revoked could not be told from any other.
-		if err := a.forgetBrakes(ctx, names); err != nil {
-			return nil, fmt.Errorf("no device was added, since what the brake holds against a name that is used again cannot be erased: %w", err)
+		if err := a.forgetRevoked(ctx, names); err != nil {
+			return nil, fmt.Errorf("no device was added, since the stops and locks of a name that is used again cannot be erased: %w", err)
 		}
 	}
 	if err := a.Change(ctx, change); err != nil {
@@ -160,6 +160,18 @@ func (a *Admin) invite(ctx context.Context, change *wire.Change, names []string,
 		}
 	}
 	return tokens, nil
+}
+
+// forgetRevoked erases what the shards keep under those of some names whose devices are revoked.
+func (a *Admin) forgetRevoked(ctx context.Context, names []string) error {
+	revoked, err := a.revokedAmong(ctx, names)
+	if err != nil || len(revoked) == 0 {
+		return err
+	}
+	if err := a.forgetBrakes(ctx, revoked); err != nil {
+		return err
+	}
+	return a.endLocks(ctx, revoked)
 }
 
 // Collector collects and checks blocks as this administrator.

@@ -84,12 +84,8 @@ func (a *Admin) SetThreshold(ctx context.Context, folder *wire.Folder, threshold
 	})
 }
 
-// forgetBrakes ends the stops and the counts of those among some names whose devices are revoked.
-func (a *Admin) forgetBrakes(ctx context.Context, names []string) error {
-	revoked, err := a.revokedAmong(ctx, names)
-	if err != nil || len(revoked) == 0 {
-		return err
-	}
+// forgetBrakes ends the stops and the counts of some revoked devices.
+func (a *Admin) forgetBrakes(ctx context.Context, revoked []string) error {
 	for _, shard := range metaclient.Shards(a.Meta.Map()) {
 		list, err := a.Meta.Stops(ctx, shard, revoked...)
 		if err != nil {

@@ -93,3 +93,21 @@ func (a *Admin) BreakLock(ctx context.Context, lock Lock) error {
 		return "", err
 	})
 }
+
+// endLocks ends the locks of some revoked devices, which a shard's leader may not have noticed yet.
+func (a *Admin) endLocks(ctx context.Context, revoked []string) error {
+	for _, shard := range metaclient.Shards(a.Meta.Map()) {
+		list, err := a.Meta.LockHolders(ctx, shard)
+		if err != nil {
+			return err
+		}
+		for _, h := range list.Holders {
+			if slices.Contains(revoked, h.Device) {
+				if _, err := a.Meta.Lock(ctx, &wire.LockRequest{Verb: wire.LockRequest_RELEASE_ALL, Folder: h.Folder, Device: h.Device, Id: h.LastId}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

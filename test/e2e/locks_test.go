@@ -146,6 +146,20 @@ func TestALockKeepsOtherDevicesOut(t *testing.T) {
 	showsLocked(t, one, "art/a.psd", false)
 }
 
+func TestAReusedNameHoldsNoLock(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	one, two := bed.Device(1), bed.Device(2)
+	two.Write("theirs", "x")
+	two.Run("lock", two.Path("theirs")).OK()
+	one.Write("ours", "x")
+	one.Run("lock", one.Path("ours")).OK()
+	bed.Shutdown("dev1")
+	bed.RunAdmin("device", "revoke", "dev1").OK()
+	bed.RunAdmin("device", "add", "dev1", "--write", "shared").OK()
+	require.Equal(t, map[string]string{"theirs": "dev2"}, holders(bed.RunAdmin("lock", "list", "--json")))
+}
+
 func TestWorkDoneWithoutALockIsKept(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 3)
