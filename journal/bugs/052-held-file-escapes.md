@@ -56,9 +56,7 @@ now starts its reader before the writer, so that it still tests the comparison o
 
 **Test.** `TestAnEditThatAlsoReadsAnIgnoredFileReleasesNoHeldOne`, `TestAStashHoldsWhatItBringsBackUntilThatIsAccepted`.
 
-**Left.** A copy in an ignored directory that is moved back leaves, as one from outside the mount does: holding it there, unreported, would hold all that a build makes of it. A copy of a file whose writer is
-still running leaves, as a copy of a live log must. `gzip` of a held file deletes it for others, as `rm` would, and history keeps the good revision.
-`TestAHeldFileThatPassesThroughAnIgnoredNameStays` is marked for the first.
+**Left.** A copy of a file whose writer is still running leaves, as a copy of a live log must.
 
 ## A stash that outlasts the client
 
@@ -71,3 +69,22 @@ still running leaves, as a copy of a live log must. `gzip` of a held file delete
 **Cost.** One new row, of up to 1 KiB, which an older client ignores. A lost index forgets them.
 
 **Test.** `TestAStashedHeldFileComesBackHeldAfterARestart`.
+
+## By `gzip`, and by way of an ignored directory
+
+**Found by** a model testing the client.
+
+**How it showed.** `gzip held` deleted the good revision for others, who got no archive either. `cp held build/x; mv build/x doc` published the half.
+
+**Cause.** The deletion counted as a person's. An ignored output is not held, since that would hold, unreported, all that a build makes of it.
+
+**Fix.** The deletion is sent with a parent that the servers refuse, as a stale one is, if the same program has read the file and has a draft that is held for that. An ignored output is
+remembered, and is held by the rename that could publish it.
+
+**Tried and dropped.** We weighed keeping the deletion back until the archive is accepted. Colleagues' changes to that file would have waited behind it for days.
+
+**Cost.** The file comes back beside its archive, so `gunzip` asks before it overwrites that.
+
+**Left.** A copy of the ignored copy leaves, as does the ignored copy itself after a restart (`TestACopyOfAnIgnoredCopyOfAHeldFileStays`).
+
+**Test.** `TestCompressingAHeldFileLeavesOthersTheGoodOne`, `TestAnIgnoredCopyOfAHeldFileIsHeldOnceItCouldLeave`, `TestNeitherGzipNorAnIgnoredDirectoryLetsAHeldFileTakeAGoodOne`.

@@ -88,6 +88,19 @@ func TestAnEditThatAlsoReadsAnIgnoredFileReleasesNoHeldOne(t *testing.T) {
 	require.Equal(t, 1, a.Status().Held)
 }
 
+func TestNeitherGzipNorAnIgnoredDirectoryLetsAHeldFileTakeAGoodOne(t *testing.T) {
+	need(t, "dash", "gzip")
+	bed, a, b := pair(t)
+	sh(t, a, `echo build/ >.vouchignore; echo good | tee doc other >whole`)
+	bed.Sync()
+	sh(t, a, `mkdir build; dash -c 'echo half; exit 143' >doc || true`)
+	bed.Sync()
+	sh(t, a, `cp doc build; mv build/doc other; gzip doc whole`)
+	bed.Sync()
+	require.Equal(t, "doc\nother\nwhole.gz\ngood\ngood", sh(t, b, `ls; cat doc other`))
+	require.Equal(t, "half\nhalf", sh(t, a, `zcat doc.gz; cat other`))
+}
+
 func TestABatchHoldsOnlyWhatItMakesOfAHeldFile(t *testing.T) {
 	need(t, "dash", "python3")
 	bed, a, b := pair(t)

@@ -202,8 +202,11 @@ func (c *Core) judgeSource(h *handle) finished.Verdict {
 	case h.use == nil || !h.wrote:
 	case h.use.byIgnoredName && len(h.node.names) > 1 && c.sharedName(h.node) != nil:
 		return held.ByIgnoredName
-	case h.use.IsMadeFromHeld(c.describeSave(h)) && c.mayLeave(h.node):
-		return held.Derived
+	case h.use.IsMadeFromHeld(c.describeSave(h)):
+		if c.mayLeave(h.node) {
+			return held.Derived
+		}
+		h.node.work.isUnheld = true
 	}
 	return finished.Verdict{}
 }

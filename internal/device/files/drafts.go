@@ -45,6 +45,8 @@ type work struct {
 	ending  bool    // conclude is at work on it, with the core unlocked.
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
+	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.
+	isUnheld bool
 	// rewound is a draft as a crash left it. It may have gone further, and been sent under its op id.
 	rewound bool
 }

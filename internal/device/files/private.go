@@ -32,6 +32,10 @@ type recent struct {
 	provisional *simplelru.LRU[uint64, *step]
 	// unread has the synced files whose ignored name a shell has filled, and the inode that was moved from there, until that is read.
 	unread map[key]uint64
+	// archived has the held files whose deletion is to be undone.
+	archived *simplelru.LRU[key, struct{}]
+	// unheld has the inodes of ignored saves that were made from a held file.
+	unheld *simplelru.LRU[uint64, struct{}]
 	// lookedUpBy has the name by which each process last found a file that is partly shared.
 	lookedUpBy *simplelru.LRU[Process, key]
 }
@@ -42,6 +46,8 @@ func newRecent() (r recent) {
 	r.privatelySavedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
 	r.provisional, _ = simplelru.NewLRU[uint64, *step](maxProvisional, nil)
 	r.lookedUpBy, _ = simplelru.NewLRU[Process, key](maxRecent, nil)
+	r.archived, _ = simplelru.NewLRU[key, struct{}](maxRecent, nil)
+	r.unheld, _ = simplelru.NewLRU[uint64, struct{}](maxRecent, nil)
 	r.unread = map[key]uint64{}
 	return r
 }
@@ -256,7 +262,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
-	if e.Agreed != nil {
+	if c.archived.Remove(e.key); e.Agreed != nil {
 		c.leftBy.Add(e.key, c.seen.Program(p))
 	}
 }

@@ -24,7 +24,7 @@ func TestAFileThatIsUnpackedAsTheClientIsKilledStays(t *testing.T) {
 	known.Fails(t, "it was published", fault)
 }
 
-func TestAHeldFileThatPassesThroughAnIgnoredNameStays(t *testing.T) {
+func TestACopyOfAnIgnoredCopyOfAHeldFileStays(t *testing.T) {
 	var fault error
 	inBubble(t, func(_ *testing.T, s *servers) {
 		a, _ := withSecrets(s)
@@ -32,7 +32,9 @@ func TestAHeldFileThatPassesThroughAnIgnoredNameStays(t *testing.T) {
 		a.wait()
 		cp := a.program()
 		cp.open("copy.key", overwrite).write(cp.read("doc")).closeAndExit(0)
-		a.rename("copy.key", "back")
+		a.wait()
+		again := a.program()
+		again.open("back", overwrite).write(again.read("copy.key")).closeAndExit(0)
 		if a.wait(); slices.Contains(s.story(), "back=half") {
 			fault = errors.New("it was published")
 		}

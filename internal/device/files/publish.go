@@ -155,6 +155,9 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		}
 		if request.Place, queued.From = e.Agreed.Place, e.Agreed.Place; bytes.Equal(request.Parent, noRevision) {
 			c.notify(c.path(e), undoneDeletion)
+		} else if c.archived.Remove(e.key) {
+			request.Parent = noRevision
+			c.notify(c.pathAt(e.folder, request.Place), undoneArchiving)
 		}
 	case wire.Op_MOVE:
 		queued.From = e.Agreed.Place

@@ -35,6 +35,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)
 	c.noteUnlink(p, e)
+	c.noteArchived(p, e)
 	e.ByVersionControl = e.Agreed != nil && !isDir && c.seen.Program(p).IsVersionControl()
 	c.lingerIfLastChance(e)
 	c.unlink(e)

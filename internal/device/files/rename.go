@@ -54,6 +54,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	default:
 		err = c.removable(occupant, e.isDir())
 	}
+	if err == nil {
+		err = c.holdOnItsWayOut(e, place)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,74 @@
+package files
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/held"
+	"vouch/internal/device/sharing"
+	"vouch/internal/wire"
+)
+
+// What is made from a held file must not take a good revision from others, by replacing it or by standing in for it.
+
+const undoneArchiving = "a deletion was undone, because what its program made of the file is held, and others would have had neither. Delete it again if you mean to"
+
+// noteArchived runs before a program removes a name. Like gzip, it may have made of a held file something that is held in turn.
+func (c *Core) noteArchived(p Process, e *file) {
+	n := c.byEntry[e.key]
+	if e.Agreed == nil || n == nil || n.work == nil || !n.work.MayHaveReached(c.place(p), true) {
+		return
+	}
+	for output := range c.working {
+		if output != n && output.work.opener == p && c.sharedName(output) != nil && c.isDerived(output) {
+			c.archived.Add(e.key, struct{}{})
+			return
+		}
+	}
+}
+
+// isDerived reports a draft that is held for what it was made from, or will be.
+func (c *Core) isDerived(n *node) bool {
+	return n.work.Held == held.Derived.Reason || n.work.ended == held.Derived ||
+		slices.ContainsFunc(n.handles, func(h *handle) bool { return c.judgeSource(h) == held.Derived })
+}
+
+// holdOnItsWayOut runs before a rename. An ignored file that was made from a held one is held only once it could leave.
+func (c *Core) holdOnItsWayOut(top *file, to *wire.Place) error {
+	if !top.Ignored || c.unheld.Len() == 0 || !c.mayLeaveBy(top, to) {
+		return nil
+	}
+	for _, e := range c.asSaved(top) {
+		if e.Draft == nil && c.unheld.Contains(e.inode()) {
+			if err := c.holdSave(e); err != nil {
+				return content.AsErrno(err)
+			}
+		}
+	}
+	return nil
+}
+
+// mayLeaveBy reports whether a rename frees an ignored file, or makes it the next save of a synced one.
+func (c *Core) mayLeaveBy(e *file, to *wire.Place) bool {
+	if replaced := cmp.Or(c.at(e.folder, to), c.leaver(e.folder, to)); replaced != nil && replaced.Agreed != nil {
+		return true
+	}
+	return !c.get(key{e.folder, to.Directory}).isPrivate() && c.match(e, to) != sharing.Current && c.renaming(e, to).Frees()
+}
+
+// holdSave makes a save the beginning of a held draft.
+func (c *Core) holdSave(e *file) error {
+	n := c.nodeOf(e)
+	defer c.letGo(n)
+	if err := c.startDraft(n, false); err != nil {
+		return err
+	}
+	w := n.work
+	w.Hold(held.Derived.Reason)
+	c.saveWork(n)
+	noteBeginning(e)
+	c.save(e)
+	c.review(func() { c.syncHeld(n, w) })
+	return nil
+}
