@@ -8,8 +8,9 @@
 
 **Fix.** The op says that it is shown as a copy, and under format 5 it does not merge. A save whose commit is already out cannot say so, and keeps its name until it is answered.
 
-**Left.** If the colleague deletes the file meanwhile, the copy's save takes the name, and a later edit of the real file becomes the copy. Both are kept. It needs upgraded metadata servers.
+That left one case, which we took for harmless: the colleague deletes the file meanwhile, and the copy's save brought that same file back. A model testing the core showed that the ops queued for the two then landed on one file, so deleting or editing either destroyed the other.
+Now a save that is shown as a new copy always becomes one, whatever has happened to its file. It needs upgraded metadata servers.
 
-**Cost.** A conflict copy with the winner's bytes, in that case.
+**Cost.** A conflict copy with the winner's bytes, or beside a file that is gone.
 
-**Test.** `TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt`.
+**Tests.** `TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt`, `TestASaveThatIsShownAsACopyStaysApartThoughTheWinnerIsDeleted`.

@@ -34,3 +34,32 @@ func TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt(t *testi
 		})
 	}
 }
+
+func TestASaveThatIsShownAsACopyStaysApartThoughTheWinnerIsDeleted(t *testing.T) {
+	const copied = "doc (conflict from a"
+	for steps, want := range map[string]tree{
+		"":            {copied: "mine"},
+		"u doc":       {"doc": unread, copied: "mine"},
+		"mv doc kept": {"kept": "theirs", copied: "mine"},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "first")
+			settle(b, a)
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.write("doc", "mine")
+			time.Sleep(time.Second)
+			b.write("doc", "theirs")
+			time.Sleep(6 * time.Second)
+			require.Equal(t, "theirs", a.read("doc"))
+			a.play(steps + ";s")
+			b.play("rm doc;s")
+			a.resumeUploads()
+			shown := requireSame(a, b)
+			delete(shown, "render")
+			require.Equal(t, want, withoutDates(shown), steps)
+		})
+	}
+}

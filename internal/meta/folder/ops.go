@@ -103,6 +103,11 @@ func (w *writer) merges(op *wire.Op, winner *wire.Revision) bool {
 	return holds(winner, op) && (w.format < 5 || !op.ShownAsCopy)
 }
 
+// isApart reports whether an op's device shows it as a new copy beside its file. Ops that follow take them for two files, so they must become two.
+func (w *writer) isApart(op *wire.Op, s subject) bool {
+	return w.format >= 5 && op.ShownAsCopy && s.head != nil && s.file == w.head(op.File).GetFile()
+}
+
 func written(op *wire.Op, file uint64) *wire.Revision {
 	r := &wire.Revision{Id: op.Id, File: file, Kind: op.Kind, Attributes: op.Attributes, ContentId: op.Id}
 	if !isDirectory(r) {
@@ -117,7 +122,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 		return w.create(op, s)
 	case s.stale() && w.merges(op, s.head):
 		return w.merge(op, s.head), nil
-	case s.stale() && !w.missedOnlyMerges(s) && !w.missedOnlyACopy(s), w.standsForCopy(s) && !holds(s.head, op):
+	case w.isApart(op, s), s.stale() && !w.missedOnlyMerges(s) && !w.missedOnlyACopy(s), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil
 	}
 	next := written(op, s.file)
@@ -143,7 +148,9 @@ func (w *writer) create(op *wire.Op, s subject) (*wire.Memo, error) {
 	}
 	place := &wire.Place{Directory: w.open(op, way), Name: op.Place.Name}
 	rival := w.rival(place)
-	if rival == nil {
+	if rival == nil && w.isApart(op, s) {
+		rival = &wire.Revision{File: s.file, Place: place, Deleted: true}
+	} else if rival == nil {
 		next := written(op, s.file)
 		next.Place = place
 		return w.add(s.head, next), nil
