@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -220,6 +221,16 @@ func (c *Core) giveUpBody(e *file, body uint64) {
 		}
 	}
 	c.save(e)
+}
+
+// retryRefused runs once a folder follows another history. An op that left before then may have named a directory that was lost.
+func (c *Core) retryRefused(f *folder) {
+	for _, k := range slices.Collect(maps.Keys(c.refusals)) {
+		if e := c.get(k); k.folder == f && e != nil {
+			e.Refused = ""
+			c.save(e)
+		}
+	}
 }
 
 // createAnew takes a directory that the servers say they never had. It reports whether they are now to get it.

@@ -263,6 +263,25 @@ func TestALostDirectoryThatWasRenamedOfflineHoldsNothingUp(t *testing.T) {
 	}
 }
 
+func TestANewFileThatIsRefusedBeforeItsDirectoryIsKnownToBeLostIsSent(t *testing.T) {
+	for _, saves := range []int{0, 12} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := restoredWithout(s, saves)
+			b.mkdir("d/made")
+			want := tree{"d/mine": "1", "d/made/too": "2"}
+			for name, text := range want {
+				b.write(name, text)
+			}
+			time.Sleep(time.Minute)
+			b.emptyPages = 1
+			b.connect()
+			time.Sleep(time.Minute)
+			require.Subset(t, brief(requireSame(b, a)), want, saves)
+			require.Zero(t, b.Status().Held)
+		})
+	}
+}
+
 func TestNewFilesInDirectoriesThatARestoreLostAreSent(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := restoredWithout(s, 12, func(step string, b *member) {

@@ -202,6 +202,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		c.historyConfirmed(f)
 		if diverged {
 			f.lostUpTo = c.lastPosition
+			c.retryRefused(f)
 		}
 		c.cfg.Observer.Snapshotted(f.Id, cursor)
 		c.finishAnswered(f)

@@ -98,7 +98,7 @@ func (c *Core) refused(o *op, e *file) {
 		// It stays here, whole, until it is changed or accepted.
 		e.Agreed, e.Refused = nil, reason
 		e.Unsent = &entry.Unsent{Op: c.newOpID(), Blocks: entry.ChangedBlocks(nil, e.Saved.Content)}
-		if o.Outcome.Reason == wire.NoSuchDirectory && c.createAnew(c.parent(e)) {
+		if o.Outcome.Reason == wire.NoSuchDirectory && (c.createAnew(c.parent(e)) || o.Position <= o.folder.lostUpTo) { // That may be back by now.
 			e.Refused = ""
 		}
 	case o.Bytes != nil:
