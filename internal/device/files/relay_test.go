@@ -221,3 +221,69 @@ func (s *servers) rewindAsAdministrator(t *testing.T, to time.Time, seed wire.ID
 		s.commit("root"+wire.AdministratorSuffix, &wire.CommitRequest{Ops: step.Ops})
 	}
 }
+
+func TestAMemberWhoMissedASecondRewindDoesNotRepeatTheFirst(t *testing.T) {
+	for _, first := range []int{0, 1} {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, away := s.join("a"), s.join("away")
+				a.write("doc", "draft")
+				a.wait()
+				time.Sleep(time.Hour)
+				mistaken := time.Now()
+				time.Sleep(time.Hour)
+				a.write("doc", "finished")
+				strike := s.disaster(a, away)
+				time.Sleep(time.Hour)
+				before := time.Now()
+				time.Sleep(time.Hour)
+				s.rewindAsAdministrator(t, mistaken, wire.ID{1})
+				settle(a, away)
+				away.disconnect()
+				s.rewindAsAdministrator(t, before, wire.ID{2})
+				require.Equal(t, "finished", requireSame(a)["doc"])
+				strike()
+				members := []*member{a, away}
+				connectInTurn(members[first], members[1-first])
+				require.Equal(t, tree{"doc": "finished"}, requireSame(a, away))
+			})
+		})
+	}
+}
+
+func TestEditsOfARewoundFileFollowTheRewindThatAMemberSendsAgain(t *testing.T) {
+	for _, harmed := range []string{"before", "after"} {
+		for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 1, 0}, {1, 0, 2}} {
+			t.Run(fmt.Sprint(harmed, order), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					away, a, b := s.join("away"), s.join("a"), s.join("b")
+					a.write("doc", "good")
+					a.wait()
+					time.Sleep(time.Hour)
+					moment := time.Now()
+					time.Sleep(time.Hour)
+					if harmed == "before" {
+						a.write("doc", "scrambled")
+					}
+					strike := s.disaster(away, a, b)
+					if harmed == "after" {
+						a.write("doc", "scrambled")
+						a.wait()
+					}
+					s.rewindAsAdministrator(t, moment, wire.ID{1})
+					settle(away, a, b)
+					away.disconnect()
+					for _, m := range []*member{a, b} {
+						m.write("doc", m.read("doc")+" and "+m.name)
+						settle(m, a, b)
+					}
+					strike()
+					for _, i := range order {
+						connectInTurn([]*member{away, a, b}[i])
+					}
+					require.Equal(t, tree{"doc": "good and a and b"}, requireSame(away, a, b))
+				})
+			})
+		}
+	}
+}

@@ -54,9 +54,10 @@ func (f *File) isBase(r *wire.Revision) bool {
 		!f.relayed && f.Known && f.Parting != 0 && isRelayed(r, f.base)
 }
 
-// repeatsRewind reports an administrator's revision that leaves the file as a lost one did.
+// repeatsRewind reports an administrator's revision, or a member's relay of one, that leaves the file as a lost one did.
 func (f *File) repeatsRewind(r *wire.Revision) bool {
-	if f.Parting == 0 || f.Others.Seq < f.Parting || !r.ByAdministrator() || r.Deleted || f.base == nil {
+	rewinds := r.ByAdministrator() || bytes.Equal(r.Id, opID(f.Others.Revision[:], 0))
+	if f.Parting == 0 || f.Others.Seq < f.Parting || !rewinds || r.Deleted || f.base == nil {
 		return false
 	}
 	return (contentSum(r) == f.Others.Content || contentSum(r) == contentSum(f.base)) && (f.Others.Took(r.Place) || r.Place.EqualVT(f.base.Place))

@@ -16,8 +16,12 @@ func (w Work) Relaying(before, r *wire.Revision) Work {
 	case r.Deleted:
 		return Work{}
 	case r.WroteContent() || !alive(before) && r.Kind == wire.Kind_DIRECTORY:
+		earlier := w
 		w = w.After(before, r)
-		w.Content, w.WroteSeq, w.Attributes = contentSum(r), r.Seq, 0
+		w.Content, w.WroteSeq, w.Attributes, w.OverSeq = contentSum(r), r.Seq, 0, 0
+		if alive(before) && earlier.Content == contentSum(before) {
+			w.BuiltOn, w.OverSeq = earlier.Revision, earlier.WroteSeq
+		}
 	case alive(before) && !before.Place.EqualVT(r.Place) && r.ConflictOf == 0:
 		w.Seq, w.TimeNs, w.SavedNs = r.Seq, r.TimeNs, r.SavedNs
 		if w.Place = sum(r.Place); w.Content == 0 {
@@ -39,7 +43,8 @@ func (w Work) Lacks(head, last *wire.Revision, parting uint64) bool {
 		return false
 	}
 	moved := !head.Deleted && w.Took(last.Place) && !head.Place.EqualVT(last.Place)
-	return moved || w.WroteSeq >= parting && w.Content == contentSum(last) && (head.Deleted || contentSum(head) != w.Content)
+	// A rewind that undid another is sent even over equal content, or a member who saw only the first would send that unopposed.
+	return moved || w.WroteSeq >= parting && w.Content == contentSum(last) && (head.Deleted || contentSum(head) != w.Content || w.OverSeq >= parting)
 }
 
 func relayID(parent []byte, place *wire.Place) []byte {
@@ -70,8 +75,8 @@ func (f *File) decideAll() change {
 	c.moves = alive(relay.base) && alive(relay.head) && relay.movedHere() && !relay.stirred
 	if rewound := !relay.kept && relay.Work.WroteSeq >= f.Parting && relay.Work.Content == contentSum(f.Last); f.Last.Kind == wire.Kind_DIRECTORY {
 		c.creates = rewound && relay.head == relay.base && !alive(relay.head)
-	} else {
-		c.writes = rewound && relay.HasBytes
+	} else { // Whoever has written the file since knows better. History or the quarantine keeps the content.
+		c.writes = rewound && relay.HasBytes && (relay.head == relay.base || alive(relay.head) && bytes.Equal(relay.head.ContentId, relay.base.ContentId))
 	}
 	switch {
 	case own.creates || own.writes || own.moves || own.setsAttributes:

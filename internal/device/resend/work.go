@@ -31,6 +31,7 @@ type Work struct {
 	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 	MovedSeq uint64 // The position at which Place was taken. Earlier releases did not store it.
 	SavedNs  int64  // When the latest was saved, if that was before TimeNs.
+	OverSeq  uint64 // In work that is relayed, the position of the earlier rewind that Content replaced.
 }
 
 // Encode returns what the index stores, which is nothing for none.
