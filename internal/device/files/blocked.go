@@ -17,7 +17,11 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 	}
 	if e.isDir() && c.within(parent, e) {
 		for between := parent; between != e; between = c.parent(between) {
-			c.block(e, between.id, false)
+			if between.Remote.GetPlace().EqualVT(between.Place) { // It is not about to leave, so no circle passes through it.
+				c.wakeOnChange(e, between.key)
+			} else {
+				c.block(e, between.id, false)
+			}
 		}
 		return false
 	}
