@@ -111,7 +111,8 @@ func (r *Repairer) pay(ctx context.Context, name string, patient bool) (more boo
 	available := name == r.cfg.Name || !placement.Has(r.swept.Servers, name) || p.up && !p.full
 	ready, after := p.owing && available && (wait <= 0 || wait > lastRetry) || p.postponed.walks > 0, p.after
 	if ready {
-		p.remains, p.again = p.remains && after != (wire.BlockKey{}), map[wire.BlockKey]bool{}
+		begins := after == wire.BlockKey{}
+		p.remains, p.wholeWalk, p.again = p.remains && !begins, p.wholeWalk || begins, map[wire.BlockKey]bool{}
 	}
 	r.mu.Unlock()
 	if !ready {
@@ -153,7 +154,7 @@ func (r *Repairer) pay(ctx context.Context, name string, patient bool) (more boo
 	// Each holder of a bad copy counts it.
 	if p.after, p.losing = after, p.losing+float64(needed)/placement.Copies; !more {
 		p.lost, p.losing = p.losing, 0
-		p.owing, p.awaitsWalk = p.remains, false
+		p.owing, p.awaitsWalk = p.remains, p.awaitsWalk && !p.wholeWalk
 		if p.retry = min(max(2*p.retry, firstRetry), lastRetry); !p.owing {
 			p.retry = 0
 		}

@@ -49,6 +49,7 @@ type peer struct {
 	// What stands between its current boot and being caught up from here.
 	awaitsSweep, awaitsWalk bool
 	awaitsFeed              uint64
+	wholeWalk               bool // The walk under way began after it was last away.
 	// Since this server started, it has said that it has offered us all that we should hold, or that it has not.
 	servedUs, owesUs bool
 }
@@ -155,6 +156,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	}
 	if !p.up || p.full && !reply.Full {
 		p.owing, p.remains, p.awaitsWalk, p.due, p.retry = true, true, true, time.Time{}, 0
+		p.wholeWalk = false
 	}
 	p.failed = false
 	p.up, p.full, p.heard, p.replaced = true, reply.Full, r.cfg.Clock(), false

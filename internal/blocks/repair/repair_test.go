@@ -234,6 +234,38 @@ func TestAServerThatTookNoCopiesIsServedOnlyOnceItHasThem(t *testing.T) {
 	}
 }
 
+func TestAWalkThatWasInterruptedServesNobody(t *testing.T) {
+	const blocks = 3 * batchKeys
+	s := newScene(t, "abc")
+	s.work()
+	s.down["b"] = true
+	s.store(blocks)
+	s.work()
+	step := func() {
+		s.now = s.now.Add(time.Minute)
+		s.repairer.Observe(t.Context(), s.layout.Servers[1])
+		_, err := s.repairer.Work(t.Context())
+		require.NoError(t, err)
+	}
+	s.down["b"] = false
+	step()
+	require.Len(t, s.holds["b"], batchKeys)
+	s.down["b"] = true
+	s.store(100)
+	s.work()
+	s.down["b"] = false
+	for range 10 {
+		step()
+		reply, err := s.repairer.Status(&wire.BlockStatusRequest{Peer: "b", PeerBoot: s.boot["b"]})
+		require.NoError(t, err)
+		if reply.PeerServed {
+			require.Equal(t, blocks+100, len(s.holds["b"]))
+			return
+		}
+	}
+	t.Fatal("it was never served")
+}
+
 func TestRoutineCallsDoNotGrowWithTheServers(t *testing.T) {
 	for _, letters := range []string{"abcd", "abcdefghijklmnopqrstuvwxyz"} {
 		s := newScene(t, letters)
