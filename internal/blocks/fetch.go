@@ -100,6 +100,9 @@ func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Bloc
 	}
 	block.Data, block.Compressed = found.Smallest()
 	if err := s.collected.putRepaired(store, block, s.cfg.Clock()); err != nil {
+		if errors.Is(err, pack.ErrFull) {
+			s.repairWantsRoom.Store(true)
+		}
 		s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
 	}
 	return nil

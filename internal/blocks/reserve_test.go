@@ -3,8 +3,10 @@ package blocks
 import (
 	"cmp"
 	"errors"
+	"path"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -76,5 +78,52 @@ func TestAFullServerHealsItsBadCopies(t *testing.T) {
 	c.rot(c.nodes[0], block)
 	require.EqualValues(t, 1, c.fsck(false).Corrupt)
 	c.eventually("healed unasked", c.copiesOf([]blockclient.Block{block}, 3))
+	require.True(t, c.fsck(false).OK())
+}
+
+// cramped is a disk on which only packs take room. It is roomy while its size is zero.
+type cramped struct {
+	disk.FS
+	size atomic.Int64
+}
+
+func (c *cramped) used() (bytes int64) {
+	var add func(dir string)
+	add = func(dir string) {
+		entries, _ := c.ReadDir(dir)
+		for _, entry := range entries {
+			if entry.IsDir() {
+				add(path.Join(dir, entry.Name()))
+			} else if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+	}
+	add("packs")
+	return bytes
+}
+
+func (c *cramped) Space() (disk.Space, error) {
+	return disk.Space{Total: 1 << 30, Free: uint64(cmp.Or(c.size.Load(), 1<<30) - c.used())}, nil
+}
+
+func TestAFullServerMakesRoomToGoOnMending(t *testing.T) {
+	t.Parallel()
+	const size, leftToMend = 1 << 20, 48<<20 + 1<<19
+	var disks []*cramped
+	c := startCluster(t, 3, func(cfg *Config) {
+		d := &cramped{FS: cfg.FS}
+		cfg.FS, cfg.CollectEvery, disks = d, time.Hour, append(disks, d)
+	})
+	blocks := c.save(3, size)
+	c.eventually("three copies", c.settled)
+	for _, d := range disks {
+		d.size.Store(d.used() + leftToMend)
+	}
+	for _, block := range blocks {
+		c.rot(c.nodes[0], block)
+		require.EqualValues(t, 1, c.fsck(false).Corrupt)
+		c.eventually("healed unasked", c.copiesOf([]blockclient.Block{block}, 3))
+	}
 	require.True(t, c.fsck(false).OK())
 }

@@ -48,6 +48,8 @@ type Server struct {
 	complaints rate.Sometimes
 	fetches    singleflight.Group
 	fetchSlots chan struct{}
+	// A repaired block has been refused for lack of room.
+	repairWantsRoom atomic.Bool
 	// The bytes of small and of large blocks that wait for the disk.
 	smallBacklog, largeBacklog atomic.Int64
 
@@ -152,6 +154,7 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 	current.users.Go(func() { s.meta.Witness(ctx) })
 	current.users.Go(func() { s.scrub(ctx, store) })
 	current.users.Go(func() { s.collect(ctx, store, repairer) })
+	current.users.Go(func() { s.reclaimMended(ctx, store) })
 	current.users.Go(func() { s.flush(ctx, store) })
 	current.users.Go(func() { s.renewFilter(ctx, store) })
 	current.users.Go(func() { s.followMissing(ctx, store, &current.missing) })

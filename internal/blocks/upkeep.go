@@ -19,6 +19,8 @@ const (
 	// administrator asks or the disk is in its reserve.
 	routineDeadShare = 0.3
 	eagerDeadShare   = 0.02
+	// mendedDeadShare is under what replacing one large block leaves in a pack.
+	mendedDeadShare = 0.01
 	// flushEvery bounds the replay after a crash when blocks are few and large.
 	flushEvery = 30 * time.Second
 	// patrolBlocks goes round 100 million blocks in eleven days.
@@ -89,4 +91,14 @@ func (s *Server) reclaimDue(ctx context.Context, store *pack.Store) error {
 			return err
 		}
 	}
+}
+
+// reclaimMended gives back the room that replacing bad copies has taken on a full disk, once repair has run out of it.
+func (s *Server) reclaimMended(ctx context.Context, store *pack.Store) {
+	s.every(ctx, time.Second, "making room for repair", func() (err error) {
+		for last, found := store.LastPack(), s.repairWantsRoom.Swap(false); found && err == nil && store.Full(); {
+			_, found, err = store.Reclaim(ctx, mendedDeadShare, last)
+		}
+		return err
+	})
 }
