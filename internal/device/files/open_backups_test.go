@@ -150,3 +150,28 @@ func TestAMemberWhoMissedADeletionDoesNotRepeatTheRewindBeforeIt(t *testing.T) {
 		known.Fails(t, "is back", fault)
 	})
 }
+
+func TestAnEditThatWaitsToBeSentAgainFollowsANewerBackup(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "first")
+		older := s.disaster(a)
+		a.write("doc", "second")
+		newer := s.disaster(a)
+		a.write("doc", "third")
+		a.wait()
+		older()
+		s.defers.Store(&wire.Deferral{Reason: wire.Frozen})
+		a.connect()
+		time.Sleep(time.Minute)
+		newer()
+		s.defers.Store(nil)
+		connectInTurn(a)
+		require.Contains(t, contents(a.tree()), "third")
+		var fault error
+		if a.read("doc") != "third" {
+			fault = errors.New("it is a conflict copy")
+		}
+		known.Fails(t, "a conflict copy", fault)
+	})
+}
