@@ -239,7 +239,7 @@ func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 	c.reassign(ops, copied.key)
 }
 
-// keepApart stops a save from merging with the winner, where what is done to its copy would follow it.
+// keepApart stops a save from merging with an equal file that shows beside it, since what is done to either would then be done to both.
 func (c *Core) keepApart(o *op) {
 	o.Op.ShownAsCopy = true
 	c.saveOp(o)

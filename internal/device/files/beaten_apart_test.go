@@ -63,3 +63,29 @@ func TestASaveThatIsShownAsACopyStaysApartThoughTheWinnerIsDeleted(t *testing.T)
 		})
 	}
 }
+
+func TestANewFileThatHasMovedOnDoesNotMergeWithAnEqualOneAtItsFirstName(t *testing.T) {
+	for _, c := range []struct {
+		both, move, name string
+		want             tree
+	}{
+		{"u n", "mv n m", "n", tree{"m": unread, "n": "edit"}},
+		{"md n;u n/x", "mv n m", "n/x", tree{"m": "/", "m/x": unread, "n": "/", "n/x": "edit"}},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.play(c.both + ";s;" + c.move + ";s")
+			b.play(c.both + ";s")
+			require.Equal(t, unread, a.read(c.name))
+			a.write(c.name, "edit")
+			a.resumeUploads()
+			shown := requireSame(a, b)
+			delete(shown, "render")
+			require.Equal(t, c.want, shown)
+			require.Empty(t, a.Conflicts())
+		})
+	}
+}
