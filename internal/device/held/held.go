@@ -146,7 +146,11 @@ func (r *Record) NoteLeft(journal database.Journal) {
 
 // NoteInterrupted is NoteLeft for the end of the client. A power cut may have taken a journal that nobody synced.
 func (r *Record) NoteInterrupted(journal database.Journal, synced bool) {
-	if r.NoteLeft(journal); r.Recovery == entry.Recovery_JOURNALED && !synced {
+	switch r.NoteLeft(journal); {
+	case r.Recovery != entry.Recovery_JOURNALED || synced:
+	case journal == database.Applied: // It is still there, and covers the checkpoint as it did a page earlier.
+		r.Recovery = entry.Recovery_NEEDS_JOURNAL
+	default:
 		r.Recovery = entry.Recovery_UNRECOVERABLE
 	}
 }

@@ -31,6 +31,11 @@ func powerCut(synced bool) step {
 	return func(r *Record) { r.NoteInterrupted(database.None, synced); r.Hold("the device stopped") }
 }
 
+func stopAsACheckpointEnds(r *Record) {
+	r.NoteInterrupted(database.Applied, false)
+	r.Hold("the device stopped")
+}
+
 func restart(r *Record) { *r = Record{Draft: r.Draft} }
 
 var (
@@ -71,6 +76,8 @@ func TestWhatReleasesAHeldDraft(t *testing.T) {
 		"another database's journal":     {[]step{open(database.Stray), transaction, extend}, false},
 		"a power cut after a sync":       {[]step{transaction, powerCut(true)}, true},
 		"a power cut without one":        {[]step{transaction, powerCut(false)}, false},
+		"a checkpoint without a sync":    {[]step{transaction, stopAsACheckpointEnds, restart, open(database.Applied), transaction}, true},
+		"whose log is taken away":        {[]step{transaction, stopAsACheckpointEnds, restart, open(database.None)}, false},
 		"a log that the client applied":  {[]step{transaction, kill(database.Own), (*Record).NoteCheckpoint}, true},
 		"an append after a restart":      {[]step{extend, killed, restart, extend}, true},
 		"a transaction on a plain draft": {[]step{patch, killed, restart, transaction}, false},
