@@ -74,6 +74,12 @@ var endings = map[string]ending{
 	"killed while it feeds a child":   {script: `w pipe=$f say=half signal=KILL 2>&1 | cat`, kept: "first half", needs: laterStatus | tracing | processTable},
 	"killed far up a pipeline":        {script: `w say=-half size=0 signal=KILL | cat | { read -n 1; exec sort >$f; }`, kept: "half\n", needs: laterStatus | tracing | processTable},
 
+	"Ctrl-C before a buffer is written":  {script: `python3 -c 'import signal as s, sys; s.signal(2, s.default_int_handler); f = open(sys.argv[1], "w"); f.write("half"); s.raise_signal(2)' $f`, kept: "half", needs: laterStatus | processTable},
+	"dd syncs as it gives up":            {script: `dd if=$OUTSIDE conv=fsync of=$f`, needs: laterStatus | processTable},
+	"make has no such target":            {script: `make -f /dev/null absent >$f`, needs: laterStatus | processTable},
+	"an exception after feeding a child": {script: `w pipe=$f say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"killed while it feeds its file":     {script: `python3 -c 'import os, subprocess as s, sys; p = s.Popen("sort", stdin=s.PIPE, stdout=open(sys.argv[1], "w")); os.write(p.stdin.fileno(), b"half"); os.kill(os.getpid(), 9)' $f 2>&1 | cat`, kept: "half\n", needs: laterStatus | tracing | processTable},
+
 	"an exception in a longer file":     {script: `w open=$f say=$long nonsense`, kept: longText, needs: laterStatus | processTable},
 	"new: an exception":                 {script: `w open=$f say=half nonsense`, kept: "half", needs: laterStatus | processTable},
 	"an exception, redirected":          {script: `w say=[$long] exit=1 >$f`, kept: "[" + longText + "]", needs: tracing},
@@ -144,6 +150,7 @@ var endings = map[string]ending{
 	"a copy of a running job's log":   {script: `w say=whole sleep=60 >$OUTSIDE/log & until [ -s $OUTSIDE/log ]; do sleep 0.01; done; cp $OUTSIDE/log $f; sleep 0.5; kill $!`, synced: "whole"},
 	"a pipeline that is synced":       {script: `w say=whole size=5 | dd bs=5 conv=fsync of=$f`, synced: "whole"},
 	"feeds a child":                   {script: `w pipe=$f say=whole wait`, synced: "first whole"},
+	"feeds its file through a child":  {script: `python3 -c 'import subprocess as s, sys; s.run("sort", input=b"whole", stdout=open(sys.argv[1], "w"))' $f`, synced: "whole\n"},
 	"a pipeline cut by head":          {script: `yes | head -n 2 | cat >$f`, synced: "y\ny\n"},
 	"a worker wrote last":             {script: `w pool=whole >$f`, synced: "whole"},
 	"a worker wrote last, in dash":    {script: `dash -c "w pool=whole >$f"`, synced: "whole"},
@@ -315,6 +322,20 @@ func TestACopyThatVouchFailedReplacesNothing(t *testing.T) {
 	require.Contains(t, got, "healthy")
 	require.Contains(t, got, "helped", "the error was that of a parent which only gives orders")
 	require.Equal(t, len(copies)+1, a.Status().Held)
+}
+
+func TestAFailingTarReplacesNoArchive(t *testing.T) {
+	need(t, "tar", "gzip")
+	if testbed.AsUser() || !process.KeepsStatus() {
+		t.Skip("seeing a pipe takes the right to trace")
+	}
+	bed, a, b := pair(t)
+	sh(t, a, `echo good | tee source missing partial whole >lost`)
+	bed.Sync()
+	sh(t, a, `tar czf missing absent || tar czf partial source absent || tar czf lost -C absent . || tar czf whole source`)
+	bed.Sync()
+	require.Equal(t, "good\ngood\ngood\nsource", sh(t, b, `cat missing partial lost; tar tzf whole`))
+	require.Equal(t, 3, a.Status().Held)
 }
 
 func TestAnErrorBeforeTheOpenHoldsNothing(t *testing.T) {

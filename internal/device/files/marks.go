@@ -20,7 +20,7 @@ func (c *Core) noteMark(h *handle) {
 		w.Unmarked = false
 		c.saveWork(n)
 	}
-	if u.committed = 0; w.endsWithFsync(u) && !u.AwaitsProducer() {
+	if u.committed = 0; w.endsWithFsync(u) && !u.AwaitsEnd() {
 		u.committed, c.unreleased[h] = w.changes+1, struct{}{}
 	}
 	u.stopTimer()

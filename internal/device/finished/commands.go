@@ -64,7 +64,7 @@ func init() {
 	}
 	for names, codes := range map[string][]int{
 		// There are differences, conflicts or no matches.
-		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp git patch merge expr":               {1},
+		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp patch merge expr":                   {1},
 		"grep egrep fgrep zgrep bzgrep xzgrep zstdgrep rg ag ack pgrep jq":                   {1},
 		"md5sum sha1sum sha224sum sha256sum sha384sum sha512sum b2sum shasum cksum":          {1},
 		"shellcheck flake8 pycodestyle pyflakes pydocstyle ruff mypy pyright black isort":    {1},
@@ -78,10 +78,11 @@ func init() {
 		"codespell":                      {65},
 		"cargo":                          {101},
 		"pylint":                         upTo(31),  // A mask.
-		"mocha robot":                    upTo(127), // A count.
+		"git mocha robot":                upTo(127), // A count, as of conflicts.
 		"xargs":                          {123},     // One of its commands failed, and is judged by itself.
 		"tar unzip 7z 7za":               {1},       // A warning.
 		"gzip gunzip zcat xz unxz xzcat": {2},       // The same.
+		"sshd sshd-session":              {255},     // However its client leaves.
 		"rsync":                          {24},      // Some source vanished.
 	} {
 		for name := range strings.FieldsSeq(names) {
@@ -103,6 +104,11 @@ func (c Command) tool() string {
 
 func (c Command) answers(code int) bool { return slices.Contains(answers[c.tool()], code) }
 
+// answersInWords reports a program that has the same code for not having run at all, and then writes nothing.
+func (c Command) answersInWords() bool {
+	return slices.Contains(strings.Fields("go cargo make gmake ninja meson mvn gradle gradlew git"), c.tool())
+}
+
 // builds reports a program whose output is the log of the commands that it runs.
 func (c Command) builds() bool {
 	return slices.Contains([]string{"make", "gmake", "ninja", "cmake", "ctest", "cargo", "mvn", "gradle", "tox", "nox", "pytest", "prove"}, c.tool())
@@ -117,6 +123,11 @@ func (c Command) stopsReading() bool { return c.Name == "head" }
 
 // keepsStumps reports a program that renames half a file into place when it is cut off, to resume from.
 func (c Command) keepsStumps() bool { return c.Name == "rsync" }
+
+func (c Command) forksItsWriter() bool { return c.Name == "tar" }
+
+// syncsStumps reports a program that, if it was told to call fsync, does so after an error too.
+func (c Command) syncsStumps() bool { return c.Name == "dd" }
 
 // retries reports a downloader that closes half a file and sleeps for retryPause before it tries again. It dates one that is whole.
 func (c Command) retries() bool { return c.Name == "wget" }

@@ -13,7 +13,7 @@ const cannotRun = 126
 // brokeOff reports a writer that failed, with nothing to show that it had finished the file.
 func (h *history) brokeOff(p *program, save Save) bool {
 	switch {
-	case !p.status.failed(), p.movedOn, save.Journaled, h.isLog(p, save), h.answered(p):
+	case !p.status.failed(), p.movedOn, save.Journaled, h.isLog(p, save), h.answered(p, save):
 		return false
 	case !h.written && !save.Emptied:
 		return false // It only made sure that the file exists, as for a lock.
@@ -53,10 +53,10 @@ func (h *history) isShellsOwn(p *program) bool {
 }
 
 // answered reports an exit code that is the result of finished work: the program's own, or passed on from its last child.
-func (h *history) answered(p *program) bool {
+func (h *history) answered(p *program, save Save) bool {
 	code := p.status.Code
 	for range h.programs {
-		if p.command.answers(code) {
+		if h.isAnswer(p, code, save) {
 			return true
 		}
 		if p = h.lastStep(p); p == nil || p.status.Code != code && p.status.State != Unknown {
@@ -64,6 +64,10 @@ func (h *history) answered(p *program) bool {
 		}
 	}
 	return false
+}
+
+func (h *history) isAnswer(p *program, code int, save Save) bool {
+	return p.command.answers(code) && (h.written || !save.shrank() || !p.command.answersInWords())
 }
 
 // lastStep returns the child that was the last to let go of the file, unless the program wrote afterwards.
@@ -83,6 +87,6 @@ func (h *history) cutInput(p *program, save Save) bool {
 	// A subshell's last test may only have been false. A command that ended too soon to be seen looks the same.
 	isFalse := p.status.Code == 1 && p.isSubshell()
 	isLog := p.mergesErrors || save.isNamedLog() && !h.midLine
-	isAnswer := (isFalse || p.command.answers(p.status.Code)) && !p.status.FailedStep
+	isAnswer := (isFalse || h.isAnswer(p, p.status.Code, save)) && !p.status.FailedStep
 	return p.endedInput && p.status.failed() && !isLog && !isAnswer && !h.stopsReading
 }

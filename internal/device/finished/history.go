@@ -22,6 +22,7 @@ type history struct {
 	misreadAfar  bool // One of those could not.
 
 	lostProducer bool // That of a program which had the file.
+	orphaned     bool // The program that started the opener, to feed it, had given up by then.
 	complained   bool // Its shell emptied it, said as much as that a command was not found, and closed it.
 
 	heldReaders  []ID
@@ -39,11 +40,12 @@ type program struct {
 	feeds                 bool // It writes the pipe that a writer reads.
 	failed                bool // The file system gave it an error meanwhile.
 	misread               bool // That was for a read.
+	child                 ID   // The writer that it feeds, if that is its own.
 	directs               bool // It is the writer's parent, and still had the pipe open at the close. So that was no end of input.
 	endedInput            bool // It fed the writer, and had stopped by the time that one closed the file.
 	mergesErrors          bool // It feeds the writer its errors too.
 	movedOn               bool
-	catches               Signals // As it began to write. A handler may remove itself before it closes the file.
+	catches               Signals // As it opened the file or began to write. A handler may remove itself before the close, and before a buffer is written.
 
 	closes       int
 	closesBefore int    // Before its first write.
@@ -241,7 +243,7 @@ func (h *history) release(now time.Time) {
 	}
 	h.released = true
 	h.forget(func(p *program) bool { return p.feeds && !p.failed && !p.endedInput && p.status.State == Running })
-	if opener := h.opener(); opener.closed != 0 && !h.mapped && now.Sub(opener.closedAt) > recently {
+	if opener := h.opener(); opener.closed != 0 && !h.mapped && !opener.feeds && now.Sub(opener.closedAt) > recently {
 		opener.movedOn = true // It left the file to its children.
 	}
 	for _, p := range h.programs {
@@ -259,5 +261,6 @@ func (h *history) release(now time.Time) {
 func (h *history) Restart() {
 	opener := h.opener()
 	opener.firstWrite, opener.lastWrite, opener.delegated, opener.failed, opener.misread = 0, 0, false, false, false
+	opener.feeds, opener.child, opener.directs, opener.endedInput = false, 0, false, false
 	*h = history{programs: h.programs[:1], step: h.step, released: h.released, takesErrors: h.takesErrors}
 }

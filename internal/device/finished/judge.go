@@ -74,16 +74,19 @@ type Save struct {
 func (s Save) shrank() bool { return s.Size < s.SizeBefore }
 
 func (h *history) verdict(save Save) (verdict Verdict) {
-	if h.misreadAfar {
+	switch {
+	case h.misreadAfar:
 		verdict = misled
-	} else if !h.written && save.shrank() && !save.isNamedLog() && (h.complained || h.lostProducer) {
+	case h.orphaned:
+		verdict = starved
+	case !h.written && save.shrank() && !save.isNamedLog() && (h.complained || h.lostProducer):
 		verdict = notRun
 	}
 	for _, p := range h.programs {
 		switch {
-		case p.feeds:
+		case h.isJudgedAsFeeder(p):
 			verdict = verdict.Worse(h.judgeFeeder(p, save))
-		case h.isResponsible(p):
+		case h.isResponsible(p), h.hasLastWord(p):
 			verdict = verdict.Worse(h.judge(p, save))
 		}
 	}
@@ -97,8 +100,8 @@ func (h *history) Commits(id ID) bool {
 		return false
 	}
 	for _, p := range h.programs {
-		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true}).Outcome != Finished
-		doubtful = doubtful || p.feeds && p.endedInput && h.judgeFeeder(p, Save{Waited: Limit}).Outcome != Finished
+		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true, Waited: p.patience()}).Outcome != Finished
+		doubtful = doubtful || h.isJudgedAsFeeder(p) && p.endedInput && h.judgeFeeder(p, Save{Waited: Limit}).Outcome != Finished
 		if doubtful && !p.directs { // As in the verdict, or a crash would hold a save that is sent without one.
 			return false
 		}
@@ -106,9 +109,29 @@ func (h *history) Commits(id ID) bool {
 	return true
 }
 
-// AwaitsProducer reports one that has ended the input, and whose own end may yet count against the file.
-func (h *history) AwaitsProducer() bool {
-	return slices.ContainsFunc(h.programs, func(p *program) bool { return p.feeds && p.endedInput && !p.directs && !p.status.isFinal() })
+// patience lets the close of a program that syncs even stumps be marked at once. The verdict may take that back.
+func (p *program) patience() time.Duration {
+	if p.command.syncsStumps() && p.status.State == Running {
+		return Limit
+	}
+	return 0
+}
+
+// AwaitsEnd reports a program whose end may count against a file that is synced and closed: a producer that has ended the input, or one that syncs stumps.
+func (h *history) AwaitsEnd() bool {
+	return slices.ContainsFunc(h.programs, func(p *program) bool {
+		return (h.isJudgedAsFeeder(p) && p.endedInput && !p.directs || p.command.syncsStumps() && h.isResponsible(p)) && !p.status.isFinal()
+	})
+}
+
+// isJudgedAsFeeder is true of the opener only if it has left the file to the child that it feeds, and that is no log.
+func (h *history) isJudgedAsFeeder(p *program) bool {
+	return p.feeds && (p != h.opener() || p.closed != h.step && !h.isResponsible(p) && !h.takesErrors)
+}
+
+// hasLastWord reports an opener that fed a child to the end, and closed the file after it.
+func (h *history) hasLastWord(p *program) bool {
+	return p == h.opener() && p.endedInput && !p.directs && p.closed == h.step
 }
 
 // isResponsible leaves out a shell that only lent the file, and a child that only inherited it.
@@ -127,7 +150,7 @@ func (h *history) isResponsible(p *program) bool {
 func (h *history) judge(p *program, save Save) Verdict {
 	closedIt := p.atClose.State == Running
 	switch signal := p.stoppedBy(); {
-	case closedIt && (save.Synced || p.command.retries() && save.Dated) && !p.failed:
+	case closedIt && p.vouches(save) && !p.failed:
 		return Verdict{}
 	case p.mayRetry(save) && (save.Waited >= Limit || save.Waited >= retryPause*9/10 && !p.status.Busy):
 		return cutOff
@@ -143,6 +166,11 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return h.unlessExcused(p, 0, brokeOff, save)
 	}
 	return Verdict{}
+}
+
+// vouches reports a sign that a file which it has closed is whole, whatever becomes of the program.
+func (p *program) vouches(save Save) bool {
+	return save.Synced && !p.command.syncsStumps() || p.command.retries() && save.Dated
 }
 
 // mayRetry reports a downloader that runs on, and has given no sign that the file is whole.
@@ -229,13 +257,22 @@ func (h *history) isSoleWriter(p *program) bool {
 
 // fedToTheEnd reports a feeder that can no longer count against the file, or for it.
 func (h *history) fedToTheEnd(p *program) bool {
-	return p.feeds && !p.delegated && p.status.isFinal() && h.judgeFeeder(p, Save{}) == Verdict{}
+	return p.feeds && !p.delegated && p.status.isFinal() && h.judgeFeeder(p, Save{SizeBefore: 1}) == Verdict{} // It may turn out to have shrunk.
+}
+
+// goesOn reports a parent that has ended its child's input, and is not about to fail: it has other work, or the child has.
+func (h *history) goesOn(p *program) bool {
+	if p.child == 0 || p.failed {
+		return false
+	}
+	child := h.find(p.child)
+	return p.movedOn || p.status.State == Running && child != nil && child.status.State == Running
 }
 
 // judgeFeeder only adds to what the writer's own end says, so one that cannot be seen is no reason to hold.
 func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	switch signal := p.status.stoppedBy(); {
-	case p.directs:
+	case p.directs, h.goesOn(p):
 	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
 		return undecided
 	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p, save):

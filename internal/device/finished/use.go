@@ -109,6 +109,7 @@ type Use struct {
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
 	saidBefore uint64
 	hadChild   bool
+	fedChild   ID // Of the opener, which may be gone by the time that child writes.
 }
 
 // Open watches the opener from the start: one that writes through a mapping may be gone before its pages arrive.
@@ -116,7 +117,19 @@ type Use struct {
 func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
 	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, opened: now, inode: inode}
 	u.watchWriter(opener)
+	status := u.watches[opener].Status()
+	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
 	return u
+}
+
+// isOrphan reports tar's fork, which is about to become its compressor, if tar has gone. That waits for it unless it has failed.
+func (u *Use) isOrphan(opener Status) bool {
+	if !opener.Forked || !opener.Command.forksItsWriter() {
+		return false
+	}
+	return opener.LostProducer || slices.ContainsFunc(u.programs, func(p *program) bool {
+		return p.feeds && !u.watches[p.id].Status().Command.forksItsWriter()
+	})
 }
 
 // NoteEmptied follows an open that destroys content. dash does that itself, and starts nothing if the command
@@ -142,7 +155,7 @@ func (u *Use) Wrote(id ID, data []byte) {
 		u.traceHeldInput()
 		u.hearNews()
 		writer := u.find(id)
-		writer.catches = writer.status.Catches
+		writer.catches |= writer.status.Catches
 		u.lookInto(writer)
 	}
 }
@@ -212,21 +225,27 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 			inode, known := u.watches[id].ErrorsGoTo()
 			u.takesErrors = u.takesErrors || known && inode == u.inode
 			u.hearComplaint(u.watches[id], now)
+			u.lookForFedChild(id, status)
 		}
 	}
 	for _, source := range u.sources {
 		u.misreadAfar = u.misreadAfar || isSince(errors[source].misread, u.opened.Add(-lead))
 	}
 	for _, p := range u.programs {
-		p.directs = p.feeds && p.id == status.Parent && u.isDirected(id)
+		isParent := p.feeds && p.id == status.Parent
+		if isParent {
+			p.child, p.directs = id, u.isDirected(id)
+		} else if p != u.opener() {
+			p.directs = false
+		}
 		since := u.opened
-		if p.feeds && p.id != u.opener().parent { // A parent chose to start the writer, knowing of its earlier errors.
+		if p.feeds && p != u.opener() && p.id != u.opener().parent { // A parent chose to start the writer, knowing of its earlier errors.
 			since = since.Add(-lead)
 		}
 		if p.feeds && p.id != id && u.needs(p.id) {
 			u.learn(p.id, u.watches[p.id].Status())
 		}
-		p.endedInput = p.endedInput || p.feeds && (p.status.hasEnded() || p.status.ClosedOutput)
+		p.endedInput = p.endedInput || p.feeds && (p.status.hasEnded() || p.status.ClosedOutput) || isParent && !p.directs && u.IsAuthor(id)
 		last := errors[p.id]
 		p.failed, p.misread = p.failed || isSince(last.failed, since), p.misread || isSince(last.misread, since)
 	}
@@ -286,11 +305,28 @@ func (u *Use) isDirected(id ID) bool {
 func (u *Use) watchWriter(id ID) {
 	watch := u.watch(id)
 	u.keep(id, watch)
+	isFed := id != 0 && id == u.fedChild
 	for feeder, watch := range watch.Feeders() {
 		if u.find(feeder) == nil {
 			u.actor(feeder).feeds = true
 		}
+		isFed = isFed || feeder == u.opener().id
 		u.keep(feeder, watch)
+	}
+	if opener := u.opener(); isFed && opener.firstWrite == 0 && !opener.command.IsShell() { // A shell's pipe to a child is its log.
+		opener.feeds = true
+	}
+}
+
+// lookForFedChild runs as a program closes a descriptor before any write, which a new child does once it has made the file its output.
+func (u *Use) lookForFedChild(id ID, status Status) {
+	if status.Parent != u.opener().id || !status.Forked || status.Command.IsShell() {
+		return
+	}
+	for feeder, watch := range u.watches[id].Feeders() {
+		if watch.Close(); feeder == u.opener().id {
+			u.fedChild = id
+		}
 	}
 }
 

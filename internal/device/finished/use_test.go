@@ -95,6 +95,8 @@ func (w *world) step(words []string) {
 	case "opens":
 		w.use.End()
 		w.use = Open(inode, idOf("a"), w.watch, w.now)
+	case "unfed":
+		w.feeders = nil
 	case "emptied":
 		w.use.NoteEmptied()
 	case "said":
@@ -184,6 +186,8 @@ func (w *world) act(name, verb, object string) {
 		w.errors.Note(id, verb == "misreads", w.now)
 	case "feeds":
 		w.feeders = append(w.feeders, id)
+	case "adopts":
+		w.statuses[idOf("a")].Parent = id
 	case "calls":
 		w.calling = true
 	case "directs", "disconnects":
@@ -215,6 +219,7 @@ var stories = map[string]struct {
 	"a handler closes and exits 143":     {"a catches TERM, a writes, a closes, a drops 143", interrupted},
 	"Ctrl-C closes it":                   {"a catches INT, a writes, a closes, a drops INT", interrupted},
 	"its handler removes itself first":   {"a catches INT, a writes, a resets, a closes, a drops INT", interrupted},
+	"its handler goes before it writes":  {"a catches INT, opens, a resets, a writes, a closes, a drops INT", interrupted},
 	"killed after closing":               {"size 1, a catches INT, a writes, a closes, a drops KILL", finished},
 	"terminated after closing":           {"size 1, a catches INT, a writes, a closes, a drops TERM", finished},
 	"Ctrl-C after fsync and close":       {"size 1, synced, a catches INT, a writes, a closes, a drops INT", finished},
@@ -323,6 +328,13 @@ var stories = map[string]struct {
 	"wget begins its next file":       {"a runs wget, a streams, a closes, a moves on", finished},
 	"aria2c gives up":                 {"a runs aria2c, a streams, a closes, a moves on, a drops 1", brokeOff},
 	"aria2c goes on with others":      {"controlled, a runs aria2c, a streams, a closes, waited 2s", cutOff},
+
+	"dd syncs as it gives up":   {"synced, a runs dd, a writes, a closes, a drops 1", brokeOff},
+	"dd syncs, and succeeds":    {"synced, a runs dd, a writes, a closes, a drops 0", finished},
+	"git counts its conflicts":  {"a runs git, a writes, a closes, a drops 2", finished},
+	"go run cannot compile":     {"size 0, a runs go, a closes, a ends 1", brokeOff},
+	"that before sort":          {"size 0, p feeds, p runs go, opens, p drops 1, a ends 0", starved},
+	"go test reports a failure": {"size 1, a runs go, a writes, a ends 1", finished},
 
 	"cp meets an error":              {"a writes, a fails, a closes, a drops 1", misled},
 	"dd meets one, and syncs":        {"synced, a writes, a fails, a closes, a drops 1", misled},
@@ -436,6 +448,7 @@ func TestAParentsErrorCountsOnlyIfItEndedTheInput(t *testing.T) {
 func TestOnlyAPurposefulCloseCommitsASyncedFile(t *testing.T) {
 	for story, want := range map[string]bool{
 		"a writes, a closes":                        true,
+		"a runs dd, a writes, a closes, a busy":     true,
 		"a writes, a ends 0":                        true,
 		"p feeds, a writes, p drops KILL, a closes": false,
 		"p feeds, a writes, p drops 0, a closes":    true,

@@ -64,13 +64,21 @@ func (w *watch) findFeeders() {
 				w.parentsPipe = input
 			}
 		} else if !w.followSubstitution(input) && pipeOf(stat.parent, 0) != input {
-			w.lostProducer = isShell(stat.parent)
+			if w.lostProducer = isShell(stat.parent); !w.lostProducer && (stat.forked || isInterpreter(stat.parent)) {
+				w.addFeeder(stat.parent, input) // It gave no more than a pipe holds, and waits.
+				w.parentsPipe = input
+			}
 		}
 	}
 	for fd := firstSubstitution; fd > lowDescriptors && pipeOf(w.id, fd) != ""; fd-- {
 		w.followPipe(w.id, fd, pipeOf(w.id, fd))
 	}
 	w.followNamedPipes()
+}
+
+func isInterpreter(p files.Process) bool {
+	executable, _ := commandOf(p)
+	return finished.IsInterpreter(nameOf(executable))
 }
 
 // followPipe looks among a reader's children and earlier siblings, and then those of each ancestor that it has the pipe from.

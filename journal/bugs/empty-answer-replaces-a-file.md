@@ -1,0 +1,15 @@
+# A command that never ran emptied a file, since its exit code passed for an answer
+
+**Found by** a model testing the client with everyday commands.
+
+**How it showed.** `go run gen.go > table` with a compile error emptied the table for everyone. So did `cargo run`, `make` with no such target, and a mistyped `git` command. `git merge-file` with two conflicts was held.
+
+**Cause.** These use one code for a result and for not having run. For `git`, only 1 was listed.
+
+**Fix.** For them, a file that was emptied and never written is no answer. `git`'s codes up to 127 are.
+
+**Cost.** `git grep` with no match, over a file that had content, is held.
+
+**Left.** `bash -c 'echo ok; ls absent || true' > out` is held. Nothing tells it from a script that ignores the failure of its main step.
+
+**Test.** `TestJudge`, and "make has no such target" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
