@@ -7,7 +7,7 @@
 **Cause.** A producer's failure counted only if it had ended, or closed its standard output, before the writer's close. A parent closes another descriptor, waits for its child, and only then fails.
 A parent that had opened the file was never taken for a producer, and one that had already closed the pipe was not found.
 
-**Fix.** A parent that no longer has the pipe has ended the input, and is awaited for 250 ms once its child has ended. The opener can be that parent, and is noted as its child starts, since it may be gone by the first write.
+**Fix.** A parent that no longer has the pipe has ended the input, and is awaited for 250 ms once its child has ended. The opener can be that parent, and is noted as its child starts, which may be a shell that runs the encoder, since it may be gone by the first write.
 If no producer is found for a fork, or for an interpreter's child, the parent is taken for it. A fork of `tar` whose parent has gone is held. `sshd` always ends with 255, which is therefore an answer.
 
 **Tried and dropped.** Waiting for the parent while its child runs on would have delayed each save of a worker whose input is closed.

@@ -38,16 +38,17 @@ func TestAParentThatEndsItsChildsInputMustNotFail(t *testing.T) {
 		"p feeds, a runs tar, a forked, opens, a writes, a ends 0, waited 1s":             starved,
 		"p feeds, p runs tar, a runs tar, a forked, opens, a writes, p drops 0, a ends 0": finished,
 
-		lent + "ab writes, later, a drops KILL, ab ends 0":            starved,
-		lent + "a drops KILL, unfed, ab writes, ab ends 0":            starved,
-		lent + "ab writes, ab ends 0, release, a drops 1":             starved,
-		lent + "ab writes, ab ends 0, a closes, a drops 1":            brokeOff,
-		lent + "ab writes, ab ends 0, a closes, a drops KILL":         finished,
-		lent + "ab writes, ab ends 0, synced, a closes, a drops 1":    finished,
-		lent + "ab writes, a drops 0, ab ends 0":                      finished,
-		lent + "ab logs, ab writes, a drops 1, ab ends 0":             finished,
-		lent + "ab writes, a directs, ab ends 0, a closes, a drops 1": finished,
-		lent + "unfed, ac writes, a drops KILL, ac ends 0":            finished,
+		lent + "ab writes, later, a drops KILL, ab ends 0":                    starved,
+		lent + "a drops KILL, unfed, ab writes, ab ends 0":                    starved,
+		lent + "unfed, abc writes, abc ends 0, ab ends 0, release, a drops 1": starved,
+		lent + "ab writes, ab ends 0, release, a drops 1":                     starved,
+		lent + "ab writes, ab ends 0, a closes, a drops 1":                    brokeOff,
+		lent + "ab writes, ab ends 0, a closes, a drops KILL":                 finished,
+		lent + "ab writes, ab ends 0, synced, a closes, a drops 1":            finished,
+		lent + "ab writes, a drops 0, ab ends 0":                              finished,
+		lent + "ab logs, ab writes, a drops 1, ab ends 0":                     finished,
+		lent + "ab writes, a directs, ab ends 0, a closes, a drops 1":         finished,
+		lent + "unfed, ac writes, a drops KILL, ac ends 0":                    finished,
 	} {
 		w := play(t, story)
 		require.Equal(t, want, w.judge(want), story)

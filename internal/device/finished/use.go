@@ -305,7 +305,7 @@ func (u *Use) isDirected(id ID) bool {
 func (u *Use) watchWriter(id ID) {
 	watch := u.watch(id)
 	u.keep(id, watch)
-	isFed := id != 0 && id == u.fedChild
+	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
 		if u.find(feeder) == nil {
 			u.actor(feeder).feeds = true
