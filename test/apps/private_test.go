@@ -23,6 +23,16 @@ func TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem(t *testing.T) {
 	require.Empty(t, a.Status().Problems)
 }
 
+func TestAProjectsRulesKeepBackWhatIsMovedAheadOfThem(t *testing.T) {
+	bed, a, b := pair(t)
+	sh(t, a, `mkdir -p up/p; cd up/p; printf 'auth.json\nkeys/\n' >.vouchignore; mkdir keys; echo secret | tee auth.json >keys/k; echo work >code`)
+	bed.Sync()
+	sh(t, a, `cd up/p; mv * ..; sleep 0.5; mv .[!.]* ..`)
+	bed.Sync()
+	require.Equal(t, "code\np", sh(t, b, `ls up`))
+	require.Empty(t, a.Status().Problems)
+}
+
 func TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead(t *testing.T) {
 	need(t, "dash")
 	bed, a, b := pair(t)

@@ -128,6 +128,56 @@ func TestAMovedDirectoryKeepsTheRulesThatCoveredIt(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsMovedAheadOfItsRulesStays(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, rules string
+		pause       time.Duration
+	}{
+		"by its name":      {"app/", "*.key\n", time.Hour},
+		"with all else":    {"app/", "*\n", time.Second},
+		"from the top too": {"", "/a.key\n", time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.mkdir("app")
+				a.mkdir("other")
+				a.write(c.from+rulesName, c.rules)
+				a.write(c.from+"a.key", "secret")
+				a.wait()
+				mv := a.tool("mv")
+				mv.rename(c.from+"a.key", "other/a.key")
+				time.Sleep(c.pause)
+				mv.rename(c.from+rulesName, "other/"+rulesName)
+				requireNoLeak(a, b)
+				require.Equal(t, "secret", a.read("other/a.key"))
+				require.Empty(t, a.Status().Problems)
+			})
+		})
+	}
+}
+
+func TestAFileThatIsMovedFromASubdirectorysRulesSyncsIfThatIsMeant(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withNestedRules(s)
+		a.mkdir("drafts")
+		a.write("drafts/"+rulesName, "*\n")
+		for _, name := range []string{"drafts/done", "app/renamed.key", "back.key", "app/kept.key"} {
+			a.write(name, "work")
+		}
+		a.wait()
+		a.rename("back.key", "app/back.key")
+		a.wait()
+		for from, to := range map[string]string{"drafts/done": "done", "app/renamed.key": "new.key", "app/back.key": "back.key", "app/kept.key": "kept.key"} {
+			a.rename(from, to)
+		}
+		settle(a, b)
+		require.Subset(t, b.names(""), []string{"done", "new.key", "back.key"})
+		require.NotContains(t, b.names(""), "kept.key")
+		require.Equal(t, []string{"kept.key"}, a.problemPaths())
+	})
+}
+
 func TestANewRuleStopsWhatIsQueuedAndHasNeverLeft(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		inBubble(t, func(t *testing.T, s *servers) {

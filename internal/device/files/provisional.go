@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/wire"
 )
 
 // What has left cannot be taken back. So a save waits while its job may be about to show that it must stay:
@@ -37,6 +39,14 @@ func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
 		wait(settle.Rewrite, w.author.Lineage())
 	case isCopier && !hasEnded(writer):
 		wait(settle.Unpack, seen.Alone(writer))
+	}
+}
+
+// awaitItsRules runs as a move frees an ignored file. If it keeps its name, the rules beside it may be moved next.
+func (c *Core) awaitItsRules(p Process, e *file, to *wire.Place) {
+	beside, program := e.folder.rulesIn(e.Place.Directory), c.seen.Program(p)
+	if program != nil && beside != nil && bytes.Equal(to.Name, e.Place.Name) && beside.rules.Current.Match(string(to.Name), e.isDir()) {
+		c.provisional.Add(e.inode(), &step{settle.Evidence{Step: settle.Rewrite}, c.cfg.Stopwatch(), program.Lineage()})
 	}
 }
 

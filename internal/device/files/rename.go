@@ -67,8 +67,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	}
 	c.touch(oldParent)
 	c.touch(newParent)
-	if c.noteRename(e, place); mode == Exchange {
-		c.noteRename(occupant, e.Place)
+	if c.noteRename(p, e, place); mode == Exchange {
+		c.noteRename(p, occupant, e.Place)
 		c.exchange(p, e, occupant)
 		return nil
 	}

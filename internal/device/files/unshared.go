@@ -150,12 +150,26 @@ func (c *Core) renaming(e *file, to *wire.Place) sharing.Rename {
 	born, _ := c.births.Peek(e.inode())
 	return sharing.Rename{
 		From: string(e.Place.Name), To: string(to.Name), IsDir: e.isDir(), Matched: c.match(e, e.Place) != sharing.None,
-		IsUnique: born.unique, MovedOut: c.parent(e).onceIgnored() && to.Directory != e.Place.Directory,
+		IsUnique: born.unique, MovedOut: c.parent(e).onceIgnored() && to.Directory != e.Place.Directory, SingledOut: c.isSingledOut(e),
 	}
 }
 
+// isSingledOut is as in package sharing. What everyone had until it was moved here may be moved back.
+func (c *Core) isSingledOut(e *file) bool {
+	if len(e.folder.nested) == 0 || e.Saved.GetWasShared() {
+		return false
+	}
+	for r, path := range c.rulesAbove(e.folder, e.Place) {
+		rules, anyOther := r.rules.At(c.cfg.Stopwatch()), path[:len(path)-len(e.Place.Name)]+sharing.AnyName
+		if !r.isTop() && rules.Match(path, e.isDir()) != sharing.None && rules.Match(anyOther, false) == sharing.None {
+			return true
+		}
+	}
+	return false
+}
+
 // noteRename runs before a program here moves an entry.
-func (c *Core) noteRename(e *file, to *wire.Place) {
+func (c *Core) noteRename(p Process, e *file, to *wire.Place) {
 	if !e.isPrivate() || c.match(e, to) == sharing.Current || c.isLinkToPrivate(e) {
 		return
 	}
@@ -166,6 +180,7 @@ func (c *Core) noteRename(e *file, to *wire.Place) {
 	}
 	c.leaveName(e, e.Place)
 	e.justFreed = e.isDir()
+	c.awaitItsRules(p, e, to)
 	for _, freed := range c.asSaved(e) {
 		if (all || freed.Saved.GetWasShared() && freed.Draft == nil) && !c.isLinkToPrivate(freed) {
 			freed.Ignored = false

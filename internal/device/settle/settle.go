@@ -47,7 +47,7 @@ const (
 	Clear
 	// Move gives a file another ordinary name.
 	Move
-	// Rewrite makes a new file from an ignored one, over which it may be renamed.
+	// Rewrite makes a new file from an ignored one, over which it may be renamed, or moves one away from rules that may follow.
 	Rewrite
 	// Unpack brings in one file of several.
 	Unpack

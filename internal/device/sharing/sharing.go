@@ -61,6 +61,8 @@ type Rename struct {
 	IsUnique bool // Its old name was drawn at random, as by mkstemp.
 	Matched  bool // Rules match its old path, so the person could know that it was ignored.
 	MovedOut bool // It leaves a directory that was once ignored.
+	// SingledOut says that a subdirectory's rules match it for its name, and not merely for where it is.
+	SingledOut bool
 }
 
 // OnItsWay reports whether its old name was only meant for the midst of a save.
@@ -79,7 +81,11 @@ func (r Rename) Frees() bool {
 	switch {
 	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (Temporary(r.To) || Original(r.To) != ""):
 		return false
-	case r.MovedOut, r.OnItsWay():
+	case r.MovedOut:
+		return true
+	case r.SingledOut && r.To == r.From: // Whoever moves a project's files is not thinking of each, and its rules may follow at any time.
+		return false
+	case r.OnItsWay():
 		return true
 	}
 	// Whoever renames a directory is not thinking of each thing in it.
