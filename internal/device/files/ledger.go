@@ -167,6 +167,7 @@ func (c *Core) unlock() {
 		c.announceChange() // What an entry waits for can change with nothing to write to the index.
 	}
 	c.drain()
+	c.compactQueues()
 	for _, e := range c.dirty {
 		c.record(e)
 	}

@@ -210,3 +210,36 @@ func TestANewRuleStopsWhatIsQueuedAndHasNeverLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveToAnIgnoredPlaceStopsWhatIsQueuedAndHasNeverLeft(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := withSecrets(s)
+			a.write("synced", "1")
+			a.wait()
+			a.disconnect()
+			large := noise(1, 2*wire.BlockSize)
+			a.mkdir("tree")
+			for name, text := range map[string]string{"pay": "secret", "tree/pay": "secret", "large": "secret" + large, "back": large, "index": "work"} {
+				a.write(name, text)
+			}
+			a.write("pay", "secret again")
+			if time.Sleep(time.Minute); restarts {
+				a.stop()
+				a.start()
+			}
+			for _, name := range []string{"pay", "tree", "large", "back", "synced"} {
+				a.rename(name, "private/moved-"+name)
+			}
+			time.Sleep(time.Minute)
+			a.rename("private/moved-back", "back")
+			a.connect()
+			requireNoLeak(a, b)
+			require.ElementsMatch(t, []string{rulesName, "project", "index", "back"}, b.names(""))
+			require.True(t, b.read("back") == large)
+			require.Equal(t, "secret again", a.read("private/moved-pay"))
+			require.Equal(t, "secret", a.read("private/moved-tree/pay"))
+			require.Empty(t, a.Status().Problems)
+		})
+	}
+}

@@ -41,6 +41,7 @@ type outgoing struct {
 	deletedAfter    map[key]uint64            // See noteDeparture.
 	overwrites      map[string]*wire.Revision // Each other device's last, while anything is queued here.
 	borrowers       map[uint64][]*op
+	uncompacted     map[*folder]uint64 // The position of the last op that unqueueSaves has dropped.
 	lastPosition    uint64
 	vacancies       uint64 // How often the index left a state that must not come back: see outliveVacancies.
 	syncedVacancies atomic.Uint64
@@ -53,7 +54,7 @@ func newOutgoing() outgoing {
 		vacancies: 1, // The last run may have left some unsynced.
 		due:       map[key]settling{}, queued: map[key][]*op{}, borrowers: map[uint64][]*op{},
 		outbox: outbox.New[*op](), withdrawals: outbox.NewSignal(), deletedAfter: map[key]uint64{}, deletions: map[spot]*op{},
-		overwrites: map[string]*wire.Revision{},
+		overwrites: map[string]*wire.Revision{}, uncompacted: map[*folder]uint64{},
 	}
 }
 

@@ -107,6 +107,7 @@ func (c *Core) detach(e *file) {
 	for _, child := range children { // Only now: publishing one may publish another, which must not lead back to e.
 		c.publish(child, true)
 	}
+	c.unqueueSaves(e)
 	c.publish(e, !c.keptForBytes(e))
 }
 

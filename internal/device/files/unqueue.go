@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// A file that is queued but has never left does not sync yet, so a new rule still stops it.
+// A file that is queued but has never left does not sync yet, so a new rule still stops it, and so does a move to an ignored place.
 
 // queuedAndMatched returns the entries that are yet to be created, and that the rules match by some name that they would have.
 func (c *Core) queuedAndMatched(f *folder) map[uint64]bool {
@@ -57,6 +57,29 @@ func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
 	}
 	f.queue.Compact(len(f.queue.Ops))
 	c.hashIfNext(f)
+}
+
+// unqueueSaves drops the ops of a file that is about to be deleted for having become ignored, if none has left.
+// The deletion still goes, since an earlier run may have sent them. It does nothing to a file that the servers lack.
+func (c *Core) unqueueSaves(e *file) {
+	ops := slices.Clone(c.queued[e.key])
+	if len(ops) == 0 || ops[0].Op.Verb != wire.Op_CREATE || e.isDir() || e.Remote != nil || e.Saved.GetPartial() || e.folder.Rebuilding ||
+		slices.ContainsFunc(ops, func(o *op) bool { return !o.IsUntried() }) {
+		return
+	}
+	for _, o := range ops {
+		c.drop(o)
+	}
+	c.uncompacted[e.folder] = max(c.uncompacted[e.folder], ops[len(ops)-1].Position)
+}
+
+// compactQueues runs once for each transaction, which may have moved a whole tree.
+func (c *Core) compactQueues() {
+	for f, last := range c.uncompacted {
+		delete(c.uncompacted, f)
+		f.queue.Compact(f.opsUpTo(last))
+		c.hashIfNext(f)
+	}
 }
 
 // makeNew has an entry judged as if it had never been queued.

@@ -64,6 +64,9 @@ func (p *Pending) MayBeAmended() bool {
 	return p.State == Ready && !p.taken && p.Position > p.from.barrier
 }
 
+// IsUntried reports that no commit has had the op since the client started.
+func (p *Pending) IsUntried() bool { return !p.taken && p.State < Sent }
+
 // IsInLog reports whether the op has an outcome, and the log that the device has read holds its effect.
 func (p *Pending) IsInLog() bool {
 	cursor := p.from.folder.Cursor
