@@ -9,15 +9,15 @@ import (
 	"vouch/internal/testbed/known"
 )
 
-func TestAFileThatIsUnpackedAsTheClientIsKilledStays(t *testing.T) {
+func TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays(t *testing.T) {
 	var fault error
 	inBubble(t, func(_ *testing.T, s *servers) {
 		a := s.join("a")
 		tar := a.tool("tar")
-		tar.write("key", "secret")
+		tar.write("notes", "secret")
 		time.Sleep(time.Second)
 		a.crash() // Its rules never come.
-		if a.wait(); slices.Contains(s.story(), "key=secret") {
+		if a.wait(); slices.Contains(s.story(), "notes=secret") {
 			fault = errors.New("it was published")
 		}
 	})

@@ -119,3 +119,13 @@ func TestWhichEndingsLookDrawnAtRandom(t *testing.T) {
 		require.Equal(t, want, Stem(name), name)
 	}
 }
+
+func TestWhichNamesLookSecret(t *testing.T) {
+	for _, name := range []string{".env", ".env.local", "id_rsa", "tls.key", "Credentials.json", "db_password"} {
+		require.True(t, LooksSecret("app", name), name)
+	}
+	for _, name := range []string{"envelope.pdf", "keyframes.json", "monkey", "secretary.txt", "token.go", "keys.js"} {
+		require.False(t, LooksSecret("app", name), name)
+	}
+	require.True(t, LooksSecret("secrets", "db"))
+}
