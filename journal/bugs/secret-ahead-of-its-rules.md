@@ -11,11 +11,10 @@ since they end when they are done. By behaviour, a renderer that makes a directo
 
 **Cost.** A copy begins to upload when it ends, or after 8 s, and other saves in that folder wait behind it. A single file's copy does not wait.
 
-**Still open.** Rules that come over 8 s after the file, or never, as when a crash cuts the copy off, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
+**Still open.** Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
 an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
-Keeping back what waited at a crash was left out: every interrupted copy would need `accept`, fsynced files included.
 
-**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
+**Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
 
 ## With extended attributes
 
@@ -26,3 +25,22 @@ Keeping back what waited at a crash was left out: every interrupted copy would n
 **Fix.** Its opener stands for the author, and the wait begins anew. It costs nothing more.
 
 **Test.** `TestAFileThatIsUnpackedInTwoStepsWaitsForItsRules`.
+
+## When the client stops in mid-copy
+
+**Found by** the README, which admitted it.
+
+**Cause.** A stop queued all that waited, and a start after a kill had no job to wait for.
+
+**Fix, in part.** Nothing can tell what the rules would have said. A new file that was still waiting stays, as if once ignored, if its name is one that secrets usually have (`sharing.LooksSecret`).
+When the copy is run again and its rules match the file, `status` stops listing it.
+
+**Tried.** Keeping back all that waited would have every interrupted copy need `accept`. Matching words anywhere in the name caught source files such as `keys.js`.
+For file managers and scripts, having every program's likely secret wait 2 s worked. But a plain save of `public.key` then stayed behind after any stop in those 2 s, so it was dropped.
+It would need to know who made the file's directory, which the client is not told.
+
+**Cost.** Such a name that no rule would have matched, as a test's `*.pem`, needs `accept` after the stop, and after a kill so does one that was in any other short wait.
+
+**Still open.** A secret with an ordinary name.
+
+**Test.** `TestASecretThatIsUnpackedAsTheClientEndsStays`. Real `tar` kept its `.env` back in 7 runs of 7, under SIGTERM and SIGKILL.
