@@ -33,6 +33,17 @@ func TestAProjectsRulesKeepBackWhatIsMovedAheadOfThem(t *testing.T) {
 	require.Empty(t, a.Status().Problems)
 }
 
+func TestEveryBranchSyncsThoughLocksAreIgnored(t *testing.T) {
+	need(t, "git")
+	bed, a, b := pair(t)
+	sh(t, a, `echo '*.lock' >.vouchignore; git init -q -b main repo; cd repo; echo work >f; git add f
+		git -c user.name=a -c user.email=a@example.com commit -qm first
+		for name in fix-old main-backup staging tmp; do git checkout -qb $name; done`)
+	bed.Sync()
+	require.Equal(t, "fix-old\nmain\nmain-backup\nstaging\ntmp", sh(t, b, `ls repo/.git/refs/heads`))
+	require.Empty(t, a.Status().Problems)
+}
+
 func TestAMatchingFileThatAScriptMovesAwayGoesOnOnlyIfItIsRead(t *testing.T) {
 	need(t, "dash")
 	bed, a, b := pair(t)

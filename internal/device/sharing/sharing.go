@@ -79,6 +79,8 @@ func (r Rename) Returns() bool { return r.Matched && !r.PutsAside() && !Temporar
 // Frees reports whether it is judged afresh at its new name, as if never ignored.
 func (r Rename) Frees() bool {
 	switch {
+	case r.Matched && !r.IsDir && r.From == r.To+".lock": // It is how git saves, whatever a branch's name looks like.
+		return true
 	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (Temporary(r.To) || Original(r.To) != ""):
 		return false
 	case r.MovedOut:
