@@ -29,6 +29,9 @@ func (d defeat) covers(parent []byte) bool {
 
 // noteRival runs before a revision from elsewhere enters the remote tree.
 func (c *Core) noteRival(e *file, revision *wire.Revision) {
+	if revision.Deleted && slices.ContainsFunc(c.queued[e.key], (*op).leavesName) {
+		c.keepFirstSaveApart(e.key)
+	}
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
 		return
 	}
@@ -243,6 +246,15 @@ func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 func (c *Core) keepApart(o *op) {
 	o.Op.ShownAsCopy = true
 	c.saveOp(o)
+}
+
+func (o *op) leavesName() bool { return o.Op.Verb == wire.Op_MOVE || o.Op.Verb == wire.Op_DELETE }
+
+// keepFirstSaveApart is for a save that will make its file under a name which that has left here. A colleague's file can show there meanwhile.
+func (c *Core) keepFirstSaveApart(k key) {
+	if ops := c.queued[k]; len(ops) > 0 && (ops[0].Op.Verb == wire.Op_CREATE || ops[0].Op.Verb == wire.Op_WRITE) && !ops[0].mayHaveLanded() {
+		c.keepApart(ops[0])
+	}
 }
 
 // giveUpName moves a new file aside for the one that the servers have under its name.

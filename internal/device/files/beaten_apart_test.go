@@ -1,11 +1,15 @@
 package files_test
 
 import (
+	"errors"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestASaveThatIsShownAsACopyBecomesOneThoughTheWinnerComesToEqualIt(t *testing.T) {
@@ -88,4 +92,52 @@ func TestANewFileThatHasMovedOnDoesNotMergeWithAnEqualOneAtItsFirstName(t *testi
 			require.Empty(t, a.Conflicts())
 		})
 	}
+}
+
+func TestASaveWhoseFileHasLeftItsNameLeavesAnEqualFileThereAlone(t *testing.T) {
+	for _, c := range []struct {
+		mine, theirs, then string
+		want               tree
+	}{
+		{"u doc;s;mv doc m", "rm doc;s;u doc", "w doc", tree{"m": unread, "doc": "step 0 of a"}},
+		{"u n;s;w n;s;rm n", "u n", "", tree{"doc": "first", "n": unread}},
+		{"u n;s;w n;s;mv n doc", "u n", "", tree{"doc": "step 2 of a", "n": unread}},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "first")
+			settle(b, a)
+			a.disconnect()
+			a.connectWithoutUploads()
+			a.write("render", noise(1, 6*megabyte))
+			a.play(c.mine + ";s")
+			b.play(c.theirs + ";s")
+			a.play(c.then + ";s")
+			a.resumeUploads()
+			shown := requireSame(a, b)
+			delete(shown, "render")
+			require.Equal(t, c.want, shown, c.mine)
+			require.Empty(t, a.Conflicts())
+		})
+	}
+}
+
+func TestASaveInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
+	var fault error
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		b.play("md d")
+		settle(b, a)
+		a.disconnect()
+		a.connectWithoutUploads()
+		a.write("render", noise(1, 6*megabyte))
+		a.play("u d/n;s;mv d e;s")
+		b.play("rm d;s;md d;u d/n;s")
+		a.play("w d/n;s")
+		a.resumeUploads()
+		if !slices.Contains(contents(requireSame(a, b)), unread) {
+			fault = errors.New("one file took the other's edit")
+		}
+	})
+	known.Fails(t, "the other's edit", fault)
 }

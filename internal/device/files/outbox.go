@@ -69,8 +69,8 @@ func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 	queued.Op.VersionControl = c.takeVersionControl(key{f, queued.Entry})
 	o := &op{Pending: outbox.Pending{Queued: queued, Position: position}, folder: f, pushed: c.lastPosition, saved: time.Now()}
 	c.stampOp(o)
-	if ahead := c.queued[o.key()]; o.Op.Verb == wire.Op_MOVE && len(ahead) > 0 && ahead[0].Op.Verb == wire.Op_CREATE && !ahead[0].mayHaveLanded() {
-		c.keepApart(ahead[0]) // A colleague's file can now show under its first name.
+	if e := c.get(o.key()); o.leavesName() && (e == nil || !e.Alive()) {
+		c.keepFirstSaveApart(o.key())
 	}
 	if t := c.tracked[queued.Bytes.GetVersion()]; t != nil && !t.retired {
 		queued.Bytes.Body = 0
