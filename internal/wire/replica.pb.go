@@ -271,6 +271,7 @@ type RaftReport struct {
 	Lost          bool                   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	Members       *RaftMembers           `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"`   // The newest known to be committed.
 	Proposed      []*RaftMembers         `protobuf:"bytes,7,rep,name=proposed,proto3" json:"proposed,omitempty"` // Later ones in the log.
+	Before        *RaftReport            `protobuf:"bytes,8,opt,name=before,proto3" json:"before,omitempty"`     // What it would have said as its disk failed, if the process has lasted since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *RaftReport) GetMembers() *RaftMembers {
 func (x *RaftReport) GetProposed() []*RaftMembers {
 	if x != nil {
 		return x.Proposed
+	}
+	return nil
+}
+
+func (x *RaftReport) GetBefore() *RaftReport {
+	if x != nil {
+		return x.Before
 	}
 	return nil
 }
@@ -844,7 +852,7 @@ const file_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe8\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x93\x02\n" +
 	"\n" +
 	"RaftReport\x12\x18\n" +
 	"\ainquiry\x18\x01 \x01(\x04R\ainquiry\x12\x12\n" +
@@ -854,7 +862,8 @@ const file_replica_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12,\n" +
 	"\amembers\x18\x06 \x01(\v2\x12.vouch.RaftMembersR\amembers\x12.\n" +
-	"\bproposed\x18\a \x03(\v2\x12.vouch.RaftMembersR\bproposed\"\x8a\x03\n" +
+	"\bproposed\x18\a \x03(\v2\x12.vouch.RaftMembersR\bproposed\x12)\n" +
+	"\x06before\x18\b \x01(\v2\x11.vouch.RaftReportR\x06before\"\x8a\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -928,16 +937,17 @@ var file_replica_proto_depIdxs = []int32{
 	0,  // 0: vouch.RaftRecord.removed_by:type_name -> vouch.RaftMembers
 	0,  // 1: vouch.RaftReport.members:type_name -> vouch.RaftMembers
 	0,  // 2: vouch.RaftReport.proposed:type_name -> vouch.RaftMembers
-	2,  // 3: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
-	3,  // 4: vouch.RaftMessage.report:type_name -> vouch.RaftReport
-	4,  // 5: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
-	10, // 6: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
-	0,  // 7: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 3: vouch.RaftReport.before:type_name -> vouch.RaftReport
+	2,  // 4: vouch.RaftMessage.entries:type_name -> vouch.RaftEntry
+	3,  // 5: vouch.RaftMessage.report:type_name -> vouch.RaftReport
+	4,  // 6: vouch.RaftBatch.messages:type_name -> vouch.RaftMessage
+	10, // 7: vouch.RaftBatch.map:type_name -> vouch.ClusterMap
+	0,  // 8: vouch.RaftSnapshotHeader.members:type_name -> vouch.RaftMembers
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }

@@ -75,7 +75,7 @@ func (r *run) addGroup(id uint32, stored consensus.Stored) (g *group, err error)
 	crand.Read(seed[:])
 	g = &group{id: id, run: r}
 	g.replica, err = consensus.Restore(consensus.Config{
-		Self: r.cfg.Name, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.store.Log(id),
+		Self: r.cfg.Name, Rand: rand.New(rand.NewChaCha8(seed)), Log: r.store.Log(id), Before: r.memories[id],
 		RetainBytes: r.cfg.LogBytes, TruncateBytes: r.cfg.LogBytes / 256,
 	}, stored, g)
 	if err == nil && stored.Members != nil {

@@ -39,6 +39,8 @@ type Host struct {
 	outage  atomic.Pointer[string] // Why there is no run.
 	formats sync.Map               // The formats that each peer last spoke with.
 	started bool                   // It has had a store.
+	// memories are those of the last run's replicas, by group. They change only between runs.
+	memories map[uint32]*wire.RaftReport
 }
 
 // Open takes the data directory, which Run releases. Nothing is served, and no

@@ -160,7 +160,9 @@ func (r *run) close() {
 	r.stop(nil)
 	r.mu.Unlock()
 	r.tasks.Wait()
+	r.memories = map[uint32]*wire.RaftReport{}
 	for _, g := range *r.groups.Load() {
+		r.memories[g.id] = g.replica.Memory()
 		g.withdraw()
 		g.abandon()
 	}

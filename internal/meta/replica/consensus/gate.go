@@ -139,7 +139,7 @@ func (r *Replica) inquire() {
 func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 	report := &wire.RaftReport{
 		Inquiry: inquiry, Term: r.record.Term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index,
-		Lost: r.record.Lost || r.log.members == nil, Members: r.log.members,
+		Lost: r.record.Lost || r.log.members == nil, Members: r.log.members, Before: r.Before,
 	}
 	if report.Members == nil {
 		report.Members = r.record.RemovedBy
@@ -157,7 +157,8 @@ func (r *Replica) report(inquiry uint64) *wire.RaftReport {
 // considerReports acts on what has been reported so far.
 func (r *Replica) considerReports() {
 	r.reports[r.Self] = r.report(r.inquiry)
-	f := r.loss.amend(weigh(r.Self, r.reports, slices.Concat(r.possibleVoters(), r.loss.voters())))
+	others := slices.Concat(r.possibleVoters(), r.loss.voters())
+	f := r.loss.amend(weigh(r.Self, r.reports, others).recalling(r.Self, r.reports, others))
 	r.finding = f
 	switch {
 	case f.members == nil:
@@ -204,7 +205,7 @@ func (r *Replica) checkFloor() {
 		r.loss, r.floor = nil, r.log.last
 	}
 	if r.floor != (Position{}) && !r.log.last.Before(r.floor) {
-		r.floor, r.override = Position{}, nil
+		r.floor, r.override, r.Before = Position{}, nil, nil
 		r.recordChanged = r.recordChanged || r.record.Lost
 		r.record.Lost = false
 	}
@@ -243,6 +244,7 @@ func (r *Replica) erase(removedBy *wire.RaftMembers) {
 	r.record, r.recordChanged = &wire.RaftRecord{Term: r.record.Term, RemovedBy: removedBy}, true
 	r.log.reset(Position{}, nil)
 	r.raft, r.leader, r.state, r.replicated = nil, raft.None, raft.StateFollower, 0
+	r.Before = nil
 	r.closeGate()
 }
 

@@ -19,6 +19,8 @@ type Config struct {
 	Self string
 	Rand *rand.Rand // Must differ from one start to the next.
 	Log  LogReader
+	// Before is the Memory of the replica that ran last, if any. It is dropped once this one has caught up.
+	Before *wire.RaftReport
 	// TruncateBytes of log that every member has are deleted at once.
 	TruncateBytes uint64
 	// RetainBytes of log are kept for a member that is behind. Past that, it

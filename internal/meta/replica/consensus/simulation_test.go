@@ -41,15 +41,7 @@ func newWorld(seed uint64) *world {
 // simulate plays a storm of faults and then a calm, in which the group must
 // recover unaided. It returns the first broken promise.
 func (w *world) simulate() (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case violation:
-			err = fmt.Errorf("%s", cause)
-		default:
-			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
-		}
-	}()
+	defer w.catch(&err)
 	for _, n := range w.nodes {
 		w.after(w.upTo(time.Second), n.start)
 	}
@@ -74,6 +66,16 @@ func (w *world) simulate() (err error) {
 		w.runFor(time.Second)
 	}
 	return nil
+}
+
+func (w *world) catch(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case violation:
+		*err = fmt.Errorf("%s", cause)
+	default:
+		*err = fmt.Errorf("at %v: panic: %v\n%s", w.now, cause, debug.Stack())
+	}
 }
 
 func (w *world) useSoon() {

@@ -28,6 +28,8 @@ type world struct {
 	forge     func(*wire.RaftReport) // Weakens the gate, to show that the checks notice.
 	trace     func(string, ...any)
 
+	misremember func(*wire.RaftReport) // Likewise weakens a Memory.
+
 	history   map[uint64]fact // What applying each index must give.
 	leaders   map[uint64]string
 	committed uint64 // The highest index applied anywhere.
@@ -126,6 +128,7 @@ type node struct {
 	startedAt   uint64            // The world's committed at the start.
 	asked       map[uint64]uint64 // The same, at each Confirm.
 	offer       image
+	memory      *wire.RaftReport // For the next start only.
 }
 
 func (n *node) disk() image { return n.images[len(n.images)-1] }
@@ -184,8 +187,9 @@ func (n *node) start() {
 	n.writing, n.writeDone, n.applyDone, n.pausedUntil, n.held = 0, 0, 0, 0, nil
 	var err error
 	n.replica, err = consensus.Restore(consensus.Config{
-		Self: n.name, Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Log: n.readLog, TruncateBytes: 500, RetainBytes: 4000,
+		Self: n.name, Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Log: n.readLog, Before: n.memory, TruncateBytes: 500, RetainBytes: 4000,
 	}, n.disk().Stored, n)
+	n.memory = nil
 	n.insist(err == nil, "%s cannot start: %v", n.name, err)
 	n.later(n.upTo(consensus.TickInterval), n.tick)
 }
