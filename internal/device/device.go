@@ -136,7 +136,7 @@ func (d *Device) open(cfg Config) error {
 	syncing.Locks = d.locks
 	d.syncer = syncer.New(syncing)
 	d.syncer.SetLimits(d.settings.UploadLimit.Bytes, d.settings.DownloadLimit.Bytes)
-	if err := d.openCore(cfg, syncing.Restrictions); err != nil {
+	if err := d.openCore(cfg); err != nil {
 		return err
 	}
 	d.discardOrders = make(chan uint64, waitingOrders)
@@ -172,7 +172,7 @@ func (d *Device) claimState(state string) (err error) {
 	return d.lockState()
 }
 
-func (d *Device) openCore(cfg Config, restrictions syncer.Restrictions) (err error) {
+func (d *Device) openCore(cfg Config) (err error) {
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
 		return err
@@ -181,9 +181,6 @@ func (d *Device) openCore(cfg Config, restrictions syncer.Restrictions) (err err
 		Disk: cfg.Disk, Remote: d.syncer, Device: d.Name(), Processes: cfg.Processes, Observer: cfg.Observer, Locker: d.locks,
 		Clock: d.clock, Contact: d.syncer.LastContact, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
 		Descriptors: int(min(descriptors.Cur, math.MaxInt32)), QueueMemory: heap.Available() / 3, // The collector may double it.
-	}
-	if restrictions != nil {
-		coreConfig.Restrictions = restrictions.Kept
 	}
 	if cfg.Disk == nil {
 		dir, err := disk.Open(d.state)

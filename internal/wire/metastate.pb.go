@@ -736,8 +736,7 @@ type Moves struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	Others        uint64                 `protobuf:"varint,3,opt,name=others,proto3" json:"others,omitempty"`    // The last by any other device than that.
-	Relayed       uint64                 `protobuf:"varint,90,opt,name=relayed,proto3" json:"relayed,omitempty"` // The last that a member sent for its author, which the others leave out.
+	Others        uint64                 `protobuf:"varint,3,opt,name=others,proto3" json:"others,omitempty"` // The last by any other device than that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,13 +788,6 @@ func (x *Moves) GetBy() string {
 func (x *Moves) GetOthers() uint64 {
 	if x != nil {
 		return x.Others
-	}
-	return 0
-}
-
-func (x *Moves) GetRelayed() uint64 {
-	if x != nil {
-		return x.Relayed
 	}
 	return 0
 }
@@ -1346,12 +1338,11 @@ const file_metastate_proto_rawDesc = "" +
 	"equalSince\x12\x19\n" +
 	"\bequal_to\x18\t \x01(\fR\aequalTo\x12\"\n" +
 	"\x05moves\x18\n" +
-	" \x01(\v2\f.vouch.MovesR\x05moves\"]\n" +
+	" \x01(\v2\f.vouch.MovesR\x05moves\"C\n" +
 	"\x05Moves\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
-	"\x06others\x18\x03 \x01(\x04R\x06others\x12\x18\n" +
-	"\arelayed\x18Z \x01(\x04R\arelayed\"\xe4\x01\n" +
+	"\x06others\x18\x03 \x01(\x04R\x06others\"\xe4\x01\n" +
 	"\x04Memo\x12-\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x15.vouch.Outcome.ResultR\x06result\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x10\n" +

@@ -253,7 +253,6 @@ func (m *Moves) CloneVT() *Moves {
 	r.Last = m.Last
 	r.By = m.By
 	r.Others = m.Others
-	r.Relayed = m.Relayed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -735,9 +734,6 @@ func (this *Moves) EqualVT(that *Moves) bool {
 		return false
 	}
 	if this.Others != that.Others {
-		return false
-	}
-	if this.Relayed != that.Relayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1669,13 +1665,6 @@ func (m *Moves) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Relayed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Relayed))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.Others != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Others))
 		i--
@@ -2414,9 +2403,6 @@ func (m *Moves) SizeVT() (n int) {
 	}
 	if m.Others != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Others))
-	}
-	if m.Relayed != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Relayed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4496,25 +4482,6 @@ func (m *Moves) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Others |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
-			}
-			m.Relayed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Relayed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7627,25 +7594,6 @@ func (m *Moves) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Others |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
-			}
-			m.Relayed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Relayed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -753,7 +753,7 @@ type Op struct {
 	// Set by a rewind's plan: a sum of the paths of the file's directory and of `place`'s. The op is
 	// dropped unless those are still so, and `parent` is still the file's newest revision.
 	Surroundings  uint64 `protobuf:"fixed64,24,opt,name=surroundings,proto3" json:"surroundings,omitempty"`
-	Crossed       bool   `protobuf:"varint,90,opt,name=crossed,proto3" json:"crossed,omitempty"`                              // A deletion from a history that was lost. It counts as having seen the moves that members relay from there.
+	Crossed       bool   `protobuf:"varint,90,opt,name=crossed,proto3" json:"crossed,omitempty"`                              // A deletion from a history that was lost. Its saved_after says which moves it has seen, and not when it was saved.
 	ShownAsCopy   bool   `protobuf:"varint,25,opt,name=shown_as_copy,json=shownAsCopy,proto3" json:"shown_as_copy,omitempty"` // Its device shows it under another name, so it does not merge with equal content.
 	Remade        uint64 `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
 	unknownFields protoimpl.UnknownFields

@@ -28,13 +28,3 @@ const AdministratorSuffix = " (administrator)"
 
 // ByAdministrator reports a revision that no device made.
 func (r *Revision) ByAdministrator() bool { return strings.HasSuffix(r.Device, AdministratorSuffix) }
-
-// IsRelayedMove reports a move that a member sent for its author after a restore. It has an origin, but none for its place.
-func (r *Revision) IsRelayedMove() bool {
-	return r.Origin != nil && r.Origin.Place == 0 && !r.Deleted && !r.WroteContent()
-}
-
-// IsRelayedMove is as for a revision.
-func (op *Op) IsRelayedMove() bool {
-	return op.Verb == Op_MOVE && op.Origin != nil && op.Origin.Place == 0 && op.Surroundings == 0
-}

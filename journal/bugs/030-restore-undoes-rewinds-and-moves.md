@@ -6,7 +6,7 @@
 
 **Cause.** Devices sent only their own work again, and a rewind has no device.
 
-**Fix.** Each member also remembers administrators' content and moves (at first, everybody's moves), and relays what lies past the fork. The ops have the same ids on every member, so each takes effect once, and the brake passes them as it does a rewind.
+**The attempt,** since taken out. Each member also remembered administrators' content and moves (at first, everybody's moves), and relays what lies past the fork. The ops have the same ids on every member, so each takes effect once, and the brake passes them as it does a rewind.
 A member may have seen less than the author, so a relayed move is weak: the servers drop it if the file has moved meanwhile, and the author's own change follows it.
 
 **What failed,** each found by 800 seeded stories with an author and two members:
@@ -29,8 +29,10 @@ And a member made a directory whose name only the author could free. The first n
 
 No one rule ends those. A member cannot know what followed a move, and the servers cannot take its word for who made one. They were worse than the bug, which lasts only until the author connects.
 
-**Left.** An absent author's moves and deletions wait for it. A rewind's deletions are not relayed, since a restore may be meant to undo an administrator's `empty`.
+**So was the relay of rewinds,** after [a second attempt](stale-member-repeats-a-rewind.md) still let a stale member overwrite a file in silence.
 
-**Cost.** About 100 bytes in each member's index for each file that an administrator rewinds, for 90 days. `vouch log` names the member that relayed.
+**Left.** The bug is open. An absent author's moves and deletions wait for it, and an administrator must repeat a rewind. Work that was built on the first rewind follows the repeated one.
 
-**Tests.** `relay_test.go` in `internal/device/files`, and `forgotten_test.go` in `test/backup`, where the absent author's move is marked to fail.
+**Cost.** About 100 bytes in each member's index for each file that an administrator rewinds, for 90 days.
+
+**Tests.** `rewound_test.go` in `internal/device/files`. In `test/backup`, `TestWhatWasDecidedAfterABackupOutlastsItsRestore` marks both halves to fail.

@@ -85,7 +85,7 @@ func restoreLoadCommand() *cobra.Command {
 		}
 		cmd.PrintErrf("Loaded the metadata and %d blocks.\n"+
 			"Repeat what administrators did since the backup: removals of members, freezes, thaws, rewinds, discards,\n"+
-			"drop-history and empty. Devices send only part of that again, and only once they connect. Then run:\n"+
+			"drop-history and empty. Until then, harm that they undid is back. Then run:\n"+
 			"  vouch admin restore open %s --admin %s\n", progress.Blocks.Load(), filepath.Dir(filepath.Clean(admin.Dir)), admin.Dir)
 		if lacking > 0 {
 			return fmt.Errorf("%d blocks are missing or damaged in the backup; 'vouch admin backups verify' names them. "+

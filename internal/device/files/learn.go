@@ -137,12 +137,9 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	if err != nil {
 		return err
 	}
-	if diverged {
-		across.relays, across.contested = !c.isFrozen(), map[uint64]bool{}
-	}
 	cursor := &wire.Cursor{Seq: first.Cursor.GetSeq(), Revision: bytes.Clone(first.Cursor.GetRevision()), TimeNs: first.Cursor.GetTimeNs()}
 	c.locked(func() {
-		across.from, across.followed, across.relays = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks), across.relays && f.Writer
+		across.from, across.followed = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks)
 		if diverged && across.parting != 0 {
 			c.abandonHistory(f)
 		}

@@ -132,10 +132,7 @@ func (c *Core) moveIfCarried(e *file) {
 
 // isMoving reports whether an entry has a move that comes after all that is known of the log.
 func (c *Core) isMoving(e *file) bool {
-	return slices.ContainsFunc(c.queued[e.key], func(o *op) bool {
-		// Deletions that race a relayed move are mostly its author's.
-		return o.Op.Verb == wire.Op_MOVE && !o.logged && !o.IsInLog() && (e.folder.RolledBack || !o.Op.IsRelayedMove())
-	})
+	return slices.ContainsFunc(c.queued[e.key], func(o *op) bool { return o.Op.Verb == wire.Op_MOVE && !o.logged && !o.IsInLog() })
 }
 
 // sendMoved sends whole what the servers could not bring back for a move, since they no longer keep it. This may be its last copy.

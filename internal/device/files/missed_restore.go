@@ -12,14 +12,12 @@ import (
 
 // crossing is a folder's step from a lost history to the servers' present one.
 type crossing struct {
-	from, to  uint64            // The position in each. from is zero if a snapshot was cut short.
-	parting   uint64            // The first position that they cannot share, or zero if no fork says.
-	followed  uint64            // How far the device followed the present one before an earlier restore.
-	expired   uint64            // The present one is whole after this position.
-	relays    bool              // It may send administrators' work.
-	contested map[uint64]bool   // The entries whose names the servers have given to others.
-	missed    map[uint64]bool   // What the servers have moved, unseen here.
-	above     map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
+	from, to uint64            // The position in each. from is zero if a snapshot was cut short.
+	parting  uint64            // The first position that they cannot share, or zero if no fork says.
+	followed uint64            // How far the device followed the present one before an earlier restore.
+	expired  uint64            // The present one is whole after this position.
+	missed   map[uint64]bool   // What the servers have moved, unseen here.
+	above    map[uint64]uint64 // The servers' directory for each entry whose revision is still to be taken.
 }
 
 // movesDirectoryUnseen reports whether a snapshot's revision is newer than what is known of a directory, and has it elsewhere.
@@ -42,7 +40,7 @@ func (c *Core) findMissedMoves(f *folder, across *crossing, heads []*wire.Revisi
 	for _, head := range heads {
 		across.above[head.File] = head.Place.GetDirectory()
 		if file := byID[head.File]; !file.LostWork() {
-			across.missed[head.File] = c.movesDirectoryUnseen(f, *across, head) && (file.Relay == nil || head.Seq >= across.parting)
+			across.missed[head.File] = c.movesDirectoryUnseen(f, *across, head)
 		} else {
 			across.missed[head.File] = file.MovedThere() && !head.Place.EqualVT(c.peek(key{f, head.File}).GetRemote().GetPlace())
 		}
@@ -71,12 +69,11 @@ func (c *Core) seenAcross(f *folder, across crossing, deletion *wire.Op) uint64 
 }
 
 // beneathOwnMoves picks those of a snapshot's deletions that a move of this device's may have carried. own are the revisions that may undo its work.
-func (c *Core) beneathOwnMoves(f *folder, across crossing, deletions, own []*wire.Revision) (picked []*wire.Revision) {
+func (c *Core) beneathOwnMoves(f *folder, deletions, own []*wire.Revision) (picked []*wire.Revision) {
 	moved := map[uint64]bool{}
 	inChunks(c, own, func(head *wire.Revision) {
 		if e := c.peek(key{f, head.File}); head.Kind == wire.Kind_DIRECTORY && e.GetRemote() != nil {
-			moved[head.File] = (head.Deleted || !head.Place.EqualVT(e.Remote.Place)) &&
-				(c.workOn(key{f, head.File}).Took(e.Remote.Place) || across.relays && c.relayOn(key{f, head.File}).Took(e.Remote.Place))
+			moved[head.File] = (head.Deleted || !head.Place.EqualVT(e.Remote.Place)) && c.workOn(key{f, head.File}).Took(e.Remote.Place)
 		}
 	})
 	inChunks(c, deletions, func(deletion *wire.Revision) {

@@ -126,31 +126,6 @@ func TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents(t *testi
 	})
 }
 
-func TestAMemberWhoMissedADeletionDoesNotRepeatTheRewindBeforeIt(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, away := s.join("a"), s.join("away")
-		a.write("doc", "work")
-		a.wait()
-		time.Sleep(time.Hour)
-		moment := time.Now()
-		time.Sleep(time.Hour)
-		a.remove("doc")
-		strike := s.disaster(a, away)
-		s.rewindAsAdministrator(t, moment, wire.ID{1})
-		settle(a, away)
-		away.disconnect()
-		a.remove("doc")
-		a.wait()
-		strike()
-		connectInTurn(a, away)
-		var fault error
-		if len(requireSame(a, away)) > 0 {
-			fault = errors.New("the deleted file is back")
-		}
-		known.Fails(t, "is back", fault)
-	})
-}
-
 func TestAnEditThatWaitsToBeSentAgainFollowsANewerBackup(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")

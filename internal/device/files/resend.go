@@ -21,30 +21,10 @@ func (c *Core) workOn(k key) resend.Work {
 	return resend.Decode(c.index.Get(workTable.in(k.folder, k.id)))
 }
 
-// relayKey is where administrators' work on a file is kept, beside this device's.
-func relayKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
+// rewoundKey is where administrators' work on a file is kept, beside this device's.
+func rewoundKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
 
-func (c *Core) relayOn(k key) resend.Work { return resend.Decode(c.index.Get(relayKey(k))) }
-
-// isFrozen goes by the last welcome.
-func (c *Core) isFrozen() bool {
-	var kept wire.Restrictions
-	if c.cfg.Restrictions != nil {
-		_ = kept.UnmarshalVT(c.cfg.Restrictions().Restrictions) // The welcome has just brought them.
-	}
-	return slices.ContainsFunc(kept.All, func(r *wire.Restriction) bool {
-		return r.Device == c.cfg.Device && r.Kind == wire.Restriction_FREEZE && r.Permission != wire.Permission_WRITE
-	})
-}
-
-// relayAgainst returns an administrator's work that a snapshot's revision may undo, or nil.
-func (c *Core) relayAgainst(f *folder, across crossing, revision *wire.Revision) *resend.File {
-	k := key{f, revision.File}
-	if work := c.relayOn(k); across.relays && work.Seq != 0 && work.Lacks(revision, c.peek(k).GetRemote(), across.parting) {
-		return &resend.File{ID: k.id, Device: c.cfg.Device, Work: work, Parting: across.parting}
-	}
-	return nil
-}
+func (c *Core) rewindsOf(k key) resend.Work { return resend.Decode(c.index.Get(rewoundKey(k))) }
 
 // noteWork runs before an entry takes a revision.
 func (c *Core) noteWork(e *file, revision *wire.Revision) {
@@ -55,7 +35,7 @@ func (c *Core) noteWork(e *file, revision *wire.Revision) {
 		work.Half = len(ops) > 0 && ops[0].Op.Verb == wire.Op_DELETE && ops[0].Op.SavedAfter == 0
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
 	} else if revision.ByAdministrator() {
-		c.index.Put(relayKey(e.key), c.relayOn(e.key).Relaying(e.Remote, revision).Encode())
+		c.index.Put(rewoundKey(e.key), c.rewindsOf(e.key).Rewound(e.Remote, revision).Encode())
 	}
 }
 
@@ -122,7 +102,7 @@ func (f *folder) isResending() bool {
 }
 
 // workAgainst returns this device's work that a snapshot's revision may undo, or none.
-func (c *Core) workAgainst(f *folder, across crossing, revision *wire.Revision) resend.Work {
+func (c *Core) workAgainst(f *folder, revision *wire.Revision) resend.Work {
 	k := key{f, revision.File}
 	last := c.peek(k).GetRemote()
 	if !revision.Deleted && bytes.Equal(last.GetId(), revision.Id) {
@@ -134,8 +114,6 @@ func (c *Core) workAgainst(f *folder, across crossing, revision *wire.Revision) 
 	if taker := c.at(f, revision.Place); taker != nil && taker.id != k.id && !revision.Deleted && taker.Alive() && taker.Remote.Place.EqualVT(revision.Place) {
 		if taken := c.workOn(taker.key); taken.Took(revision.Place) {
 			return work.Displacing(k.id, last, taken)
-		} else if taken = c.relayOn(taker.key); last == nil && revision.Kind != wire.Kind_DIRECTORY && across.relays && across.parting != 0 && taken.Seq >= across.parting && taken.Took(revision.Place) {
-			return work.Displacing(k.id, last, taken.Apart())
 		}
 	}
 	return work
@@ -144,10 +122,7 @@ func (c *Core) workAgainst(f *folder, across crossing, revision *wire.Revision) 
 // splitOwn sets apart those of a snapshot's revisions that may undo this device's work, or bear on its deletions and moves.
 func (c *Core) splitOwn(f *folder, across crossing, revisions []*wire.Revision) (own, others []*wire.Revision) {
 	inChunks(c, revisions, func(revision *wire.Revision) {
-		if taker := c.at(f, revision.Place); taker != nil && taker.id != revision.File && !revision.Deleted {
-			across.contested[taker.id] = true
-		}
-		if c.workAgainst(f, across, revision).Seq != 0 || c.relayAgainst(f, across, revision) != nil || c.movesDirectoryUnseen(f, across, revision) {
+		if c.workAgainst(f, revision).Seq != 0 || c.movesDirectoryUnseen(f, across, revision) {
 			own = append(own, revision)
 		} else {
 			others = append(others, revision)
@@ -160,7 +135,7 @@ func (c *Core) splitOwn(f *folder, across crossing, revisions []*wire.Revision) 
 // splitOwn set apart and the snapshot's deletions, and returns those that are still to be taken.
 func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revision) ([]*wire.Revision, error) {
 	gone, others := c.splitOwn(f, across, deletions)
-	gone = append(gone, c.beneathOwnMoves(f, across, others, slices.Concat(own, gone))...)
+	gone = append(gone, c.beneathOwnMoves(f, others, slices.Concat(own, gone))...)
 	var files []*resend.File
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.SetLimit(8)
@@ -168,12 +143,11 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 		file := &resend.File{ID: head.File, Device: c.cfg.Device, Parting: across.parting, Expired: across.expired}
 		c.locked(func() {
 			k := key{f, file.ID}
-			file.Work, file.Relay, file.Known = c.workAgainst(f, across, head), c.relayAgainst(f, across, head), c.workOn(k).Seq != 0 || c.peek(k) != nil
-			if file.Others = c.relayOn(k); !c.gapsIn(k).Before(f.history()) {
+			if file.Work, file.Rewound = c.workAgainst(f, head), c.rewindsOf(k); !c.gapsIn(k).Before(f.history()) {
 				file.Followed = across.followed
 			}
 		})
-		if files = append(files, file); !head.Deleted && (!file.HasWork() || file.SeeOnly(head)) {
+		if files = append(files, file); !head.Deleted && (file.Work.Seq == 0 || file.SeeOnly(head)) {
 			continue
 		}
 		group.Go(func() error {
@@ -205,7 +179,7 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	c.locked(func() {
 		if !f.Rebuilding { // Its index cannot say what is this device's.
 			c.findMissedMoves(f, &across, own, files)
-			c.queueFirst(f, across, c.planResending(f, across, files, absent, blocksOf(own)))
+			c.queueFirst(f, across, c.planResending(f, files, absent, blocksOf(own)))
 			c.carryDeleted(f, files)
 		}
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { e := c.get(key{f, d.File}); return e == nil || !e.Alive() })
@@ -213,26 +187,23 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	return slices.Concat(own, deletions), nil
 }
 
-func (c *Core) planResending(f *folder, across crossing, files []*resend.File, absent map[uint64]bool, onServers map[wire.Hash]bool) resend.Plan {
+func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]bool, onServers map[wire.Hash]bool) resend.Plan {
 	last := func(id uint64) *wire.Revision {
 		if e := c.get(key{f, id}); e != nil && e.Alive() {
 			return e.Remote
 		}
 		return nil
 	}
-	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return !file.HasWork() })
+	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
 			e := c.get(key{f, file.ID})
-			shown := e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content)
-			if file.HasBytes = shown && c.hasChanges(e, file.Base(), onServers); file.Relay != nil {
-				file.Relay.HasBytes = shown && c.hasChanges(e, file.Relay.Base(), onServers)
-			}
+			file.HasBytes = e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) && c.hasChanges(e, file.Base(), onServers)
 		}
-		c.index.Delete(relayKey(key{f, file.ID}))
+		c.index.Delete(rewoundKey(key{f, file.ID}))
 		c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
 	}
-	tree := resend.Tree{Directory: last, Absent: absent, Contested: across.contested}
+	tree := resend.Tree{Directory: last, Absent: absent}
 	for _, o := range f.queue.Ops {
 		if o.Op.Verb != wire.Op_DELETE {
 			tree.Used = append(tree.Used, o.Op.Place.Directory)

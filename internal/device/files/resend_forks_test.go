@@ -174,6 +174,23 @@ func TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData(t *testing.T) {
 	})
 }
 
+func TestDataThatIsRenamedLaterIsSentAgainBeforeItsMarker(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		strike := s.disaster(ana)
+		for _, step := range []func(){
+			func() { ana.write("data", "whole") }, func() { ana.write("DONE", "x") }, func() { ana.write("video", "unrelated") }, func() { ana.rename("data", "filed") },
+		} {
+			step()
+			ana.wait()
+			time.Sleep(time.Minute)
+		}
+		strike()
+		connectInTurn(ana)
+		require.Equal(t, []string{"filed=whole", "DONE=x", "video=unrelated"}, s.story())
+	})
+}
+
 func TestWorkIsSentAgainAfterEachRestoreFromAnOlderBackup(t *testing.T) {
 	for seed := range uint64(30) {
 		inBubble(t, func(t *testing.T, s *servers) {

@@ -33,8 +33,6 @@ type Config struct {
 	// Memory, if set, speeds up streams of appends.
 	Memory  content.Memory
 	Buffers content.Buffers // Nil means content.Pooled.
-	// Restrictions, if set, returns those of the last welcome.
-	Restrictions func() *wire.SignedRestrictions
 	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
 	Outside disk.FS
 	Boot    uint64  // Differs after each start of the machine.

@@ -19,16 +19,10 @@ type File struct {
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
 	HasBytes bool // The device has what Last's content does not share with Base.
-	Known    bool // The lost history had it, as far as the device remembers.
-	// Relay, if set, is the same file with an administrator's work, which this device sends for them. Work may then be none.
-	Relay *File
-	// Others is all that the device knows of administrators' work, whether or not the servers lack it.
-	Others Work
+	Rewound  Work // What administrators have done to it, whether or not the servers lack that.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
 	kept       bool           // The servers have the work.
-	stirred    bool           // The file has been moved since base, if only away and back.
-	relayed    bool           // This is another's Relay.
 	builtOn    bool           // They have Work.BuiltOn, so no later revision of another device's was seen here.
 }
 
@@ -36,13 +30,7 @@ type File struct {
 func (f *File) See(r *wire.Revision) {
 	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0)) || f.asOf(r) == f.Work.Revision
 	if r.File == f.ID && f.isBase(r) {
-		f.base, f.stirred = r, false
-	} else if f.base != nil && !r.Place.EqualVT(f.base.Place) {
-		f.stirred = true
-	}
-	if f.Relay != nil {
-		f.Relay.relayed = true
-		f.Relay.See(r)
+		f.base = r
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
 }
@@ -50,17 +38,7 @@ func (f *File) See(r *wire.Revision) {
 // isBase reports whether the work counts as built on a revision.
 func (f *File) isBase(r *wire.Revision) bool {
 	return f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) ||
-		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r) ||
-		!f.relayed && f.Known && f.Parting != 0 && isRelayed(r, f.base)
-}
-
-// repeatsRewind reports an administrator's revision, or a member's relay of one, that leaves the file as a lost one did.
-func (f *File) repeatsRewind(r *wire.Revision) bool {
-	rewinds := r.ByAdministrator() || bytes.Equal(r.Id, opID(f.Others.Revision[:], 0))
-	if f.Parting == 0 || f.Others.Seq < f.Parting || !rewinds || r.Deleted || f.base == nil {
-		return false
-	}
-	return (contentSum(r) == f.Others.Content || contentSum(r) == contentSum(f.base)) && (f.Others.Took(r.Place) || r.Place.EqualVT(f.base.Place))
+		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r)
 }
 
 // isRegained reports a revision that an earlier restore had lost. Its position says nothing beside the work's.
@@ -87,9 +65,6 @@ func (f *File) Remaining(w Work) Work {
 	return w
 }
 
-// HasWork reports whether anything may have to be sent.
-func (f *File) HasWork() bool { return f.Work.Seq != 0 || f.Relay != nil }
-
 // Base returns the content that the servers have of what the work was built on, or nil.
 func (f *File) Base() *wire.Content { return f.base.GetContent() }
 
@@ -97,9 +72,6 @@ func (f *File) Base() *wire.Content { return f.base.GetContent() }
 func (f *File) SeeOnly(head *wire.Revision) bool {
 	known := head.Device == f.Device || bytes.Equal(head.Id, f.Work.BuiltOn[:])
 	enough := known && f.Work.follows(head, f.Parting) || bytes.Equal(head.Id, f.Work.Revision[:])
-	if f.Relay != nil {
-		enough = (enough || f.Work.Seq == 0) && head.Seq < f.Parting
-	}
 	if enough {
 		f.See(head)
 	}
@@ -128,7 +100,6 @@ func (f *File) movedHere() bool {
 type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
-	relaysMove, relaysContent                       bool
 	marks                                           bool // It takes its move's turn, and not its content's.
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool

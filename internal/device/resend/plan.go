@@ -14,18 +14,8 @@ type Tree struct {
 	Directory func(id uint64) *wire.Revision
 	// Absent holds the files that are not alive on the servers.
 	Absent map[uint64]bool
-	// Contested holds the files whose names others have there.
-	Contested map[uint64]bool
 	// Used lists the directories that queued ops put something in.
 	Used []uint64
-}
-
-// isBlocked reports whether bringing back a directory, and those above it, would give one of them a conflict name.
-func (t Tree) isBlocked(directory uint64) bool {
-	for depth := 0; t.Absent[directory] && !t.Contested[directory] && depth < wire.MaxDepth; depth++ {
-		directory = t.Directory(directory).GetPlace().GetDirectory()
-	}
-	return t.Absent[directory] && t.Contested[directory]
 }
 
 // Step is an op, with what the queue needs to know of it.
@@ -51,10 +41,7 @@ type Plan struct {
 func Make(files []*File, tree Tree) Plan {
 	p := planner{Plan: Plan{Parents: map[uint64][]byte{}}, tree: tree, changes: map[uint64]*change{}, last: map[uint64][]byte{}}
 	for _, f := range files {
-		if f.Relay != nil && f.Last != nil && tree.isBlocked(f.Last.Place.Directory) {
-			f.Relay.Work.Place = 0 // Only the author can clear the way.
-		}
-		p.add(f.decideAll())
+		p.add(f.decide())
 	}
 	for _, c := range slices.Clone(p.all) {
 		if c.arrives() {
@@ -199,16 +186,21 @@ func (c *change) turn() uint64 {
 	return c.Work.Seq
 }
 
-// findMarkers finds the files that were renamed after a larger one had been saved. Each is sent once, under its last name,
+// findMarkers finds the files that were renamed after only larger ones had changed. Each is sent once, under its last name,
 // and so either too soon or too late. Of two files, the smaller is the one that may vouch for the other.
 func (p *planner) findMarkers() {
-	var larger []*change // Those that come later, nearest last.
-	for _, c := range slices.Backward(p.sorted(func(c *change) bool { return c.creates || c.writes }, func(*change) int { return 0 })) {
-		for len(larger) > 0 && larger[len(larger)-1].Last.Content.GetSize() <= c.Last.Content.GetSize() {
-			larger = larger[:len(larger)-1]
+	type later struct{ turn, size uint64 }
+	var small []later // Each is the next that is no larger than the one above it.
+	changed := func(c *change) bool {
+		return (c.creates || c.writes || c.moves || c.deletes) && cmp.Or(c.Last, c.head).Kind != wire.Kind_DIRECTORY
+	}
+	for _, c := range slices.Backward(p.sorted(changed, func(*change) int { return 0 })) {
+		this := later{c.turn(), c.Last.GetContent().GetSize()}
+		for len(small) > 0 && small[len(small)-1].size > this.size {
+			small = small[:len(small)-1]
 		}
-		c.marks = c.Last.Kind != wire.Kind_DIRECTORY && len(larger) > 0 && larger[len(larger)-1].Work.WroteSeq < c.Work.MovedSeq
-		larger = append(larger, c)
+		c.marks = (c.creates || c.writes) && c.Work.MovedSeq > this.turn && (len(small) == 0 || small[len(small)-1].turn > c.Work.MovedSeq)
+		small = append(small, this)
 	}
 }
 
@@ -263,11 +255,6 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		op.Attributes = c.Last.Attributes
 	case wire.Op_MOVE, wire.Op_DELETE:
 		s.From = c.head.Place
-	}
-	if c.relaysContent || c.relaysMove && verb == wire.Op_MOVE {
-		if op.Origin = cmp.Or(op.Origin, &wire.Origin{}); verb == wire.Op_MOVE {
-			op.Id = relayID(op.Parent, place)
-		}
 	}
 	p.Steps, p.last[c.ID] = append(p.Steps, s), op.Id
 }

@@ -1,6 +1,6 @@
 // Package resend decides what a device sends again when the servers have gone back to a backup.
 //
-// A device sends its own work, and relays administrators' rewinds, as ops on top of the last revision that both histories share.
+// A device sends only its own work, as ops on top of the last revision that both histories share.
 // The servers then settle races as they do for any work that was done offline.
 //
 // It sees values only: no disk, clock or network.
@@ -31,7 +31,6 @@ type Work struct {
 	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 	MovedSeq uint64 // The position at which Place was taken. Earlier releases did not store it.
 	SavedNs  int64  // When the latest was saved, if that was before TimeNs.
-	OverSeq  uint64 // In work that is relayed, the position of the earlier rewind that Content replaced.
 }
 
 // Encode returns what the index stores, which is nothing for none.

@@ -14,10 +14,7 @@ func (w *writer) movesAfter(old *wire.Moves, previous, next *wire.Revision) *wir
 	if w.format < 5 || next.Deleted || previous.Place.EqualVT(next.Place) {
 		return old
 	}
-	if w.relayed(w.op) {
-		return &wire.Moves{Last: old.GetLast(), By: old.GetBy(), Others: old.GetOthers(), Relayed: next.Seq}
-	}
-	return &wire.Moves{Last: next.Seq, By: w.device, Others: lastMoveNotBy(old, w.device), Relayed: old.GetRelayed()}
+	return &wire.Moves{Last: next.Seq, By: w.device, Others: lastMoveNotBy(old, w.device)}
 }
 
 func lastMoveNotBy(moves *wire.Moves, device string) uint64 {
@@ -29,7 +26,7 @@ func lastMoveNotBy(moves *wire.Moves, device string) uint64 {
 
 // missedMove reports whether another device has moved an op's file, or a directory above it, unseen by the op's author.
 func (w *writer) missedMove(op *wire.Op, s subject) bool {
-	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && (w.format < 5 || !op.Crossed || !s.head.IsRelayedMove()) && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
+	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
 		return true // This needs neither a node of format 5 nor an op that says what its author had.
 	}
 	if w.format < 5 || op.SavedAfter == 0 || op.SavedAfter >= w.folder.Head.Seq {
@@ -37,11 +34,7 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	}
 	for file := s.file; file != wire.RootDirectory; {
 		_, node := w.node(file)
-		moved := lastMoveNotBy(node.Moves, w.device)
-		if !op.Crossed {
-			moved = max(moved, node.Moves.GetRelayed())
-		}
-		if moved > op.SavedAfter && moved > w.createdAt(s) {
+		if moved := lastMoveNotBy(node.Moves, w.device); moved > op.SavedAfter && moved > w.createdAt(s) {
 			return true
 		} else if file == op.Remade {
 			break

@@ -35,19 +35,9 @@ func surroundings(find func(file uint64) *wire.Revision, op *wire.Op) uint64 {
 
 func (w *writer) planned(op *wire.Op) bool { return w.format >= 5 && op.Surroundings != 0 }
 
-func (w *writer) relayed(op *wire.Op) bool { return w.format >= 5 && op.IsRelayedMove() }
-
-// movedSinceParent also counts a move away and back.
-func (w *writer) movedSinceParent(s subject) bool {
-	_, node := w.node(s.file)
-	return s.seq == 0 || node.Moves.GetLast() > s.seq || !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place)
-}
-
-// overtaken answers a planned or relayed op that no longer holds, or returns nil.
+// overtaken answers a planned op that no longer holds, or returns nil.
 func (w *writer) overtaken(op *wire.Op, s subject) *wire.Memo {
 	switch {
-	case w.relayed(op) && (!s.alive() || w.movedSinceParent(s)):
-		return w.unchanged(s, wire.Outcome_MERGED, wire.AlreadySo) // Its author, or somebody since, knows better.
 	case !w.planned(op):
 		return nil
 	case s.head == nil || op.Verb == wire.Op_CREATE && s.alive() || op.Verb != wire.Op_CREATE && !bytes.Equal(s.head.Id, op.Parent):

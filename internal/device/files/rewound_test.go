@@ -126,30 +126,6 @@ func TestADeletionThatHadNotSeenAMoveDoesNotBeatItAfterARestore(t *testing.T) {
 	}
 }
 
-func TestMembersSendAnAdministratorsRewindAgain(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, sick := studio(s)
-		c := s.join("c")
-		want := requireSame(a, sick, c)
-		time.Sleep(time.Hour)
-		moment := time.Now()
-		time.Sleep(time.Hour)
-		sick.write("a", "scrambled")
-		sick.write("b", "scrambled")
-		sick.play("s;mv b b.locked;rm d/e;s")
-		strike := s.disaster(sick, a, c)
-		sick.write("large", "scrambled after the backup")
-		sick.wait()
-		sick.disconnect()
-		s.rewindAsAdministrator(t, moment, wire.ID{1})
-		require.Equal(t, want, requireSame(a, c))
-		strike()
-		connectInTurn(sick, a, c)
-		require.Equal(t, brief(want), brief(requireSame(a, c, sick)))
-		require.Empty(t, a.keptAside())
-	})
-}
-
 // One author's folder ends as that author has it, whether members come at once, or in turn and having seen only a part.
 func TestRandomWorkIsSentAgainWholeWhoeverComesFirst(t *testing.T) {
 	for seed := range uint64(40) {
@@ -186,32 +162,29 @@ func TestRandomWorkIsSentAgainWholeWhoeverComesFirst(t *testing.T) {
 }
 
 func TestWorkOnARewoundFileFollowsTheRewindThatAnAdministratorRepeats(t *testing.T) {
-	for _, repeated := range []bool{false, true} {
-		inBubble(t, func(t *testing.T, s *servers) {
-			a, sick := studio(s)
-			settle(a, sick)
-			time.Sleep(time.Hour)
-			moment := time.Now()
-			time.Sleep(time.Hour)
-			sick.write("a", "scrambled")
-			sick.write("b", "scrambled")
-			sick.write("large", "scrambled")
-			sick.play("s;mv b b.locked;s")
-			strike := s.disaster(sick, a)
-			sick.disconnect()
-			s.rewindAsAdministrator(t, moment, wire.ID{1})
-			a.wait()
-			a.write("a", a.read("a")+", edited")
-			a.play("mv b c;rm large;s")
-			a.wait()
-			want := a.tree()
-			if strike(); repeated {
-				s.rewindAsAdministrator(t, moment, wire.ID{2})
-			}
-			connectInTurn(a, sick)
-			require.Equal(t, want, requireSame(a, sick), repeated)
-		})
-	}
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, sick := studio(s)
+		settle(a, sick)
+		time.Sleep(time.Hour)
+		moment := time.Now()
+		time.Sleep(time.Hour)
+		sick.write("a", "scrambled")
+		sick.write("b", "scrambled")
+		sick.write("large", "scrambled")
+		sick.play("s;mv b b.locked;s")
+		strike := s.disaster(sick, a)
+		sick.disconnect()
+		s.rewindAsAdministrator(t, moment, wire.ID{1})
+		a.wait()
+		a.write("a", a.read("a")+", edited")
+		a.play("mv b c;rm large;s")
+		a.wait()
+		want := a.tree()
+		strike()
+		s.rewindAsAdministrator(t, moment, wire.ID{2})
+		connectInTurn(a, sick)
+		require.Equal(t, want, requireSame(a, sick))
+	})
 }
 
 func (s *servers) rewindAsAdministrator(t *testing.T, to time.Time, seed wire.ID) {
@@ -251,7 +224,7 @@ func TestAMemberWhoMissedASecondRewindDoesNotRepeatTheFirst(t *testing.T) {
 	}
 }
 
-func TestEditsOfARewoundFileFollowTheRewindThatAMemberSendsAgain(t *testing.T) {
+func TestEditsOfARewoundFileOutlastARestoreWhoeverComesFirst(t *testing.T) {
 	for _, harmed := range []string{"before", "after"} {
 		for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 1, 0}, {1, 0, 2}} {
 			t.Run(fmt.Sprint(harmed, order), func(t *testing.T) {
@@ -286,4 +259,25 @@ func TestEditsOfARewoundFileFollowTheRewindThatAMemberSendsAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAMemberWhoMissedADeletionDoesNotRepeatTheRewindBeforeIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, away := s.join("a"), s.join("away")
+		a.write("doc", "work")
+		a.wait()
+		time.Sleep(time.Hour)
+		moment := time.Now()
+		time.Sleep(time.Hour)
+		a.remove("doc")
+		strike := s.disaster(a, away)
+		s.rewindAsAdministrator(t, moment, wire.ID{1})
+		settle(a, away)
+		away.disconnect()
+		a.remove("doc")
+		a.wait()
+		strike()
+		connectInTurn(a, away)
+		require.Empty(t, requireSame(a, away))
+	})
 }
