@@ -32,6 +32,7 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 	const edit, apart = "; sed -i s/first/mine/ $OUTSIDE/f", "set -m; " // As on a terminal, each command is then a job of its own.
 	for name, c := range map[string]struct{ before, after, want, ifHidden string }{
 		"copied out and back":    {apart + "cp d/f $OUTSIDE" + edit, "cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"by naming a directory":  {apart + "cp -t $OUTSIDE d/f" + edit, "cp -t d $OUTSIDE/f", keptBeside, keptBeside},
 		"and moved back":         {apart + "cp d/f $OUTSIDE" + edit, "mv $OUTSIDE/f d/f", keptBeside, keptBeside},
 		"and redirected back":    {apart + "cp d/f $OUTSIDE" + edit, "cat $OUTSIDE/f >d/f", keptBeside, keptBeside},
 		"and saved twice":        {apart + "cp d/f $OUTSIDE" + edit, "cp /etc/passwd $OUTSIDE/f; cp $OUTSIDE/f d; cp $OUTSIDE/template $OUTSIDE/f; cp $OUTSIDE/f d", keptBeside, keptBeside},
@@ -47,6 +48,7 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 		"beside the copy":        {apart + "cp d/f $OUTSIDE", "sed s/theirs/mine/ d/f >$OUTSIDE/a; cp $OUTSIDE/a $OUTSIDE/b; cp $OUTSIDE/b d/f", replaced, replaced},
 		"its directory, by name": {apart + "cp -r d $OUTSIDE; echo mine >$OUTSIDE/d/f", "cp -r $OUTSIDE/d .", keptBeside, keptBeside},
 		"once it was packed":     {apart + "cp d/f $OUTSIDE" + edit, "gzip d/f; sleep 1; gunzip d/f.gz; cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"copied with another":    {apart + "cp d/f x; mkdir e; echo mine | cat >e/f", "cp x e/f d", replaced, keptBeside},
 		"copied out again":       {"cp d/f $OUTSIDE", "cp d/f $OUTSIDE; sed -i s/theirs/mine/ $OUTSIDE/f; cp $OUTSIDE/f d", replaced, replaced},
 		"another job's file":     {apart + "cp d/f $OUTSIDE/x", "cp $OUTSIDE/template d/f", replaced, replaced},
 		"replaced if different":  {"cmp -s $OUTSIDE/template d/f", "cmp -s $OUTSIDE/template d/f || cp $OUTSIDE/template d/f", replaced, replaced},
@@ -84,6 +86,8 @@ func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testi
 		"a variable, by find":  {"v=$(find d -name f -exec " + filter + "{} +)", "echo $v >d/f", keptBeside},
 		"by timeout":           {"v=$(timeout 99 " + filter + "d/f)", "echo $v >d/f", keptBeside},
 		"joined to another":    {apart + filter + "d/f >x; : >y", "cat x y >z; mv z d/f", keptBeside},
+		"sorted with another":  {apart + filter + "d/f >x; : >y", "sort x y >d/f", keptBeside},
+		"pasted to another":    {apart + filter + "d/f >x; : >y", "paste -d '' x y >z; mv z d/f", keptBeside},
 		"by way of a variable": {apart + filter + "d/f >x; v=$(cat x)", "echo $v >d/f", keptBeside},
 		"emptied first":        {apart + "cp d/f x; : >x; echo mine >>x", "mv x d/f", replaced},
 		"filtered again":       {apart + filter + "d/f >sorted", "sed s/theirs/mine/ d/f >sorted; mv sorted d/f", replaced},

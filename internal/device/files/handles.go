@@ -236,8 +236,8 @@ func (c *Core) read(ctx context.Context, number Handle, data []byte, offset int6
 		}
 		c.mu.Lock()
 		replaced := w != nil && w != n.work
-		if r := c.rereadings[h]; r != nil && !replaced && ctx.Err() == nil {
-			r.NoteFailure()
+		if !replaced && ctx.Err() == nil {
+			c.noteFailedRead(h)
 		}
 		c.mu.Unlock()
 		if !replaced {

@@ -86,7 +86,25 @@ func (c *Core) carryOrigin(program *seen.Program, e *file) {
 	}
 }
 
-// waysTo returns a place's path, and then those that have come to lead there by a colleague's change of a link.
+// noteVacating tells what a program is about to take from a path.
+func (c *Core) noteVacating(e *file) {
+	if c.noteLink(e, c.seen.OwnLinkLeft); e.Kind == wire.Kind_FILE && entry.VersionOf(e.Saved).Theirs != 0 {
+		c.seen.Leave(c.targetOf(e))
+	}
+}
+
+// inheritFromEqual runs once a file has been moved to a path. If it replaces its equal there, it begins a new history, but holds what that did.
+func (c *Core) inheritFromEqual(e *file) {
+	if e.Kind != wire.Kind_FILE || e.Saved == nil || entry.VersionOf(e.Saved).Theirs != 0 {
+		return
+	}
+	if theirs, arrived := c.seen.LeftEqual(c.targetOf(e)); theirs != 0 {
+		e.Saved.BuiltOn, e.Saved.ArrivedNs = uint64(theirs), arrived
+		c.seen.Disown(e.id, entry.SumOf(e.Saved.Content))
+	}
+}
+
+// waysTo returns a place's path, and then those that have come to lead there by a change of a link.
 func (c *Core) waysTo(f *folder, place *wire.Place) []seen.Way {
 	if place == nil {
 		return c.seen.Widen([]seen.Way{{Path: f.Id, Until: math.MaxInt64}})
@@ -102,13 +120,15 @@ func (c *Core) waysTo(f *folder, place *wire.Place) []seen.Way {
 	return c.seen.Widen(ways)
 }
 
-// noteLink tells of an entry that sync is about to take from its place, or has just put there, if it is a link to within the mount.
-func (c *Core) noteLink(e *file, note func(path, target uint64)) {
+// noteLink tells of an entry that is about to leave its place, or has just come there, if it is a link to within the mount.
+func (c *Core) noteLink(e *file, note func(path, target uint64)) { c.noteLinkAt(e, e.Place, note) }
+
+func (c *Core) noteLinkAt(e *file, place *wire.Place, note func(path, target uint64)) {
 	target := string(e.Saved.GetContent().GetLinkTarget())
-	if target == "" || e.Place == nil {
+	if target == "" || place == nil {
 		return
 	}
-	names := strings.Split(path.Join(path.Dir(c.path(e)), target), "/")
+	names := strings.Split(path.Join(path.Dir(c.pathAt(e.folder, place)), target), "/")
 	if path.IsAbs(target) { // Where the mount is is not known here, so any name in it may be the folder's.
 		names = strings.Split(path.Clean(target), "/")
 		for len(names) > 1 && c.folderNamed(names[0]) == nil {
@@ -120,7 +140,7 @@ func (c *Core) noteLink(e *file, note func(path, target uint64)) {
 		for _, name := range names[1:] {
 			hash = xxh3.HashStringSeed(name, hash)
 		}
-		note(c.pathOf(e.folder, e.Place), hash)
+		note(c.pathOf(e.folder, place), hash)
 	}
 }
 
@@ -147,7 +167,7 @@ func (c *Core) carryKnowledge(p Process, directory *file, place *wire.Place) (mo
 		c.meet(mover, e)
 		from := target()
 		stale := mover.Stale(from, seen.Replace)
-		if from.Theirs == 0 || !mover.Knows(from) {
+		if !mover.Knows(from) {
 			continue
 		}
 		if stale && deletes && place == e.Place && c.guardDeletion(p, e) {
@@ -157,8 +177,10 @@ func (c *Core) carryKnowledge(p Process, directory *file, place *wire.Place) (mo
 			continue
 		}
 		carries = append(carries, func() {
-			if to := target(); mover.Stale(to, seen.Replace) != stale {
+			if to := target(); from.Theirs != 0 && mover.Stale(to, seen.Replace) != stale {
 				mover.Move(from, to, false)
+			} else {
+				mover.Accompany(to)
 			}
 		})
 	}

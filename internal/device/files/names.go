@@ -74,6 +74,7 @@ func (c *Core) makeWhole(directory Node, name string, kind wire.Kind, mode fs.Fi
 	e.TouchedNs = 0
 	c.stamp(e)
 	c.noteSave(e, &entry.Stored{Attributes: c.newAttributes(mode), Content: content}, c.newOpID(), nil, nil)
+	c.noteLink(e, c.seen.OwnLinkCame)
 	return c.lookedUp(e), nil
 }
 

@@ -97,3 +97,81 @@ func TestAStaleProgramsNewFileAtTheOldPathDoesNotMakeItCurrent(t *testing.T) {
 		"and their later move": "w d/A|mv d/A d/C||w d/A|mv d/C d/A|w d/A",
 	}, requireTurnsKeepUnread)
 }
+
+func TestAFileThatReplacesItsEqualStillHoldsTheColleaguesContent(t *testing.T) {
+	for _, commands := range []string{"u d/C;s;mv d/C d/A", "u d/C;s;rm d/A;mv d/C d/A", "u d/C;s;ln d/C d/D;s;mv d/D d/A"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b, _ := stage(s, "|")
+			old, current := a.as(newEditor()), a.as(newEditor())
+			old.read("d/A")
+			b.play("u d/A")
+			settle(b, a)
+			current.read("d/A")
+			a.play(commands + ";rm d/C")
+			settle(a, b)
+			a.kill()
+			a.comeBack()
+			a.as(old.pid()).write("d/A", "stale")
+			require.Equal(t, unread, requireSame(a, b)["d/A"], commands)
+			a.as(current.pid()).write("d/A", "built on theirs")
+			require.Equal(t, "built on theirs", requireSame(a, b)["d/A"], commands)
+			require.Len(t, b.Conflicts(), 1, commands)
+		})
+	}
+}
+
+func TestALinkThatIsChangedHereGuardsOnlyAColleaguesContent(t *testing.T) {
+	for _, commands := range []string{
+		"sl g l.tmp;mv l.tmp l", "rm l;s;sl g l", "mv l old;sl g l", "sl g k;x k l", "sl g k;rm l;ln k l", "rm l;mv g l", "rm d/A;sl ../g/A d/A",
+	} {
+		for theirs, want := range map[string]string{"": "step 0 of a", "u l/A": unread} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, _ := stage(s, "|")
+				editor := a.as(newEditor())
+				editor.play("r l/A")
+				a.play("md g;w g/A;" + commands)
+				settle(a, b)
+				b.play(theirs)
+				settle(b, a)
+				a.kill()
+				a.comeBack()
+				a.as(editor.pid()).play("w l/A")
+				requireSame(a, b)
+				require.Equal(t, want, b.read(b.resolve("l/A", true)), commands)
+				require.Equal(t, theirs != "", len(b.Conflicts()) > 0, commands)
+			})
+		}
+	}
+}
+
+func TestTextThatIsTakenFromAnUnfinishedSaveOverwritesNothingUnread(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := stage(s, "|")
+		filter, copier := a.as(newEditor()), a.as(newEditor())
+		output := filter.open("x", overwrite).write(filter.read("d/A") + ", filtered")
+		text := copier.read("x")
+		output.close()
+		b.play("u d/A")
+		settle(b, a)
+		copier.write("d/A", text)
+		require.Equal(t, unread, requireSame(a, b)["d/A"])
+	})
+}
+
+func TestAProgramKnowsTheNewPathsInADirectoryThatItMoves(t *testing.T) {
+	for _, before := range []string{"", "rm d/A;s;w d/A;s;"} {
+		for _, save := range []string{"mv g/A g/A~;w g/A;rm g/A~", "rm g/A;w g/A", "rm g/A"} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, _ := stage(s, "|")
+				editor := a.as(newEditor())
+				editor.play("r d/A;" + before + "mv d g")
+				settle(a, b)
+				b.play("rm g/A;s;u g/A")
+				settle(b, a)
+				a.as(editor.pid()).play(save)
+				time.Sleep(time.Minute)
+				require.Equal(t, unread, requireSame(a, b)["g/A"], before+save)
+			})
+		}
+	}
+}

@@ -262,6 +262,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
+	c.noteVacating(e)
 	if c.archived.Remove(e.key); e.Agreed != nil {
 		c.leftBy.Add(e.key, c.seen.Program(p))
 	}

@@ -76,6 +76,26 @@ func (c *Core) noteReadTo(h *handle, end int64, intoCache bool) {
 	}
 }
 
+// noteFailedRead takes back the reading that an open counted as. What the program saves next may be all that it could make
+// without the file, so even this device's own content then counts as a colleague's.
+func (c *Core) noteFailedRead(h *handle) {
+	if r := c.rereadings[h]; r != nil {
+		r.NoteFailure()
+		return
+	}
+	program := c.seen.Program(h.opener)
+	for _, e := range c.entriesOf(h.node) {
+		if h.node.work != nil || e.Saved == nil || e.Agreed == nil || program.Stale(c.targetOf(e), seen.Replace) {
+			continue
+		}
+		if v := entry.VersionOf(e.Saved); v.Theirs == 0 {
+			c.seen.Relabel(e.id, v)
+			c.markAsTheirs(e)
+		}
+		program.FailToRead(c.targetOf(e))
+	}
+}
+
 // noteBackup hears of each save.
 func (c *Core) noteBackup(author *seen.Program, copied *node, content *wire.Content) {
 	for h, r := range c.rereadings {
@@ -99,7 +119,18 @@ func (c *Core) endRereadings() {
 
 // takeIn hears of a file that a program opens or moves. Whoever puts a conflict copy in place has chosen it.
 func (c *Core) takeIn(program *seen.Program, e *file) {
-	if e.ConflictOf == 0 {
-		program.TakeIn(entry.VersionOf(e.Saved).Content)
+	if e.ConflictOf != 0 {
+		return
 	}
+	var drafters seen.Makers
+	content := entry.VersionOf(e.Saved).Content
+	if n := c.byEntry[e.key]; n != nil && n.work != nil { // Its save may be closed, and not yet judged.
+		if drafters = n.work.makers; n.work.author != nil && n.work.Parent == nil {
+			drafters = n.work.author.Join(drafters)
+		}
+		if n.work.Truncated {
+			content = 0
+		}
+	}
+	program.TakeIn(content, drafters)
 }

@@ -84,6 +84,7 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 			parent = noRevision
 		} else if harm != seen.Append {
 			program.Take(t)
+			program.Refill(t)
 		}
 	}
 	changed := !bytes.Equal(parent, w.Parent)
@@ -211,6 +212,7 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 	born, isSave := c.temporary(mover, source)
 	replaces := heir != nil && heir.Saved != nil
 	if source.Kind != wire.Kind_FILE {
+		c.noteLinkAt(source, place, c.seen.OwnLinkCame)
 		return placing{}
 	} else if !isSave {
 		born = birth{}
@@ -270,6 +272,7 @@ func (c *Core) placeSave(e *file, judged placing) {
 		noteBeginning(e)
 	}
 	if judged.program == nil || e.Saved == nil {
+		c.inheritFromEqual(e)
 		c.placeDraft(e, judged)
 		return
 	}

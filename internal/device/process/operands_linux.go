@@ -16,7 +16,7 @@ import (
 	"vouch/internal/device/seen"
 )
 
-// copiers take only files as operands, and write the last.
+// copiers take only files as operands, and write the last, or the one that -t names.
 var copiers = regexp.MustCompile(`^(cp|mv|install|rsync|convert|magick|ffmpeg)$`)
 
 // operandsOf returns the words of a command line that may be its input files, and those that surely are its output.
@@ -24,6 +24,10 @@ func operandsOf(words []string) (from, to []string) {
 	name := path.Base(words[0])
 	script, _ := finished.ScriptOf(words)
 	copies, hasScript := copiers.MatchString(name), finished.IsInterpreter(name) && script != "" && !slices.Contains(words, "-m")
+	last := len(words) - 1
+	if i := slices.Index(words, "-t"); i > 0 && (name == "cp" || name == "mv" || name == "install") {
+		last = i + 1
+	}
 	for i, word := range words[1:] {
 		option, value, _ := strings.Cut(word, "=")
 		switch {
@@ -36,7 +40,7 @@ func operandsOf(words []string) (from, to []string) {
 		case word == "" || word[0] == '-':
 		case hasScript:
 			hasScript = false
-		case copies && i == len(words)-2:
+		case copies && i+1 == last:
 			to = append(to, word)
 		case copies || path.IsAbs(word):
 			from = append(from, word)

@@ -27,7 +27,8 @@ type Outside struct {
 // outlets is where a program's output went when it first read.
 type outlets struct {
 	Outside
-	isPiped bool
+	isPiped  bool
+	isFilter bool // Its output is piped or redirected to a file, and may hold any of its inputs.
 }
 
 // identity stays true of a program, and keeps nothing of it in memory.
@@ -88,13 +89,18 @@ func (p *Program) starter() *Program {
 func (p *Program) identity() identity { return identity{p.process, p.info.Stamp} }
 func (p *Program) batch() batch       { return batch{p.starter().identity(), p.head().info.Group} }
 
-// isPiped leaves out a pipe that the whole batch was given.
-func (p *Program) isPiped(descriptor int) bool {
-	if p.starter() == p {
-		return false
+// redirection returns what p has open by a descriptor, unless the whole batch was given that.
+func (p *Program) redirection(descriptor int) string {
+	if p.starter() != p {
+		if open := p.descriptors()[descriptor]; open != p.starter().descriptors()[descriptor] {
+			return open
+		}
 	}
-	pipe := p.descriptors()[descriptor]
-	return strings.HasPrefix(pipe, "pipe:") && pipe != p.starter().descriptors()[descriptor]
+	return ""
+}
+
+func (p *Program) isPiped(descriptor int) bool {
+	return strings.HasPrefix(p.redirection(descriptor), "pipe:")
 }
 
 // mayBeFed is isPiped for p's input, which it may have closed before it writes, as tr does.
@@ -114,7 +120,9 @@ func (p *Program) outside() (o Outside) {
 // A person who opens the colleague's content on a terminal chooses what replaces it, so that ends all older ones.
 func (p *Program) noteTrace(t Target) {
 	if p.output == nil {
-		p.output = &outlets{p.outside(), p.isPiped(standardOutput)}
+		to := p.redirection(standardOutput)
+		isPiped := strings.HasPrefix(to, "pipe:")
+		p.output = &outlets{p.outside(), isPiped, isPiped || strings.HasPrefix(to, "/") && !strings.HasPrefix(to, "/dev/")}
 	}
 	if (p.output.isPiped || p.output.IsHidden) && len(p.input) > 0 {
 		p.table.piped.Add(p.batch(), p.input)

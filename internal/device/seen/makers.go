@@ -49,10 +49,11 @@ func (t *Table) Credit(saved, changed Sum, writers Makers) {
 	}
 }
 
-// TakeIn records that what p writes next may be this content, which it has opened or is moving. What cat writes is all that it has opened.
-func (p *Program) TakeIn(content Sum) {
+// TakeIn records that what p writes next may be this content, which it has opened or is moving. What cat or a filter writes is all that it has opened.
+// drafters have changed it since it was saved.
+func (p *Program) TakeIn(content Sum, drafters Makers) {
 	made, _ := p.table.makers.Peek(content)
-	if len(p.input) > 0 && !p.isShell() && p.info.IsViewer { // A shell's fork may have become one.
+	if made = made.with(drafters...); len(p.input) > 0 && !p.isShell() && (p.info.IsViewer || p.output != nil && (p.output.isFilter || p.output.IsHidden)) { // A shell's fork may have become one.
 		made = made.with(p.input...)
 	}
 	p.input = made

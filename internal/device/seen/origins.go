@@ -6,15 +6,25 @@ import "cmp"
 
 // origin is the colleague's content in a file that has left its path.
 type origin struct {
-	theirs  Sum
-	arrived int64
+	theirs, content Sum
+	arrived         int64
 }
 
-func (t *Table) noteLeft(target Target) {
+// Leave hears that a program takes a file from its path.
+func (t *Table) Leave(target Target) {
 	if t.left.Remove(target.Path); target.Theirs != 0 {
-		t.left.Add(target.Path, origin{target.Theirs, target.Arrived})
-		t.left.Add(target.File, origin{target.Theirs, target.Arrived}) // Its directory may have left the path first.
+		was := origin{target.Theirs, target.Content, target.Arrived}
+		t.left.Add(target.Path, was)
+		t.left.Add(target.File, was) // Its directory may have left the path first.
 	}
+}
+
+// LeftEqual is BuildsOn for a file that has just the bytes which left its path, whoever made it.
+func (t *Table) LeftEqual(target Target) (theirs Sum, arrived int64) {
+	if was, _ := t.left.Peek(target.Path); was.content == target.Content {
+		return was.theirs, was.arrived
+	}
+	return 0, 0
 }
 
 // BuildsOn returns the colleague's content in p's new file at a path, and when that arrived, or zeros.

@@ -132,6 +132,16 @@ func (p *Program) Read(t Target) {
 	}
 }
 
+// FailToRead takes back a Read, also from those that take in p's output. They may still patch the target.
+func (p *Program) FailToRead(t Target) {
+	p.put(t, Record{Glanced: t.Theirs, Source: ByReading})
+	for _, l := range p.listeners() {
+		if old, knows := l.own(t); knows && old.Content == t.Content && (l.substitutes || old.Source == ByChild) {
+			l.put(t, Record{Glanced: t.Theirs, Source: old.Source})
+		}
+	}
+}
+
 // MayHaveRead records a path by which p may have reached what it has read, unless it knows that path already.
 func (p *Program) MayHaveRead(path uint64, t Target) {
 	if t.Path = path; p.byPath[path] == nil {
@@ -168,7 +178,7 @@ func (p *Program) Save(replaced, saved Target) {
 // Delete records that p takes the target away, and reports whether that must be undone. It is
 // undone once: a person who deletes the same content again, with no save there in between, means it.
 func (p *Program) Delete(t Target) (undo bool) {
-	p.table.noteLeft(t)
+	p.table.Leave(t)
 	informant, r := p.informant(t)
 	if informant == nil {
 		return false
@@ -189,6 +199,16 @@ func (p *Program) Take(t Target) {
 		p.put(t, Record{Version: t.Version})
 	} else if informant != nil && informant.byPath[t.Path] == nil {
 		informant.put(t, r)
+	}
+}
+
+// Refill runs as p writes over a target on which it is current. If p has just moved or deleted that file, its history has stayed
+// with the name after all. The save may end under a conflict name, and p's next one at this path is still to continue it.
+func (p *Program) Refill(t Target) {
+	if informant, _ := p.informant(t); informant != nil {
+		if d := informant.byPath[t.Path]; d != nil && d.Revision == (ID{}) && d.RevisionOf == t.File && d.Content == t.Content {
+			informant.put(t, recordOf(t, d.Source))
+		}
 	}
 }
 
@@ -218,7 +238,7 @@ func (p *Program) Holds(t Target) bool {
 
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
-	p.table.noteLeft(from)
+	p.table.Leave(from)
 	informant, r := p.informant(from)
 	if informant == nil { // What it knew of the path does not make it stale on a file that it brought there itself.
 		if informant, r = p.informant(to); informant != nil && !saved && p.Stale(to, Replace) {
@@ -237,6 +257,17 @@ func (p *Program) Move(from, to Target, saved bool) {
 		}
 	}
 	if r.Deleted = 0; !saved {
+		informant.put(to, r)
+	}
+}
+
+// Accompany has p know a file by the path that its move of a directory has given it, in case another takes that. It leaves room for what p reads.
+func (p *Program) Accompany(to Target) {
+	informant, r := p.informant(to)
+	if informant == nil || len(informant.byPath) >= MaxRecords/2 {
+		return
+	}
+	if informant.byPath[to.Path] == nil && informant.byFile[to.File] != nil {
 		informant.put(to, r)
 	}
 }

@@ -182,7 +182,7 @@ func (t *Table) noteShown(target Target) {
 }
 
 // Entry is one fact of a Table. With a process, it is about a record if Path is set, and else about that process's gaps.
-// With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way, and Gaps.Saves the first record at its path.
+// With none, it is about a way from File to Path if that is set, and else about a save. Gaps.Reads dates a record or a way, and Gaps.Saves the first record at its path, or a way of this device's own.
 type Entry struct {
 	Process Process
 	Stamp   uint64
@@ -199,7 +199,11 @@ func (p *Program) recordEntry(d *dated) Entry {
 }
 
 func wayEntry(to uint64, way Way) Entry {
-	return Entry{Gaps: Gaps{Reads: way.Until}, Record: Record{Path: to, File: way.Path}}
+	e := Entry{Gaps: Gaps{Reads: way.Until}, Record: Record{Path: to, File: way.Path}}
+	if way.IsOwn {
+		e.Gaps.Saves = way.Until
+	}
+	return e
 }
 
 func saveEntry(file uint64, saved Version) Entry {
@@ -210,7 +214,7 @@ func saveEntry(file uint64, saved Version) Entry {
 func (t *Table) Load(entries []Entry) {
 	for _, e := range entries {
 		if e.Process == 0 && e.Path != 0 {
-			t.setWay(e.Path, Way{e.File, e.Gaps.Reads})
+			t.setWay(e.Path, Way{e.File, e.Gaps.Reads, e.Gaps.Saves != 0})
 			continue
 		} else if e.Process == 0 {
 			t.ownSaves.Add(e.File, e.Version)

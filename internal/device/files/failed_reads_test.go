@@ -1,0 +1,38 @@
+package files_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
+	for play, want := range map[string][]string{
+		"w f":                {"step 0 of a", unread},
+		"w f;s;w f":          {"step 2 of a", unread},
+		"w f.tmp;mv f.tmp f": {"step 0 of a", unread},
+		"rm f;w f":           {"step 1 of a", unread},
+		"r f;w f":            {"step 1 of a"},
+	} {
+		for _, isOwn := range []bool{false, true} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				map[bool]*member{true: a, false: b}[isOwn].play("u f")
+				requireSame(a, b)
+				program := a.as(newEditor())
+				_, err := a.Evict(a.full("f"), nil)
+				require.NoError(t, err)
+				a.disconnect()
+				program.open("f", os.O_RDONLY).close() // As vim does.
+				_, err = program.tryRead("f")
+				require.ErrorIs(t, err, syscall.EIO)
+				a.connect()
+				program.play(play)
+				settle(a, b)
+				require.ElementsMatch(t, want, contents(b.tree()), play)
+			})
+		}
+	}
+}
