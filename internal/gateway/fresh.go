@@ -167,7 +167,7 @@ func countSpared(stale []uint32, lost []string, peers map[string]*wire.Standing)
 // One that has lost those servers asks less of its peers: their crawl may be long over.
 func countBrisk(peers map[string]*wire.Standing) (brisk int) {
 	for _, peer := range peers {
-		if !peer.Crawls && len(peer.DoubtedBlockServers) < placement.Quorum {
+		if peer.Welcoming && !peer.Crawls && len(peer.DoubtedBlockServers) < placement.Quorum {
 			brisk++
 		}
 	}

@@ -45,9 +45,13 @@ func TestSilentPeersDoNotLengthenAGatewaysWait(t *testing.T) {
 }
 
 func TestAPeerThatHasCrawledIsARefugeOnlyFromACut(t *testing.T) {
-	peers := map[string]*wire.Standing{"a": {Crawls: true}, "b": {DoubtedBlockServers: []string{"x", "y"}}}
+	peers := map[string]*wire.Standing{"a": {Welcoming: true, Crawls: true}, "b": {Welcoming: true, DoubtedBlockServers: []string{"x", "y"}}}
 	require.True(t, cutOffFromBlocks([]string{"x", "y"}, 4, peers))
 	require.Zero(t, countBrisk(peers))
-	peers["c"] = &wire.Standing{DoubtedBlockServers: []string{"x"}}
+	peers["c"] = &wire.Standing{Welcoming: true, DoubtedBlockServers: []string{"x"}}
 	require.Equal(t, 1, countBrisk(peers))
+}
+
+func TestAGatewayThatHasCrawledYieldsToNoPeerThatIsSendingItsOwnDevicesAway(t *testing.T) {
+	require.Zero(t, countBrisk(map[string]*wire.Standing{"cut off from the metadata, or draining": {Welcoming: false}}))
 }

@@ -13,3 +13,6 @@
 **Cost.** While the path stays slow, a save waits 4.5 s about every 40 s to find that out. A stall of all the block servers' disks can send a quiet gateway's devices to another. A gateway's standing has a new field, which the last release ignores.
 
 **Tests.** `TestSavesLeaveAGatewayWhosePathToTheBlockServersIsSlow` (`test/network`), `TestAPeerThatHasCrawledIsARefugeOnlyFromACut` (`gateway`) and `TestOnlyAPathThatMovesLittleCrawls` (`blocks/blockclient`).
+
+**A regression, found by a model trying to break this.** After a 6 s stall of the block servers, one gateway yielded for 40 s to another that had then lost the metadata servers, and turned that one's devices away: saves stopped for 37 s.
+It now yields only to a gateway that welcomes devices. `TestAGatewayThatHasCrawledYieldsToNoPeerThatIsSendingItsOwnDevicesAway` checks the rule.
