@@ -7,3 +7,7 @@
 - **Rejected:** Comparing the saves' times with the order's, which trusts a gateway's clock against a shard's. Asking about every folder at each connection, which is a read for each device and folder after an outage.
 - **Left:** A device that was installed anew counts as braked in `cluster status` until its first save there.
 - **Test:** `TestAnOrderToDiscardTakesNothingThatIsSavedAfterTheDeviceIsBack` (test/brake).
+
+**Left.** A model testing the fix showed that only the last connection counts. A device that came back clear, and then saves offline within the order's 15 minutes, has that save quarantined.
+Remembering the clear return was rejected: a device that had not yet heard of its stop would then end the order and send its harm with a fresh count. Asking for stops at every clear connection would add a call for each folder to every reconnection.
+`TestAnOrderToDiscardTakesNoOfflineSaveOfADeviceThatWasBack` is marked.

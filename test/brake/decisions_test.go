@@ -1,6 +1,7 @@
 package brake
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
+	"vouch/internal/testbed/known"
 )
 
 // stopped has dev2 scramble dev1's files under proj, until the brake stops it.
@@ -106,4 +108,25 @@ func TestAReusedNameHasNoStop(t *testing.T) {
 	bed.RunAdmin("device", "revoke", "dev2").OK()
 	bed.RunAdmin("device", "add", "dev2").OK()
 	bed.RunAdmin("device", "approve", "dev2", "shared").Fails(1, "has not stopped")
+}
+
+func TestAnOrderToDiscardTakesNoOfflineSaveOfADeviceThatWasBack(t *testing.T) {
+	t.Parallel()
+	bed, _ := stopped(t)
+	sick := bed.Device(2)
+	sick.Run("pause").OK()
+	sick.Run("discard", "shared").Fails(1, "the brake is still on")
+	sick.Run("resume").OK()
+	sick.Wait()
+	sick.Run("pause").OK()
+	bed.RunAdmin("device", "discard", sick.Name).OK()
+	sick.Write("thesis", "good work")
+	sick.Run("resume").OK()
+	soon(t, "the order is over", func() bool { return sick.Run("wait").Code == 0 })
+	var fault error
+	if _, has := bed.RequireSame()["thesis"]; !has {
+		fault = errors.New("the good save was discarded")
+		require.Contains(t, sick.Run("quarantine", "list").OK(), "thesis")
+	}
+	known.Fails(t, "was discarded", fault)
 }
