@@ -10,6 +10,8 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 |---|---|---|---|
 | 8101 to 8105 | Just before `ed04e858` | | All passed |
 | 8201 to 8212 | About `5ec2ce4b` | 95 to 130 | 9 passed. 8202: a new file that waited for ignore rules lost its name. 8208: a needless second conflict copy. 8209: a silent overwrite |
+| 8301 to 8317 | `30768e4a` | 90 to 180 | 13 passed. 8301: a file that equalled a revision was quarantined, after a mapped writer was killed and the index rolled back; not traced. 8302 and 8317: needless second conflict copies. 8310: [a device missed a directory's move](bugs/inside-out-move-never-arrives.md) |
+| 8331 to 8333 | `b9c91dde` | 90 to 110 | 2 passed. 8332: an open gave ESTALE while colleagues moved the directories above it; not traced |
 
 ## The campaign
 
