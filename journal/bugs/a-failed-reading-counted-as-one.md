@@ -7,3 +7,6 @@
   That covers text that went out of sight, for as long as the device is offline.
 - **Cost:** a program that means to replace the unreadable revision makes a conflict copy, as it would have if nothing had peeked.
 - **Tests:** `TestAReadingThatFailsLeavesAProgramStale`, `TestNoProgramOverwritesARevisionThatNobodyHereCouldRead`.
+
+A model testing that fix found that the reading still counted for a parent that took in the reader's output, and for a program that had read the file's end first. A failure now takes back both
+(`TestAChildsFailedReadingLeavesItsParentStale`, `TestAReadingThatBeganAtTheEndAndFailedLeavesAProgramStale`).

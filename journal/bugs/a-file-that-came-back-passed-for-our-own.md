@@ -10,3 +10,8 @@
 - **What was rejected:** having every new file inherit. It would last for ever at each path, and misses a directory's move unless that walks its whole tree.
 - **Cost:** a stale editor gets a conflict copy even if the new file is unrelated. The last 16,384 departures are kept, in memory only.
 - **Test:** `TestAFileThatLeavesAndComesBackStillHoldsTheColleaguesContent`.
+
+## A visit to an old branch
+
+Counting the new file's own content as the colleague's failed too, as a model testing it found. If that was the text which the editor had read, as on an old branch, the editor was current on it, and on all that was then built on it.
+The file now counts as built on a content that nobody has read, and what a program missed stays noted while other files pass through the path (`TestAnEditorStaysStaleWhenItsOwnTextPassesThroughThePath`).

@@ -9,3 +9,9 @@
 - **What was rejected:** giving both cases the lost save as their parent, which ends the second copy and spreads the deletion. Hiding the copy while offline takes away a name that may be in use.
 - **Cost:** a search of the folder's conflict copies when a file goes back, and at the first save of one that is behind. A program that has only written the file, and saves by moving it aside, begins a second copy.
 - **Test:** `TestANameThatGoesBackToASaveWhichBecameAConflictCopy`.
+
+## An edit tied the two names together again
+
+A model testing that fix edited the name and then deleted it, which deleted the copy, even one that had been renamed. Where both had created the file, the fix had caused that.
+The edit became the name's parent, so every later op followed it. The name now keeps the parent that the servers never had, and each save that continues the copy says so by itself.
+A copy that has been moved to another directory is not continued. The same test shows it.

@@ -33,6 +33,7 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 	for name, c := range map[string]struct{ before, after, want, ifHidden string }{
 		"copied out and back":    {apart + "cp d/f $OUTSIDE" + edit, "cp $OUTSIDE/f d", keptBeside, keptBeside},
 		"by naming a directory":  {apart + "cp -t $OUTSIDE d/f" + edit, "cp -t d $OUTSIDE/f", keptBeside, keptBeside},
+		"by a link":              {apart + "ln -s d/f cur; cp cur $OUTSIDE; echo mine >$OUTSIDE/cur", "cp $OUTSIDE/cur cur", keptBeside, keptBeside},
 		"and moved back":         {apart + "cp d/f $OUTSIDE" + edit, "mv $OUTSIDE/f d/f", keptBeside, keptBeside},
 		"and redirected back":    {apart + "cp d/f $OUTSIDE" + edit, "cat $OUTSIDE/f >d/f", keptBeside, keptBeside},
 		"and saved twice":        {apart + "cp d/f $OUTSIDE" + edit, "cp /etc/passwd $OUTSIDE/f; cp $OUTSIDE/f d; cp $OUTSIDE/template $OUTSIDE/f; cp $OUTSIDE/f d", keptBeside, keptBeside},

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"syscall"
@@ -44,6 +45,27 @@ func (c *Core) followAgain() (job func()) {
 	}
 }
 
+// besideCopy is the parent of a file that has gone back to a save whose conflict copy shows too. The servers never had it:
+// by following that save, or an edit that continues it, what is done to one name would befall the other.
+var besideCopy = bytes.Repeat([]byte{0xfe}, wire.IDSize)
+
+func (e *file) isBesideCopy() bool { return bytes.Equal(e.Agreed.GetParent(), besideCopy) }
+
+// endOfCopy returns the revision or op that holds, in that copy, what such a file shows, or nil.
+func (c *Core) endOfCopy(e *file) []byte {
+	if !e.isBesideCopy() || e.Unsent != nil || e.Saved.GetForeign() {
+		return nil
+	}
+	if ops := c.queued[e.key]; len(ops) > 0 && ops[len(ops)-1].savesContent() {
+		return ops[len(ops)-1].Op.Id
+	}
+	copied := c.copyShowing(e)
+	if copied == nil || copied.Unsent != nil || copied.Draft != nil || copied.Place.Directory != e.Remote.Place.Directory {
+		return nil
+	}
+	return copied.Agreed.Parent
+}
+
 // goBack shows an entry's last whole revision again, if it has one.
 func (c *Core) goBack(e *file) {
 	c.retireNode(e)
@@ -55,7 +77,7 @@ func (c *Core) goBack(e *file) {
 	c.invalidate(e, e.Place)
 	e.Saved, e.Earlier = whole, e.Earlier[:slices.Index(e.Earlier, whole)]
 	if copied := c.copyShowing(e); copied != nil && c.nextStep(copied) != plan.GoBack {
-		whole.Parent = c.newOpID() // By following that save, what is done to one name would befall the other.
+		whole.Parent = besideCopy
 	}
 	e.Agreed, whole.Parent = &entry.Agreed{Parent: whole.Parent, Place: e.Place}, nil
 }

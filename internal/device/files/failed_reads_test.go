@@ -6,7 +6,34 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
+
+func TestAReadingThatBeganAtTheEndAndFailedLeavesAProgramStale(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor := s.join("a"), s.join("b"), newEditor()
+		b.write("f", "first")
+		settle(b, a)
+		a.as(editor).read("f")
+		_, err := a.Evict(a.full("f"), nil)
+		require.NoError(t, err)
+		theirs := noise(1, 2*wire.BlockSize)
+		b.write("f", theirs)
+		settle(b, a)
+		file := a.as(editor).open("f", os.O_RDONLY)
+		_, err = a.Read(t.Context(), file.handle, make([]byte, 100), int64(len(theirs)-100))
+		require.NoError(t, err)
+		a.disconnect()
+		_, err = file.readAll()
+		require.ErrorIs(t, err, syscall.EIO)
+		file.close()
+		a.as(editor).write("f", "mine")
+		a.connect()
+		settle(a, b)
+		require.True(t, b.read("f") == theirs)
+	})
+}
 
 func TestAProgramThatCouldNotReadAFileDoesNotReplaceIt(t *testing.T) {
 	for play, want := range map[string][]string{

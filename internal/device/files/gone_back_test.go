@@ -3,6 +3,7 @@ package files_test
 import (
 	"fmt"
 	"os"
+	"path"
 	"testing"
 	"time"
 
@@ -23,6 +24,20 @@ func TestANameThatGoesBackToASaveWhichBecameAConflictCopy(t *testing.T) {
 		"is saved again":             {func(editor, _ *member) { editor.write("doc", "more"); editor.write("doc", "most") }, []string{"most"}},
 		"is saved again by a rename": {func(editor, _ *member) { editor.replace("doc", "more") }, []string{"more"}},
 		"is appended to":             {func(_, other *member) { other.open("doc", os.O_WRONLY).seek(4).write("!").close() }, []string{"mine!"}},
+		"is edited and deleted": {func(editor, other *member) {
+			editor.replace("doc", "more")
+			other.remove("doc")
+		}, []string{"more"}},
+		"is edited and replaced unread": {func(editor, other *member) {
+			editor.write("doc", "more")
+			other.write("doc", "other")
+		}, []string{"more", "other"}},
+		"is edited, and deleted once its copy is renamed": {func(editor, other *member) {
+			editor.write("doc", "more")
+			other.rename(path.Base(other.Conflicts()[0].Path), "kept")
+			time.Sleep(time.Second)
+			other.remove("doc")
+		}, []string{"more"}},
 		"is read and patched": {func(_, other *member) {
 			other.read("doc")
 			other.open("doc", os.O_WRONLY).write("f").close()

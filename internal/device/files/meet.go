@@ -41,8 +41,8 @@ func (c *Core) noteSuccessor(program *seen.Program, e *file) {
 		return
 	}
 	isUnsent := e.Unsent != nil && e.Unsent.Parent == nil && !bytes.Equal(e.Agreed.GetParent(), noRevision)
-	if program.Succeeds(c.targetOf(e), isUnsent) {
-		c.markAsTheirs(e)
+	if label := program.Succeeds(c.targetOf(e), isUnsent); label != 0 {
+		c.markAsBuiltOn(e, label)
 	}
 }
 
@@ -71,8 +71,10 @@ func (c *Core) descend(p Process, f *folder, place *wire.Place) {
 }
 
 // markAsTheirs has a file's content count as a colleague's, whoever wrote it.
-func (c *Core) markAsTheirs(e *file) {
-	e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content))
+func (c *Core) markAsTheirs(e *file) { c.markAsBuiltOn(e, entry.SumOf(e.Saved.Content)) }
+
+func (c *Core) markAsBuiltOn(e *file, theirs seen.Sum) {
+	e.Saved.BuiltOn = uint64(theirs)
 	c.seen.Disown(e.id, entry.SumOf(e.Saved.Content))
 	c.saveQuietly(e)
 }

@@ -175,3 +175,23 @@ func TestAProgramKnowsTheNewPathsInADirectoryThatItMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditorStaysStaleWhenItsOwnTextPassesThroughThePath(t *testing.T) {
+	for _, theirs := range []string{"u d/A", "rm d/A;s;u d/A"} {
+		for _, back := range []string{"u d/A", "rm d/A;u d/A", "rm d/A;s;u d/A"} {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b, _ := stage(s, "|")
+				editor := a.as(newEditor())
+				old := editor.read("d/A")
+				b.play(theirs)
+				settle(b, a)
+				a.as(newEditor()).play("rm d/A;s")
+				a.as(newEditor()).write("d/A", old)
+				time.Sleep(time.Second)
+				a.as(newEditor()).play(back + ";s")
+				editor.write("d/A", "stale")
+				require.Equal(t, unread, requireSame(a, b)["d/A"], "%s|%s", theirs, back)
+			})
+		}
+	}
+}

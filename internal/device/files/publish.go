@@ -182,7 +182,9 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		}
 		e.Unsent, e.AttributesUnsent, e.Intended = nil, false, nil
 	}
-	e.Agreed = &entry.Agreed{Parent: request.Id, Place: e.Place}
+	if !e.isBesideCopy() || bytes.Equal(request.Parent, besideCopy) { // Otherwise this is an edit that goes into the copy.
+		e.Agreed = &entry.Agreed{Parent: request.Id, Place: e.Place}
+	}
 	if verb == wire.Op_DELETE {
 		e.Agreed, e.Landed = nil, 0
 	}

@@ -137,14 +137,10 @@ func (c *Core) wentToCopy(e *file, saved seen.Sum) bool {
 
 // parentInCopy has a save continue the conflict copy whose bytes a file has gone back to, if it is made from them. program is nil for an append.
 func (c *Core) parentInCopy(program *seen.Program, e *file) []byte {
-	if e.Kind != wire.Kind_FILE || e.Agreed == nil || e.Unsent != nil || len(c.queued[e.key]) > 0 || bytes.Equal(e.Agreed.Parent, noRevision) {
-		return nil
+	if parent := c.endOfCopy(e); parent != nil && (program == nil || program.Holds(c.targetOf(e))) {
+		return parent
 	}
-	copied := c.copyShowing(e)
-	if copied == nil || e.Saved.Foreign || copied.Unsent != nil || copied.Draft != nil || program != nil && !program.Holds(c.targetOf(e)) {
-		return nil
-	}
-	return copied.Agreed.Parent
+	return nil
 }
 
 // noteSaveBy is noteSave for a save that a program, if any, then knows.

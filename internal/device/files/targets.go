@@ -20,7 +20,7 @@ func (c *Core) targetOf(e *file) seen.Target {
 	if copy(t.Revision[:], e.Agreed.GetParent()); e.Unsent != nil {
 		copy(t.Revision[:], e.Unsent.Op)
 	}
-	if e.isPrivate() {
+	if copy(t.Revision[:], c.endOfCopy(e)); e.isPrivate() {
 		copy(t.Revision[:], privateParent)
 	}
 	for ; e != nil; e = c.get(key{e.folder, whereabouts(e).GetDirectory()}) { // One that a save is replacing has left its place.

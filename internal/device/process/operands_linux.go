@@ -46,6 +46,9 @@ func operandsOf(words []string) (from, to []string) {
 			from = append(from, word)
 		}
 	}
+	if copies && len(from) == 1 && len(to) == 1 { // If that is a link, the copy's name is not the file's.
+		to = append(to, path.Join(to[0], path.Base(from[0])))
+	}
 	return from, to
 }
 

@@ -37,13 +37,14 @@ func (p *Program) BuildsOn(path uint64) (theirs Sum, arrived int64) {
 }
 
 // Succeeds runs before p meets a file that was made here. If p, or an earlier reader, knew another file at its path and missed
-// a colleague's content in that, this one may be made from it. Its own content then counts as the colleague's: to say
-// that it is built on theirs would make its writer current on that. Whoever knows this file, or had read theirs, may replace it.
+// a colleague's content in that, this one may be made from it. It returns what the file then counts as built on, or zero.
+// That is no real content: theirs would make its writer current on that, and its own may be what a stale program has read.
+// Whoever knows this file, or had read theirs, may replace it.
 // isUnsent says that its last save is yet to be sent, and is not stale: a stale one is built on nothing.
-func (p *Program) Succeeds(t Target, isUnsent bool) bool {
+func (p *Program) Succeeds(t Target, isUnsent bool) Sum {
 	sent, _ := p.table.ownSaves.Peek(t.File)
 	if t.Theirs != 0 || !isUnsent && sent.Content != t.Content {
-		return false
+		return 0
 	}
 	informant, _ := p.informant(Target{Path: t.Path})
 	traces, _ := p.table.traces.Peek(t.Path)
@@ -52,16 +53,17 @@ func (p *Program) Succeeds(t Target, isUnsent bool) bool {
 		theirs = cmp.Or(theirs, old.reader.missed(t))
 	}
 	if theirs == 0 {
-		return false
+		return 0
 	}
-	p.table.Relabel(t.File, t.Version)
-	t.Theirs = t.Content
+	label := (t.Content + theirs) | 1
+	p.table.relabel(t.File, t.Version, label)
+	t.Theirs = label
 	for _, q := range p.table.programs {
 		if d := q.byPath[t.Path]; d != nil && d.File != t.File && d.covers(Version{theirs, theirs}, Replace) {
 			q.put(t, recordOf(t, d.Source))
 		}
 	}
-	return true
+	return t.Theirs
 }
 
 // missed returns the colleague's content that came, unread, to the file that p knew at the target's path, and has left it here.
@@ -73,6 +75,7 @@ func (p *Program) missed(t Target) Sum {
 	known = cmp.Or(p.byFile[known.File], known)
 	for _, by := range []uint64{t.Path, known.File} {
 		if was, left := p.table.left.Peek(by); left && was.arrived > known.since && !known.covers(Version{was.theirs, was.theirs}, Replace) {
+			p.table.left.Add(known.File, was) // Other files may yet pass through the path.
 			return was.theirs
 		}
 	}
@@ -82,12 +85,15 @@ func (p *Program) missed(t Target) Sum {
 // Relabel hears that a file's content is about to count as a colleague's, since they have moved it.
 // That is for those who know another file by its new path. Whoever could replace this one still can.
 func (t *Table) Relabel(file uint64, v Version) {
-	if v.Theirs == v.Content {
-		return
+	if v.Theirs != v.Content {
+		t.relabel(file, v, v.Content)
 	}
+}
+
+func (t *Table) relabel(file uint64, v Version, theirs Sum) {
 	for _, p := range t.programs {
 		if d := p.byFile[file]; d != nil && (v.Theirs == 0 || d.covers(v, Replace)) {
-			d.Theirs = v.Content
+			d.Theirs = theirs
 			t.log(p.recordEntry(d))
 		}
 	}

@@ -55,10 +55,12 @@ func (r *Rereading) NoteMappedWrite() {
 
 // NoteFailure takes the reading back: a program that could not read on keeps the text that it had. Only a read to the end counts after that.
 func (r *Rereading) NoteFailure() {
-	if r.hasFailed = true; !r.isBackup && r.readTo > 0 && r.readTo < r.size {
+	if !r.isBackup && !r.isGlance(r.readTo) {
+		r.program.FailToRead(r.target)
 		r.program.Unread(r.target, r.known)
-		r.record()
+		r.program.Glance(r.target)
 	}
+	r.hasFailed, r.readTo, r.askedTo = true, 0, 0
 }
 
 // NoteSave hears of a save of another file. If that is the program's copy of the target, it was read only for that.
