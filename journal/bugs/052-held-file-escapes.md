@@ -88,3 +88,9 @@ remembered, and is held by the rename that could publish it.
 **Left.** A copy of the ignored copy leaves, as does the ignored copy itself after a restart (`TestACopyOfAnIgnoredCopyOfAHeldFileStays`).
 
 **Test.** `TestCompressingAHeldFileLeavesOthersTheGoodOne`, `TestAnIgnoredCopyOfAHeldFileIsHeldOnceItCouldLeave`, `TestNeitherGzipNorAnIgnoredDirectoryLetsAHeldFileTakeAGoodOne`.
+
+## What a test of those fixes found
+
+- A stashed stump that was empty matched every file that git emptied, in any repository, and now for good. An empty one is now known by its name. `TestAnEmptyStumpThatWasStashedHoldsOnlyItsOwnName`.
+- An append to an ignored copy of a held file ended its mark. Only writing it afresh does now.
+- Left, with no test: another version of a stashed file is held if it has the same size and the same first and last 32 KiB. `tar czf --remove-files` of a held file deletes the good revision for others, since its child opens the archive.

@@ -6,10 +6,12 @@
 
 **Cause.** These use one code for a result and for not having run. For `git`, only 1 was listed.
 
-**Fix.** For them, a file that was emptied and never written is no answer. `git`'s codes up to 127 are.
+**Fix.** For them, a file that was emptied and never written is no answer. `git`'s message files are excepted, since it fails because they are empty.
+
+**Tried and undone.** Taking `git`'s codes up to 127 for a count of conflicts. A model testing that showed that git passes on the failure of an alias or an external command, which then published its half.
 
 **Cost.** `git grep` with no match, over a file that had content, is held.
 
-**Left.** `bash -c 'echo ok; ls absent || true' > out` is held. Nothing tells it from a script that ignores the failure of its main step.
+**Left.** So is the output of `git merge-file` with several conflicts. `bash -c 'echo ok; ls absent || true' > out` is held. Nothing tells it from a script that ignores the failure of its main step.
 
 **Test.** `TestJudge`, and "make has no such target" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

@@ -12,8 +12,8 @@ If no producer is found for a fork, or for an interpreter's child, the parent is
 
 **Tried and dropped.** Waiting for the parent while its child runs on would have delayed each save of a worker whose input is closed.
 
-**Cost.** The last file that such a child writes leaves up to 250 ms later, and is held if the parent fails in that time for another reason.
+**Cost.** The last file that such a child writes leaves up to 250 ms later, and is held if the parent fails in that time for another reason. A model testing the fix found a committed database held so; databases are now excepted.
 
-**Left.** Any other parent, such as `awk`, that has closed the pipe before the file is opened.
+**Left.** Any other parent, such as `awk`, that has closed the pipe before the file is opened. And a script whose encoder runs under a shell: always if the encoder opens the file, and sometimes if the shell does. No fix was tried for that. `TestAScriptThatFailsAsItFeedsAShellsEncoderPublishesNothing` is marked.
 
 **Test.** `TestAFailingTarReplacesNoArchive`, `TestAParentThatEndsItsChildsInputMustNotFail`, and two endings of `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

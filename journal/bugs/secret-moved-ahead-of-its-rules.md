@@ -24,3 +24,5 @@ Where a move must go on meaning "share it", from under `*` or under the folder's
 **Cost.** History lacks that file's earlier saves. The names of queued directories still leave. If a creation did leave unanswered before a restart and a later save did not, the deletion loses and the file comes back.
 
 **Test.** `TestAMoveToAnIgnoredPlaceStopsWhatIsQueuedAndHasNeverLeft`.
+
+**Left, with no test.** A model testing the fix moved files out of a directory that a rule `sec/*` one level up ignored, and then the rule. They left at once: only rules in a file's own directory are waited for.

@@ -252,8 +252,9 @@ func (o *op) leavesName() bool { return o.Op.Verb == wire.Op_MOVE || o.Op.Verb =
 
 // keepFirstSaveApart is for a save that will make its file under a name which that has left here. A colleague's file can show there meanwhile.
 func (c *Core) keepFirstSaveApart(k key) {
-	if ops := c.queued[k]; len(ops) > 0 && (ops[0].Op.Verb == wire.Op_CREATE || ops[0].Op.Verb == wire.Op_WRITE) && !ops[0].mayHaveLanded() {
-		c.keepApart(ops[0])
+	ops := c.queued[k]
+	if i := slices.IndexFunc(ops, func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE }); i >= 0 && !ops[i].mayHaveLanded() {
+		c.keepApart(ops[i])
 	}
 }
 

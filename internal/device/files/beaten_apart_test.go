@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/testbed/known"
 )
 
@@ -98,10 +100,12 @@ func TestASaveWhoseFileHasLeftItsNameLeavesAnEqualFileThereAlone(t *testing.T) {
 	for _, c := range []struct {
 		mine, theirs, then string
 		want               tree
+		touches            bool
 	}{
-		{"u doc;s;mv doc m", "rm doc;s;u doc", "w doc", tree{"m": unread, "doc": "step 0 of a"}},
-		{"u n;s;w n;s;rm n", "u n", "", tree{"doc": "first", "n": unread}},
-		{"u n;s;w n;s;mv n doc", "u n", "", tree{"doc": "step 2 of a", "n": unread}},
+		{"u doc;s;mv doc m", "rm doc;s;u doc", "w doc", tree{"m": unread, "doc": "step 0 of a"}, false},
+		{"u doc;s;mv doc m", "rm doc;s;u doc", "w doc", tree{"m": unread, "doc": "step 0 of a"}, true},
+		{"u n;s;w n;s;rm n", "u n", "", tree{"doc": "first", "n": unread}, false},
+		{"u n;s;w n;s;mv n doc", "u n", "", tree{"doc": "step 2 of a", "n": unread}, false},
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")
@@ -110,6 +114,10 @@ func TestASaveWhoseFileHasLeftItsNameLeavesAnEqualFileThereAlone(t *testing.T) {
 			a.disconnect()
 			a.connectWithoutUploads()
 			a.write("render", noise(1, 6*megabyte))
+			if c.touches {
+				require.NoError(t, a.setAttr("doc", files.Change{Mode: new(fs.FileMode(0o700))}))
+				a.play("s")
+			}
 			a.play(c.mine + ";s")
 			b.play(c.theirs + ";s")
 			a.play(c.then + ";s")

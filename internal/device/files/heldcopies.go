@@ -134,9 +134,15 @@ func (c *Core) saveRemoved() {
 	}
 }
 
-// sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file.
-func (c *Core) sampleOf(d *content.Draft) func() uint64 {
+// sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file. An empty one has only its name.
+func (c *Core) sampleOf(n *node) func() uint64 {
 	return func() uint64 {
+		d := n.work.draft
+		if d.Size() == 0 && n.orphan != nil {
+			return xxh3.Hash(n.orphan.name)
+		} else if d.Size() == 0 {
+			return xxh3.Hash(c.entryOf(n).Place.GetName())
+		}
 		const part = 32 << 10
 		ends := make([]byte, 2*part)
 		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[:part], 0) // What has yet to be fetched counts as zeros.
@@ -168,7 +174,7 @@ func (c *Core) heldLike(n *node) (like []*work) {
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, map[*content.Draft]entry.Recovery{}
-	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(w.draft)) {
+	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(n)) {
 		w.ended = w.ended.Worse(held.Copied)
 		return true
 	}

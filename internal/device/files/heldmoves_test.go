@@ -64,6 +64,7 @@ func TestAnIgnoredCopyOfAHeldFileIsHeldOnceItCouldLeave(t *testing.T) {
 					a.program().convert("doc", name)
 				}
 				a.write("3.key", "afresh")
+				a.open("1.key", os.O_WRONLY).atEnd().write(", and more").close()
 				a.wait()
 				a.rename("1.key", "4.key")
 				a.rename("4.key", "other")

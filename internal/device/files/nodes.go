@@ -43,6 +43,7 @@ type node struct {
 type orphan struct {
 	saved *entry.Stored
 	ctime int64
+	name  []byte // Its last.
 	// If a remote revision took the name, later writes are still somebody's
 	// work. They become a conflict copy of this place, on top of this parent.
 	place  *wire.Place
@@ -148,7 +149,7 @@ func (c *Core) disown(e *file) *node {
 		c.cfg.Kernel.InvalidateNode(n.id)
 		return nil
 	}
-	n.orphan = &orphan{saved: e.Saved.CloneVT(), ctime: e.ChangedNs}
+	n.orphan = &orphan{saved: e.Saved.CloneVT(), ctime: e.ChangedNs, name: e.Place.GetName()}
 	c.letGo(n)
 	return n
 }

@@ -144,7 +144,10 @@ func (c *Core) noteFinished(n *node, w *work, version *content.Version, stored *
 		saved := &database.File{Bytes: database.ReaderFunc(read), Size: int64(stored.Content.Size), Inode: n.inode}
 		c.copies.NoteSave(saved, w.opener, c.cfg.Stopwatch())
 	}
-	if c.unheld.Remove(n.inode); w.isUnheld && w.Held == "" {
+	if w.Truncated || w.Held != "" {
+		c.unheld.Remove(n.inode)
+	}
+	if w.isUnheld && w.Held == "" {
 		c.unheld.Add(n.inode, struct{}{})
 	}
 	stored.NeedsJournal = w.lacksJournal && (w.Held == "" || w.Appended) // Any other hold was ended by SQLite, or by a person.

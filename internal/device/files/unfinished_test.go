@@ -202,6 +202,27 @@ func TestAStashedHeldFileComesBackHeldAfterARestart(t *testing.T) {
 	})
 }
 
+func TestAnEmptyStumpThatWasStashedHoldsOnlyItsOwnName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "good")
+		a.write("other", "good")
+		a.wait()
+		a.program().open("doc", overwrite).closeAndExit(1)
+		a.wait()
+		a.tool("git").read("doc")
+		a.remove("doc")
+		a.write("doc", "good")
+		a.startAgain()
+		for _, name := range []string{"doc", "other"} {
+			a.tool("git").open(name, overwrite).closeAndExit(0)
+		}
+		a.wait()
+		require.Contains(t, s.story(), "other=")
+		require.NotContains(t, s.story(), "doc=")
+	})
+}
+
 func TestAHeldFilesBytesMadeAfreshAreNoCopy(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

@@ -64,7 +64,7 @@ func init() {
 	}
 	for names, codes := range map[string][]int{
 		// There are differences, conflicts or no matches.
-		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp patch merge expr":                   {1},
+		"diff diff3 sdiff cmp colordiff wdiff zdiff zcmp git patch merge expr":               {1},
 		"grep egrep fgrep zgrep bzgrep xzgrep zstdgrep rg ag ack pgrep jq":                   {1},
 		"md5sum sha1sum sha224sum sha256sum sha384sum sha512sum b2sum shasum cksum":          {1},
 		"shellcheck flake8 pycodestyle pyflakes pydocstyle ruff mypy pyright black isort":    {1},
@@ -78,7 +78,7 @@ func init() {
 		"codespell":                      {65},
 		"cargo":                          {101},
 		"pylint":                         upTo(31),  // A mask.
-		"git mocha robot":                upTo(127), // A count, as of conflicts.
+		"mocha robot":                    upTo(127), // A count.
 		"xargs":                          {123},     // One of its commands failed, and is judged by itself.
 		"tar unzip 7z 7za":               {1},       // A warning.
 		"gzip gunzip zcat xz unxz xzcat": {2},       // The same.

@@ -28,6 +28,7 @@ func TestAParentThatEndsItsChildsInputMustNotFail(t *testing.T) {
 	for story, want := range map[string]Verdict{
 		fed + "a ends 0":                                                                  undecided,
 		fed + "a ends 0, release, p drops 2":                                              starved,
+		fed + "journaled, a ends 0, release, p drops 2":                                   finished,
 		fed + "a ends 0, release, p drops 0":                                              finished,
 		fed + "a ends 0, waited 250ms":                                                    finished,
 		fed + "a ends 0, release, p moves, p drops 2":                                     finished,

@@ -40,6 +40,9 @@ func (h *history) isLog(p *program, save Save) bool {
 
 func (s Save) isNamedLog() bool { return strings.HasSuffix(s.Name, ".log") }
 
+// isGitMessage reports a file that git empties on purpose, and then fails because it is empty.
+func (s Save) isGitMessage() bool { return strings.HasSuffix(s.Name, "_EDITMSG") }
+
 func (h *history) closedTwice(p *program) bool {
 	if p.firstWrite != 0 {
 		return p.closes-p.closesBefore > 1
@@ -67,7 +70,7 @@ func (h *history) answered(p *program, save Save) bool {
 }
 
 func (h *history) isAnswer(p *program, code int, save Save) bool {
-	return p.command.answers(code) && (h.written || !save.shrank() || !p.command.answersInWords())
+	return p.command.answers(code) && (h.written || !save.shrank() || !p.command.answersInWords() || save.isGitMessage())
 }
 
 // lastStep returns the child that was the last to let go of the file, unless the program wrote afterwards.

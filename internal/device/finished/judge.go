@@ -272,7 +272,7 @@ func (h *history) goesOn(p *program) bool {
 // judgeFeeder only adds to what the writer's own end says, so one that cannot be seen is no reason to hold.
 func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	switch signal := p.status.stoppedBy(); {
-	case p.directs, h.goesOn(p):
+	case p.directs, h.goesOn(p), p.child != 0 && save.Journaled:
 	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
 		return undecided
 	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p, save):

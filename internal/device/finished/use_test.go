@@ -331,7 +331,8 @@ var stories = map[string]struct {
 
 	"dd syncs as it gives up":   {"synced, a runs dd, a writes, a closes, a drops 1", brokeOff},
 	"dd syncs, and succeeds":    {"synced, a runs dd, a writes, a closes, a drops 0", finished},
-	"git counts its conflicts":  {"a runs git, a writes, a closes, a drops 2", finished},
+	"git passes on a failure":   {"p feeds, p runs git, a writes, p drops 2, a ends 0", starved},
+	"git's message is empty":    {"named COMMIT_EDITMSG, size 0, a runs git, a closes, a ends 1", finished},
 	"go run cannot compile":     {"size 0, a runs go, a closes, a ends 1", brokeOff},
 	"that before sort":          {"size 0, p feeds, p runs go, opens, p drops 1, a ends 0", starved},
 	"go test reports a failure": {"size 1, a runs go, a writes, a ends 1", finished},
