@@ -20,3 +20,4 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | Seed | Commit | Result |
 |---|---|---|
 | 120000000 | `e77eb7e5` | Stopped from outside at 90,425 faults, with no violation printed |
+| 130000000, `--faults 30000` | `d1c94c54` | 30,234 faults, no violation |

@@ -1,7 +1,8 @@
 # Smaller faults that testing the fixes left open
 
 Two tests each failed once, on a machine with about eight runnable threads for each core. `TestADatabaseIsNeverPartedFromItsJournalOnTheWayIn` let a database leave, which is what [a journal that comes a second late](067-copied-database-touched.md) does.
-`TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot` had 71 MiB undelivered against its bound of 64. Neither was traced.
+`TestCommitsOnAnyGatewayWaitForAFullLinkAndOtherFoldersDoNot` had 71 MiB undelivered against its bound of 64, and later 68 MiB at a load of 150. Alone it passed 12 runs of 12.
+By reading, a gateway that is silent for over a second is passed over, and a silent device stops counting, so a starved process lets more through. The test is unchanged, and CI runs that package by itself.
 
 Two runs of the whole suite met a disk that stalled for minutes under other tests, and the partial cuts of `test/network` failed in both, some before their cut. They pass on a quiet machine.
 `TestASeriesKeepsItsOrderWhenItsGatewayDies` times out about once in twenty with six copies of it on two cores, where a run that passes takes nearly as long. No run showed a wrong order.
