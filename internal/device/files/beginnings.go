@@ -9,7 +9,10 @@ import (
 // what the earlier ones saved is only its beginning, which the new name has never shown.
 
 // isBeginning reports whether an entry's last save is none for the next name that its inode gets.
-func isBeginning(e *file) bool { return e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil) }
+// A writer that was killed may still have a temporary file open as its script renames that.
+func isBeginning(e *file) bool {
+	return e.Draft != nil && (e.Draft.Held != "" || e.Agreed == nil || settle.IsTemporary(string(e.Agreed.Place.Name)))
+}
 
 // noteBeginning runs before an entry's inode is moved to another name.
 func noteBeginning(e *file) {
@@ -20,9 +23,9 @@ func noteBeginning(e *file) {
 	}
 }
 
-// putsHeldInPlace reports the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
-func putsHeldInPlace(e *file, to *wire.Place) bool {
-	return e.Agreed != nil && e.Draft.GetHeld() != "" && settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(to.Name))
+// putsDraftInPlace reports the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
+func putsDraftInPlace(e *file, to *wire.Place) bool {
+	return e.Agreed != nil && e.Draft != nil && settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(to.Name))
 }
 
 // dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.

@@ -87,3 +87,21 @@ func TestAnIgnoredCopyOfAHeldFileIsHeldOnceItCouldLeave(t *testing.T) {
 		})
 	}
 }
+
+func TestATemporaryFileThatIsRenamedBeforeItsWriterDiesShowsNoBeginning(t *testing.T) {
+	for _, name := range []string{"doc", "new"} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write("doc", "good")
+			a.write("report.tmp", "header")
+			a.wait()
+			producer := a.program().open("report.tmp", os.O_WRONLY).atEnd().write(", half")
+			a.play("mv report.tmp " + name + ";s")
+			producer.die()
+			settle(a, b)
+			require.Equal(t, tree{"doc": "good"}, b.tree())
+			require.NoError(t, a.Discard("shared/"+name))
+			require.Equal(t, tree{"doc": "good"}, requireSame(a, b))
+		})
+	}
+}

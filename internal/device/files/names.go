@@ -122,7 +122,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	if source.Saved != nil {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		saved := source.Saved.CloneVT()
-		saved.Beginning = source.Draft != nil // The new name has never held those bytes.
+		saved.Beginning = isBeginning(source)
 		c.noteSaveBy(judged.program, e, saved, c.newOpID(), judged.staleParent, nil)
 	}
 	if n.kind == wire.Kind_FILE && !judged.settled {

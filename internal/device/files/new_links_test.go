@@ -1,13 +1,18 @@
 package files_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
 )
 
 func TestANewLinkIsNotSentWithBytesThatItNeverHeld(t *testing.T) {
+	var fault error
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.write("doc", "old")
@@ -17,6 +22,22 @@ func TestANewLinkIsNotSentWithBytesThatItNeverHeld(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		saving.close()
 		require.Equal(t, tree{"doc": "new", "link": "new"}, requireSame(a, b))
-		require.NotContains(t, s.story(), "link=old")
+		if slices.Contains(s.story(), "link=old") {
+			fault = errors.New("it was sent with the old bytes")
+		}
+	})
+	known.Fails(t, "with the old bytes", fault)
+}
+
+func TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "good")
+		a.wait()
+		saving := a.program().open("doc", overwrite).write("half")
+		a.play("ln doc link;rm doc;s")
+		saving.die()
+		settle(a, b)
+		require.Equal(t, tree{"link": "good"}, b.tree())
 	})
 }

@@ -162,7 +162,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if c.noteMoved(e); born.unique {
 			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author, inPlace: sharing.IsDrawnFor(fromName, string(place.Name))})
 		}
-		if replacesEqual && !e.isDir() || putsHeldInPlace(e, place) {
+		if replacesEqual && !e.isDir() || putsDraftInPlace(e, place) {
 			e = c.split(e)
 		}
 		e.Place, e.Intended, e.Refused = place, nil, ""
