@@ -7,3 +7,6 @@
 - **What failed:** sparing a program that had read the file before this open. Vim opens it once before the open that reads, and passed for one.
 - **Cost:** a program that has the text, and fails to read it again, as for a backup, makes a conflict copy. So does one that reads on through the same descriptor after connecting, until it opens the file again.
 - **Test:** `TestAProgramThatCouldNotReadAFileDoesNotReplaceIt`.
+
+**What the fix broke.** A model testing it showed that the device's own content then counts as a colleague's for every program that has exited too, so `mv f.orig f` makes a conflict copy for one person alone.
+The fix stays, since the overwrite was worse. `TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile` is marked.

@@ -3,6 +3,6 @@
 - **Found by:** A model testing the core.
 - **Showed as:** `echo new >B; ln B N` gave `N` two revisions, the first with what `B` had before. That one could merge with a colleague's copy, and the second then replaced it.
 - **Cause:** The save was closed but still awaited its program's fate, so the link took the last finished save and the draft on top of it.
-- **Fix:** Under any draft, the last save is only a beginning for the new name, as it already was under a held one.
-- **Cost:** A link to a file that is being written leaves when that save does.
-- **Test:** `TestANewLinkIsNotSentWithBytesThatItNeverHeld`.
+- **Tried and undone:** Taking the last save under any draft for a mere beginning at the new name. A model testing that showed that `ln f g; rm f` in mid-save then left colleagues with neither name, and a discard left nothing. That is worse than a needless revision.
+- **Not fixed.**
+- **Tests:** `TestANewLinkIsNotSentWithBytesThatItNeverHeld`, marked, and `TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave` for the other error.

@@ -8,3 +8,6 @@
 - **What it broke:** A marker that was made early and renamed into place after its data went first. Two ops would need the earlier name, which is not kept and may be taken. So a file takes its move's turn if only larger ones changed between its content and its move. At first any larger one was enough, and a model testing that showed renamed data behind its marker again.
 - **Left too:** A marker of that kind that is no smaller than all that changed meanwhile, and a directory that is published by a rename, which shows before its contents.
 - **Tests:** `TestWorkIsSentAgainInTheOrderInWhichItWasSaved`, `TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData`, `TestDataThatIsRenamedLaterIsSentAgainBeforeItsMarker`, and `TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents`, marked to fail.
+
+**Left.** Each file is sent once, so its turn is a guess, and each of our two rules for it broke a case of the other. Today a marker that was renamed into place comes first if its data was renamed later, and so does a marker that is a directory.
+Sending every step again would end the guessing. `TestARenamedMarkerIsSentAgainAfterDataThatWasRenamedLater` is marked.

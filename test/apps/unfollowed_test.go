@@ -23,3 +23,22 @@ func TestACopyThatComesBackOutOfSightOverwritesNothingUnread(t *testing.T) {
 		})
 	}
 }
+
+func TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("doc", "first")
+	sh(t, a, `cp doc doc.orig`)
+	a.Write("doc", "second")
+	bed.Sync()
+	a.Run("evict", "shared/doc").OK()
+	a.Run("pause").OK()
+	sh(t, a, `! cat doc`)
+	a.Run("resume").OK()
+	sh(t, a, `mv doc.orig doc`)
+	bed.Sync()
+	var fault error
+	if a.Read("doc") != "first" {
+		fault = errors.New("it became a conflict copy")
+	}
+	known.Races(t, "a conflict copy", fault)
+}
