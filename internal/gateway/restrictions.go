@@ -28,6 +28,7 @@ func (c *session) takeBackRestrictions(ctx context.Context, of *uint64) error {
 	if of != nil && a.restrictions != nil && *of != restored {
 		kept, err := wire.DeviceRestrictions.Do(ctx, c.conn, &wire.Empty{})
 		if err == nil && len(kept.Restrictions) > 0 {
+			kept.Keeper = c.device.peer.Name
 			if err = s.meta.Reimpose(ctx, kept); err == nil {
 				c.device.changes.Add(1) // The watch may be a moment behind.
 				s.refresh(c.device)

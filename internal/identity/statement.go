@@ -16,9 +16,14 @@ func (a *Authority) Attest(subject string, text []byte) (signature []byte) {
 	return ed25519.Sign(a.key, statement(subject, text))
 }
 
-// Attested reports whether this very authority signed a text. An earlier one's key may have been stolen.
-func (a *Authority) Attested(subject string, text, signature []byte) bool {
-	return ed25519.Verify(PublicKey(a.key), statement(subject, text), signature)
+// Attester returns the number of the authority that signed a text, or zero. The key of one before a may have been stolen.
+func (a *Authority) Attester(subject string, text, signature []byte) int {
+	for i, authority := range slices.Backward(a.chain) {
+		if key, is := authority.PublicKey.(ed25519.PublicKey); is && ed25519.Verify(key, statement(subject, text), signature) {
+			return i + 1
+		}
+	}
+	return 0
 }
 
 // Attested reports whether a text was signed by the last of some authorities, which must be the holder's or follow from them.

@@ -30,12 +30,17 @@ func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.Signed
 	if err != nil {
 		return nil, err
 	}
-	list := &wire.Restrictions{}
-	if !key.Attested(restrictionsSubject, kept.Restrictions, kept.Signature) || list.UnmarshalVT(kept.Restrictions) != nil {
-		s.cfg.Logger.Warn("a device's list of restrictions is from before a rotation, or damaged: repeat any removal, freeze or revocation that came after the backup")
-		return nil, rpc.Errorf(rpc.Invalid, "those restrictions are damaged, or from before a rotation")
+	list, signer := &wire.Restrictions{}, key.Attester(restrictionsSubject, kept.Restrictions, kept.Signature)
+	if signer == 0 || list.UnmarshalVT(kept.Restrictions) != nil {
+		s.cfg.Logger.Warn("a device's list of restrictions is damaged", "device", kept.Keeper)
+		return nil, rpc.Errorf(rpc.Invalid, "those restrictions are damaged")
 	}
-	list, err = readControl(ctx, s, func(r kv.Reader) (*wire.Restrictions, error) { return control.Forgotten(r, list) })
+	list, err = readControl(ctx, s, func(r kv.Reader) (*wire.Restrictions, error) {
+		if signer < key.Number() {
+			return control.Hearsay(r, list, kept.Keeper, uint32(signer), s.cfg.Clock())
+		}
+		return control.Forgotten(r, list)
+	})
 	if err != nil || len(list.All) == 0 {
 		return &wire.Empty{}, err
 	} else if s.controlFormat() < control.RestrictionsFormat {

@@ -26,6 +26,7 @@ func (m *Restore) CloneVT() *Restore {
 	r := new(Restore)
 	r.Number = m.Number
 	r.FolderBase = m.FolderBase
+	r.Authority = m.Authority
 	if rhs := m.Backup; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +217,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 			return false
 		}
 	}
+	if this.Authority != that.Authority {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -396,6 +400,11 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Authority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Authority))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.LostKeys) > 0 {
 		for iNdEx := len(m.LostKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -722,6 +731,9 @@ func (m *Restore) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Authority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Authority))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -960,6 +972,25 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 			m.LostKeys = append(m.LostKeys, make([]byte, postIndex-iNdEx))
 			copy(m.LostKeys[len(m.LostKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authority", wireType)
+			}
+			m.Authority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Authority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1731,6 +1762,25 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostKeys = append(m.LostKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Authority", wireType)
+			}
+			m.Authority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Authority |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1112,6 +1112,7 @@ func (x *Restriction) GetTimeNs() int64 {
 type Restrictions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Restriction         `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	HearsayOf     string                 `protobuf:"bytes,2,opt,name=hearsay_of,json=hearsayOf,proto3" json:"hearsay_of,omitempty"` // The device that handed them back, if only a replaced authority vouches for them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,12 +1154,20 @@ func (x *Restrictions) GetAll() []*Restriction {
 	return nil
 }
 
+func (x *Restrictions) GetHearsayOf() string {
+	if x != nil {
+		return x.HearsayOf
+	}
+	return ""
+}
+
 // SignedRestrictions is what a device keeps for the cluster, and hands back after a restore or a recovery.
 type SignedRestrictions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Restored      uint64                 `protobuf:"varint,1,opt,name=restored,proto3" json:"restored,omitempty"`        // As in Grant.
 	Restrictions  []byte                 `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"` // An encoded Restrictions: the device's own, and those in its folders.
 	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`       // The authority's, of those bytes, unless there are none.
+	Keeper        string                 `protobuf:"bytes,4,opt,name=keeper,proto3" json:"keeper,omitempty"`             // The device, as the gateway that takes them back knows it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1221,13 @@ func (x *SignedRestrictions) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *SignedRestrictions) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
 }
 
 // MemberCount is how many members a folder has, up to 1,000.
@@ -3384,13 +3400,16 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FREEZE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"REVOCATION\x10\x02\"4\n" +
+	"REVOCATION\x10\x02\"S\n" +
 	"\fRestrictions\x12$\n" +
-	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\"r\n" +
+	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\x12\x1d\n" +
+	"\n" +
+	"hearsay_of\x18\x02 \x01(\tR\thearsayOf\"\x8a\x01\n" +
 	"\x12SignedRestrictions\x12\x1a\n" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\"\n" +
 	"\frestrictions\x18\x02 \x01(\fR\frestrictions\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"[\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06keeper\x18\x04 \x01(\tR\x06keeper\"[\n" +
 	"\vMemberCount\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x1a\n" +

@@ -2,8 +2,11 @@
 
 - **Found by:** A model testing the operator's tools.
 - **Showed as:** Backup, `member remove`, the only other member shuts down, `authority rotate`, restore. The removed member read new files, and nothing said so.
-- **Cause:** A device's list of restrictions is signed, and only the newest authority's signature counts.
-- **Tried:** On paper, taking an earlier authority's signature. A rotation is for a key that may be stolen, and nothing tells an honest old list from one made with that key.
-  Its holder could then revoke every device, or forge the later decision that lifts a real removal. Taking only restrictions, and only after a restore, still leaves the first.
-- **Not fixed.** A metadata server now logs that it refused such a list. The manual has a backup follow each rotation.
-- **Test:** `TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation`, marked.
+- **Cause:** A device's list of restrictions is signed, and only the newest authority's signature counted.
+- **Rejected:** Taking an earlier authority's signature as it stands. A rotation is for a key that may be stolen, and nothing tells an honest old list from one made with that key.
+  Its holder could revoke every device, forge the later decision that lifts a real removal, or forge a mild one that outranks it.
+- **Fix:** Such a list is *hearsay*, and is held to what an administrator can undo in one command. It only takes access away, from devices that share a folder with its keeper, and a revocation counts as a removal from those folders.
+  It is not stored as a decision, so it outranks nothing and is not signed anew, and any decision since the restore beats it. It counts for 90 days after a restore or a recovery, and never if its authority was replaced before the backup. The audit log names the keeper.
+- **Cost:** Someone with such a key and an enrolled device can, once after a restore, remove or freeze that device's colleagues. Three new fields, in control format 3 and the gateway's call.
+- **Left:** A restriction that was lifted later stays if every device that knows of the lifting missed the rotation too. A second restore of the same backup forgets what hearsay brought back.
+- **Tests:** `TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation` in `test/backup`, and `hearsay_test.go` in `internal/meta/control`.

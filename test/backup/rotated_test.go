@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 func TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation(t *testing.T) {
@@ -38,9 +36,6 @@ func TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation(t *testing.T) {
 	stays.Wait()
 	comeBack(t, bed, removed)
 	removed.Run("wait")
-	var fault error
-	if _, err := os.Stat(removed.Path("secret")); err == nil {
-		fault = errors.New("the removed member has the new file")
-	}
-	known.Fails(t, "has the new file", fault)
+	require.NoFileExists(t, removed.Path("secret"))
+	require.Contains(t, bed.RunAdmin("audit").OK(), "as device "+stays.Name+" says")
 }

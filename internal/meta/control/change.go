@@ -29,6 +29,7 @@ type edit struct {
 	drawn      map[uint64]bool // Their ids.
 	told       map[uint64]bool // The folders whose members hear of a restriction.
 	reimposing *wire.Restriction
+	hearsay    bool // That is hearsay.
 	writes     []func()
 	actions    []string
 }

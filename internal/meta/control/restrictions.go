@@ -50,6 +50,23 @@ func permissionOf(r kv.Reader, device string, folder uint64) wire.Permission {
 	return kv.Load[wire.Grant](r, grantsKey(device).Number(folder)).GetPermission()
 }
 
+// allowance is what the group allows at present in a membership or a freeze.
+func allowance(r kv.Reader, about *wire.Restriction) wire.Permission {
+	if about.Kind == wire.Restriction_FREEZE && !frozen(r, about.Device) {
+		return wire.Permission_WRITE
+	}
+	return permissionOf(r, about.Device, about.Folder)
+}
+
+// foldersOf returns those of which a device is a member.
+func foldersOf(r kv.Reader, device string) (folders []uint64) {
+	kv.Scan(r, grantsKey(device), grantsKey(device).End(), func(key, _ []byte) bool {
+		folders = append(folders, kv.LastNumber(key))
+		return true
+	})
+	return folders
+}
+
 // decide stores a decision as it is written. One that is reimposed keeps its place in the order.
 func (e *edit) decide(r *wire.Restriction, restricts bool) {
 	last := lastDecision(e.tx, r)
@@ -68,17 +85,16 @@ func (e *edit) decide(r *wire.Restriction, restricts bool) {
 }
 
 func (e *edit) keepDecision(r *wire.Restriction) {
+	if e.hearsay {
+		return
+	}
 	kv.Save(e.tx, matter(kv.Table(decisionTag), r), r)
 	if r.TimeNs == 0 {
 		return
 	}
 	folders := []uint64{r.Folder}
 	if r.Kind != wire.Restriction_MEMBERSHIP {
-		folders = nil
-		kv.Scan(e.tx, grantsKey(r.Device), grantsKey(r.Device).End(), func(key, _ []byte) bool {
-			folders = append(folders, kv.LastNumber(key))
-			return true
-		})
+		folders = foldersOf(e.tx, r.Device)
 	}
 	for _, folder := range folders {
 		e.tellMembers(folder)
@@ -174,15 +190,19 @@ func forgotten(r kv.Reader, list *wire.Restrictions) []*wire.Restriction {
 }
 
 func (m *machine) reimpose(list *wire.Restrictions) {
-	e := &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}}
+	e := &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, hearsay: list.HearsayOf != ""}
+	lost, source := forgotten(m.tx, list), "as"
+	if e.hearsay {
+		lost, source = hearsay(m.tx, lost, list.HearsayOf), "as device "+list.HearsayOf+" says, with a replaced authority's signature,"
+	}
 	// None can be refused: its device and its folder exist.
-	_ = each(e, forgotten(m.tx, list), func(one *wire.Restriction) (string, error) {
+	_ = each(e, lost, func(one *wire.Restriction) (string, error) {
 		e.reimposing, e.writes = one, nil
 		action, err := e.follow(one)
 		for _, write := range e.writes {
 			write()
 		}
-		return action + ", as was decided on " + time.Unix(0, one.TimeNs).UTC().Format(time.RFC3339), err
+		return action + ", " + source + " was decided on " + time.Unix(0, one.TimeNs).UTC().Format(time.RFC3339), err
 	})
 	if len(e.actions) > 0 {
 		m.record(m.command.Actor, e.actions, slices.Sorted(maps.Keys(e.devices)))
@@ -194,10 +214,7 @@ func (e *edit) follow(one *wire.Restriction) (action string, _ error) {
 	if one.Kind == wire.Restriction_REVOCATION {
 		return e.revoke(one.Device)
 	}
-	had := permissionOf(e.tx, one.Device, one.Folder)
-	if one.Kind == wire.Restriction_FREEZE && !frozen(e.tx, one.Device) {
-		had = wire.Permission_WRITE
-	}
+	had := allowance(e.tx, one)
 	ceiling := had
 	if stored := kv.Get(e.tx, ceilingKey(one)); stored != nil {
 		ceiling = wire.Permission(stored[0])
