@@ -75,6 +75,18 @@ func (c *Core) noteDefeat(e *file, parents ...[]byte) {
 	c.defeats[e.key] = known
 }
 
+// noteWin runs as an op is retired. If its file holds what it saved, as when the winner was deleted first, those that follow it have not lost.
+func (c *Core) noteWin(e *file, o *op) {
+	lost, ok := c.defeats[e.key]
+	if !ok || !e.Alive() || !o.savesContent() || !entry.SameContent(o.Op.Content, e.Remote.Content) {
+		return
+	}
+	c.defeats[e.key] = defeat{since: lost.since} // A stale save may be among them.
+	if order.Chain(slices.Concat([]*op{o}, c.queued[e.key]), (*op).request) && e.Unsent.GetParent() == nil {
+		delete(c.defeats, e.key)
+	}
+}
+
 // giveWayToWinners runs now and then, while there are defeats.
 func (c *Core) giveWayToWinners() {
 	for k, lost := range c.defeats {

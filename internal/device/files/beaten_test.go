@@ -265,3 +265,33 @@ func TestASaveInStepsOutlastsAColleaguesDeletionOfItsDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestChangesFollowAQueuedSaveThatWinsAfterAll(t *testing.T) {
+	for _, theirs := range []string{"w doc;s;rm doc", "w doc;s;u doc", "u doc"} {
+		for mine, want := range map[string]tree{
+			"w doc":            {"doc": "step 0 of a"},
+			"w doc;s;w doc":    {"doc": "step 2 of a"},
+			"w doc;s;mv doc m": {"m": "step 0 of a"},
+			"w doc;s;rm doc":   {},
+		} {
+			t.Run(fmt.Sprint(theirs, "|", mine), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					b.play("w doc")
+					settle(b, a)
+					a.disconnect()
+					a.play("u doc;s")
+					a.write("render", noise(1, 6*megabyte))
+					a.play(mine + ";s")
+					b.play(theirs + ";s")
+					a.connectWithoutUploads()
+					time.Sleep(time.Minute)
+					a.resumeUploads()
+					shown := requireSame(a, b)
+					delete(shown, "render")
+					require.Equal(t, want, shown)
+				})
+			})
+		}
+	}
+}

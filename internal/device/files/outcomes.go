@@ -46,6 +46,8 @@ func (c *Core) finishAnswered(f *folder) {
 		c.drop(o)
 		if e != nil && o.Outcome.File != e.id {
 			c.continueInCopy(e, o)
+		} else if e != nil {
+			c.noteWin(e, o)
 		}
 		// A directory cannot wait for its queue: the survivor's children need its place.
 		if e != nil && e.isDir() && e.Landed != 0 && e.Place != nil {
