@@ -27,14 +27,16 @@ func (c *Core) unsentNote(e *file) *waiting.Note {
 		return note
 	}
 	place, saved := e.Place, e.Saved.GetContent()
+	// A file also differs from the servers' by what colleagues did, which it waits for behind any change of its own.
+	isNewer := (e.Unsent != nil || slices.ContainsFunc(ops, (*op).savesContent)) && !entry.SameContent(saved, e.Remote.GetContent())
 	switch {
 	case place == nil:
 		note.Verb, place = wire.Op_DELETE, e.Remote.Place
 	case !e.Alive():
 		note.Verb = wire.Op_CREATE
-	case held || !entry.SameContent(saved, e.Remote.Content):
-		note.Verb = wire.Op_WRITE
-	case !place.EqualVT(e.Remote.Place):
+	case held || isNewer:
+		note.Verb, note.OnlyHeld = wire.Op_WRITE, !isNewer
+	case !place.EqualVT(e.Remote.Place) && (e.Vacated() || slices.ContainsFunc(ops, (*op).leavesName)):
 		note.Verb, note.From = wire.Op_MOVE, []byte(c.pathWithin(e.folder, e.Remote.Place, whereabouts))
 	case !entry.SameAttributes(e.Saved.GetAttributes(), e.Remote.Attributes):
 		note.Verb = wire.Op_SET_ATTRIBUTES
@@ -46,7 +48,7 @@ func (c *Core) unsentNote(e *file) *waiting.Note {
 	}
 	k := entry.KeyOf(saved)
 	note.Path, note.Size, note.Hashes, note.Target = []byte(c.pathWithin(e.folder, place, whereabouts)), k.Size, k.Hashes[:], saved.GetLinkTarget()
-	note.Sum = xxh3.Hash(fmt.Append(nil, note.Verb, place.Directory, place.Name, k, note.Target, held)) | 1
+	note.Sum = xxh3.Hash(fmt.Append(nil, note.Verb, place.Directory, place.Name, k, note.Target, held, note.OnlyHeld)) | 1
 	return note
 }
 
@@ -83,7 +85,7 @@ func (c *Core) recallUnsent() {
 		c.lastNote = max(c.lastNote, note.Serial)
 		if f := c.folderWithID(note.Folder); f != nil && c.get(key{f, note.File}) != nil && c.unsentNote(c.get(key{f, note.File})).Sum == note.Sum {
 			c.unsentNotes.Add(note)
-		} else if note.Serial > known {
+		} else if note.Serial > known && (!note.OnlyHeld || !c.inDoubt()) { // A rebuild finds drafts by their journal.
 			lost[note.FolderName] = append(lost[note.FolderName], note.Op)
 		}
 	}

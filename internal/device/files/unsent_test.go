@@ -2,11 +2,14 @@ package files_test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
 )
 
 func (m *member) undone() (paths []string) {
@@ -76,4 +79,41 @@ func TestAWholeStateThatIsPutBackNamesWhatItNeverSent(t *testing.T) {
 		a.comeBack()
 		require.Empty(t, a.undone())
 	})
+}
+
+func TestALostIndexQuarantinesNoRevisionForWhatElseWasUnsent(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(a *member)
+		kept   []string
+	}{
+		"a touch":       {func(a *member) { require.NoError(a.t, a.setAttr("doc", files.Change{Mtime: new(time.Now())})) }, nil},
+		"a held edit":   {func(a *member) { a.open("doc", os.O_WRONLY).write("F").sync().die() }, []string{"First"}},
+		"a save, held":  {func(a *member) { a.write("doc", "older"); a.open("doc", overwrite).write("half").sync().die() }, []string{"half", "older"}},
+		"an older text": {func(a *member) { a.write("doc", "older") }, []string{"older"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				b.write("doc", "older")
+				b.wait()
+				rollBack := a.backUpIndex()
+				b.write("doc", "first")
+				settle(b, a)
+				time.Sleep(time.Minute)
+				a.disconnect()
+				a.connectWithoutUploads()
+				a.write("render", noise(1, 6*megabyte))
+				c.change(a)
+				time.Sleep(100 * time.Millisecond)
+				b.write("doc", "second")
+				time.Sleep(100 * time.Millisecond)
+				a.kill()
+				rollBack()
+				a.holdUploads = false
+				a.comeBack()
+				require.Equal(t, "second", a.read("doc"))
+				require.ElementsMatch(t, c.kept, slices.DeleteFunc(a.quarantined(), func(kept string) bool { return len(kept) > megabyte }))
+			})
+		})
+	}
 }

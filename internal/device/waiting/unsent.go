@@ -24,6 +24,7 @@ type Note struct {
 	File       uint64
 	Serial     uint64 // Grows with each note, across restarts and rollbacks.
 	Sum        uint64 // Tells this difference from any other.
+	OnlyHeld   bool   // It is of a held draft, and the content that it names is no unsent save.
 }
 
 type fileID struct{ folder, file uint64 }
