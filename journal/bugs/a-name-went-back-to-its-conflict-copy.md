@@ -15,3 +15,15 @@
 A model testing that fix edited the name and then deleted it, which deleted the copy, even one that had been renamed. Where both had created the file, the fix had caused that.
 The edit became the name's parent, so every later op followed it. The name now keeps the parent that the servers never had, and each save that continues the copy says so by itself.
 A copy that has been moved to another directory is not continued. The same test shows it.
+
+## A file that was open as the winner came
+
+- **Who found it:** the independent check, with the fresh seeds 8415 and 8416. A model testing the last fix saw the renamed copy and the second one.
+- **How it showed:** a program had the file open when the winner's revision was announced, and then wrote. Offline the name showed what that save had replaced (8415).
+  If the name had been beside its copy, the save began a second one (8416, by inference: the record does not say whether the name had gone back). So did a save after a touch. A second edit of the name went into the copy though that had been renamed.
+- **Cause:** a write to a replaced inode always got a name of its own, and the parent that the name had had, which beside a copy is one that the servers never had. A touch became the name's parent. Only the first edit looked at the copy.
+- **Fix:** such a write takes the name back, unless a program has opened the new revision or that is whole. Otherwise it continues the copy if its program holds those bytes. A touch leaves the parent alone, and every edit looks at the copy.
+- **What failed:** the first rule also caught an inode that was replaced because a draft was torn, which a test noticed. Counting the write as an open of the winner was rejected: offline, the name would give `EIO`.
+- **Cost:** a revision that only `stat` has seen can give way to such a draft, as if that had begun a moment sooner. An extended attribute that is set and removed again on a name beside its copy stays on the winner.
+- **What is left:** if both devices created the file, the write still gets a name of its own.
+- **Test:** `TestAnOpenFileIsSavedUnderItsNameWhileThatCouldGoBackToIt`, and more cases in the one above.

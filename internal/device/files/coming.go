@@ -51,19 +51,53 @@ var besideCopy = bytes.Repeat([]byte{0xfe}, wire.IDSize)
 
 func (e *file) isBesideCopy() bool { return bytes.Equal(e.Agreed.GetParent(), besideCopy) }
 
-// endOfCopy returns the revision or op that holds, in that copy, what such a file shows, or nil.
+// endOfCopy returns the revision or op that holds, in that copy, what such a file shows.
+// It is nil once someone has taken the copy for their own, by editing, moving or renaming it.
 func (c *Core) endOfCopy(e *file) []byte {
 	if !e.isBesideCopy() || e.Unsent != nil || e.Saved.GetForeign() {
 		return nil
 	}
-	if ops := c.queued[e.key]; len(ops) > 0 && ops[len(ops)-1].savesContent() {
-		return ops[len(ops)-1].Op.Id
+	var end, start []byte // Of the last run of queued saves, and its parent.
+	for _, o := range c.queued[e.key] {
+		if o.savesContent() {
+			if !bytes.Equal(o.Op.Parent, end) {
+				start = o.Op.Parent
+			}
+			end = o.Op.Id
+		}
 	}
-	copied := c.copyShowing(e)
-	if copied == nil || copied.Unsent != nil || copied.Draft != nil || copied.Place.Directory != e.Remote.Place.Directory {
+	var copied *file
+	switch {
+	case bytes.Equal(start, noRevision): // Their copy has yet to be made.
+		return end
+	case end != nil:
+		copied = c.copyEndingIn(e, start)
+	default:
+		if copied = c.copyShowing(e); copied != nil {
+			end = copied.Agreed.Parent
+		}
+	}
+	if copied == nil || copied.Unsent != nil || copied.Draft != nil || !entry.HasConflictName(copied.Entry) || copied.Place.Directory != e.Remote.Place.Directory {
 		return nil
 	}
-	return copied.Agreed.Parent
+	return end
+}
+
+// parentForWriters returns what those who have a file open for writing would save it on top of.
+func (c *Core) parentForWriters(e *file) []byte {
+	n, parent := c.byEntry[e.key], e.Agreed.GetParent()
+	if n == nil || !e.isBesideCopy() {
+		return parent
+	}
+	for _, h := range n.handles {
+		if !h.writable() {
+			continue
+		}
+		if parent = c.parentInCopy(c.seen.Program(h.opener), e); parent == nil {
+			return besideCopy
+		}
+	}
+	return parent
 }
 
 // goBack shows an entry's last whole revision again, if it has one.

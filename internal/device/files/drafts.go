@@ -232,6 +232,9 @@ func (c *Core) startDraft(n *node, blank bool) error {
 	if n.work != nil {
 		c.dropWork(n)
 	}
+	if n.orphan.where() != nil {
+		c.takeNameBack(n)
+	}
 	replaced := n.orphan
 	if replaced.where() != nil {
 		c.adoptOrphan(n)

@@ -2,13 +2,16 @@ package files_test
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/files"
 	"vouch/internal/wire"
 )
 
@@ -38,6 +41,23 @@ func TestANameThatGoesBackToASaveWhichBecameAConflictCopy(t *testing.T) {
 			time.Sleep(time.Second)
 			other.remove("doc")
 		}, []string{"more"}},
+		"is edited, touched and edited": {func(editor, _ *member) {
+			editor.write("doc", "more")
+			require.NoError(editor.t, editor.setAttr("doc", files.Change{Mode: new(fs.FileMode(0o600))}))
+			time.Sleep(time.Second)
+			editor.write("doc", "most")
+		}, []string{"most"}},
+		"is edited once its copy is renamed": {func(editor, other *member) {
+			other.rename(path.Base(other.Conflicts()[0].Path), "kept")
+			editor.write("doc", "more")
+			editor.write("doc", "most")
+		}, []string{"mine", "most"}},
+		"is edited before and after its copy is renamed": {func(editor, other *member) {
+			editor.write("doc", "more")
+			other.rename(path.Base(other.Conflicts()[0].Path), "kept")
+			time.Sleep(time.Second)
+			editor.write("doc", "most")
+		}, []string{"more", "most"}},
 		"is read and patched": {func(_, other *member) {
 			other.read("doc")
 			other.open("doc", os.O_WRONLY).write("f").close()
@@ -79,6 +99,53 @@ func TestANameThatGoesBackToASaveWhichBecameAConflictCopy(t *testing.T) {
 					require.True(t, got["doc"] == theirs)
 					delete(got, "doc")
 					require.Equal(t, c.copies, contents(got))
+					require.NoError(t, a.Audit())
+				})
+			})
+		}
+	}
+}
+
+func TestAnOpenFileIsSavedUnderItsNameWhileThatCouldGoBackToIt(t *testing.T) {
+	theirs := noise(1, wire.BlockSize)
+	for _, steps := range []string{
+		"open lose leave write close", "open lose write leave close", "open lose write close leave", "open lose write close", "open lose arrive write close",
+		"lose leave open return write close leave", "lose leave open return leave write close", "lose leave open return arrive write close",
+	} {
+		for _, hasSaved := range []bool{false, true} {
+			t.Run(fmt.Sprint(steps, ", has saved ", hasSaved), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					b.write("doc", "base")
+					settle(b, a)
+					editor, want := a.as(newEditor()), "Xase"
+					if a.disconnect(); hasSaved {
+						editor.write("doc", "mine")
+						want = "Xine"
+					}
+					b.write("doc", theirs)
+					b.wait()
+					release := s.withhold(theirs)
+					var open *openFile
+					for step := range strings.FieldsSeq(steps) {
+						map[string]func(){
+							"lose": a.connect, "return": a.connect, "leave": a.disconnect, "arrive": release,
+							"open":  func() { editor.read("doc"); open = editor.open("doc", os.O_RDWR) },
+							"write": func() { open.write("X") },
+							"close": func() { open.close() },
+						}[step]()
+						time.Sleep(time.Minute)
+					}
+					if !a.online.Load() {
+						require.Equal(t, want, a.read("doc"))
+					}
+					require.NoError(t, a.Audit())
+					release()
+					a.connect()
+					got := requireSame(a, b)
+					require.True(t, got["doc"] == theirs)
+					delete(got, "doc")
+					require.Equal(t, []string{want}, contents(got))
 					require.NoError(t, a.Audit())
 				})
 			})

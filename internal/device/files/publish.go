@@ -182,7 +182,8 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		}
 		e.Unsent, e.AttributesUnsent, e.Intended = nil, false, nil
 	}
-	if !e.isBesideCopy() || bytes.Equal(request.Parent, besideCopy) { // Otherwise this is an edit that goes into the copy.
+	// Beside its copy, a file follows neither an edit that goes into that, nor a touch of the winner.
+	if !e.isBesideCopy() || bytes.Equal(request.Parent, besideCopy) && verb != wire.Op_SET_ATTRIBUTES {
 		e.Agreed = &entry.Agreed{Parent: request.Id, Place: e.Place}
 	}
 	if verb == wire.Op_DELETE {

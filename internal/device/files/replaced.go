@@ -1,8 +1,11 @@
 package files
 
 import (
+	"bytes"
 	"fmt"
 
+	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
 	"vouch/internal/device/plan"
 	"vouch/internal/wire"
 )
@@ -12,6 +15,41 @@ func (o *orphan) where() *wire.Place {
 		return nil
 	}
 	return o.place
+}
+
+// takeNameBack undoes the replacement of a node that is about to be written, if its name has gone back to
+// that revision or still could. Offline, the name would otherwise show what this save has replaced.
+func (c *Core) takeNameBack(n *node) {
+	e := c.get(key{n.folder, n.orphan.entry})
+	if !c.mayShowAgain(e, n.orphan) {
+		return
+	}
+	if isComing(e) {
+		c.goBack(e)
+	} else {
+		c.retireNode(e)
+		c.invalidate(e, e.Place)
+	}
+	e.Inode, e.Lineage = n.inode, uint64(n.lineage)
+	n.orphan, n.names, c.byEntry[e.key] = nil, []uint64{e.id}, n
+	c.cfg.Kernel.InvalidateAttributes(n.id)
+	c.noteDefeat(e, e.Agreed.Parent)
+	c.save(e)
+}
+
+// mayShowAgain reports whether an orphan is a file's last whole revision, and no program here has a claim on a later one.
+func (c *Core) mayShowAgain(e *file, lost *orphan) bool {
+	if !e.exists() || !e.Alive() || !e.Place.EqualVT(lost.place) || e.Agreed == nil || e.Link != 0 || c.hasOwnChanges(e) || c.finishing[e.key] > 0 {
+		return false
+	}
+	whole, parent := e.LastWhole(), e.Agreed.Parent
+	if n := c.byEntry[e.key]; n != nil && (n.openForWriting() || isComing(e) && len(n.handles) > 0) || isComing(e) && !order.MayGoBack(e.Entry) {
+		return false
+	} else if isComing(e) {
+		parent = whole.GetParent()
+	}
+	return whole != nil && entry.SameContent(whole.Content, lost.saved.GetContent()) && !entry.SameContent(whole.Content, e.Remote.Content) &&
+		(bytes.Equal(parent, lost.parent) || bytes.Equal(parent, besideCopy))
 }
 
 // adoptOrphan finds a name for a node that is written after a remote revision

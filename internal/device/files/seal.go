@@ -224,8 +224,9 @@ func (c *Core) retireNode(e *file) {
 	if n := c.byEntry[e.key]; n != nil && (len(n.handles) > 0 || n.lingers()) {
 		lineage = uint64(n.lineage)
 	}
+	parent := c.parentForWriters(e)
 	if n := c.disown(e); n != nil {
-		n.orphan.place, n.orphan.parent, n.orphan.entry = e.Place, e.Agreed.GetParent(), e.id
+		n.orphan.place, n.orphan.parent, n.orphan.entry = e.Place, parent, e.id
 	}
 	e.Lineage = lineage
 	c.save(e)
