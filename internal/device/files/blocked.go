@@ -70,7 +70,7 @@ func (c *Core) displace(e *file) {
 		e.Sharing = entry.Sharing_BY_RULES
 	}
 	place := e.Place
-	if c.relocate(e, c.freePlace(e.folder, place)); e.isPrivate() && e.Agreed == nil && !sharing.Temporary(string(place.Name)) {
+	if c.relocate(e, c.freePlace(e.folder, place)); e.isPrivate() && e.Agreed == nil && !sharing.IsWorkingName(string(place.Name), e.isDir()) {
 		c.noteUnshared(e.folder, place, nameFree)
 	}
 }

@@ -126,6 +126,32 @@ func TestALinkToAnIgnoredFileStays(t *testing.T) {
 	}
 }
 
+func TestAnIgnoredFileAtRestStaysWhateverWordsItsNameHas(t *testing.T) {
+	for way, use := range map[string]func(a *member, name string){
+		"put aside": func(a *member, name string) { a.rename(name, name+".2027") },
+		"linked":    func(a *member, name string) { require.NoError(a.t, a.tryLink(name, "copy")) },
+		"made again once its rule has gone": func(a *member, name string) {
+			a.write(rulesName, rulesText)
+			time.Sleep(time.Minute)
+			a.remove(name)
+			a.write(name, "secret")
+		},
+	} {
+		for _, name := range []string{".env.staging", "temp-keys.json"} {
+			t.Run(way+"/"+name, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := withSecrets(s)
+					a.write(rulesName, rulesText+name+"\n")
+					a.write(name, "secret")
+					use(a, name)
+					requireNoLeak(a, b)
+					require.Equal(t, 1, a.Status().Unshared)
+				})
+			})
+		}
+	}
+}
+
 // lookUp is the kernel's part in an open.
 func (m *member) lookUp(name string) *member {
 	require.NoError(m.t, m.in(name, func(directory files.Node, base string) error { m.NoteLookup(m.process, directory, base); return nil }))

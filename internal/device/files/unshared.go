@@ -140,7 +140,7 @@ func (c *Core) leaveName(e *file, place *wire.Place) {
 		return
 	}
 	name, directory, value := string(place.Name), c.get(key{e.folder, place.Directory}), nameFree
-	if born, _ := c.births.Peek(e.inode()); born.unique || !directory.exists() || directory.Ignored || c.match(e, place) == sharing.Current || sharing.Temporary(name) || sharing.Original(name) != "" {
+	if born, _ := c.births.Peek(e.inode()); born.unique || !directory.exists() || directory.Ignored || c.match(e, place) == sharing.Current || sharing.IsWorkingName(name, e.isDir()) || sharing.Original(name) != "" {
 		value = nil
 	}
 	c.noteUnshared(e.folder, place, value)

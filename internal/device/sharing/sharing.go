@@ -65,8 +65,11 @@ type Rename struct {
 	SingledOut bool
 }
 
-// OnItsWay reports whether its old name was only meant for the midst of a save.
-func (r Rename) OnItsWay() bool { return r.IsUnique || Temporary(r.From) }
+// OnItsWay reports whether its old name was only meant for the midst of a save. No save ends by adding to that name.
+func (r Rename) OnItsWay() bool {
+	rest, kept := strings.CutPrefix(r.To, r.From)
+	return r.IsUnique || IsWorkingName(r.From, r.IsDir) && (!kept || !suffix.MatchString(rest))
+}
 
 // PutsAside reports whether its new name is that of a backup of its old one.
 func (r Rename) PutsAside() bool {
@@ -81,11 +84,11 @@ func (r Rename) Frees() bool {
 	switch {
 	case r.Matched && !r.IsDir && r.From == r.To+".lock": // It is how git saves, whatever a branch's name looks like.
 		return true
-	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (Temporary(r.To) || Original(r.To) != ""):
+	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (r.To != r.From && Temporary(r.To) || Original(r.To) != ""):
 		return false
 	case r.MovedOut:
 		return true
-	case r.SingledOut && r.To == r.From: // Whoever moves a project's files is not thinking of each, and its rules may follow at any time.
+	case r.To == r.From && (r.SingledOut || !r.Matched): // Whoever moves a project's files is not thinking of each, and its rules may follow at any time.
 		return false
 	case r.OnItsWay():
 		return true
@@ -96,6 +99,8 @@ func (r Rename) Frees() bool {
 
 var (
 	temporary = regexp.MustCompile(`(?i)(^|[^a-z])(tmp|(temp|staging|partial|incomplete)([^a-z]|$))|[.](new|part|crdownload|download)$|~$`)
+	working   = regexp.MustCompile(`(?i)(^|[^a-z])(tmp|(temp|partial|incomplete)[^a-z]*([.][a-z0-9]+)?$)|[.](new|part|crdownload|download)$|~$`)
+	suffix    = regexp.MustCompile(`^[^A-Za-z]`)
 	scratch   = regexp.MustCompile(`(?i)(^|[^a-z])tmp([^a-z]|$)|^[.]?tmp[a-z0-9_]{6,8}$|^[.]?temp([._-]?[0-9]*|[.][a-z]+)$|[.](temp|new|part)$`)
 	numbered  = regexp.MustCompile(`^(.+)[.][0-9]+$`)
 	backup    = regexp.MustCompile(`(?i)^(.+?)([~@]|[.]~[0-9]+~|[.](vsctmp|crswap)|[._-](bak|backup|old|orig|rej|save|tmp|temp|new)|___jb_(tmp|old)___)$`)
@@ -103,8 +108,13 @@ var (
 	word      = regexp.MustCompile(`^([A-Z]?[a-z]+|[A-Z]+|sha[0-9]+(sum)?|base64)$`)
 )
 
-// Temporary reports whether a name says that its file is on the way to another.
+// Temporary reports whether a name may say that its file is on the way to another. That is enough to keep a file here.
 func Temporary(name string) bool { return temporary.MatchString(name) }
+
+// IsWorkingName reports whether it says so plainly enough to let one go. Files at rest are named .env.staging and temp-keys.json.
+func IsWorkingName(name string, isDir bool) bool {
+	return working.MatchString(name) || isDir && Temporary(name)
+}
 
 // Original returns the name that this one is an editor's backup or working copy of, or "".
 func Original(name string) string {
