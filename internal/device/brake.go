@@ -97,9 +97,9 @@ func (d *Device) awaitStop(ctx context.Context, folder uint64) {
 
 // Discard takes back what is held or braked at or under a path. The brake is off once nothing is left.
 func (d *Device) Discard(ctx context.Context, path string) (decision Decision, _ error) {
-	held := d.core.Status().Held
+	held := d.core.CountHeld(path)
 	heldErr := d.core.Discard(path)
-	wasHeld := d.core.Status().Held < held
+	wasHeld := d.core.CountHeld(path) < held
 	if wasHeld && d.core.IsUnbrakedFile(path) { // It has gone back to its last save. If that waits, a second call takes it back.
 		return Decision{WasHeld: true}, heldErr
 	}

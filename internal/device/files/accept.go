@@ -121,18 +121,30 @@ func (c *Core) accept(n *node) (err error) {
 	return errors.Join(err, c.conclude(n, true))
 }
 
-// Discard quarantines a held file and goes back to its last save, or does so for all such files in a directory.
+// Discard quarantines a held file and goes back to its last save, or does so for those in a directory that status lists as held.
 func (c *Core) Discard(path string) error {
-	var subjects []subject
-	var err error
+	subjects, err := c.heldAt(path)
+	if err != nil {
+		return fmt.Errorf("discard %s: %w", path, err)
+	}
+	return errors.Join(c.actOn(subjects, "discard", c.discard), c.runErrands())
+}
+
+// CountHeld returns how many files Discard would take.
+func (c *Core) CountHeld(path string) int {
+	subjects, _ := c.heldAt(path) // Discard reports a wrong path.
+	return len(subjects)
+}
+
+func (c *Core) heldAt(path string) (subjects []subject, err error) {
 	c.locked(func() {
 		var top *file
 		switch top, err = c.findKnown(path); {
 		case err != nil:
 		case top.isDir():
-			found := c.heldDatabases()
+			found := slices.DeleteFunc(c.heldDatabases(), c.staysHere)
 			for n := range c.working {
-				if n.work.Held != "" && !n.beingWritten() {
+				if n.work.Held != "" && !n.beingWritten() && c.sharedName(n) != nil {
 					found = append(found, c.entriesOf(n)...)
 				}
 			}
@@ -147,10 +159,7 @@ func (c *Core) Discard(path string) error {
 			err = errNotHeld
 		}
 	})
-	if err != nil {
-		return fmt.Errorf("discard %s: %w", path, err)
-	}
-	return errors.Join(c.actOn(subjects, "discard", c.discard), c.runErrands())
+	return subjects, err
 }
 
 var (

@@ -411,6 +411,23 @@ func TestStatusSummarisesThousandsOfOnceIgnoredFiles(t *testing.T) {
 	})
 }
 
+func TestDiscardingADirectoryLeavesItsIgnoredFiles(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, _ := withSecrets(s)
+		a.open("passwords", os.O_WRONLY|os.O_APPEND).write(" 2").die()
+		a.wait()
+		require.Zero(t, a.Status().Held)
+		require.Zero(t, a.CountHeld("shared"))
+		require.NoError(t, a.Discard("shared"))
+		require.Equal(t, "secret 2", a.read("passwords"))
+
+		require.Equal(t, 1, a.CountHeld("shared/passwords"), "it can be named")
+		require.NoError(t, a.Discard("shared/passwords"))
+		require.Equal(t, "secret", a.read("passwords"))
+		require.Zero(t, a.CountHeld("shared/passwords"))
+	})
+}
+
 func TestAcceptAndDiscardTakeADirectory(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
