@@ -42,6 +42,18 @@ So a copy of a plain file is held too if a sibling that was filling it dies mean
 
 **Test.** "killed before an fsync", "killed behind a named pipe" and the four after it, and seven healthy twins, in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
 
-**Still open: `sponge` and `sort -o`** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`). The writer's first call to the mount comes after the end of its input. By then the shell has collected the producer, and
-`/proc` shows the same as after a success: a pipe with no writer. Only the process connector heard of the end. Its event has no name and no pipe, so an exception looks like `grep`'s answer, and the previous
-command's failure like the producer's. It was not built. Holding every such save would hold every use of `sponge`.
+## A producer that has gone before the file is opened
+
+**How it showed.** `jq . f | sponge f` with a cut `f`, or `zcat cut.gz | sponge f`, published the half. (`sort -o` was listed too, but GNU's opens its output first.)
+
+**Cause.** The writer's first call to the mount comes after the end of its input. By then the shell has collected the producer, and `/proc` shows the same as after a success: a pipe with no writer.
+
+**Fix.** A producer that has opened a file here already has a pidfd among the last 64, which keeps its status. Its watch now notes which pipe its output is, and a search that finds nobody looks there.
+That counts for the writer's first file alone, and not for a shell's own: `cat list missing | while read …` makes many whole files.
+
+**Cost.** One more `readlink` each time that a program is described.
+
+**Test.** "killed before a sponge", the one after it and three healthy twins in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+**Still open** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`): a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not. Only the process connector hears of its end. That event has no name
+and no pipe, so an exception looks like `grep`'s answer, and the previous command's failure like the producer's. Holding every such save would hold every such use of `sponge`.

@@ -14,6 +14,18 @@ If no producer is found for a fork, or for an interpreter's child, the parent is
 
 **Cost.** The last file that such a child writes leaves up to 250 ms later, and is held if the parent fails in that time for another reason. A model testing the fix found a committed database held so; databases are now excepted.
 
-**Left.** Any other parent, such as `awk`, that has closed the pipe before the file is opened. And a script whose encoder runs under a shell: always if the encoder opens the file, and sometimes if the shell does. No fix was tried for that. `TestAScriptThatFailsAsItFeedsAShellsEncoderPublishesNothing` is marked.
+**Left.** Any other parent, such as `awk`, that has closed the pipe before the file is opened.
 
 **Test.** `TestAFailingTarReplacesNoArchive`, `TestAParentThatEndsItsChildsInputMustNotFail`, and two endings of `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
+
+## With a shell in between
+
+**Found by** a model testing that fix: `Popen("zstd -o f", shell=True, stdin=PIPE)` and an exception published the half 6 times of 6, and `"gzip > f"` up to 4 times.
+
+**Cause.** dash stays between the script and its encoder, and only the parent was asked for the pipe. Where dash opened the file, it was still running as it closed that, which passed for other work.
+
+**Fix.** The search goes on past shells that run a `-c` command, and wrappers, while they have the same input. A child that left the writing to its own child has other work only once it has come to rest.
+
+**Cost.** Nothing tells which of that shell's commands read the pipe. So each of their files waits up to 250 ms once the script has closed it, and is held if the script fails in that time.
+
+**Test.** "that through a shell" and the three after it in `TestOnlyWhatAProgramEndedOnPurposeSyncs`, which replace the marked test. The tester's eleven forms now publish 0 of 66.

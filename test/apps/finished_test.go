@@ -43,6 +43,9 @@ const (
 // awaitOver waits for what is inside >(…), which a shell does not.
 const awaitOver = `until [ -e $OUTSIDE/over ]; do sleep 0.01; done`
 
+// sponge opens its file when its producer is long gone.
+const sponge = `perl -e '@all = <STDIN>; select undef, undef, undef, 0.1; open F, ">", shift; print F @all' $f`
+
 var endings = map[string]ending{
 	"killed":                          {script: `w open=$f say=half signal=KILL`, kept: "half", torn: true, hiddenHolds: true},
 	"crashed in a thread":             {script: `w open=$f say=half thread=signal=ABRT`, kept: "half", torn: true, hiddenHolds: true},
@@ -79,6 +82,12 @@ var endings = map[string]ending{
 	"make has no such target":            {script: `make -f /dev/null absent >$f`, needs: laterStatus | processTable},
 	"an exception after feeding a child": {script: `w pipe=$f say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
 	"killed while it feeds its file":     {script: `python3 -c 'import os, subprocess as s, sys; p = s.Popen("sort", stdin=s.PIPE, stdout=open(sys.argv[1], "w")); os.write(p.stdin.fileno(), b"half"); os.kill(os.getpid(), 9)' $f 2>&1 | cat`, kept: "half\n", needs: laterStatus | tracing | processTable},
+	"that through a shell":               {script: `w shell="tee -p $f; true" say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"that with the shell's redirection":  {script: `w shell="tee -p /dev/fd/3 3>&1 >$f" say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"that through its pipeline":          {script: `w shell="cat | tee -p $f" say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"killed while it feeds a shell":      {script: `w shell="timeout 60 tee -p $f; true" say=half signal=KILL 2>&1 | cat`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"killed before a sponge":             {script: `w read=$f say=half signal=KILL | ` + sponge, kept: "half", needs: laterStatus | tracing | processTable},
+	"an exception before a sponge":       {script: `w read=$f say=half exit=1 | ` + sponge, kept: "half", needs: laterStatus | tracing | processTable},
 
 	"an exception in a longer file":     {script: `w open=$f say=$long nonsense`, kept: longText, needs: laterStatus | processTable},
 	"new: an exception":                 {script: `w open=$f say=half nonsense`, kept: "half", needs: laterStatus | processTable},
@@ -142,6 +151,10 @@ var endings = map[string]ending{
 	"a loop whose last test is false": {script: `for i in 1 2; do sleep 0.1; [ $i = 1 ] && echo whole; done | cat >$f`, synced: "whole\n"},
 	"a traced shell empties it first": {script: `dash -xc ": >$f; echo whole >>$f"`, synced: "whole\n"},
 	"a pipeline":                      {script: `echo whole | gzip | zcat | tee $f`, synced: "whole\n"},
+	"a sponge":                        {script: `w read=$f say=whole | ` + sponge, synced: "whole"},
+	"an answer before a sponge":       {script: `grep -c absent $f | ` + sponge, synced: "0\n"},
+	"a log before a sponge":           {script: `w read=$f say=failed exit=1 2>&1 | ` + sponge, synced: "failed"},
+	"a script feeds a shell":          {script: `w shell="tee -p $f; true" say=whole wait`, synced: "first whole"},
 	"a named pipe":                    {script: `mkfifo $OUTSIDE/p; cat $OUTSIDE/p >$f & w say=whole size=5 >$OUTSIDE/p; wait`, synced: "whole"},
 	"tee and >(…)":                    {script: `w say=whole size=5 | tee >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, synced: "whole"},
 	"errors through >(…)":             {script: `dash -c 'echo failed >&2; w size=7; exit 3' 2> >(cat >$f; touch $OUTSIDE/over); ` + awaitOver, synced: "failed\n"},

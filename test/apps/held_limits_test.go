@@ -33,19 +33,3 @@ func TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing(t *testing.T
 	}
 	known.Fails(t, "stump was published", fault)
 }
-
-func TestAScriptThatFailsAsItFeedsAShellsEncoderPublishesNothing(t *testing.T) {
-	need(t, "python3")
-	bed, a, b := pair(t)
-	a.Write("doc", goodText)
-	bed.Sync()
-	sh(t, a, `python3 -c 'import subprocess as s, time
-with s.Popen("tee doc; true", shell=True, stdin=s.PIPE, stdout=s.DEVNULL, bufsize=0) as p:
-    p.stdin.write(b"half"); time.sleep(0.2); raise KeyError' || true`)
-	bed.Sync()
-	var fault error
-	if b.Read("doc") != goodText {
-		fault = errors.New("the stump was published")
-	}
-	known.Races(t, "stump was published", fault)
-}

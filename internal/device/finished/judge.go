@@ -266,7 +266,8 @@ func (h *history) goesOn(p *program) bool {
 		return false
 	}
 	child := h.find(p.child)
-	return p.movedOn || p.status.State == Running && child != nil && child.status.State == Running
+	mayBeEnding := child != nil && child.delegated && !child.movedOn && child.rested < rest // As a shell is after its last command.
+	return p.movedOn || p.status.State == Running && child != nil && child.status.State == Running && !mayBeEnding
 }
 
 // judgeFeeder only adds to what the writer's own end says, so one that cannot be seen is no reason to hold.

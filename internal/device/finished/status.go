@@ -50,6 +50,7 @@ type Status struct {
 	Provisional bool
 
 	Parent  ID
+	Starter ID   // The ancestor that writes its input, if one was found. A shell may lie between.
 	Forked  bool // It runs its parent's code, as a worker does.
 	Command Command
 

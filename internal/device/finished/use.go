@@ -232,14 +232,14 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		u.misreadAfar = u.misreadAfar || isSince(errors[source].misread, u.opened.Add(-lead))
 	}
 	for _, p := range u.programs {
-		isParent := p.feeds && p.id == status.Parent
+		isParent := p.feeds && (p.id == status.Parent || p.id == status.Starter)
 		if isParent {
 			p.child, p.directs = id, u.isDirected(id)
 		} else if p != u.opener() {
 			p.directs = false
 		}
 		since := u.opened
-		if p.feeds && p != u.opener() && p.id != u.opener().parent { // A parent chose to start the writer, knowing of its earlier errors.
+		if p.feeds && p != u.opener() && p.id != u.opener().parent && p.child == 0 { // A parent chose to start the writer, knowing of its earlier errors.
 			since = since.Add(-lead)
 		}
 		if p.feeds && p.id != id && u.needs(p.id) {

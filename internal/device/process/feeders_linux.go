@@ -28,30 +28,31 @@ const (
 func (w *watch) Feeders() map[finished.ID]finished.Watch {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	isFirst := w.searches == 0
-	if w.searches < maxSearches && w.pidfd >= 0 {
+	isFirst, searches := w.searches == 0, w.searches < maxSearches && w.pidfd >= 0
+	if searches {
 		w.searches++
 		w.findFeeders()
 	}
-	var running map[finished.ID]finished.Watch
+	var found map[finished.ID]finished.Watch
 	for _, feeder := range w.feeders {
-		if feeder.isReaped() {
-			w.lostProducer = w.lostProducer || isFirst // It went as it was found.
-		} else {
-			if running == nil {
-				running = map[finished.ID]finished.Watch{}
+		isGone := feeder.isReaped()
+		w.lostProducer = w.lostProducer || isGone && isFirst // It went as it was found.
+		// One that has gone counts against the first file alone, since a loop or an unpacker makes many whole ones of what it gave.
+		if !isGone || searches && feeder.output.pipe == feeder.feeds && !isShell(w.id) {
+			if found == nil {
+				found = map[finished.ID]finished.Watch{}
 			}
 			feeder.references++
-			running[finished.ID(feeder.id)] = feeder
+			found[finished.ID(feeder.id)] = feeder
 		}
 	}
-	return running
+	return found
 }
 
 func (w *watch) IsDirected() bool {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	return w.parentsPipe != "" && writesPipe(w.feeders[0].id, w.parentsPipe)
+	return w.starter != nil && writesPipe(w.starter.id, w.startersPipe)
 }
 
 // findFeeders follows standard input, and the pipes that stand for files, back to the programs that a shell started to write them.
@@ -60,20 +61,52 @@ func (w *watch) findFeeders() {
 	if input := pipeOf(w.id, 0); input != "" && !w.followPipe(w.id, 0, input) && w.feeders == nil {
 		if stat, _ := w.table.stat(uint32(w.id)); writesPipe(stat.parent, input) {
 			if !takesErrorsOf(stat.parent, input) {
-				w.addFeeder(stat.parent, input)
-				w.parentsPipe = input
+				w.addStarter(stat.parent, input)
 			}
 		} else if !w.followSubstitution(input) && pipeOf(stat.parent, 0) != input {
-			if w.lostProducer = isShell(stat.parent); !w.lostProducer && (stat.forked || isInterpreter(stat.parent)) {
-				w.addFeeder(stat.parent, input) // It gave no more than a pipe holds, and waits.
-				w.parentsPipe = input
+			if isShell(stat.parent) {
+				w.recallProducer(stat.parent, input)
+			} else if stat.forked || isInterpreter(stat.parent) {
+				w.addStarter(stat.parent, input) // It gave no more than a pipe holds, and waits.
 			}
 		}
+	}
+	if w.starter == nil && pipeOf(w.id, 0) != "" {
+		w.findStarter()
 	}
 	for fd := firstSubstitution; fd > lowDescriptors && pipeOf(w.id, fd) != ""; fd-- {
 		w.followPipe(w.id, fd, pipeOf(w.id, fd))
 	}
 	w.followNamedPipes()
+}
+
+// findStarter looks past the shell of a popen, and past wrappers, for a program that writes the input which they hand on.
+func (w *watch) findStarter() {
+	stat, _ := w.table.stat(uint32(w.id))
+	above, pipe := stat.parent, pipeOf(stat.parent, 0)
+	reads := func(step *watch) bool { return pipeOf(step.id, 0) == pipe }
+	if pipe == "" || !reads(w) && !slices.ContainsFunc(w.feeders, reads) || slices.ContainsFunc(w.feeders, func(f *watch) bool { return f.feeds == pipe }) {
+		return
+	}
+	for climbed := 0; climbed < maxClimb && handsOn(above); climbed++ {
+		stat, _ = w.table.stat(uint32(above))
+		if above = stat.parent; pipeOf(above, 0) != pipe {
+			if isInterpreter(above) || writesPipe(above, pipe) && !takesErrorsOf(above, pipe) && !isShell(above) {
+				w.addStarter(above, pipe)
+			}
+			return
+		}
+	}
+}
+
+// handsOn reports a program that only runs the command among its arguments.
+func handsOn(p files.Process) bool {
+	executable, _ := commandOf(p)
+	return isWrapper(executable) || isShell(p) && strings.Contains(argumentsOf(p), "\x00-c\x00")
+}
+
+func (w *watch) addStarter(p files.Process, pipe string) {
+	w.starter, w.startersPipe = w.addFeeder(w.table.watch(p), pipe), pipe
 }
 
 func isInterpreter(p files.Process) bool {
@@ -89,13 +122,13 @@ func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found boo
 		children, input, first := w.table.childrenOf(reader), pipe, reader
 		for _, near := range slices.Backward(slices.Concat(earlier, children[:min(len(children), nearSiblings)])) {
 			if input != "" && near != w.id && w.table.feeds(near, input) {
-				w.addFeeder(near, input)
+				w.addFeeder(w.table.watch(near), input)
 				found, input, first = true, w.table.inputOf(near, input), near
 			}
 		}
 		// The first step that was seen may have had a producer too, if it reads a pipe or has just ended.
 		if found && fd == 0 && isShell(stat.parent) && (input != "" && input != pipeOf(stat.parent, 0) || targetOf(first, 0) == "") {
-			w.lostProducer = true
+			w.recallProducer(stat.parent, input)
 		}
 		reader = stat.parent
 	}
@@ -123,17 +156,18 @@ func (t *Table) inputOf(p files.Process, output string) string {
 	return pipeOf(p, 0)
 }
 
-func (w *watch) addFeeder(p files.Process, pipe string) {
-	feeder := w.table.watch(p)
+// addFeeder takes over a reference, and returns its watch.
+func (w *watch) addFeeder(feeder *watch, pipe string) *watch {
 	if slices.Contains(w.feeders, feeder) {
 		feeder.release()
-		return
+		return feeder
 	}
 	w.feeders, w.lostProducer = append(w.feeders, feeder), false
 	isNew := feeder.feeds == ""
 	if feeder.feeds = pipe; isNew {
 		feeder.identifySoon(firstLook)
 	}
+	return feeder
 }
 
 // childrenOf lists those of a process's first thread, oldest first.

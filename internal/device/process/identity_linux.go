@@ -57,7 +57,9 @@ func (w *watch) named(status finished.Status) finished.Status {
 	if w.statName != "" {
 		status.Command, status.Forked, status.MergesErrors, status.ClosedOutput = w.command, w.forked, w.mergesErrors, w.closedOutput
 	}
-	status.LostProducer = w.lostProducer
+	if status.LostProducer = w.lostProducer; w.starter != nil {
+		status.Starter = finished.ID(w.starter.id)
+	}
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	return status
 }

@@ -140,6 +140,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 		info = files.ProcessInfo{Stamp: stat.started + 1, Started: stat.started, Parent: stat.parent}
 		info.IsFork, info.Image, info.Group = stat.forked, stat.stack, stat.group
 		info.HasTerminal, info.Rests = stat.hasTerminal, func() bool { return t.rests(p) }
+		w.noteOutput(stat)
 	default:
 		// A terminal cannot be seen either. Most leaders of a session have one.
 		session, _ := unix.Getsid(int(p))

@@ -30,10 +30,12 @@ type watch struct {
 
 	identity
 
-	feeders     []*watch
-	step        *watch // Of a feeder: its child that was seen last.
-	searches    int
-	parentsPipe string // Its input, if its one feeder is its parent.
+	feeders      []*watch
+	step         *watch // Of a feeder: its child that was seen last.
+	searches     int
+	starter      *watch // The one of its feeders that started it.
+	startersPipe string
+	output       output
 }
 
 // watch returns a new reference to the watch of the process that has an id now.

@@ -38,9 +38,9 @@ def pool(text: str) -> None:
         workers.map(say, text, chunksize=len(text))
 
 
-def pipe_to(name: str) -> None:
+def pipe_to(*command: str) -> None:
     global out, consumer
-    consumer = subprocess.Popen(["tee", "-p", name], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    consumer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert consumer.stdin and consumer.stdout
     out = consumer.stdin.fileno()
     say("first ")
@@ -73,7 +73,9 @@ STEPS: dict[str, Callable[[str], object]] = {
     "exec": lambda name: os.execvp(name, [name]),
     "run": lambda steps: subprocess.run([sys.executable, __file__, *steps.split(",")], stdout=out, check=False),
     "pool": pool,
-    "pipe": pipe_to,
+    "pipe": lambda name: pipe_to("tee", "-p", name),
+    "shell": lambda command: pipe_to("dash", "-c", command),
+    "read": lambda name: os.close(os.open(name, os.O_RDONLY)),
     "size": await_size,
     "wait": lambda _: consumer.communicate(),  # noqa: F821
     "thread": in_thread,

@@ -1,0 +1,31 @@
+package process
+
+import "vouch/internal/device/files"
+
+// A pipeline's last program may open its file when its producer has gone, and nothing then says who wrote the pipe.
+// But a producer that has called the mount is still among the recent watches.
+
+// output is where a process's standard output went when it last called.
+type output struct {
+	pipe        string
+	parent      files.Process
+	takesErrors bool
+}
+
+func (w *watch) noteOutput(stat threadStat) {
+	if pipe := pipeOf(w.id, 1); pipe != "" && !stat.exiting {
+		w.identify(stat)
+		w.output = output{pipe, stat.parent, targetOf(w.id, 2) == pipe}
+	}
+}
+
+// recallProducer runs if no child of a shell writes a pipe any longer. What is recalled may have had a producer too, so one is lost either way.
+func (w *watch) recallProducer(shell files.Process, pipe string) {
+	for _, producer := range w.table.recent.Keys() {
+		if pipe != "" && producer.output.pipe == pipe && producer.output.parent == shell {
+			producer.references++
+			w.addFeeder(producer, pipe).mergesErrors = producer.output.takesErrors
+		}
+	}
+	w.lostProducer = true
+}
