@@ -85,7 +85,7 @@ remembered, and is held by the rename that could publish it.
 
 **Cost.** The file comes back beside its archive, so `gunzip` asks before it overwrites that.
 
-**Left.** A copy of the ignored copy leaves, as does the ignored copy itself after a restart (`TestACopyOfAnIgnoredCopyOfAHeldFileStays`).
+**Left.** The ignored copy leaves after a restart.
 
 **Test.** `TestCompressingAHeldFileLeavesOthersTheGoodOne`, `TestAnIgnoredCopyOfAHeldFileIsHeldOnceItCouldLeave`, `TestNeitherGzipNorAnIgnoredDirectoryLetsAHeldFileTakeAGoodOne`.
 
@@ -93,4 +93,23 @@ remembered, and is held by the rename that could publish it.
 
 - A stashed stump that was empty matched every file that git emptied, in any repository, and now for good. An empty one is now known by its name. `TestAnEmptyStumpThatWasStashedHoldsOnlyItsOwnName`.
 - An append to an ignored copy of a held file ended its mark. Only writing it afresh does now.
-- Left, with no test: another version of a stashed file is held if it has the same size and the same first and last 32 KiB. `tar czf --remove-files` of a held file deletes the good revision for others, since its child opens the archive.
+- `git checkout` of a large file that was held after a patch in its middle was held as its copy, since only 32 KiB of each end were compared. Now 4 MiB are. `TestGitMendsAFileThatWasHeldAfterAPatchInItsMiddle`.
+- `git stash; git mv t w; git commit; git stash pop` published an empty stump under the new name. `git stash` now brings one back by any name, at the cost of holding another file that it empties.
+  That failed at first when typed as one line: the move still waited, so the new `w` replaced nothing. A waiting move now goes before version control deletes that file. `TestAnEmptyStumpComesBackHeldFromAStashThoughItsFileWasRenamed`.
+- `tar czf --remove-files` deleted the good revision for others, and `sed … held | sponge f` published. A producer's read counted only while the output was open, and a deletion only if it was the opener's.
+  A producer's intake now counts too, and so does its deletion. `TestAProducerThatHasClosedAHeldFileStillHoldsItsOutput`.
+
+## A copy of a copy
+
+**Found by** a model testing the client: `cp held /tmp/x`, and later `cp /tmp/x doc`, published the half. So did a copy of an ignored copy.
+
+**Cause.** Equal bytes counted only within the job that had read the original.
+
+**Fix.** Who reads the ignored copy counts as a reader of the original. And a `cp` or `mv` that has read a held file and written nothing here has made a copy outside, so a later one that writes those bytes is held.
+Both need the very bytes, so a cache holds nothing. Counting every `cp` would have held a fresh copy from a good source after any `cp -r` within the mount.
+
+**Cost.** If the held file was whole after all, and was backed up by `cp`, copying it in again from its source is held once.
+
+**Left.** A copy that goes out or comes back by another program, is changed outside, or returns after the client has restarted. The client sees only bytes come in, as from any source. `tr a b <held | sponge f` leaves too, since a shell opens the input.
+
+**Test.** `TestAHeldFileThatIsCopiedOutComesBackHeld`, `TestACopyOfAnIgnoredCopyOfAHeldFileStays`.

@@ -10,8 +10,10 @@
 
 **Tried and undone.** Taking `git`'s codes up to 127 for a count of conflicts. A model testing that showed that git passes on the failure of an alias or an external command, which then published its half.
 
+**Fixed later.** The count is an answer only for `merge-file`, which the watch now reads from git's arguments. A message file is whole whatever git's code: an aborted `git tag -a` ends with 128. `TestGitsConflictsAndAbortedMessagesSyncUnaided`.
+
 **Cost.** `git grep` with no match, over a file that had content, is held.
 
-**Left.** So is the output of `git merge-file` with several conflicts. `bash -c 'echo ok; ls absent || true' > out` is held. Nothing tells it from a script that ignores the failure of its main step.
+**Left.** `bash -c 'echo ok; ls absent || true' > out` is held. Nothing tells it from a script that ignores the failure of its main step.
 
 **Test.** `TestJudge`, and "make has no such target" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

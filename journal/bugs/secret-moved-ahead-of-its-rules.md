@@ -25,4 +25,7 @@ Where a move must go on meaning "share it", from under `*` or under the folder's
 
 **Test.** `TestAMoveToAnIgnoredPlaceStopsWhatIsQueuedAndHasNeverLeft`.
 
-**Left, with no test.** A model testing the fix moved files out of a directory that a rule `sec/*` one level up ignored, and then the rule. They left at once: only rules in a file's own directory are waited for.
+## From beneath the rules
+
+A model testing the fix moved files out of a directory that a rule `sec/*` one level up ignored, and then the rule. They left at once, since only rules in a file's own directory were waited for.
+Now those of any subdirectory above it are, which makes such a move up to 2 s later in a script. `TestAFileThatIsMovedAheadOfTheRulesAboveItStays`.

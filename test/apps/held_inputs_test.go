@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/process"
 	"vouch/internal/testbed"
 )
 
@@ -73,6 +74,70 @@ func TestAStashHoldsWhatItBringsBackUntilThatIsAccepted(t *testing.T) {
 	a.Run("accept", a.Path(".")).OK()
 	sh(t, a, `git checkout -q .; git stash pop -q`)
 	requireUntroubled(t, bed)
+}
+
+func TestAnEmptyStumpComesBackHeldFromAStashThoughItsFileWasRenamed(t *testing.T) {
+	need(t, "dash", "git")
+	bed, a, b := pair(t)
+	sh(t, a, `echo good >doc; git init -q; git add .; git commit -qm one`)
+	bed.Sync()
+	sh(t, a, `dash -c 'exit 143' >doc || true`)
+	bed.Sync()
+	sh(t, a, `git stash -q; git mv doc moved; git commit -qm two; git stash pop -q`)
+	bed.Sync()
+	require.Equal(t, "moved\ngood", sh(t, b, `ls; cat moved`))
+	require.Equal(t, 1, a.Status().Held)
+}
+
+func TestGitMendsAFileThatWasHeldAfterAPatchInItsMiddle(t *testing.T) {
+	need(t, "python3", "git")
+	bed, a, _ := pair(t)
+	sh(t, a, `seq 50000 >big; git init -q; git add .; git commit -qm one
+		python3 -c 'import os; f = os.open("big", os.O_RDWR); os.pwrite(f, b"x", 100000); os._exit(143)' || true`)
+	bed.Sync()
+	require.Equal(t, 1, a.Status().Held)
+	sh(t, a, `git diff --stat; git checkout -q big`)
+	requireUntroubled(t, bed)
+}
+
+func TestGitsConflictsAndAbortedMessagesSyncUnaided(t *testing.T) {
+	need(t, "git")
+	bed, a, b := pair(t)
+	sh(t, a, `seq 20 >base; sed '1s/.*/x/;$s/.*/x/' base >ours; sed '1s/.*/y/;$s/.*/y/' base >theirs; git init -q; git add .; git commit -qm one
+		git merge-file ours base theirs || GIT_EDITOR=true git tag -a v1 || git commit --allow-empty -m '' || true`)
+	requireUntroubled(t, bed)
+	require.Equal(t, "2", sh(t, b, `grep -c ==== ours`))
+}
+
+func TestAHeldFileThatIsCopiedOutComesBackHeld(t *testing.T) {
+	need(t, "dash")
+	bed, a, b := pair(t)
+	sh(t, a, `echo good | tee doc other emptied >empty`)
+	bed.Sync()
+	sh(t, a, `dash -c 'echo half; exit 143' >doc || dash -c 'exit 143' >empty || true`)
+	bed.Sync()
+	outside := t.TempDir()
+	for _, step := range []string{`cp doc empty $O`, `cp $O/doc other`, `cp /dev/null emptied`, `cp $O/doc doc`} {
+		sh(t, a, "O="+outside+" setsid -w sh -c '"+step+"'") // Each is a job of its own.
+		bed.Sync()
+	}
+	require.Equal(t, map[string]string{"doc": "good\n", "other": "good\n", "empty": "good\n", "emptied": ""}, contents(t, b))
+}
+
+func TestAProducerThatHasClosedAHeldFileStillHoldsItsOutput(t *testing.T) {
+	need(t, "dash", "perl", "tar", "gzip")
+	if testbed.AsUser() || !process.KeepsStatus() {
+		t.Skip("seeing a pipe takes the right to trace")
+	}
+	bed, a, b := pair(t)
+	sh(t, a, `echo good | tee doc sponged >doc.tgz`)
+	bed.Sync()
+	sh(t, a, `dash -c 'echo half; exit 143' >doc || true`)
+	bed.Sync()
+	sh(t, a, `f=sponged; sed s/half/HALF/ doc | `+sponge)
+	sh(t, a, `tar czf doc.tgz --remove-files doc`)
+	bed.Sync()
+	require.Equal(t, map[string]string{"doc": "good\n", "sponged": "good\n", "doc.tgz": "good\n"}, contents(t, b))
 }
 
 func TestAnEditThatAlsoReadsAnIgnoredFileReleasesNoHeldOne(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,15 +33,28 @@ func (c *Core) noteHeldInputs(h *handle) {
 		}
 	} else if h.use == nil {
 		c.intakes.NoteOtherInput(finished.ID(h.opener))
+		c.noteIgnoredCopyRead(h)
 	}
 	if c.passOnIntake(h.opener, h); len(c.removed) > 0 {
 		c.placeWriter(h)
 	}
-	for n := range c.readHeld {
+	for n, w := range c.readHeld {
+		if h.use != nil {
+			w.NoteOutput(finished.ID(h.opener))
+		}
 		for _, input := range n.handles {
 			c.pairHeldInput(input, h)
 		}
 		c.placeWriter(h)
+	}
+}
+
+// noteIgnoredCopyRead takes the reader of an ignored file that was made from a held one for a reader of that. So only a copy of the very bytes is held.
+func (c *Core) noteIgnoredCopyRead(h *handle) {
+	if c.unheld.Contains(h.node.inode) {
+		for _, w := range c.readHeld {
+			w.NoteRead(c.place(h.opener))
+		}
 	}
 }
 
@@ -60,8 +74,16 @@ func (c *Core) noteIntake(h *handle) {
 
 // passOnIntake runs as a program opens or writes a file.
 func (c *Core) passOnIntake(p Process, h *handle) {
-	if id := finished.ID(p); h.use != nil && c.intakes.NoteOutput(id) && !h.use.HasHeldInput() && c.intakes.Lasts(id, c.look(p)) {
+	if h.use == nil {
+		return
+	}
+	if id := finished.ID(p); c.intakes.NoteOutput(id) && !h.use.HasHeldInput() && c.intakes.Lasts(id, c.look(p)) {
 		h.use.NoteHeldInput(id)
+	}
+	for _, id := range h.use.Producers() {
+		if c.intakes.NoteOutput(id) && !h.use.HasRead(id) && (c.intakes.IsFresh(id, c.cfg.Stopwatch()) || c.intakes.Lasts(id, c.look(Process(id)))) {
+			h.use.NoteHeldInput(id)
+		}
 	}
 }
 
@@ -102,6 +124,10 @@ func (c *Core) place(p Process) held.Program {
 	const ancestors = 3
 	info, _ := c.cfg.Processes.Describe(p)
 	program := held.Program{Line: []finished.ID{finished.ID(p)}, Group: finished.ID(info.Group), IsVersionControl: info.IsVersionControl}
+	watch := c.cfg.Processes.Watch(p)
+	defer watch.Close()
+	command := watch.Status().Command
+	program.Copies, program.Unstashes = command.Copies(), command.Verb == "stash"
 	for info.Parent > 1 && len(program.Line) <= ancestors {
 		program.Line = append(program.Line, finished.ID(info.Parent))
 		info, _ = c.cfg.Processes.Describe(info.Parent)
@@ -136,25 +162,32 @@ func (c *Core) saveRemoved() {
 
 // sampleOf hashes the two ends of a draft, which with its size tell a stump from a whole file. An empty one has only its name.
 func (c *Core) sampleOf(n *node) func() uint64 {
-	return func() uint64 {
+	return sync.OnceValue(func() uint64 {
 		d := n.work.draft
 		if d.Size() == 0 && n.orphan != nil {
 			return xxh3.Hash(n.orphan.name)
 		} else if d.Size() == 0 {
 			return xxh3.Hash(c.entryOf(n).Place.GetName())
 		}
-		const part = 32 << 10
+		part := min(d.Size(), 4<<20)
 		ends := make([]byte, 2*part)
 		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[:part], 0) // What has yet to be fetched counts as zeros.
-		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[part:], max(0, d.Size()-part))
+		_, _ = d.ReadAt(withoutFetch(c.ctx), ends[part:], d.Size()-part)
 		return xxh3.Hash(ends)
-	}
+	})
 }
 
 // mayBeCopy leaves out an empty draft that replaces nothing.
 func (c *Core) mayBeCopy(n *node) bool {
 	u := n.work.lastUse
 	return u != nil && u.writer.Line != nil && (n.work.draft.Size() > 0 || c.savedOf(n).GetContent().GetSize() > 0)
+}
+
+// writerOf takes a draft that may be a copy. Any two empty files are equal, so a copier's is no sign.
+func writerOf(w *work) held.Program {
+	writer := w.lastUse.writer
+	writer.Copies = writer.Copies && w.draft.Size() > 0
+	return writer
 }
 
 // heldLike lists the held drafts that a node's draft may be a copy of.
@@ -164,7 +197,7 @@ func (c *Core) heldLike(n *node) (like []*work) {
 		return nil
 	}
 	for other, w := range c.readHeld {
-		if other != n && other.work == w && w.draft != nil && w.draft.Size() == n.work.draft.Size() && w.MayHaveReached(u.writer, !u.ChecksItsInput()) {
+		if other != n && other.work == w && w.draft != nil && w.draft.Size() == n.work.draft.Size() && w.MayHaveReached(writerOf(n.work), !u.ChecksItsInput()) {
 			like = append(like, w)
 		}
 	}
@@ -174,7 +207,7 @@ func (c *Core) heldLike(n *node) (like []*work) {
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, map[*content.Draft]entry.Recovery{}
-	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(u.writer, w.draft.Size(), c.sampleOf(n)) {
+	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(writerOf(w), w.draft.Size(), c.sampleOf(n)) {
 		w.ended = w.ended.Worse(held.Copied)
 		return true
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/content"
+	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
@@ -21,17 +22,20 @@ func (c *Core) noteArchived(p Process, e *file) {
 		return
 	}
 	for output := range c.working {
-		if output != n && output.work.opener == p && c.sharedName(output) != nil && c.isDerived(output) {
+		if output != n && c.sharedName(output) != nil && c.isDerivedBy(p, output) {
 			c.archived.Add(e.key, struct{}{})
 			return
 		}
 	}
 }
 
-// isDerived reports a draft that is held for what it was made from, or will be.
-func (c *Core) isDerived(n *node) bool {
-	return n.work.Held == held.Derived.Reason || n.work.ended == held.Derived ||
-		slices.ContainsFunc(n.handles, func(h *handle) bool { return c.judgeSource(h) == held.Derived })
+// isDerivedBy reports a draft that is held, or will be, for what a program has read. That may have left the writing to a child, as tar does to gzip.
+func (c *Core) isDerivedBy(p Process, n *node) bool {
+	w, id := n.work, finished.ID(p)
+	hadPart := w.opener == p || w.lastUse != nil && w.lastUse.HasRead(id)
+	return hadPart && (w.Held == held.Derived.Reason || w.ended == held.Derived) || slices.ContainsFunc(n.handles, func(h *handle) bool {
+		return hadPart && c.judgeSource(h) == held.Derived || h.wrote && h.use != nil && h.use.IsFedFromHeldBy(id, c.describeSave(h))
+	})
 }
 
 // holdOnItsWayOut runs before a rename. An ignored file that was made from a held one is held only once it could leave.

@@ -105,3 +105,18 @@ func TestATemporaryFileThatIsRenamedBeforeItsWriterDiesShowsNoBeginning(t *testi
 		})
 	}
 }
+
+func TestACopyOfAnIgnoredCopyOfAHeldFileStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withStump(s)
+		cp := a.program()
+		cp.open("copy.key", overwrite).write(cp.read("doc")).closeAndExit(0)
+		a.wait()
+		again := a.program()
+		again.open("back", overwrite).write(again.read("copy.key")).closeAndExit(0)
+		a.program().convert("copy.key", "built")
+		settle(a, b)
+		require.NotContains(t, s.story(), "back=half")
+		require.Equal(t, "made of half", b.read("built"), "a cache that was made from a held file holds no other work")
+	})
+}

@@ -157,6 +157,23 @@ func TestAFileThatIsMovedAheadOfItsRulesStays(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsMovedAheadOfTheRulesAboveItStays(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		for _, name := range []string{"app", "app/own", "other", "other/own"} {
+			a.mkdir(name)
+		}
+		a.write("app/"+rulesName, "own/*\n")
+		a.write("app/own/notes", "secret")
+		a.wait()
+		mv := a.tool("mv")
+		mv.rename("app/own/notes", "other/own/notes")
+		time.Sleep(time.Second)
+		mv.rename("app/"+rulesName, "other/"+rulesName)
+		requireNoLeak(a, b)
+	})
+}
+
 func TestAFileThatIsMovedFromASubdirectorysRulesSyncsIfThatIsMeant(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := withNestedRules(s)

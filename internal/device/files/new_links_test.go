@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/device/finished"
 	"vouch/internal/testbed/known"
 )
 
@@ -39,5 +40,24 @@ func TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave(t *testing.T) {
 		saving.die()
 		settle(a, b)
 		require.Equal(t, tree{"link": "good"}, b.tree())
+	})
+}
+
+func TestALinkThatIsMadeJustAfterASaveHasOnlyTheNewBytes(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, program := shrink(t, s)
+		program.play("ln doc link")
+		a.wait()
+		require.Equal(t, []string{"doc=a long save", "doc=short", "link=short"}, s.story())
+	})
+}
+
+func TestAStrangersLinkIsNoSignThatASaveWasWhole(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, program := shrink(t, s)
+		a.program().play("ln doc link")
+		fates.Store(program.process, finished.ExitedWith(1))
+		a.wait()
+		require.Equal(t, []string{"doc=a long save", "link=a long save"}, s.story())
 	})
 }

@@ -24,24 +24,6 @@ func TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays(t *testing.T) {
 	known.Fails(t, "it was published", fault)
 }
 
-func TestACopyOfAnIgnoredCopyOfAHeldFileStays(t *testing.T) {
-	var fault error
-	inBubble(t, func(_ *testing.T, s *servers) {
-		a, _ := withSecrets(s)
-		a.program().open("doc", overwrite).write("half").closeAndExit(1)
-		a.wait()
-		cp := a.program()
-		cp.open("copy.key", overwrite).write(cp.read("doc")).closeAndExit(0)
-		a.wait()
-		again := a.program()
-		again.open("back", overwrite).write(again.read("copy.key")).closeAndExit(0)
-		if a.wait(); slices.Contains(s.story(), "back=half") {
-			fault = errors.New("it was published")
-		}
-	})
-	known.Fails(t, "it was published", fault)
-}
-
 func TestAFileThatIsUnpackedLongBeforeItsRulesStays(t *testing.T) {
 	var fault error
 	inBubble(t, func(_ *testing.T, s *servers) {

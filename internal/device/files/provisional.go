@@ -43,11 +43,16 @@ func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
 	}
 }
 
-// awaitItsRules runs as a move frees an ignored file. If it keeps its name, the rules beside it may be moved next.
+// awaitItsRules runs as a move frees an ignored file. If it keeps its name, the rules beside it, or a project's above it, may be moved next.
 func (c *Core) awaitItsRules(p Process, e *file, to *wire.Place) {
-	beside, program := e.folder.rulesIn(e.Place.Directory), c.seen.Program(p)
-	if program != nil && beside != nil && bytes.Equal(to.Name, e.Place.Name) && beside.rules.Current.Match(string(to.Name), e.isDir()) {
-		c.provisional.Add(e.inode(), &step{settle.Evidence{Step: settle.Rewrite}, c.cfg.Stopwatch(), program.Lineage()})
+	program := c.seen.Program(p)
+	if program == nil || !bytes.Equal(to.Name, e.Place.Name) {
+		return
+	}
+	for r, path := range c.rulesAbove(e.folder, e.Place) {
+		if (path == string(to.Name) || !r.isTop()) && r.rules.Current.Match(path, e.isDir()) {
+			c.provisional.Add(e.inode(), &step{settle.Evidence{Step: settle.Rewrite}, c.cfg.Stopwatch(), program.Lineage()})
+		}
 	}
 }
 

@@ -30,6 +30,12 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	if err := c.removable(e, isDir); err != nil {
 		return err
 	}
+	if !isDir && e.Vacated() && settle.OfMove(e.Agreed.Place, e.Place) == settle.Move && c.seen.Program(p).IsVersionControl() {
+		c.publish(e, true) // It deletes a file to write it anew, and the history has come to this name.
+		if e, err = c.child(directory, name); err != nil {
+			return err
+		}
+	}
 	c.keepBothRevisions(e)
 	c.touch(c.parent(e))
 	c.guardDeletion(p, e)

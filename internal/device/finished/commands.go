@@ -12,6 +12,7 @@ import (
 type Command struct {
 	Name       string // As a person knows it: a script's, and not its interpreter's.
 	Executable string // The last part of the path.
+	Verb       string // Which of its commands it runs, if it is git.
 	IsOwn      bool   // It is a script that lies where no tool is installed.
 }
 
@@ -102,7 +103,13 @@ func (c Command) tool() string {
 	return c.Name
 }
 
-func (c Command) answers(code int) bool { return slices.Contains(answers[c.tool()], code) }
+func (c Command) answers(code int) bool {
+	const maxConflicts = 127
+	return slices.Contains(answers[c.tool()], code) || c.Verb == "merge-file" && code <= maxConflicts
+}
+
+// Copies reports a program that makes no bytes afresh.
+func (c Command) Copies() bool { return c.tool() == "cp" || c.tool() == "mv" }
 
 // answersInWords reports a program that has the same code for not having run at all, and then writes nothing.
 func (c Command) answersInWords() bool {

@@ -17,6 +17,8 @@ func (h *history) brokeOff(p *program, save Save) bool {
 		return false
 	case !h.written && !save.Emptied:
 		return false // It only made sure that the file exists, as for a lock.
+	case p.command.tool() == "git" && save.isGitMessage():
+		return false // It fails because the message was left empty.
 	case p.command.compiles() && strings.HasSuffix(save.Name, ".d"):
 		return false // It lists what a source depends on, whatever errors that has.
 	case h.isShellsOwn(p), p.isSubshell() && !h.midLine && p.status.Code < cannotRun && (h.written || !save.shrank()):
@@ -40,7 +42,6 @@ func (h *history) isLog(p *program, save Save) bool {
 
 func (s Save) isNamedLog() bool { return strings.HasSuffix(s.Name, ".log") }
 
-// isGitMessage reports a file that git empties on purpose, and then fails because it is empty.
 func (s Save) isGitMessage() bool { return strings.HasSuffix(s.Name, "_EDITMSG") }
 
 func (h *history) closedTwice(p *program) bool {
@@ -70,7 +71,7 @@ func (h *history) answered(p *program, save Save) bool {
 }
 
 func (h *history) isAnswer(p *program, code int, save Save) bool {
-	return p.command.answers(code) && (h.written || !save.shrank() || !p.command.answersInWords() || save.isGitMessage())
+	return p.command.answers(code) && (h.written || !save.shrank() || !p.command.answersInWords())
 }
 
 // lastStep returns the child that was the last to let go of the file, unless the program wrote afterwards.

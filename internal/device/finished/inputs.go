@@ -42,7 +42,29 @@ func (h *history) traceHeldFeeders() {
 // IsMadeFromHeld leaves out a log and a database, which have a life of their own, and
 // what rsync writes: that reads the file it replaces, and checks the result against its source.
 func (h *history) IsMadeFromHeld(save Save) bool {
-	return h.hasHeldInput && !h.takesErrors && !save.isNamedLog() && !save.Journaled && !h.ChecksItsInput()
+	return h.hasHeldInput && h.followsItsInput(save)
+}
+
+func (h *history) followsItsInput(save Save) bool {
+	return !h.takesErrors && !save.isNamedLog() && !save.Journaled && !h.ChecksItsInput()
+}
+
+// HasRead reports a program that NoteHeldInput has named.
+func (h *history) HasRead(id ID) bool { return slices.Contains(h.heldReaders, id) }
+
+// IsFedFromHeldBy reports a producer that will have the file held, once it has ended the input.
+func (h *history) IsFedFromHeldBy(id ID, save Save) bool {
+	return h.HasRead(id) && slices.Contains(h.Producers(), id) && h.followsItsInput(save)
+}
+
+// Producers lists the programs that are known to feed the writers.
+func (h *history) Producers() (ids []ID) {
+	for _, p := range h.programs {
+		if p.feeds {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
 }
 
 // ChecksItsInput reports an opener whose own reads are no source of what it writes.

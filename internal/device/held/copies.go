@@ -22,6 +22,9 @@ type Program struct {
 	Group finished.ID   // A shell at a prompt makes one for each command line.
 	// IsVersionControl hands bytes on to its later runs, as a stash does.
 	IsVersionControl bool
+	Unstashes        bool
+	// Copies is cp or mv. A reader that is one, and has written nothing here, has made a copy outside, which another may bring back.
+	Copies bool
 }
 
 // worksWith reports programs that may hand bytes on: one and its ancestor, or two steps of one pipeline or script.
@@ -38,11 +41,18 @@ func (r *Record) NoteRead(reader Program) {
 	r.readers = append(r.readers[max(0, len(r.readers)+1-maxReaders):], reader)
 }
 
+// NoteOutput runs when a program opens a file here for writing.
+func (r *Record) NoteOutput(id finished.ID) {
+	if i := slices.IndexFunc(r.readers, func(p Program) bool { return p.Line[0] == id }); i >= 0 {
+		r.readers[i].Copies = false
+	}
+}
+
 // MayHaveReached reports whether a writer could have got the draft's bytes from it, and not made them afresh.
 // Its own reads count only if it takes them on trust.
 func (r *Record) MayHaveReached(writer Program, trusts bool) bool {
 	return r.StaysHeld() && slices.ContainsFunc(r.readers, func(p Program) bool {
-		return p.worksWith(writer) && (trusts || p.Line[0] != writer.Line[0])
+		return p.worksWith(writer) && (trusts || p.Line[0] != writer.Line[0]) || p.Copies && writer.Copies
 	})
 }
 

@@ -58,6 +58,12 @@ func (s Intakes) NoteOutput(id finished.ID) bool {
 	return found
 }
 
+// IsFresh is Lasts for a program that may have ended.
+func (s Intakes) IsFresh(id finished.ID, now time.Time) bool {
+	in, found := s.of.Peek(id)
+	return found && now.Sub(in.At) <= idleAfter
+}
+
 // Lasts reports whether what a program writes now is taken to be made from a held file.
 func (s Intakes) Lasts(id finished.ID, now Look) bool {
 	in, found := s.of.Peek(id)

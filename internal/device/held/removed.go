@@ -7,7 +7,7 @@ import (
 	"vouch/internal/device/finished"
 )
 
-// Removed are the held files that were read and then deleted. Their bytes may come back, as from git's stash.
+// Removed are the held files that were read and then deleted, or copied out and then overwritten. Their bytes may come back, as from git's stash.
 type Removed []removed
 
 type removed struct {
@@ -18,20 +18,22 @@ type removed struct {
 
 const maxRemoved = 64
 
-// Note takes a draft as it is deleted. sample is a hash of some of its bytes.
-func (s *Removed) Note(r *Record, size int64, sample func() uint64) {
-	if r.StaysHeld() && len(r.readers) > 0 && (size > 0 || isVersioned(r.readers)) {
-		*s = append((*s)[max(0, len(*s)+1-maxRemoved):], removed{size, sample(), r.readers})
+// Note takes a draft as it is deleted or overwritten. sample is a hash of some of its bytes.
+func (s *Removed) Note(r *Record, isDeleted bool, size int64, sample func() uint64) {
+	readers := slices.DeleteFunc(slices.Clone(r.readers), func(p Program) bool { return !isDeleted && !p.Copies })
+	if r.StaysHeld() && len(readers) > 0 && (size > 0 || isVersioned(readers)) {
+		*s = append((*s)[max(0, len(*s)+1-maxRemoved):], removed{size, sample(), readers})
 	}
 }
 
 // TakeBack reports whether a save brings one back. Only version control can do that again.
 func (s *Removed) TakeBack(writer Program, size int64, sample func() uint64) bool {
 	handsOn := func(reader Program) bool {
-		return reader.worksWith(writer) || reader.IsVersionControl && writer.IsVersionControl
+		return reader.worksWith(writer) || reader.IsVersionControl && writer.IsVersionControl || reader.Copies && writer.Copies
 	}
 	i := slices.IndexFunc(*s, func(r removed) bool {
-		return r.size == size && slices.ContainsFunc(r.readers, handsOn) && r.sample == sample()
+		// An empty one's sample is its name, and a stash follows a file that was renamed.
+		return r.size == size && slices.ContainsFunc(r.readers, handsOn) && (size == 0 && writer.Unstashes || r.sample == sample())
 	})
 	if i >= 0 && !writer.IsVersionControl {
 		*s = slices.Delete(*s, i, i+1)
