@@ -11,7 +11,7 @@ since they end when they are done. By behaviour, a renderer that makes a directo
 
 **Cost.** A copy begins to upload when it ends, or after 8 s, and other saves in that folder wait behind it. A single file's copy does not wait.
 
-**Still open.** Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
+**Still open,** but for [likely names](#likely-names). Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
 an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
 
 **Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
@@ -44,3 +44,13 @@ It would need to know who made the file's directory, which the client is not tol
 **Still open.** A secret with an ordinary name.
 
 **Test.** `TestASecretThatIsUnpackedAsTheClientEndsStays`. Real `tar` kept its `.env` back in 7 runs of 7, under SIGTERM and SIGKILL.
+
+## Likely names
+
+The same guess now covers two more of the open cases. A likely secret waits up to a minute for its copier, and stays if that is killed or fails meanwhile, as on Ctrl-C or a cut archive.
+
+**Tried and dropped.** We weighed waiting for the whole copy without keeping the file's turn. A marker that is written after the copy would then pass it.
+
+**Cost.** While a long copy runs, its folder's saves can be a minute late after such a name. One that no rule would have matched needs `accept` if its copier fails for any reason.
+
+**Test.** `TestALikelySecretWaitsAMinuteForItsRules`, `TestALikelySecretStaysIfItsCopierIsCutShort`. The marked test for late rules now uses an ordinary name.

@@ -13,7 +13,7 @@ import (
 
 // What is made from a held file must not take a good revision from others, by replacing it or by standing in for it.
 
-const undoneArchiving = "a deletion was undone, because what its program made of the file is held, and others would have had neither. Delete it again if you mean to"
+const undoneArchiving = "a deletion was undone, because what its program made in the file's stead is held or never came, and others would have had neither. Delete it again if you mean to"
 
 // noteArchived runs before a program removes a name. Like gzip, it may have made of a held file something that is held in turn.
 func (c *Core) noteArchived(p Process, e *file) {

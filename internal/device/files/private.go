@@ -32,7 +32,9 @@ type recent struct {
 	provisional *simplelru.LRU[uint64, *step]
 	// unread has the synced files whose ignored name a shell has filled, and the inode that was moved from there, until that is read.
 	unread map[key]uint64
-	// archived has the held files whose deletion is to be undone.
+	// copiers has the latest programs that a waiting step names.
+	copiers *simplelru.LRU[Process, Watch]
+	// archived has the files whose deletion is to be undone.
 	archived *simplelru.LRU[key, struct{}]
 	// unheld has the inodes of ignored saves that were made from a held file.
 	unheld *simplelru.LRU[uint64, struct{}]
@@ -47,6 +49,7 @@ func newRecent() (r recent) {
 	r.provisional, _ = simplelru.NewLRU[uint64, *step](maxProvisional, nil)
 	r.lookedUpBy, _ = simplelru.NewLRU[Process, key](maxRecent, nil)
 	r.archived, _ = simplelru.NewLRU[key, struct{}](maxRecent, nil)
+	r.copiers, _ = simplelru.NewLRU(maxCopiers, func(_ Process, w Watch) { w.Close() })
 	r.unheld, _ = simplelru.NewLRU[uint64, struct{}](maxRecent, nil)
 	r.unread = map[key]uint64{}
 	return r

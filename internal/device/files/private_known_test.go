@@ -30,10 +30,10 @@ func TestAFileThatIsUnpackedLongBeforeItsRulesStays(t *testing.T) {
 		a := s.join("a")
 		tar := a.tool("tar")
 		tar.mkdir("project")
-		tar.write("project/key", "secret")
+		tar.write("project/notes", "secret")
 		time.Sleep(time.Minute) // As while the rest is unpacked.
-		tar.write("project/"+rulesName, "key\n")
-		if a.wait(); slices.Contains(s.story(), "key=secret") {
+		tar.write("project/"+rulesName, "notes\n")
+		if a.wait(); slices.Contains(s.story(), "notes=secret") {
 			fault = errors.New("it was published")
 		}
 	})

@@ -28,18 +28,19 @@ func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
 	writer := cmp.Or(w.lastWriter, w.opener) // What only adds to a file has no author.
 	hasEnded := func(p Process) bool { return w.lastUse.HasEnded(finished.ID(p)) }
 	rewrites := func(p Process) bool { return c.sources.MayFeed(c.seen.Program(p), c.parent(e).key, hasEnded(p)) }
-	wait := func(kind settle.Step, job seen.Lineage) {
-		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job})
+	wait := func(kind settle.Step, job seen.Lineage, copier Process) {
+		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job, copier})
 		delete(c.due, e.key) // An earlier step's wait, as for the empty file that tar makes first, is not this one.
 	}
 	switch isCopier := settle.BringsTrees(string(w.Writer)); {
 	case w.author != nil && c.copies.Has(n.inode) && !w.InPlace && (isCopier || hasEnded(writer)):
-		wait(settle.Unpack, w.author.Lineage())
+		wait(settle.Unpack, w.author.Lineage(), 0)
 	case e.Agreed != nil:
 	case w.author != nil && slices.ContainsFunc(w.writers, rewrites):
-		wait(settle.Rewrite, w.author.Lineage())
+		wait(settle.Rewrite, w.author.Lineage(), 0)
 	case isCopier && !hasEnded(writer):
-		wait(settle.Unpack, seen.Alone(writer))
+		c.keepCopier(writer, c.cfg.Processes.Watch(writer))
+		wait(settle.Unpack, seen.Alone(writer), writer)
 	}
 }
 
@@ -51,7 +52,7 @@ func (c *Core) awaitItsRules(p Process, e *file, to *wire.Place) {
 	}
 	for r, path := range c.rulesAbove(e.folder, e.Place) {
 		if (path == string(to.Name) || !r.isTop()) && r.rules.Current.Match(path, e.isDir()) {
-			c.provisional.Add(e.inode(), &step{settle.Evidence{Step: settle.Rewrite}, c.cfg.Stopwatch(), program.Lineage()})
+			c.provisional.Add(e.inode(), &step{settle.Evidence{Step: settle.Rewrite}, c.cfg.Stopwatch(), program.Lineage(), 0})
 		}
 	}
 }
@@ -63,9 +64,10 @@ func (c *Core) awaitsItsJob(e *file) bool {
 		return false
 	}
 	now := c.cfg.Stopwatch()
+	longest := settle.Evidence{Step: c.asNamedNow(e, settle.Unpack)}.Wait()
 	switch wait, isDue := c.due[e.key]; {
 	case wait.step != nil:
-	case !isDue, now.Sub(waiting.made) < settle.Unpacking && c.rulesAreBeingWritten(e):
+	case !isDue, now.Sub(waiting.made) < longest && c.rulesAreBeingWritten(e):
 		c.settleAt(e.key, settling{settle.Deadline(now, settle.Short), waiting})
 	default:
 		c.provisional.Remove(e.inode())
@@ -92,14 +94,27 @@ func (c *Core) stopWaiting() {
 			c.keepIfSecret(e)
 		}
 	}
+	c.copiers.Purge()
 }
 
 // keepIfSecret ends the wait of a new file whose job was cut off. Keeping them all would leave a person to accept every interrupted copy.
 func (c *Core) keepIfSecret(e *file) {
-	if e.exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && c.looksSecret(e) {
+	if c.isNewSecret(e) {
 		e.Ignored = true
 		c.save(e)
 	}
+}
+
+// asNamedNow allows for a copier that saves under a temporary name.
+func (c *Core) asNamedNow(e *file, kind settle.Step) settle.Step {
+	if kind == settle.Unpack && c.isNewSecret(e) {
+		return settle.UnpackSecret
+	}
+	return kind
+}
+
+func (c *Core) isNewSecret(e *file) bool {
+	return e.exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && c.looksSecret(e)
 }
 
 func (c *Core) looksSecret(e *file) bool {

@@ -38,6 +38,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	}
 	c.keepBothRevisions(e)
 	c.touch(c.parent(e))
+	clears := c.clearsItsWay(p, e)
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)
 	c.noteUnlink(p, e)
@@ -47,6 +48,9 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.unlink(e)
 	if e.Agreed != nil {
 		c.noteStep(e, c.seen.Program(p), settle.Evidence{Step: settle.Clear})
+	}
+	if wait := c.due[e.key]; clears && wait.step != nil {
+		wait.step.copier = p
 	}
 	return nil
 }

@@ -22,13 +22,14 @@ type step struct {
 	settle.Evidence
 	made    time.Time
 	lineage seen.Lineage
+	copier  Process // Set if the change is only right once that has taken its next step.
 }
 
 // noteStep runs once a program has made a change. Any other change waits for as long as its plan says.
 func (c *Core) noteStep(e *file, program *seen.Program, evidence settle.Evidence) {
 	if program != nil && evidence.Step != settle.Aside && !c.copies.Has(e.inode()) {
 		now := c.cfg.Stopwatch()
-		c.settleAt(e.key, settling{settle.Deadline(now, evidence.Left(0)), &step{evidence, now, program.Lineage()}})
+		c.settleAt(e.key, settling{settle.Deadline(now, evidence.Left(0)), &step{Evidence: evidence, made: now, lineage: program.Lineage()}})
 	}
 }
 
@@ -49,11 +50,13 @@ func (c *Core) hasSettled(k key, longest time.Duration) bool {
 
 // publishDue publishes what has settled, or everything that is waiting to.
 func (c *Core) publishDue(all bool) {
-	ready, now := map[key]settling{}, c.cfg.Stopwatch()
+	ready, steps, now := map[key]settling{}, map[key]settle.Step{}, c.cfg.Stopwatch()
 	c.locked(func() {
 		for k, wait := range c.due {
 			if all || !now.Before(wait.until) {
-				ready[k] = wait
+				if ready[k] = wait; wait.step != nil {
+					steps[k] = c.asNamedNow(c.get(k), wait.step.Step)
+				}
 			}
 		}
 	})
@@ -61,7 +64,7 @@ func (c *Core) publishDue(all bool) {
 	for k, wait := range ready {
 		if wait.step != nil && !all {
 			evidence := wait.step.Evidence
-			evidence.Job = jobs.Of(wait.step.lineage)
+			evidence.Step, evidence.Job = steps[k], jobs.Of(wait.step.lineage)
 			left[k] = evidence.Left(now.Sub(wait.step.made))
 		}
 	}
@@ -78,6 +81,7 @@ func (c *Core) publishDue(all bool) {
 				return
 			}
 			c.due[k] = settling{until: now}
+			c.allowForCopier(k, wait.step.copier)
 		}
 		if e := c.get(k); e != nil {
 			c.publish(e, all)

@@ -10,10 +10,11 @@ import (
 
 // Command is what a program runs. It is zero if that is hidden.
 type Command struct {
-	Name       string // As a person knows it: a script's, and not its interpreter's.
-	Executable string // The last part of the path.
-	Verb       string // Which of its commands it runs, if it is git.
-	IsOwn      bool   // It is a script that lies where no tool is installed.
+	Name          string // As a person knows it: a script's, and not its interpreter's.
+	Executable    string // The last part of the path.
+	Verb          string // Which of its commands it runs, if it is git.
+	ShowsProgress bool   // It is dd, and was told to.
+	IsOwn         bool   // It is a script that lies where no tool is installed.
 }
 
 var shells = strings.Fields("sh ash bash dash fish ksh ksh93 mksh tcsh zsh")

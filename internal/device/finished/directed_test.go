@@ -59,3 +59,14 @@ func TestAParentThatEndsItsChildsInputMustNotFail(t *testing.T) {
 		require.Zero(t, w.watching, story)
 	}
 }
+
+func TestAnFsyncByDdIsNoSaveAtOnceIfThatHasReportedAnError(t *testing.T) {
+	for story, want := range map[string]bool{
+		"said 100, emptied, a writes, said 107, a closes": true,
+		"said 100, emptied, a writes, said 140, a closes": false,
+		"said 100, emptied, said 140, a closes":           false,
+	} {
+		w := play(t, "a runs dd, "+story)
+		require.Equal(t, want, w.use.Commits(idOf("a")), story)
+	}
+}

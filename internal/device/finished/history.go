@@ -44,6 +44,7 @@ type program struct {
 	directs               bool // It is the writer's parent, and still had the pipe open at the close. So that was no end of input.
 	endedInput            bool // It fed the writer, and had stopped by the time that one closed the file.
 	mergesErrors          bool // It feeds the writer its errors too.
+	grumbled              bool // It syncs even stumps, and has written elsewhere since it emptied the file.
 	movedOn               bool
 	catches               Signals // As it opened the file or began to write. A handler may remove itself before the close, and before a buffer is written.
 

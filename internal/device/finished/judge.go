@@ -109,9 +109,9 @@ func (h *history) Commits(id ID) bool {
 	return true
 }
 
-// patience lets the close of a program that syncs even stumps be marked at once. The verdict may take that back.
+// patience lets the close of a program that syncs even stumps be marked at once, unless it has reported an error. The verdict may take that back.
 func (p *program) patience() time.Duration {
-	if p.command.syncsStumps() && p.status.State == Running {
+	if p.command.syncsStumps() && p.status.State == Running && !p.grumbled {
 		return Limit
 	}
 	return 0

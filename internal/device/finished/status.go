@@ -82,6 +82,11 @@ func (s Status) failed() bool {
 // IsFailure reports a command that has ended with a code which it does not document as a result.
 func (s Status) IsFailure() bool { return s.failed() && !s.Forked && !s.Command.answers(s.Code) }
 
+// WasCutShort reports a program that has ended before its work was done.
+func (s Status) WasCutShort() bool {
+	return s.stoppedBy() != 0 || s.failed() && !s.Command.answers(s.Code)
+}
+
 func (s Status) hasEnded() bool { return s.State == Exited || s.State == Killed }
 
 func (s Status) isFinal() bool { return s.hasEnded() && !s.Provisional }

@@ -108,6 +108,7 @@ type Use struct {
 	inode   uint64
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
 	saidBefore uint64
+	taken      uint64 // Bytes that were written to the file.
 	hadChild   bool
 	fedChild   ID // Of the opener, which may be gone by the time that child writes.
 }
@@ -144,11 +145,19 @@ func (u *Use) hearComplaint(watch Watch, now time.Time) {
 	}
 }
 
+// hearGrumble runs at the opener's close. dd reports an error before its fsync, and its counts only after the close.
+func (u *Use) hearGrumble(watch Watch) {
+	if p := u.opener(); u.saidBefore != 0 && p.command.syncsStumps() && !p.command.ShowsProgress {
+		p.grumbled = watch.Written()+1 > u.saidBefore+u.taken
+	}
+}
+
 // textEndings are the last bytes of a line, and of JSON and XML, which often have no newline.
 const textEndings = "\n}]>"
 
 // Wrote notes a change to the file's bytes, other than emptying it.
 func (u *Use) Wrote(id ID, data []byte) {
+	u.taken += uint64(len(data))
 	u.midLine = len(data) > 0 && !strings.ContainsRune(textEndings, rune(data[len(data)-1]))
 	if first := u.wrote(id); first {
 		u.watchWriter(id)
@@ -220,7 +229,9 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 	}
 	u.hadChild = u.hadChild || id != u.opener().id
 	if u.closed(id, status, now); u.needs(id) {
-		u.keep(id, u.watch(id))
+		if u.keep(id, u.watch(id)); id == u.opener().id {
+			u.hearGrumble(u.watches[id])
+		}
 		if !u.written && status.State == Running { // A log may stay empty.
 			inode, known := u.watches[id].ErrorsGoTo()
 			u.takesErrors = u.takesErrors || known && inode == u.inode

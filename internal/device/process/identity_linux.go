@@ -44,8 +44,11 @@ func (w *watch) identify(stat threadStat) {
 	executable, _ := commandOf(w.id)
 	name, _, _ := strings.Cut(stat.name, " ") // The rest is a title that it gave itself.
 	w.statName, w.forked, w.command = stat.name, stat.forked, finished.Command{Name: name, Executable: nameOf(cmp.Or(executable, name))}
-	if w.command.Executable == "git" {
+	switch w.command.Executable {
+	case "git":
 		w.command.Verb = gitCommand(argumentsOf(w.id))
+	case "dd":
+		w.command.ShowsProgress = strings.Contains(argumentsOf(w.id), "status=progress")
 	}
 	isUnnamed := finished.IsInterpreter(name) || name == "MainThread" // As Node names its first thread.
 	if isUnnamed || name != w.command.Executable && (finished.IsInterpreter(w.command.Executable) || w.command.IsShell()) {

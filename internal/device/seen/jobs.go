@@ -36,6 +36,12 @@ func (p *Program) Knows(t Target) bool {
 	return informant != nil
 }
 
+// KnowsFirstHand is Knows for p alone.
+func (p *Program) KnowsFirstHand(t Target) bool {
+	informant, _ := p.informant(t)
+	return informant == p
+}
+
 // Jobs is one look at the running programs. It asks about each only once, and needs no Table.
 type Jobs struct {
 	describe func(Process) (ProcessInfo, bool)

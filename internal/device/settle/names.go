@@ -24,6 +24,11 @@ var copiers = strings.Fields("tar gtar bsdtar unzip unrar unar 7z 7za 7zz cpio p
 // BringsTrees reports a program that copies or unpacks whole directories, in an order of its own, and then ends.
 func BringsTrees(program string) bool { return slices.Contains(copiers, program) }
 
+var replacers = strings.Fields("install cp mv tar gtar bsdtar unzip cpio 7z 7za 7zz")
+
+// ClearsItsWay reports a program that deletes a file which it has not read only in order to make another of that name.
+func ClearsItsWay(program string) bool { return slices.Contains(replacers, program) }
+
 // IsBackup guesses whether a move puts a file out of the way of a save.
 func IsBackup(from, to *wire.Place) bool {
 	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)

@@ -1,0 +1,48 @@
+package files
+
+import (
+	"vouch/internal/device/finished"
+	"vouch/internal/device/settle"
+	"vouch/internal/wire"
+)
+
+// A copier that is cut short never takes the next step: the new file after a deletion, or the rules after a secret.
+
+const maxCopiers = 16
+
+// keepCopier takes over a watch. One that began too late knows less than an earlier one.
+func (c *Core) keepCopier(p Process, watch Watch) {
+	if watch.Status().State == finished.Unknown {
+		watch.Close()
+		return
+	}
+	c.copiers.Remove(p)
+	c.copiers.Add(p, watch)
+}
+
+// clearsItsWay runs before a program removes a name. One that has read the file may be moving it away.
+func (c *Core) clearsItsWay(p Process, e *file) bool {
+	if e.Agreed == nil || e.Kind != wire.Kind_FILE || e.Vacated() {
+		return false
+	}
+	watch := c.cfg.Processes.Watch(p)
+	if !settle.ClearsItsWay(watch.Status().Command.Name) || c.seen.Program(p).KnowsFirstHand(c.targetOf(e)) {
+		watch.Close()
+		return false
+	}
+	c.keepCopier(p, watch)
+	return true
+}
+
+// allowForCopier runs as a step's wait ends.
+func (c *Core) allowForCopier(k key, copier Process) {
+	watch, _ := c.copiers.Peek(copier)
+	e := c.get(k)
+	switch {
+	case watch == nil || e == nil || !watch.Status().WasCutShort():
+	case e.Place != nil:
+		c.keepIfSecret(e)
+	case e.Agreed != nil && c.get(key{k.folder, e.Agreed.Place.Directory}).exists() && c.at(k.folder, e.Agreed.Place) == nil:
+		c.archived.Add(k, struct{}{})
+	}
+}
