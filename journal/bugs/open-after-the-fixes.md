@@ -17,9 +17,7 @@ In the same run `TestARunOnABedCrossesItsNetwork` counted fewer bytes on the dev
 Models testing the fixes saw each of these once or twice.
 
 - `cat x | tr a b | tee f`, from an old copy, overwrote a colleague's save in 2 runs of 4.
-- `git stash; git mv t w; git commit; git stash pop` published an empty stump. So did a failing `dd conv=fsync` just before the client was killed.
-- Interrupting `install`, `unzip -o` or `mv` between its unlink and its create deleted the file for everyone.
 - Offline, on a name that had gone back beside its conflict copy, later edits overwrote the copy after it was renamed, or began a second one.
 - After discarding only the target of `mv a b`, `approve` sent the deletion of `a`.
-- `diff3 -m mine base f >merged; mv merged f` made a needless conflict copy. An aborted `git tag -a` left its message held.
+- `diff3 -m mine base f >merged; mv merged f` made a needless conflict copy.
 - One power cut with several torn files marked a healthy device as sick.
