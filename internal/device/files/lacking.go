@@ -1,8 +1,7 @@
 package files
 
 import (
-	"maps"
-	"slices"
+	"io/fs"
 
 	"vouch/internal/device/marker"
 )
@@ -29,8 +28,14 @@ func (c *Core) noteLacking(missing map[string]lostBody, found map[string]uint64)
 	for _, body := range found {
 		linked[body] = true
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(missing)), func(lost lostBody) bool { return !linked[lost.body] }) {
-		c.lacking.Set(true)
+	for _, lost := range missing {
+		if linked[lost.body] {
+			continue
+		}
+		// Work in flight makes the body anew with only its own blocks, before the mirror can miss it.
+		if c.lacking.Set(true); len(c.queued[lost.key]) > 0 || c.index.Get(unsettledTable.in(lost.key.folder, lost.key.id)) != nil {
+			c.damaged[lost.key] = fs.ErrNotExist
+		}
 	}
 }
 

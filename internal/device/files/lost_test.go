@@ -201,6 +201,27 @@ func TestAnAppliedEditIsSentThoughTheJournalOfDraftsIsGone(t *testing.T) {
 	})
 }
 
+func TestAllOfAnEditedFileComesBackAfterItsStoreIsLost(t *testing.T) {
+	for name, end := range map[string]func(*member){"the edit survives": (*member).kill, "the edit is lost": (*member).stop} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				a.write("doc", noise(1, 3*wire.BlockSize))
+				a.wait()
+				a.disconnect()
+				a.patchDoc(0, "edit")
+				end(a)
+				require.NoError(t, errors.Join(a.disk.Destroy("store"), a.disk.Destroy("files")))
+				a.comeBack()
+				a.disconnect()
+				all := s.revisions()
+				require.Equal(t, briefly(s.text(all[len(all)-1].Content)), briefly(a.read("doc")))
+				require.NotEmpty(t, a.Incidents())
+			})
+		})
+	}
+}
+
 func TestASaveThatRotsAfterAFailedSyncHoldsNothingUp(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")

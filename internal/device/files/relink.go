@@ -63,6 +63,7 @@ func (c *Core) recoverStore() error {
 // lostBody is a body that the store lacks.
 type lostBody struct {
 	image
+	key     key
 	settled bool // Nothing says that its plain file is out of date.
 }
 
@@ -75,7 +76,7 @@ func (c *Core) missingBodies(stored map[content.ID]uint64) map[string]lostBody {
 			want := imageOf(id, e)
 			if _, present := stored[content.ID(want.body)]; want.body != 0 && !present && e.Place != nil && !f.Rebuilding {
 				_, changing := c.marked[spotOf(f, e.Place)]
-				missing[c.shownPath(spotOf(f, e.Place))] = lostBody{want, !changing}
+				missing[c.shownPath(spotOf(f, e.Place))] = lostBody{want, key{f, id}, !changing}
 			}
 		}
 	}

@@ -72,10 +72,10 @@ func (c *Core) troubled() bool {
 func (c *Core) retry() {
 	maps.DeleteFunc(c.examined, func(_ *op, at time.Time) bool { return time.Since(at) > examineAgain })
 	for k := range c.damaged {
-		if e := c.get(k); !e.exists() || e.Saved == nil || e.Saved.Partial {
-			delete(c.damaged, k) // Those bytes are gone.
+		if e := c.get(k); !e.exists() || e.Saved == nil || e.LastWhole() == nil {
+			delete(c.damaged, k) // Those bytes are gone. Until then, a revision that is built on them inherits the damage.
 			c.announceChange()
-		} else if c.connected.Load() {
+		} else if c.connected.Load() && !e.Saved.Partial {
 			c.wantRepair(e)
 			c.examineResting(e)
 		}
