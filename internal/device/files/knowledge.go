@@ -86,7 +86,7 @@ func (c *Core) importViews(homes seenfile.Homes) bool {
 }
 
 func (c *Core) newTicker() func() int64 {
-	last := max(c.now(), int64(decodeCount(c.index.Get(arrivedTable.key()))))
+	last := max(c.now(), c.latestStamp())
 	start, startedAt := last, c.cfg.Stopwatch()
 	return func() int64 {
 		last = max(last+1, start+c.cfg.Stopwatch().Sub(startedAt).Nanoseconds())
@@ -94,11 +94,16 @@ func (c *Core) newTicker() func() int64 {
 	}
 }
 
-// stampArrival keeps the latest stamp too, so that the next run's are later whatever becomes of the clock.
-func (c *Core) stampArrival(stored *entry.Stored) {
-	stored.ArrivedNs = c.tick()
-	c.index.Put(arrivedTable.key(), encodeCount(uint64(stored.ArrivedNs)))
+func (c *Core) stampArrival(stored *entry.Stored) { stored.ArrivedNs = c.tick() }
+
+// keepLatestStamp hears of each one that is recorded, so that the next run's are later whatever becomes of the clock.
+func (c *Core) keepLatestStamp(stamp int64) {
+	if stamp != 0 && stamp > c.latestStamp() {
+		c.index.Put(arrivedTable.key(), encodeCount(uint64(stamp)))
+	}
 }
+
+func (c *Core) latestStamp() int64 { return int64(decodeCount(c.index.Get(arrivedTable.key()))) }
 
 func (c *Core) logSeen(e seen.Entry) {
 	if c.seenFile.Append(e); c.seenFile.NeedsRewrite() {

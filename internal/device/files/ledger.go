@@ -231,6 +231,7 @@ func (c *Core) record(e *file) {
 			c.piledUp.Store(true)
 		}
 		c.index.Put(entryTable.in(e.folder, e.id), value)
+		c.keepLatestStamp(e.Saved.GetArrivedNs())
 	}
 	if is := !forgotten && needsRecovery(e); e.recorded == nil || is != e.unsettled {
 		e.unsettled = is
