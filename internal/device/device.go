@@ -143,16 +143,21 @@ func (d *Device) open(cfg Config) error {
 	d.locks.Start(d.syncer, d.core)
 	d.syncer.Start(listening{d.core, d.discardOrders}, d.core, d.settings.Paused)
 	d.closers = append(d.closers, func() error { d.Pause(); d.locks.Stop(); return nil })
+	if d.state == "" {
+		return nil
+	}
+	listener, err := d.listen() // Whoever sees the mount may send a command at once.
+	if err != nil {
+		return err
+	}
 	if d.mount != nil {
 		if err := d.mountAlone(); err != nil {
 			return err
 		}
 		d.closers = append(d.closers, d.mount.Close)
 	}
-	if d.state == "" {
-		return nil
-	}
-	return d.startServing()
+	d.startServing(listener)
+	return nil
 }
 
 func (d *Device) claimState(state string) (err error) {
@@ -203,20 +208,28 @@ func (d *Device) openCore(cfg Config) (err error) {
 	return nil
 }
 
-func (d *Device) startServing() error {
+// listen returns nil on a full disk. The mount must come up all the same: deleting files there makes room.
+func (d *Device) listen() (net.Listener, error) {
 	listener, err := local.Listen(d.state)
-	if errors.Is(err, syscall.ENOSPC) { // The mount must come up all the same: deleting files there makes room.
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
 		d.log.Warn("cannot take commands until the disk has room", "error", err)
-	} else if err != nil {
-		return fmt.Errorf("listen for commands: %w", err)
+	case err != nil:
+		return nil, fmt.Errorf("listen for commands: %w", err)
+	default:
+		d.closers = append(d.closers, func() error { _ = listener.Close(); return nil }) // Serving closes it too.
 	}
+	return listener, nil
+}
+
+func (d *Device) startServing(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	workers.Go(func() {
-		for err != nil && clock.Sleep(ctx, time.Second) {
-			listener, err = local.Listen(d.state)
+		for listener == nil && clock.Sleep(ctx, time.Second) {
+			listener, _ = local.Listen(d.state)
 		}
-		if err == nil {
+		if listener != nil {
 			local.Serve(ctx, listener, d.calls())
 		}
 	})
@@ -225,7 +238,6 @@ func (d *Device) startServing() error {
 	workers.Go(func() { d.renewCertificate(ctx) })
 	workers.Go(func() { d.credentials.KeepSaved(ctx, d.state) })
 	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); return nil })
-	return nil
 }
 
 // Close unmounts, disconnects, and makes everything durable.
