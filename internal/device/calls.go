@@ -39,6 +39,7 @@ const (
 	CallEvict       local.Call[string, int64]                 = "evict"
 	CallConflicts   local.Call[local.None, []report.Conflict] = "conflicts"
 	CallQuarantine  local.Call[local.None, []quarantine.Item] = "quarantine"
+	CallOccupant    local.Call[string, report.Occupant]       = "occupant"
 	CallDrop        local.Call[string, local.None]            = "drop"
 	CallProbe       local.Call[local.None, time.Duration]     = "probe"
 )
@@ -61,6 +62,9 @@ func (d *Device) calls() local.Mux {
 	})
 	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
 		return d.Quarantine().List()
+	})
+	query(d, mux, CallOccupant, func(_ context.Context, path string, _ *local.Stream) (report.Occupant, error) {
+		return d.core.Occupant(path), nil
 	})
 	CallLimits.Handle(mux, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)

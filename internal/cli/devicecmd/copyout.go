@@ -9,10 +9,11 @@ import (
 	"path/filepath"
 
 	"vouch/internal/device/quarantine"
+	"vouch/internal/device/report"
 )
 
 // homeOf returns where an item would be restored to, or says why it must be given another place.
-func homeOf(item quarantine.Item, device target) (string, error) {
+func homeOf(item quarantine.Item, there report.Occupant, device target) (string, error) {
 	home := device.mounted(item.Path)
 	switch link := device.linkAbove(item.Path); {
 	case item.IsFragment():
@@ -25,6 +26,10 @@ func homeOf(item quarantine.Item, device target) (string, error) {
 		return "", fmt.Errorf("%s is now a symbolic link, which may lead out of the folder: choose a place with --to", link)
 	case isDirectory(item.File) && exists(home):
 		return "", fmt.Errorf("%s already exists: choose another place with --to", home)
+	case there.OnlyHere:
+		return "", fmt.Errorf("%s does not sync, so no history would keep what it holds now: choose another place with --to", item.Path)
+	case there.Time.After(item.Time):
+		return "", fmt.Errorf("%s has saved %s since this was set aside: choose another place with --to", there.Author, item.Path)
 	}
 	return home, nil
 }

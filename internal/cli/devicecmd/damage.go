@@ -139,6 +139,7 @@ Look at them first: the list gives their place on disk. The item stays until it 
 		if err != nil {
 			return err
 		}
+		var replaced report.Occupant
 		i := slices.IndexFunc(items, func(item quarantine.Item) bool { return item.ID == args[0] })
 		switch {
 		case i < 0:
@@ -146,12 +147,18 @@ Look at them first: the list gives their place on disk. The item stays until it 
 		case *to != "" && exists(*to):
 			return fmt.Errorf("%s already exists", *to)
 		case *to == "":
-			if *to, err = homeOf(items[i], found); err != nil {
+			if replaced, err = ask(cmd, found.state, device.CallOccupant, items[i].Path); err != nil {
+				return err
+			}
+			if *to, err = homeOf(items[i], replaced, found); err != nil {
 				return err
 			}
 		}
 		if err := copyOut(items[i].File, *to); err != nil {
 			return err
+		}
+		if replaced.Author != "" {
+			tell(cmd, "It replaces what %s saved at %s, which history keeps.", cliutil.Text(replaced.Author), formatTime(replaced.Time))
 		}
 		tell(cmd, "Saved as %s. When you no longer need the item: vouch quarantine drop %s", cliutil.Text(*to), args[0])
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/quarantine"
+	"vouch/internal/device/report"
 )
 
 func TestAnEmptyPathIsRefusedBeforeAnythingIsDone(t *testing.T) {
@@ -30,18 +31,18 @@ func TestAnItemIsNotRestoredThroughALink(t *testing.T) {
 	require.NoError(t, os.Symlink(outside, device.mounted("shared/renders")))
 	require.NoError(t, os.Symlink("real", device.mounted("shared/other")))
 	for _, path := range []string{"shared/renders/a", "shared/renders/deep/a", "shared/other/a"} {
-		_, err := homeOf(quarantine.Item{Path: path}, device)
+		_, err := homeOf(quarantine.Item{Path: path}, report.Occupant{}, device)
 		require.ErrorContains(t, err, "symbolic link", path)
 	}
 	for _, path := range []string{"shared/real/a", "shared/gone/deep/a", "shared/renders"} {
-		home, err := homeOf(quarantine.Item{Path: path}, device)
+		home, err := homeOf(quarantine.Item{Path: path}, report.Occupant{}, device)
 		require.NoError(t, err)
 		require.Equal(t, device.mounted(path), home)
 	}
 }
 
 func TestAnUnsoundItemDoesNotReplaceItsFile(t *testing.T) {
-	_, err := homeOf(quarantine.Item{Path: "shared/a", Reason: "torn" + quarantine.Unsound}, target{mount: t.TempDir()})
+	_, err := homeOf(quarantine.Item{Path: "shared/a", Reason: "torn" + quarantine.Unsound}, report.Occupant{}, target{mount: t.TempDir()})
 	require.ErrorContains(t, err, "--to")
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
@@ -217,6 +218,20 @@ func (c *Core) Inspect(path string) (report.FileInfo, error) {
 		info.Coming = e.Remote
 	}
 	return info, nil
+}
+
+// Occupant describes the file at a path. It is zero if there is none.
+func (c *Core) Occupant(path string) (o report.Occupant) {
+	c.mu.Lock()
+	defer c.unlock()
+	e, err := c.findKnown(path)
+	if err != nil || e.Kind != wire.Kind_FILE {
+		return o
+	}
+	if o.OnlyHere = e.Saved != nil && (e.Ignored || e.Refused != ""); e.Alive() && e.Remote.Device != c.cfg.Device {
+		o.Author, o.Time = e.Remote.Device, time.Unix(0, e.Remote.TimeNs)
+	}
+	return o
 }
 
 // conflictCopies leaves out what earlier releases listed for the word in its name.

@@ -3,6 +3,7 @@ package report
 
 import (
 	"fmt"
+	"time"
 
 	"vouch/internal/wire"
 )
@@ -46,6 +47,13 @@ type FileInfo struct {
 	Held     bool
 	Pinned   bool
 	Complete bool // All of its bytes are on this disk.
+}
+
+// Occupant is what a save at a path would replace.
+type Occupant struct {
+	OnlyHere bool      // No history would keep it.
+	Author   string    // Set if it is another device's revision.
+	Time     time.Time // When that was committed.
 }
 
 // Conflict is a conflict copy.

@@ -1,0 +1,9 @@
+# Restoring from quarantine destroyed what had been saved since
+
+- **Found by:** A model testing the client with real programs.
+- **Showed as:** After a torn save, a week's work on an ignored file was replaced by `vouch quarantine restore`, and was then nowhere. A colleague's later save was replaced without a word.
+- **Cause:** The command renamed the item over its old name, as a program that had never known the file.
+- **Rejected:** Refusing whenever the file has changed since. The repair that follows a quarantine is such a change, and a restore is meant to undo it.
+- **Fix:** It asks for `--to` if the name holds a file that does not sync, or a colleague's revision that was committed after the item was set aside. It names an earlier one that it replaces.
+- **Cost:** An ignored file's item needs `--to` while that file exists. The comparison is of a server's clock with the device's; when that errs, the colleague is still named.
+- **Test:** `TestQuarantineRestoresOverNothingThatWouldBeLostOrMissed`.
