@@ -26,9 +26,17 @@ func rewoundKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
 
 func (c *Core) rewindsOf(k key) resend.Work { return resend.Decode(c.index.Get(rewoundKey(k))) }
 
+// isOwn tells this device's revisions from those of an earlier holder of its name, which only a snapshot brings.
+// A sound index has a trace of every file that was changed here.
+func (c *Core) isOwn(e *file, revision *wire.Revision) bool {
+	f := e.folder
+	return revision.Device == c.cfg.Device &&
+		(f.Taking == nil || f.Rebuilding || e.Remote != nil || len(c.queued[e.key])+len(c.queued[key{f, revision.ConflictOf}]) > 0)
+}
+
 // noteWork runs before an entry takes a revision.
 func (c *Core) noteWork(e *file, revision *wire.Revision) {
-	if revision.Device == c.cfg.Device {
+	if c.isOwn(e, revision) {
 		work := c.workOn(e.key).After(e.Remote, revision)
 		ops := c.queued[e.key]
 		work.VersionControl = len(ops) > 0 && ops[0].Op.VersionControl

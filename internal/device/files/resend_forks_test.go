@@ -341,3 +341,22 @@ func TestWorkDoesNotOverwriteWhatWasSeenOnceButNeverSentAgain(t *testing.T) {
 		require.Equal(t, tree{"doc": "ben's", "doc (conflict from ana": "ana's, on base"}, withoutDates(ana.tree()))
 	})
 }
+
+func TestANewDeviceSendsNothingAgainForAnEarlierHolderOfItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		stolen, ben := s.join("laptop"), s.join("ben")
+		ben.write("doc", "good")
+		strike := s.disaster(stolen, ben)
+		stolen.write("doc", "ruined")
+		stolen.write("ransom", "note")
+		stolen.wait()
+		stolen.disconnect()
+		replacement := s.join("laptop")
+		replacement.write("own", "work")
+		settle(replacement, ben)
+		replacement.disconnect()
+		strike()
+		connectInTurn(ben, replacement)
+		require.Equal(t, tree{"doc": "good", "own": "work"}, requireSame(ben, replacement))
+	})
+}
