@@ -256,8 +256,7 @@ func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 
 // keepApart stops a save from merging with an equal file that shows beside it, since what is done to either would then be done to both.
 func (c *Core) keepApart(o *op) {
-	o.Op.ShownAsCopy = true
-	c.saveOp(o)
+	c.changeOp(o, func() { o.Op.ShownAsCopy = true })
 }
 
 func (o *op) leavesName() bool { return o.Op.Verb == wire.Op_MOVE || o.Op.Verb == wire.Op_DELETE }

@@ -29,19 +29,36 @@ func (c *Core) takeSound() *outbox.Commit[*op] {
 
 // mend reports whether an op is as it was stored, or could be made so. If not, it fares like one that the servers refused.
 func (c *Core) mend(o *op) bool {
+	if c.reloadIfAltered(o) {
+		return true
+	}
+	c.noteFlip(c.pathAt(o.folder, o.Op.Place))
+	o.State, o.Outcome = outbox.Answered, &wire.Outcome{Result: wire.Outcome_REFUSED, Reason: "it had changed in this device's memory"}
+	c.finishAnswered(o.folder)
+	return false
+}
+
+// reloadIfAltered reports false if neither an op nor the index's copy of it is sound.
+func (c *Core) reloadIfAltered(o *op) bool {
 	if !o.Op.Altered() {
 		return true
 	}
 	stored := new(entry.Queued)
-	sound := stored.UnmarshalVT(c.index.Get(queueTable.in(o.folder, o.Position))) == nil && stored.Op != nil && !stored.Op.Altered()
-	if sound {
-		o.Op = stored.Op
+	if stored.UnmarshalVT(c.index.Get(queueTable.in(o.folder, o.Position))) != nil || stored.Op == nil || stored.Op.Altered() {
+		return false
 	}
-	if c.noteFlip(c.pathAt(o.folder, o.Op.Place)); !sound {
-		o.State, o.Outcome = outbox.Answered, &wire.Outcome{Result: wire.Outcome_REFUSED, Reason: "it had changed in this device's memory"}
-		c.finishAnswered(o.folder)
+	o.Op = stored.Op
+	c.noteFlip(c.pathAt(o.folder, o.Op.Place))
+	return true
+}
+
+// changeOp is the only way to change a queued op. A new sum would vouch for a flipped bit, so only a sound op gets one.
+func (c *Core) changeOp(o *op, change func()) {
+	sound := c.reloadIfAltered(o)
+	if change(); sound {
+		o.Op.Sum = o.Op.Checksum()
 	}
-	return sound
+	c.storeOp(o)
 }
 
 func (c *Core) noteFlip(path string) {

@@ -84,8 +84,7 @@ func (c *Core) inherit(survivor, e *file) {
 		c.save(child)
 	}
 	for _, o := range c.queued[e.key] {
-		o.Entry = survivor.id
-		c.saveOp(o)
+		c.changeOp(o, func() { o.Entry = survivor.id })
 		c.queued[survivor.key] = append(c.queued[survivor.key], o)
 	}
 	slices.SortFunc(c.queued[survivor.key], func(a, b *op) int { return cmp.Compare(a.Position, b.Position) })

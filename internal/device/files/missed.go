@@ -38,9 +38,10 @@ func (c *Core) noteRefill(o *op) {
 			c.noteRemade(o.folder, deletion.Op.File)
 		}
 	} else if deletion != nil && deletion.Op.SavedAfter != 0 {
-		deletion.Op = deletion.Op.CloneVT() // A commit may be on its way with the old one.
-		deletion.Op.SavedAfter = 0
-		c.saveOp(deletion)
+		c.changeOp(deletion, func() {
+			deletion.Op = deletion.Op.CloneVT() // A commit may be on its way with the old one.
+			deletion.Op.SavedAfter = 0
+		})
 	}
 }
 
@@ -53,9 +54,10 @@ func (c *Core) noteRemade(f *folder, directory uint64) {
 	for _, o := range slices.Backward(f.queue.Ops) {
 		if o.Op.Verb == wire.Op_DELETE && o.Op.Remade == 0 && (o.Op.File == directory || within[o.Op.Place.Directory]) {
 			within[o.Op.File] = true
-			o.Op = o.Op.CloneVT()
-			o.Op.Remade = directory
-			c.saveOp(o)
+			c.changeOp(o, func() {
+				o.Op = o.Op.CloneVT()
+				o.Op.Remade = directory
+			})
 		} else if unrelated++; unrelated > maxUnrelated {
 			return
 		}

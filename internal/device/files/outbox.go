@@ -78,7 +78,8 @@ func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 		queued.Bytes.Version = 0
 		c.useBodies(nil, []uint64{queued.Bytes.Body})
 	}
-	c.saveOp(o)
+	o.Op.Sum = o.Op.Checksum()
+	c.storeOp(o)
 	c.admit(o)
 }
 
@@ -109,8 +110,7 @@ func (c *Core) admit(o *op) {
 	c.outbox.Offer(o)
 }
 
-func (c *Core) saveOp(o *op) {
-	o.Op.Sum = o.Op.Checksum()
+func (c *Core) storeOp(o *op) {
 	value, _ := o.MarshalVT()
 	c.index.Put(queueTable.in(o.folder, o.Position), value)
 }

@@ -88,8 +88,7 @@ func (c *Core) reassign(ops []*op, to key) {
 	delete(c.queued, ops[0].key())
 	c.queued[to] = append(c.queued[to], ops...)
 	for _, o := range ops {
-		o.Entry = to.id
-		c.saveOp(o)
+		c.changeOp(o, func() { o.Entry = to.id })
 	}
 }
 
@@ -159,15 +158,14 @@ func (c *Core) unwind(lost *op) {
 		}
 		switch {
 		case parent != nil:
-			o.Op.Parent = parent
+			c.changeOp(o, func() { o.Op.Parent = parent })
 		case o.Op.Verb == wire.Op_WRITE:
-			o.Op.Verb, o.Op.Parent = wire.Op_CREATE, nil
+			c.changeOp(o, func() { o.Op.Verb, o.Op.Parent = wire.Op_CREATE, nil })
 		default:
 			id = o.Op.Id
 			c.drop(o)
 			continue
 		}
-		c.saveOp(o)
 		break
 	}
 	c.drop(lost)

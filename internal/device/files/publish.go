@@ -134,9 +134,10 @@ func (c *Core) amend(e *file) bool {
 	if o.saved.IsZero() || !bytes.Equal(o.Op.Id, e.Agreed.GetParent()) || !o.MayBeAmended() || !c.mend(o) {
 		return false
 	}
-	o.Op.Attributes, e.AttributesUnsent = e.Saved.GetAttributes(), false
-	c.stampOp(o)
-	c.saveOp(o)
+	c.changeOp(o, func() {
+		o.Op.Attributes, e.AttributesUnsent = e.Saved.GetAttributes(), false
+		c.stampOp(o)
+	})
 	c.save(e)
 	return true
 }

@@ -202,8 +202,9 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		c.lastPosition = max(c.lastPosition, o.Position)
 		c.reclaimVersion(r, content.Name{Folder: f.Id, File: o.Entry, Path: c.pathAt(f, o.Op.Place)}, o.Bytes.GetVersion(), o.Op.Content)
 		if id := o.Bytes.GetVersion(); c.claimVersion(r, id, o.Op.Content) {
-			if held, differs := c.wentBack(id, o.Op.Content); differs {
+			if held, differs := c.wentBack(id, o.Op.Content); differs && !o.Op.Altered() {
 				o.Op.Content, o.Blocks = held.Content, entry.ChangedBlocks(nil, held.Content)
+				o.Op.Sum = o.Op.Checksum()
 				revised = append(revised, o)
 			}
 		}
@@ -212,7 +213,7 @@ func (c *Core) recoverQueue(r *recovery, f *folder) {
 		}
 	}
 	for _, o := range revised {
-		c.saveOp(o)
+		c.storeOp(o)
 	}
 }
 

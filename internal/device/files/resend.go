@@ -266,21 +266,26 @@ func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 		c.queueStep(f, across, step)
 	}
 	for _, o := range later {
-		c.index.Delete(queueTable.in(f, o.Position))
-		o.Position = c.nextTurn()
-		o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
-		if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
-			o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
-			o.Op.SavedAfter, o.Op.Crossed = c.seenAcross(f, across, o.Op), true
-		} else if across.parting != 0 && o.Op.SavedAfter >= across.parting { // That position would date it after the restore.
-			o.Op = o.Op.CloneVT()
-			o.Op.SavedAfter = across.parting - 1
-		}
-		c.saveOp(o)
+		c.changeOp(o, func() { c.requeue(o, across) })
 		c.noteRefill(o)
 	}
 	if f.resent = c.lastPosition; len(plan.Steps) > 0 {
 		c.cfg.Logger.Warn("the servers went back to an earlier state, so this device's work since is sent again", "folder", f.Name, "changes", len(plan.Steps))
+	}
+}
+
+// requeue moves an op to the end of the queue.
+func (c *Core) requeue(o *op, across crossing) {
+	f := o.folder
+	c.index.Delete(queueTable.in(f, o.Position))
+	o.Position = c.nextTurn()
+	o.pushed, f.queue.Ops, c.queued[o.key()] = o.Position, append(f.queue.Ops, o), append(c.queued[o.key()], o)
+	if o.Op.Verb == wire.Op_DELETE && o.Op.SavedAfter != 0 {
+		o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
+		o.Op.SavedAfter, o.Op.Crossed = c.seenAcross(f, across, o.Op), true
+	} else if across.parting != 0 && o.Op.SavedAfter >= across.parting { // That position would date it after the restore.
+		o.Op = o.Op.CloneVT()
+		o.Op.SavedAfter = across.parting - 1
 	}
 }
 
@@ -289,7 +294,7 @@ func (c *Core) rebase(e *file, parent []byte) {
 	lost := e.Remote.Id
 	for _, o := range c.queued[e.key] {
 		if bytes.Equal(o.Op.Parent, lost) {
-			o.Op.Parent = parent
+			c.changeOp(o, func() { o.Op.Parent = parent })
 		}
 	}
 	if bytes.Equal(e.Agreed.GetParent(), lost) {
@@ -316,7 +321,7 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 	}
 	// That took the mark of a later change, which gets it back. The brake is to judge this op as it did the first time.
 	versionControl, step.Op.VersionControl = step.Op.VersionControl, versionControl
-	if c.saveOp(c.queued[k][len(c.queued[k])-1]); e != nil {
+	if c.storeOp(c.queued[k][len(c.queued[k])-1]); e != nil {
 		e.ByVersionControl = e.ByVersionControl || versionControl
 		if step.Op.Verb == wire.Op_CREATE {
 			e.Remote = nil

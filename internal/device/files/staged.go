@@ -25,8 +25,7 @@ func (c *Core) publishStaged(top *file) bool {
 	}
 	c.enqueue(top, wire.Op_CREATE)
 	created := c.queued[top.key][len(c.queued[top.key])-1]
-	created.Op.Place = placeIn(top.Place.Directory, fmt.Sprintf(".arriving-%x", top.id))
-	c.saveOp(created)
+	c.changeOp(created, func() { created.Op.Place = placeIn(top.Place.Directory, fmt.Sprintf(".arriving-%x", top.id)) })
 	top.Agreed = &entry.Agreed{Parent: created.Op.Id, Place: created.Op.Place}
 	c.save(top)
 	c.staging = top

@@ -107,8 +107,7 @@ func (c *Core) noteHashes(t *tracked) {
 				continue
 			}
 			if content.Unhashed(o.Op.Content) || content.Differ(o.Op.Content, manifest.Content) {
-				o.Op.Content = manifest.Content
-				c.saveOp(o)
+				c.changeOp(o, func() { o.Op.Content = manifest.Content })
 				c.vacancies++ // If a power cut brought the stand-ins back, the op would seem never to have been sent.
 			}
 			c.outbox.Offer(o)
