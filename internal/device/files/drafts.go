@@ -90,7 +90,11 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 		return change.apply(ctx, w.draft)
 	})
 	if err != nil {
-		c.locked(func() { c.noteFailure(n, h, w, change, err) })
+		c.locked(func() {
+			if c.noteFailure(n, h, w, change, err); w == nil && p == 0 {
+				c.noteLostStores(n, err)
+			}
+		})
 	}
 	return content.AsErrno(err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -366,5 +367,22 @@ func TestCloseReportsAWriteThatFailedBehindItsWriter(t *testing.T) {
 		a.Release(f.handle)
 		require.Equal(t, tree{"doc": "saved"}, requireSame(a))
 		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}
+
+func TestStoresThroughAMappingThatAFullDiskCannotTakeAreReported(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("doc", "old")
+		a.wait()
+		mapped := a.open("doc", os.O_RDWR)
+		a.disk.Fill(0)
+		for range 2 {
+			require.Error(t, a.Write(t.Context(), 0, mapped.handle, []byte("NEW"), 0))
+		}
+		mapped.close()
+		a.disk.Heal()
+		require.Equal(t, tree{"doc": "old"}, requireSame(a, b))
+		require.Equal(t, []string{"doc"}, slices.DeleteFunc(a.problemPaths(), func(path string) bool { return path == "" }), "beside the disk's own")
 	})
 }

@@ -3,6 +3,8 @@ package files
 import (
 	"bytes"
 	"slices"
+
+	"vouch/internal/device/report"
 )
 
 // The kernel splits a large write. If a later piece fails, the program gets a short count and no error,
@@ -47,4 +49,14 @@ func (w *work) endRefused() {
 		w.failure = w.refused[0].reason
 	}
 	w.refused = nil
+}
+
+// noteLostStores runs when mapped pages could not even begin a draft. No call of their program fails, and there is nothing to set aside.
+func (c *Core) noteLostStores(n *node, err error) {
+	if e := c.entryOf(n); e != nil {
+		lost := report.Problem{Path: c.path(e), Message: "what a program stored in it through a mapping is lost, because a write failed: " + err.Error() + ". Save it again"}
+		if !slices.Contains(c.notices, lost) {
+			c.notify(lost.Path, lost.Message)
+		}
+	}
 }
