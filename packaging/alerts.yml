@@ -70,6 +70,10 @@ groups:
         for: 3h
         annotations:
           summary: "{{ $value }} devices are still frozen, so their work reaches nobody."
+      - alert: VouchServersRolledBack
+        expr: max(vouch_problems{kind="rollbacks"}) > 0
+        annotations:
+          summary: "A device says that the servers have lost what they acknowledged, with no restore or recovery."
       - alert: VouchWorkLost
         expr: max(vouch_problems{kind="lost_save_devices"}) > 0
         annotations:

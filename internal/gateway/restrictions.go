@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -17,15 +18,16 @@ type handedBack struct {
 	asking   bool
 }
 
-// takeBackRestrictions takes the `restored` of what the device keeps, or nil if that is nothing.
-func (c *session) takeBackRestrictions(ctx context.Context, of *uint64) error {
+// takeBackRestrictions takes the `restored` of what the device keeps, or nil if that is nothing, and its signature.
+// Any other list than the servers' own is looked at, since they may have gone back without knowing it.
+func (c *session) takeBackRestrictions(ctx context.Context, of *uint64, signature []byte) error {
 	s := c.server
 	a, err := s.authorize(ctx, c.device)
 	if err != nil {
 		return err
 	}
 	restored := a.restrictions.GetRestored()
-	if of != nil && a.restrictions != nil && *of != restored {
+	if of != nil && a.restrictions != nil && (*of != restored || !bytes.Equal(signature, a.restrictions.Signature)) {
 		kept, err := wire.DeviceRestrictions.Do(ctx, c.conn, &wire.Empty{})
 		if err == nil && len(kept.Restrictions) > 0 {
 			kept.Keeper = c.device.peer.Name
@@ -56,7 +58,7 @@ func (c *session) owesRestrictions(a *access) bool {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.conn.Context(), workTimeout)
 			defer cancel()
-			if c.takeBackRestrictions(ctx, &before.restored) != nil {
+			if c.takeBackRestrictions(ctx, &before.restored, nil) != nil {
 				c.conn.Close()
 			}
 			c.welcome()

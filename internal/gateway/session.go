@@ -116,7 +116,7 @@ func (s *Server) hello(ctx context.Context, c *session, request *wire.HelloReque
 		if err := s.refuseTwin(ctx, c, request); err != nil {
 			return nil, err
 		}
-		if err := c.takeBackRestrictions(ctx, request.RestrictionsOf); err != nil {
+		if err := c.takeBackRestrictions(ctx, request.RestrictionsOf, request.RestrictionsSignature); err != nil {
 			return nil, err
 		}
 	}

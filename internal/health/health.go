@@ -35,6 +35,7 @@ const (
 	FailingServers      Kind = "failing_servers"
 	StoppedGroups       Kind = "stopped_groups"
 	ThinGroups          Kind = "thin_groups" // With too few voters to outlast one's loss.
+	Rollbacks           Kind = "rollbacks"   // Of the servers, with no restore or recovery.
 	BlockServersLacking Kind = "lacking_block_servers"
 	LostBlocks          Kind = "lost_blocks"
 	MissingCopies       Kind = "missing_copies"
@@ -47,7 +48,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, BlockServersLacking, LostBlocks, MissingCopies, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {

@@ -98,14 +98,7 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 		_, err := s.decide(ctx, conn, &wire.ControlCommand{Sightings: report})
 		return &wire.Empty{}, err
 	})
-	wire.MetaIncidents.Handle(mux, func(ctx context.Context, conn *rpc.Conn, report *wire.IncidentReport) (*wire.Empty, error) {
-		for part := range slices.Chunk(report.Incidents, wire.MaxCommitOps) {
-			if _, err := s.decide(ctx, conn, &wire.ControlCommand{Incidents: &wire.IncidentReport{Incidents: part}}); err != nil {
-				return nil, err
-			}
-		}
-		return &wire.Empty{}, nil
-	})
+	wire.MetaIncidents.Handle(mux, s.recordIncidents)
 	wire.MetaNote.Handle(mux, func(ctx context.Context, conn *rpc.Conn, note *wire.AuditNote) (*wire.Empty, error) {
 		if size := len(note.Action) + max(0, len(note.Id)-wire.IDSize); size > maxNoteBytes {
 			return nil, rpc.Errorf(rpc.Invalid, "a note of %d bytes is over the limit of %d", size, maxNoteBytes)
@@ -113,6 +106,36 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 		_, err := s.decide(ctx, conn, &wire.ControlCommand{Note: note})
 		return &wire.Empty{}, err
 	})
+}
+
+func (s *Server) recordIncidents(ctx context.Context, conn *rpc.Conn, report *wire.IncidentReport) (*wire.Empty, error) {
+	var damage []*wire.Incident
+	for _, incident := range report.Incidents {
+		if incident.LostNs == 0 {
+			damage = append(damage, incident)
+		} else if err := s.hearOfRollback(ctx, conn, &wire.Rollback{Device: incident.Device, LostNs: incident.LostNs}); err != nil {
+			return nil, err
+		}
+	}
+	for part := range slices.Chunk(damage, wire.MaxCommitOps) {
+		if _, err := s.decide(ctx, conn, &wire.ControlCommand{Incidents: &wire.IncidentReport{Incidents: part}}); err != nil {
+			return nil, err
+		}
+	}
+	return &wire.Empty{}, nil
+}
+
+// hearOfRollback costs one command, however many devices tell of the same one.
+func (s *Server) hearOfRollback(ctx context.Context, conn *rpc.Conn, told *wire.Rollback) error {
+	isNew, err := readControl(ctx, s, func(r kv.Reader) (bool, error) { return control.IsNewRollback(r, told) })
+	if err != nil || !isNew {
+		return err
+	}
+	s.cfg.Logger.Warn("a device says that the servers have lost what they acknowledged", "device", told.Device)
+	if s.controlFormat() >= control.UpkeepFormat {
+		_, err = s.decide(ctx, conn, &wire.ControlCommand{Rollback: told})
+	}
+	return err
 }
 
 func (s *Server) overview(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wire.Overview, error) {

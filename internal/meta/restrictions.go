@@ -39,7 +39,7 @@ func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.Signed
 		if signer < key.Number() {
 			return control.Hearsay(r, list, kept.Keeper, uint32(signer), s.cfg.Clock())
 		}
-		return control.Forgotten(r, list)
+		return control.Forgotten(r, list, kept.Keeper)
 	})
 	if err != nil || len(list.All) == 0 {
 		return &wire.Empty{}, err

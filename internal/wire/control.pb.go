@@ -1112,7 +1112,8 @@ func (x *Restriction) GetTimeNs() int64 {
 type Restrictions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	All           []*Restriction         `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
-	HearsayOf     string                 `protobuf:"bytes,2,opt,name=hearsay_of,json=hearsayOf,proto3" json:"hearsay_of,omitempty"` // The device that handed them back, if only a replaced authority vouches for them.
+	Keeper        string                 `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`    // The device that handed them back.
+	Hearsay       bool                   `protobuf:"varint,3,opt,name=hearsay,proto3" json:"hearsay,omitempty"` // Only a replaced authority vouches for them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,11 +1155,18 @@ func (x *Restrictions) GetAll() []*Restriction {
 	return nil
 }
 
-func (x *Restrictions) GetHearsayOf() string {
+func (x *Restrictions) GetKeeper() string {
 	if x != nil {
-		return x.HearsayOf
+		return x.Keeper
 	}
 	return ""
+}
+
+func (x *Restrictions) GetHearsay() bool {
+	if x != nil {
+		return x.Hearsay
+	}
+	return false
 }
 
 // SignedRestrictions is what a device keeps for the cluster, and hands back after a restore or a recovery.
@@ -1605,14 +1613,16 @@ func (x *CertificateReply) GetMap() *ClusterMap {
 
 // Incident is damage that a device found on itself.
 type Incident struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Device        string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"` // The gateway fills this in.
-	Folder        uint64                 `protobuf:"varint,3,opt,name=folder,proto3" json:"folder,omitempty"`
-	Path          []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
-	Verdict       string                 `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Repaired      bool                   `protobuf:"varint,6,opt,name=repaired,proto3" json:"repaired,omitempty"`
-	TimeNs        int64                  `protobuf:"varint,7,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Device   string                 `protobuf:"bytes,2,opt,name=device,proto3" json:"device,omitempty"` // The gateway fills this in.
+	Folder   uint64                 `protobuf:"varint,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	Path     []byte                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	Verdict  string                 `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Repaired bool                   `protobuf:"varint,6,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	TimeNs   int64                  `protobuf:"varint,7,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// If set, the device is well, and the servers lack a revision that they acknowledged at this time, by their clock.
+	LostNs        int64 `protobuf:"varint,8,opt,name=lost_ns,json=lostNs,proto3" json:"lost_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1692,6 +1702,13 @@ func (x *Incident) GetRepaired() bool {
 func (x *Incident) GetTimeNs() int64 {
 	if x != nil {
 		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *Incident) GetLostNs() int64 {
+	if x != nil {
+		return x.LostNs
 	}
 	return 0
 }
@@ -2750,6 +2767,7 @@ type Alarms struct {
 	Stored        bool                   `protobuf:"varint,5,opt,name=stored,proto3" json:"stored,omitempty"` // False until every metadata server can store mass changes.
 	FrozenCount   uint64                 `protobuf:"varint,80,opt,name=frozen_count,json=frozenCount,proto3" json:"frozen_count,omitempty"`
 	Frozen        []string               `protobuf:"bytes,81,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	Rollback      *Rollback              `protobuf:"bytes,82,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2833,6 +2851,82 @@ func (x *Alarms) GetFrozen() []string {
 	return nil
 }
 
+func (x *Alarms) GetRollback() *Rollback {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
+}
+
+// Rollback is the alarm that the servers went back with no restore or recovery.
+type Rollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`                // The first to tell.
+	LostNs        int64                  `protobuf:"varint,2,opt,name=lost_ns,json=lostNs,proto3" json:"lost_ns,omitempty"` // When the servers still had what it knows of.
+	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // When it told.
+	Cleared       bool                   `protobuf:"varint,4,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Rollback) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
+}
+
+func (x *Rollback) GetLostNs() int64 {
+	if x != nil {
+		return x.LostNs
+	}
+	return 0
+}
+
+func (x *Rollback) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *Rollback) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
 // MassChange is the alarm about one device that changed or deleted very many files.
 type MassChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2846,7 +2940,7 @@ type MassChange struct {
 
 func (x *MassChange) Reset() {
 	*x = MassChange{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2952,7 @@ func (x *MassChange) String() string {
 func (*MassChange) ProtoMessage() {}
 
 func (x *MassChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2965,7 @@ func (x *MassChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChange.ProtoReflect.Descriptor instead.
 func (*MassChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MassChange) GetDevice() string {
@@ -2911,7 +3005,7 @@ type MassChanges struct {
 
 func (x *MassChanges) Reset() {
 	*x = MassChanges{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3017,7 @@ func (x *MassChanges) String() string {
 func (*MassChanges) ProtoMessage() {}
 
 func (x *MassChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3030,7 @@ func (x *MassChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MassChanges.ProtoReflect.Descriptor instead.
 func (*MassChanges) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MassChanges) GetDevices() []*MassChange {
@@ -2959,7 +3053,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3065,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3078,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Sighting) GetDevice() string {
@@ -3024,7 +3118,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3130,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3143,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Sightings) GetSightings() []*Sighting {
@@ -3071,7 +3165,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3177,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3190,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ActivityRequest) GetDevice() string {
@@ -3131,7 +3225,7 @@ type ActivityReply struct {
 
 func (x *ActivityReply) Reset() {
 	*x = ActivityReply{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3237,7 @@ func (x *ActivityReply) String() string {
 func (*ActivityReply) ProtoMessage() {}
 
 func (x *ActivityReply) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3250,7 @@ func (x *ActivityReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityReply.ProtoReflect.Descriptor instead.
 func (*ActivityReply) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ActivityReply) GetDevices() []*Activity {
@@ -3199,7 +3293,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3305,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3318,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Activity) GetDevice() string {
@@ -3400,11 +3494,11 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\x06FREEZE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"REVOCATION\x10\x02\"S\n" +
+	"REVOCATION\x10\x02\"f\n" +
 	"\fRestrictions\x12$\n" +
-	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\x12\x1d\n" +
-	"\n" +
-	"hearsay_of\x18\x02 \x01(\tR\thearsayOf\"\x8a\x01\n" +
+	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\tR\x06keeper\x12\x18\n" +
+	"\ahearsay\x18\x03 \x01(\bR\ahearsay\"\x8a\x01\n" +
 	"\x12SignedRestrictions\x12\x1a\n" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\"\n" +
 	"\frestrictions\x18\x02 \x01(\fR\frestrictions\x12\x1c\n" +
@@ -3440,7 +3534,7 @@ const file_control_proto_rawDesc = "" +
 	"\rpresented_key\x18\x03 \x01(\fR\fpresentedKey\"Y\n" +
 	"\x10CertificateReply\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12#\n" +
-	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\xad\x01\n" +
+	"\x03map\x18\x02 \x01(\v2\x11.vouch.ClusterMapR\x03map\"\xc6\x01\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x16\n" +
@@ -3448,7 +3542,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\x12\x18\n" +
 	"\averdict\x18\x05 \x01(\tR\averdict\x12\x1a\n" +
 	"\brepaired\x18\x06 \x01(\bR\brepaired\x12\x17\n" +
-	"\atime_ns\x18\a \x01(\x03R\x06timeNs\"?\n" +
+	"\atime_ns\x18\a \x01(\x03R\x06timeNs\x12\x17\n" +
+	"\alost_ns\x18\b \x01(\x03R\x06lostNs\"?\n" +
 	"\x0eIncidentReport\x12-\n" +
 	"\tincidents\x18\x01 \x03(\v2\x0f.vouch.IncidentR\tincidents\"F\n" +
 	"\rLocateRequest\x12\x14\n" +
@@ -3526,7 +3621,7 @@ const file_control_proto_rawDesc = "" +
 	"\brepaired\x18\x03 \x01(\x04R\brepaired\x12 \n" +
 	"\flast_time_ns\x18\x04 \x01(\x03R\n" +
 	"lastTimeNs\x12\x12\n" +
-	"\x04sick\x18\x05 \x01(\bR\x04sick\"\xee\x01\n" +
+	"\x04sick\x18\x05 \x01(\bR\x04sick\"\x9b\x02\n" +
 	"\x06Alarms\x12\x16\n" +
 	"\x06losing\x18\x01 \x01(\x04R\x06losing\x12'\n" +
 	"\x04lost\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\x04lost\x12\x1a\n" +
@@ -3534,7 +3629,13 @@ const file_control_proto_rawDesc = "" +
 	"\fmass_changes\x18\x04 \x03(\v2\x11.vouch.MassChangeR\vmassChanges\x12\x16\n" +
 	"\x06stored\x18\x05 \x01(\bR\x06stored\x12!\n" +
 	"\ffrozen_count\x18P \x01(\x04R\vfrozenCount\x12\x16\n" +
-	"\x06frozen\x18Q \x03(\tR\x06frozen\"\x87\x01\n" +
+	"\x06frozen\x18Q \x03(\tR\x06frozen\x12+\n" +
+	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\"n\n" +
+	"\bRollback\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\tR\x06device\x12\x17\n" +
+	"\alost_ns\x18\x02 \x01(\x03R\x06lostNs\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x18\n" +
+	"\acleared\x18\x04 \x01(\bR\acleared\"\x87\x01\n" +
 	"\n" +
 	"MassChange\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12)\n" +
@@ -3596,7 +3697,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_control_proto_goTypes = []any{
 	(Permission)(0),            // 0: vouch.Permission
 	(Server_State)(0),          // 1: vouch.Server.State
@@ -3641,23 +3742,24 @@ var file_control_proto_goTypes = []any{
 	(*Totals)(nil),             // 40: vouch.Totals
 	(*DeviceHealth)(nil),       // 41: vouch.DeviceHealth
 	(*Alarms)(nil),             // 42: vouch.Alarms
-	(*MassChange)(nil),         // 43: vouch.MassChange
-	(*MassChanges)(nil),        // 44: vouch.MassChanges
-	(*Sighting)(nil),           // 45: vouch.Sighting
-	(*Sightings)(nil),          // 46: vouch.Sightings
-	(*ActivityRequest)(nil),    // 47: vouch.ActivityRequest
-	(*ActivityReply)(nil),      // 48: vouch.ActivityReply
-	(*Activity)(nil),           // 49: vouch.Activity
-	nil,                        // 50: vouch.ActivityRequest.ClearedNsEntry
-	(*Trust)(nil),              // 51: vouch.Trust
-	(*Restore)(nil),            // 52: vouch.Restore
+	(*Rollback)(nil),           // 43: vouch.Rollback
+	(*MassChange)(nil),         // 44: vouch.MassChange
+	(*MassChanges)(nil),        // 45: vouch.MassChanges
+	(*Sighting)(nil),           // 46: vouch.Sighting
+	(*Sightings)(nil),          // 47: vouch.Sightings
+	(*ActivityRequest)(nil),    // 48: vouch.ActivityRequest
+	(*ActivityReply)(nil),      // 49: vouch.ActivityReply
+	(*Activity)(nil),           // 50: vouch.Activity
+	nil,                        // 51: vouch.ActivityRequest.ClearedNsEntry
+	(*Trust)(nil),              // 52: vouch.Trust
+	(*Restore)(nil),            // 53: vouch.Restore
 }
 var file_control_proto_depIdxs = []int32{
 	1,  // 0: vouch.Server.state:type_name -> vouch.Server.State
 	4,  // 1: vouch.ClusterMap.servers:type_name -> vouch.Server
 	5,  // 2: vouch.ClusterMap.groups:type_name -> vouch.Group
-	51, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
-	52, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
+	52, // 3: vouch.ClusterMap.trust:type_name -> vouch.Trust
+	53, // 4: vouch.ClusterMap.restore:type_name -> vouch.Restore
 	7,  // 5: vouch.Grant.folder:type_name -> vouch.Folder
 	0,  // 6: vouch.Grant.permission:type_name -> vouch.Permission
 	0,  // 7: vouch.Membership.permission:type_name -> vouch.Permission
@@ -3680,9 +3782,9 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 24: vouch.LocateReply.map:type_name -> vouch.ClusterMap
 	9,  // 25: vouch.DeviceList.devices:type_name -> vouch.Device
 	32, // 26: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
-	45, // 27: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
+	46, // 27: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
 	41, // 28: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
-	43, // 29: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
+	44, // 29: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
 	7,  // 30: vouch.FolderList.folders:type_name -> vouch.Folder
 	10, // 31: vouch.MemberList.members:type_name -> vouch.Membership
 	24, // 32: vouch.IncidentList.incidents:type_name -> vouch.Incident
@@ -3691,17 +3793,18 @@ var file_control_proto_depIdxs = []int32{
 	41, // 35: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
 	42, // 36: vouch.Overview.alarms:type_name -> vouch.Alarms
 	41, // 37: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	43, // 38: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	49, // 39: vouch.MassChange.folders:type_name -> vouch.Activity
-	43, // 40: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	45, // 41: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	50, // 42: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	49, // 43: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	44, // 38: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	43, // 39: vouch.Alarms.rollback:type_name -> vouch.Rollback
+	50, // 40: vouch.MassChange.folders:type_name -> vouch.Activity
+	44, // 41: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	46, // 42: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	51, // 43: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	50, // 44: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3717,7 +3820,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,15 +26,16 @@ const (
 // HelloRequest opens a device's main connection, or an extra one. Bulk connections send none.
 // It is sent again if it changes.
 type HelloRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Build          string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Narrow         bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"`                                              // The device's link is slow, so updates should carry little content.
-	Homes          bool                   `protobuf:"varint,40,opt,name=homes,proto3" json:"homes,omitempty"`                                               // It follows each folder at its home.
-	Extra          bool                   `protobuf:"varint,41,opt,name=extra,proto3" json:"extra,omitempty"`                                               // This connection is to such a home, and the main one is elsewhere.
-	RestrictionsOf *uint64                `protobuf:"varint,90,opt,name=restrictions_of,json=restrictionsOf,proto3,oneof" json:"restrictions_of,omitempty"` // The `restored` of the restrictions that the device keeps, if it has any.
-	Instance       uint64                 `protobuf:"fixed64,91,opt,name=instance,proto3" json:"instance,omitempty"`                                        // Differs among copies of one state directory. Zero if unknown.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Build                 string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Narrow                bool                   `protobuf:"varint,2,opt,name=narrow,proto3" json:"narrow,omitempty"`                                                            // The device's link is slow, so updates should carry little content.
+	Homes                 bool                   `protobuf:"varint,40,opt,name=homes,proto3" json:"homes,omitempty"`                                                             // It follows each folder at its home.
+	Extra                 bool                   `protobuf:"varint,41,opt,name=extra,proto3" json:"extra,omitempty"`                                                             // This connection is to such a home, and the main one is elsewhere.
+	RestrictionsOf        *uint64                `protobuf:"varint,90,opt,name=restrictions_of,json=restrictionsOf,proto3,oneof" json:"restrictions_of,omitempty"`               // The `restored` of the restrictions that the device keeps, if it has any.
+	Instance              uint64                 `protobuf:"fixed64,91,opt,name=instance,proto3" json:"instance,omitempty"`                                                      // Differs among copies of one state directory. Zero if unknown.
+	RestrictionsSignature []byte                 `protobuf:"bytes,92,opt,name=restrictions_signature,json=restrictionsSignature,proto3" json:"restrictions_signature,omitempty"` // Of those restrictions, which tells them from any others.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HelloRequest) Reset() {
@@ -107,6 +108,13 @@ func (x *HelloRequest) GetInstance() uint64 {
 		return x.Instance
 	}
 	return 0
+}
+
+func (x *HelloRequest) GetRestrictionsSignature() []byte {
+	if x != nil {
+		return x.RestrictionsSignature
+	}
+	return nil
 }
 
 // TwinRequest asks whether a device is connected, and answers, as another instance.
@@ -2115,14 +2123,15 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"\xc6\x01\n" +
+	"\rgateway.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\x1a\rcontrol.proto\"\xfd\x01\n" +
 	"\fHelloRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06narrow\x18\x02 \x01(\bR\x06narrow\x12\x14\n" +
 	"\x05homes\x18( \x01(\bR\x05homes\x12\x14\n" +
 	"\x05extra\x18) \x01(\bR\x05extra\x12,\n" +
 	"\x0frestrictions_of\x18Z \x01(\x04H\x00R\x0erestrictionsOf\x88\x01\x01\x12\x1a\n" +
-	"\binstance\x18[ \x01(\x06R\binstanceB\x12\n" +
+	"\binstance\x18[ \x01(\x06R\binstance\x125\n" +
+	"\x16restrictions_signature\x18\\ \x01(\fR\x15restrictionsSignatureB\x12\n" +
 	"\x10_restrictions_of\"S\n" +
 	"\vTwinRequest\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x10\n" +

@@ -36,6 +36,11 @@ func (m *HelloRequest) CloneVT() *HelloRequest {
 		tmpVal := *rhs
 		r.RestrictionsOf = &tmpVal
 	}
+	if rhs := m.RestrictionsSignature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RestrictionsSignature = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -842,6 +847,9 @@ func (this *HelloRequest) EqualVT(that *HelloRequest) bool {
 		return false
 	}
 	if this.Instance != that.Instance {
+		return false
+	}
+	if string(this.RestrictionsSignature) != string(that.RestrictionsSignature) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1967,6 +1975,15 @@ func (m *HelloRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RestrictionsSignature) > 0 {
+		i -= len(m.RestrictionsSignature)
+		copy(dAtA[i:], m.RestrictionsSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestrictionsSignature)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Instance != 0 {
 		i -= 8
@@ -4023,6 +4040,10 @@ func (m *HelloRequest) SizeVT() (n int) {
 	if m.Instance != 0 {
 		n += 10
 	}
+	l = len(m.RestrictionsSignature)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4933,6 +4954,40 @@ func (m *HelloRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Instance = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictionsSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictionsSignature = append(m.RestrictionsSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.RestrictionsSignature == nil {
+				m.RestrictionsSignature = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10043,6 +10098,37 @@ func (m *HelloRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Instance = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictionsSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictionsSignature = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

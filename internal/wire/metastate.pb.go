@@ -913,6 +913,7 @@ type ControlCommand struct {
 	Reign         uint64                 `protobuf:"fixed64,20,opt,name=reign,proto3" json:"reign,omitempty"`     // As in HistoryMark.
 	Answered      []string               `protobuf:"bytes,21,rep,name=answered,proto3" json:"answered,omitempty"` // With replicate: servers that are no longer awaited.
 	Reimpose      *Restrictions          `protobuf:"bytes,90,opt,name=reimpose,proto3" json:"reimpose,omitempty"`
+	Rollback      *Rollback              `protobuf:"bytes,91,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -1050,6 +1051,13 @@ func (x *ControlCommand) GetAnswered() []string {
 func (x *ControlCommand) GetReimpose() *Restrictions {
 	if x != nil {
 		return x.Reimpose
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetRollback() *Rollback {
+	if x != nil {
+		return x.Rollback
 	}
 	return nil
 }
@@ -1351,7 +1359,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\x9e\x05\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\xcb\x05\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1368,7 +1376,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\brecovery\x18\f \x01(\v2\x0f.vouch.RecoveryR\brecovery\x12\x14\n" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12\x1a\n" +
 	"\banswered\x18\x15 \x03(\tR\banswered\x12/\n" +
-	"\breimpose\x18Z \x01(\v2\x13.vouch.RestrictionsR\breimpose\x12(\n" +
+	"\breimpose\x18Z \x01(\v2\x13.vouch.RestrictionsR\breimpose\x12+\n" +
+	"\brollback\x18[ \x01(\v2\x0f.vouch.RollbackR\brollback\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +
@@ -1431,9 +1440,10 @@ var file_metastate_proto_goTypes = []any{
 	(*MassChanges)(nil),        // 30: vouch.MassChanges
 	(*Sightings)(nil),          // 31: vouch.Sightings
 	(*Restrictions)(nil),       // 32: vouch.Restrictions
-	(*TrustChange)(nil),        // 33: vouch.TrustChange
-	(*Subject)(nil),            // 34: vouch.Subject
-	(*Totals)(nil),             // 35: vouch.Totals
+	(*Rollback)(nil),           // 33: vouch.Rollback
+	(*TrustChange)(nil),        // 34: vouch.TrustChange
+	(*Subject)(nil),            // 35: vouch.Subject
+	(*Totals)(nil),             // 36: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1461,15 +1471,16 @@ var file_metastate_proto_depIdxs = []int32{
 	31, // 22: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
 	10, // 23: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
 	32, // 24: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
-	33, // 25: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	34, // 26: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	25, // 27: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	35, // 28: vouch.ControlState.totals:type_name -> vouch.Totals
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	33, // 25: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
+	34, // 26: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	35, // 27: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	25, // 28: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	36, // 29: vouch.ControlState.totals:type_name -> vouch.Totals
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }

@@ -315,6 +315,7 @@ func (m *ControlCommand) CloneVT() *ControlCommand {
 	r.Recovery = m.Recovery.CloneVT()
 	r.Reign = m.Reign
 	r.Reimpose = m.Reimpose.CloneVT()
+	r.Rollback = m.Rollback.CloneVT()
 	r.Trust = m.Trust.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	if rhs := m.Answered; rhs != nil {
@@ -847,6 +848,9 @@ func (this *ControlCommand) EqualVT(that *ControlCommand) bool {
 		return false
 	}
 	if !this.Reimpose.EqualVT(that.Reimpose) {
+		return false
+	}
+	if !this.Rollback.EqualVT(that.Rollback) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1807,6 +1811,18 @@ func (m *ControlCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rollback != nil {
+		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.Reimpose != nil {
 		size, err := m.Reimpose.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2516,6 +2532,10 @@ func (m *ControlCommand) SizeVT() (n int) {
 	}
 	if m.Reimpose != nil {
 		l = m.Reimpose.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rollback != nil {
+		l = m.Rollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5317,6 +5337,42 @@ func (m *ControlCommand) UnmarshalVT(dAtA []byte) error {
 				m.Reimpose = &Restrictions{}
 			}
 			if err := m.Reimpose.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollback", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rollback == nil {
+				m.Rollback = &Rollback{}
+			}
+			if err := m.Rollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8435,6 +8491,42 @@ func (m *ControlCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Reimpose = &Restrictions{}
 			}
 			if err := m.Reimpose.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rollback", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rollback == nil {
+				m.Rollback = &Rollback{}
+			}
+			if err := m.Rollback.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -204,6 +204,7 @@ func TestAClusterIsLostAndRestoredUnderLoad(t *testing.T) {
 
 	bed.Devices = bed.Devices[:3]
 	tree := bed.RequireSame()
+	require.NotContains(t, bed.RunAdmin("audit").OK(), "have lost what they acknowledged", "a restore is no rollback")
 	want := map[string]string{"history": "third", "large": noise(1, 9<<20), "late/large": noise(2, 9<<20), "newcomer": "enrolled after the backup"}
 	for _, a := range artists {
 		for name, text := range a.files {

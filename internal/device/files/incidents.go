@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"strings"
 
 	"vouch/internal/device/verdict"
@@ -18,16 +19,25 @@ func incidentKey(incident *wire.Incident) []byte {
 
 func (c *Core) noteIncident(path string, judged verdict.Verdict) {
 	c.cfg.Logger.Warn("found damage", "path", path, "verdict", judged)
-	if c.incidentsFull = c.incidentsFull || len(c.lastParts(incidentTable.key())) >= maxIncidents; c.incidentsFull {
-		return
-	}
 	name, within, _ := strings.Cut(path, "/")
 	incident := &wire.Incident{Id: c.newOpID(), Path: []byte(within), Verdict: string(judged), Repaired: judged != verdict.Lost, TimeNs: c.now()}
 	if f := c.folderNamed(name); f != nil {
 		incident.Folder = f.Id
 	}
-	value, _ := incident.MarshalVT()
-	c.index.Put(incidentKey(incident), value)
+	c.keepIncident(incident)
+}
+
+// noteRollback takes a folder whose log the servers have lost with no restore or recovery. Only devices can tell.
+func (c *Core) noteRollback(f *folder) {
+	lost := cmp.Or(cmp.Or(f.Cursor, f.Taking).GetTimeNs(), c.now()) // An earlier release stored no time.
+	c.keepIncident(&wire.Incident{Id: c.newOpID(), Folder: f.Id, Verdict: "the servers went back", Repaired: true, TimeNs: c.now(), LostNs: lost})
+}
+
+func (c *Core) keepIncident(incident *wire.Incident) {
+	if c.incidentsFull = c.incidentsFull || len(c.lastParts(incidentTable.key())) >= maxIncidents; !c.incidentsFull {
+		value, _ := incident.MarshalVT()
+		c.index.Put(incidentKey(incident), value)
+	}
 }
 
 // noteMissing takes a name under files/.

@@ -53,6 +53,7 @@ func (e *edit) clear(name string) (string, error) {
 	}
 	e.later(func() {
 		e.tx.Delete(named(healthTag, name))
+		e.clearRollback(name)
 		now := e.command.TimeNs
 		if stored := loadMassChange(e.tx, name, now); len(stored.GetFolders()) > 0 {
 			// A shard's clock may be ahead of this group's.
@@ -122,6 +123,9 @@ func Overview(r kv.Reader, now time.Time) (_ *wire.Overview, err error) {
 	}
 	overview.Damaged = ranked
 	listFrozen(r, alarms)
+	if rollback := loadRollback(r); rollback != nil && !rollback.Cleared && current(rollback.TimeNs, now.UnixNano()) {
+		alarms.Rollback = rollback
+	}
 
 	kv.Scan(r, kv.Table(massChangeTag), kv.Table(massChangeTag).End(), func(key, value []byte) bool {
 		if m := kv.Decode[wire.MassChange](key, value); len(m.Folders) > 0 && current(m.TimeNs, now.UnixNano()) {

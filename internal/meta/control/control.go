@@ -22,6 +22,8 @@
 //	s device            Sighting
 //	t matter            the last decision on it, as a Restriction
 //	r folder n matter   a Restriction that its members keep
+//	u matter            what was allowed before a device handed anything back
+//	B                   Rollback
 //	R reign             see package history
 package control
 
@@ -63,6 +65,7 @@ const (
 	sightingTag       = 's'
 	decisionTag       = 't'
 	restrictionTag    = 'r'
+	rollbackTag       = 'B'
 )
 
 // watchedVersions is how far behind a watcher can be and still get a list.
@@ -96,6 +99,8 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.Refusal = m.change(command.Change)
 	case command.Reimpose != nil:
 		m.reimpose(command.Reimpose)
+	case command.Rollback != nil:
+		m.raiseRollback(command.Rollback)
 	case command.Replicate:
 		m.replicate()
 	case command.Recovery != nil:

@@ -21,7 +21,7 @@ func Hearsay(r kv.Reader, list *wire.Restrictions, keeper string, authority uint
 	if now.Sub(wentBack) > restrictionMemory || authority < loadMap(r).Restore.GetAuthority() {
 		return &wire.Restrictions{}, nil
 	}
-	return &wire.Restrictions{All: hearsay(r, forgotten(r, list), keeper), HearsayOf: keeper}, nil
+	return &wire.Restrictions{All: hearsay(r, forgotten(r, list), keeper), Keeper: keeper, Hearsay: true}, nil
 }
 
 // hearsay returns the strictest on each matter. A revocation cannot be undone, so it counts as a removal from the keeper's folders.

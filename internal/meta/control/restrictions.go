@@ -180,9 +180,9 @@ func isForgotten(r kv.Reader, one *wire.Restriction) bool {
 }
 
 // Forgotten returns those of the restrictions that the group has lost.
-func Forgotten(r kv.Reader, list *wire.Restrictions) (_ *wire.Restrictions, err error) {
+func Forgotten(r kv.Reader, list *wire.Restrictions, keeper string) (_ *wire.Restrictions, err error) {
 	defer kv.Catch(&err)
-	return &wire.Restrictions{All: forgotten(r, list)}, nil
+	return &wire.Restrictions{All: forgotten(r, list), Keeper: keeper}, nil
 }
 
 func forgotten(r kv.Reader, list *wire.Restrictions) []*wire.Restriction {
@@ -190,10 +190,13 @@ func forgotten(r kv.Reader, list *wire.Restrictions) []*wire.Restriction {
 }
 
 func (m *machine) reimpose(list *wire.Restrictions) {
-	e := &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, hearsay: list.HearsayOf != ""}
+	e := &edit{machine: m, folders: map[string]*wire.Folder{}, devices: map[string]*wire.Device{}, hearsay: list.Hearsay}
 	lost, source := forgotten(m.tx, list), "as"
 	if e.hearsay {
-		lost, source = hearsay(m.tx, lost, list.HearsayOf), "as device "+list.HearsayOf+" says, with a replaced authority's signature,"
+		lost, source = hearsay(m.tx, lost, list.Keeper), "as device "+list.Keeper+" says, with a replaced authority's signature,"
+	} else if i := slices.IndexFunc(lost, func(one *wire.Restriction) bool { return one.Restored >= m.state.Restored }); i >= 0 {
+		m.goBack() // Or what is decided from now on would use the lost decisions' versions again.
+		m.raiseRollback(&wire.Rollback{Device: list.Keeper, LostNs: lost[i].TimeNs})
 	}
 	// None can be refused: its device and its folder exist.
 	_ = each(e, lost, func(one *wire.Restriction) (string, error) {

@@ -8,6 +8,7 @@ tests:
       - { series: 'vouch_problems{kind="unanswered"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="failing_servers"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="stopped_groups"}', values: 0x120 1x240 }
+      - { series: 'vouch_problems{kind="rollbacks"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="lost_blocks"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="missing_copies"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="reserve_servers"}', values: 0x120 1x240 }
@@ -55,6 +56,7 @@ tests:
           - { labels: '{alertname="VouchMassChange"}', value: 1 }
           - { labels: '{alertname="VouchDeviceBraked"}', value: 1 }
           - { labels: '{alertname="VouchDeviceFrozen"}', value: 1 }
+          - { labels: '{alertname="VouchServersRolledBack"}', value: 1 }
           - { labels: '{alertname="VouchWorkLost"}', value: 1 }
           - { labels: '{alertname="VouchDeviceSick"}', value: 1 }
           - { labels: '{alertname="VouchDevicesBehind"}', value: 1 }
