@@ -22,7 +22,7 @@ A delete carries the collector's mark, and a block server has the shard confirm 
 
 **Rejected.** Raft's term and index as the mark: the rolled-back group uses the same ones again, and passes the lost index with its first elections. A command that opens each reign: the entries before it would count for the old one.
 
-**Left.** If the witnesses go back too, or all lose power within two seconds of the first lost commit, only devices can tell. They send their own work again.
+**Left.** If the witnesses go back too, or all lose power within two seconds of the first lost commit, only devices can tell. They send their own work again, and [raise an alarm](every-server-rolled-back.md).
 A stopped group has already held elections, so putting the newer disks back after that is no sure way out.
 
 **Cost.** One more key written by each command, and about 30 bytes kept for each election. A call for each group and witness every second, and one round trip after a change of leader.

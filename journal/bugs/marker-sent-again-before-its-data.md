@@ -9,5 +9,13 @@
 - **Left too:** A marker of that kind that is no smaller than all that changed meanwhile, and a directory that is published by a rename, which shows before its contents.
 - **Tests:** `TestWorkIsSentAgainInTheOrderInWhichItWasSaved`, `TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData`, `TestDataThatIsRenamedLaterIsSentAgainBeforeItsMarker`, and `TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents`, marked to fail.
 
-**Left.** Each file is sent once, so its turn is a guess, and each of our two rules for it broke a case of the other. Today a marker that was renamed into place comes first if its data was renamed later, and so does a marker that is a directory.
-Sending every step again would end the guessing. `TestARenamedMarkerIsSentAgainAfterDataThatWasRenamedLater` is marked.
+## Both were renamed, or the marker was a directory
+
+- **Found by:** A model testing the fixes. The rule for renamed markers caused the first.
+- **Cause:** A renamed marker counted only at its early write, so data that was renamed later passed for a marker itself. And every directory went first.
+- **Fix:** A smaller file's rename counts too. A renamed file no longer chooses between its two turns: it follows the larger files that changed meanwhile, as far as the first smaller one. Renamed files of one size do not stop each other, since parallel jobs' markers are like that.
+  A new directory takes its turn, or is made just before the first thing that goes into it.
+- **Rejected:** Letting a new directory stop a renamed file. A job makes directories between its status file and its data.
+- **Left:** The turn is still a guess: a marker comes first if a smaller file changed between its own content and its data. Moves of older directories still go first, since that is what keeps them from making a cycle.
+  Sending every step again would end the guessing, but needs every earlier name kept, and free.
+- **Tests:** `TestMarkersAreSentAgainAfterTheirData`, which replaces a marked one. 1,020 more seeded stories of restores gave one failure, which is the same without this change.

@@ -150,26 +150,3 @@ func TestAnEditThatWaitsToBeSentAgainFollowsANewerBackup(t *testing.T) {
 		known.Fails(t, "a conflict copy", fault)
 	})
 }
-
-func TestARenamedMarkerIsSentAgainAfterDataThatWasRenamedLater(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		ana := s.join("ana")
-		strike := s.disaster(ana)
-		for _, step := range []func(){
-			func() { ana.write("working", "job") }, func() { ana.write("frames", "many frames") },
-			func() { ana.rename("working", "done") }, func() { ana.rename("frames", "filed") },
-		} {
-			step()
-			ana.wait()
-			time.Sleep(time.Minute)
-		}
-		strike()
-		connectInTurn(ana)
-		require.ElementsMatch(t, []string{"filed=many frames", "done=job"}, s.story())
-		var fault error
-		if s.story()[0] == "done=job" {
-			fault = errors.New("the marker came first")
-		}
-		known.Fails(t, "came first", fault)
-	})
-}

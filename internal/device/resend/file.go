@@ -100,7 +100,8 @@ func (f *File) movedHere() bool {
 type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
-	marks                                           bool // It takes its move's turn, and not its content's.
+	turn                                            turn
+	planned                                         bool
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool
 }

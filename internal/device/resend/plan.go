@@ -37,7 +37,7 @@ type Plan struct {
 }
 
 // Make orders the ops so that each finds its directory, and finds its name free of this device's other files.
-// Otherwise files' contents and deletions keep the order in which they were made.
+// Otherwise new directories, and files' contents and deletions, keep the order in which they were made.
 func Make(files []*File, tree Tree) Plan {
 	p := planner{Plan: Plan{Parents: map[uint64][]byte{}}, tree: tree, changes: map[uint64]*change{}, last: map[uint64][]byte{}}
 	for _, f := range files {
@@ -51,7 +51,7 @@ func Make(files []*File, tree Tree) Plan {
 	for _, directory := range tree.Used {
 		p.need(directory)
 	}
-	p.findMarkers()
+	giveTurns(p.all)
 	emptiedLate, wanted := p.emptiedByMoves(), p.wantedPlaces()
 	doomed := p.sorted(func(c *change) bool { return c.deletes }, func(c *change) int { return -p.doomedAbove(c) })
 	early := map[uint64]bool{} // It is in the way, or in a directory that is.
@@ -153,9 +153,12 @@ func (p *planner) emptiedByMoves() map[uint64]bool {
 	return late
 }
 
-// rank puts directories first, from the top down, so that no move can make a cycle.
+// isNew reports a directory that is made in its turn, or when something is put in it.
+func (c *change) isNew() bool { return c != nil && c.creates && !c.moves && c.isDirectory() }
+
+// rank puts the other directories first, from the top down, so that no move can make a cycle.
 func (p *planner) rank(c *change) (depth int) {
-	if c.Last.GetKind() != wire.Kind_DIRECTORY {
+	if c.Last.GetKind() != wire.Kind_DIRECTORY || c.isNew() {
 		return wire.MaxDepth + 1
 	}
 	for at := c.Last; at != nil && depth < wire.MaxDepth; at = p.tree.Directory(at.Place.Directory) {
@@ -170,42 +173,20 @@ func (p *planner) sorted(keep func(*change) bool, rank func(*change) int) []*cha
 		ranks[c] = rank(c)
 	}
 	slices.SortFunc(kept, func(a, b *change) int {
-		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(a.turn(), b.turn()), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(ranks[a]-ranks[b], a.turn.compare(b.turn), cmp.Compare(a.ID, b.ID))
 	})
 	return kept
 }
 
-// turn is a change's position in the lost log. A later move or touch does not put content behind what was saved after it.
-func (c *change) turn() uint64 {
-	switch {
-	case c.marks:
-		return c.Work.MovedSeq
-	case c.creates || c.writes:
-		return cmp.Or(c.Work.WroteSeq, c.Work.Seq)
-	}
-	return c.Work.Seq
-}
-
-// findMarkers finds the files that were renamed after only larger ones had changed. Each is sent once, under its last name,
-// and so either too soon or too late. Of two files, the smaller is the one that may vouch for the other.
-func (p *planner) findMarkers() {
-	type later struct{ turn, size uint64 }
-	var small []later // Each is the next that is no larger than the one above it.
-	changed := func(c *change) bool {
-		return (c.creates || c.writes || c.moves || c.deletes) && cmp.Or(c.Last, c.head).Kind != wire.Kind_DIRECTORY
-	}
-	for _, c := range slices.Backward(p.sorted(changed, func(*change) int { return 0 })) {
-		this := later{c.turn(), c.Last.GetContent().GetSize()}
-		for len(small) > 0 && small[len(small)-1].size > this.size {
-			small = small[:len(small)-1]
-		}
-		c.marks = (c.creates || c.writes) && c.Work.MovedSeq > this.turn && (len(small) == 0 || small[len(small)-1].turn > c.Work.MovedSeq)
-		small = append(small, this)
-	}
-}
-
 func (p *planner) bringBack(c *change) {
 	place := c.Last.Place
+	if c.planned {
+		return
+	}
+	c.planned = true
+	if above := p.changes[place.Directory]; above.isNew() && (c.creates || c.writes || c.moves) {
+		p.bringBack(above)
+	}
 	if c.moves && (c.writes || c.setsAttributes) {
 		p.op(c, wire.Op_MOVE, place, 1)
 	} else if c.moves {
