@@ -40,7 +40,6 @@ const (
 // Config describes one gateway.
 type Config struct {
 	Name   string
-	Dir    string   // For what it has seen of the metadata. It may be empty or old at any start.
 	Seeds  []string // Addresses of metadata servers.
 	Dialer rpc.Dialer
 	// CacheBytes is the memory for large blocks that many members are fetching. Zero means 1.25 GiB.
@@ -97,7 +96,7 @@ func Open(cfg Config) (*Server, error) {
 	s := &Server{
 		cfg:      cfg,
 		log:      cmp.Or(cfg.Logger, slog.Default()),
-		meta:     metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer, Dir: cfg.Dir}),
+		meta:     metaclient.New(metaclient.Config{Seeds: cfg.Seeds, Dialer: cfg.Dialer}),
 		cache:    newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
 		load:     newLoad(),
 		renewing: semaphore.NewWeighted(renewals),

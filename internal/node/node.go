@@ -167,7 +167,7 @@ func open(dir string, s Settings, dialer rpc.Dialer, now clock.Clock, metrics pr
 		})
 	case identity.Gateway:
 		return gateway.Open(gateway.Config{
-			Name: self.Name, Dir: s.Data, Seeds: s.Meta, Dialer: dialer, Clock: now, Registerer: metrics,
+			Name: self.Name, Seeds: s.Meta, Dialer: dialer, Clock: now, Registerer: metrics,
 			CacheBytes: int(s.Gateway.Cache.Bytes),
 			Limits: gateway.Limits{
 				DeviceRate: int(s.Gateway.DeviceRate), DeviceConnections: int(s.Gateway.DeviceConnections), DeviceBytes: int(s.Gateway.DeviceInFlight.Bytes),

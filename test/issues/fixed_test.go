@@ -9,4 +9,5 @@ var fixed = []string{
 	"copied-state-runs-twice-unnoticed",
 	"purge-after-a-recover-that-lost-nothing-is-undone",
 	"two-disks-rolled-back-are-noticed",
+	"cold-backup-is-served",
 }
