@@ -29,3 +29,12 @@ If no producer is found for a fork, or for an interpreter's child, the parent is
 **Cost.** Nothing tells which of that shell's commands read the pipe. So each of their files waits up to 250 ms once the script has closed it, and is held if the script fails in that time.
 
 **Test.** "that through a shell" and the three after it in `TestOnlyWhatAProgramEndedOnPurposeSyncs`, which replace the marked test. The tester's eleven forms now publish 0 of 66.
+
+## A parent with many files open
+
+**Found by** a model reading the code. Only a parent's first 32 descriptors were searched for the pipe. A compiled one that had more was not found, so its death published the half. An interpreter was taken to have
+closed the pipe, so a finished file was held if it then failed.
+
+**Fix.** All are searched once, and the one that is found is remembered. That costs a `readlink` for each, at a fed program's open and first write.
+
+**Test.** `TestAParentIsFoundToWriteItsChildsInputThoughItHasManyFilesOpen`.

@@ -15,7 +15,7 @@ import (
 const (
 	// nearSiblings is how far back among its parent's children a pipeline is followed.
 	nearSiblings = 8
-	// lowDescriptors is how many of a parent's are searched for the pipe.
+	// lowDescriptors is how many of a shell's, or of a simple tool's, are searched.
 	lowDescriptors = 32
 	// maxClimb is how many subshells and scripts may lie between a pipeline's shell and its writer.
 	maxClimb = 4
@@ -52,14 +52,14 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 func (w *watch) IsDirected() bool {
 	w.table.mu.Lock()
 	defer w.table.mu.Unlock()
-	return w.starter != nil && writesPipe(w.starter.id, w.startersPipe)
+	return w.starter != nil && (pipeOf(w.starter.id, w.startersEnd) == w.startersPipe || writesPipe(w.starter.id, w.startersPipe))
 }
 
 // findFeeders follows standard input, and the pipes that stand for files, back to the programs that a shell started to write them.
 // If there is none, the parent itself may write it, as tar does for its gzip.
 func (w *watch) findFeeders() {
 	if input := pipeOf(w.id, 0); input != "" && !w.followPipe(w.id, 0, input) && w.feeders == nil {
-		if stat, _ := w.table.stat(uint32(w.id)); writesPipe(stat.parent, input) {
+		if stat, _ := w.table.stat(uint32(w.id)); writingEnd(stat.parent, input) >= 0 {
 			if !takesErrorsOf(stat.parent, input) {
 				w.addStarter(stat.parent, input)
 			}
@@ -91,7 +91,7 @@ func (w *watch) findStarter() {
 	for climbed := 0; climbed < maxClimb && handsOn(above); climbed++ {
 		stat, _ = w.table.stat(uint32(above))
 		if above = stat.parent; pipeOf(above, 0) != pipe {
-			if isInterpreter(above) || writesPipe(above, pipe) && !takesErrorsOf(above, pipe) && !isShell(above) {
+			if isInterpreter(above) || writingEnd(above, pipe) >= 0 && !takesErrorsOf(above, pipe) && !isShell(above) {
 				w.addStarter(above, pipe)
 			}
 			return
@@ -106,7 +106,7 @@ func handsOn(p files.Process) bool {
 }
 
 func (w *watch) addStarter(p files.Process, pipe string) {
-	w.starter, w.startersPipe = w.addFeeder(w.table.watch(p), pipe), pipe
+	w.starter, w.startersPipe, w.startersEnd = w.addFeeder(w.table.watch(p), pipe), pipe, writingEnd(p, pipe)
 }
 
 func isInterpreter(p files.Process) bool {
@@ -186,6 +186,16 @@ func writesPipe(p files.Process, pipe string) bool {
 		}
 	}
 	return false
+}
+
+// writingEnd returns a program's descriptor for writing a pipe, however many it has, or -1.
+func writingEnd(p files.Process, pipe string) int {
+	for fd, target := range descriptorsOf(p) {
+		if target == pipe && isForWriting(p, fd) {
+			return fd
+		}
+	}
+	return -1
 }
 
 // isForWriting goes by the link's own mode.

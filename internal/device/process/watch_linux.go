@@ -35,6 +35,7 @@ type watch struct {
 	searches     int
 	starter      *watch // The one of its feeders that started it.
 	startersPipe string
+	startersEnd  int
 	output       output
 }
 
