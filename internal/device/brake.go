@@ -156,12 +156,16 @@ func (d *Device) stopIn(ctx context.Context, folder uint64) (*wire.Brake, error)
 	}
 }
 
-// withdrawDiscarded tells the servers of what was discarded offline.
+// withdrawDiscarded tells the servers of what was discarded offline, and looks for an order whose work is gone.
 func (d *Device) withdrawDiscarded(ctx context.Context) {
 	for {
 		folders, err := d.core.AwaitWithdrawn(ctx)
 		for _, folder := range folders {
-			if stop, _ := d.stopIn(ctx, folder); stop != nil { // What it could not tell is still there next time.
+			stop, err := d.stopIn(ctx, folder)
+			if err != nil { // What it could not tell is still there next time.
+				continue
+			}
+			if d.core.NoteStopAsked(folder); stop != nil {
 				offer(d.discardOrders, folder)
 			}
 		}

@@ -1,15 +1,14 @@
 package brake
 
 import (
-	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 // stopped has dev2 scramble dev1's files under proj, until the brake stops it.
@@ -123,10 +122,24 @@ func TestAnOrderToDiscardTakesNoOfflineSaveOfADeviceThatWasBack(t *testing.T) {
 	sick.Write("thesis", "good work")
 	sick.Run("resume").OK()
 	soon(t, "the order is over", func() bool { return sick.Run("wait").Code == 0 })
-	var fault error
-	if _, has := bed.RequireSame()["thesis"]; !has {
-		fault = errors.New("the good save was discarded")
-		require.Contains(t, sick.Run("quarantine", "list").OK(), "thesis")
-	}
-	known.Fails(t, "was discarded", fault)
+	require.Contains(t, bed.RequireSame(), "thesis")
+}
+
+func TestAnOrderToDiscardEndsWhenADeviceReturnsInstalledAnew(t *testing.T) {
+	t.Parallel()
+	bed, _ := stopped(t)
+	sick := bed.Device(2)
+	bed.Shutdown("dev2")
+	require.NoError(t, os.RemoveAll(sick.State))
+	bed.RunAdmin("device", "discard", sick.Name).OK()
+	sick.Run("enrol", strings.TrimSpace(bed.RunAdmin("device", "add", sick.Name, "--keep").OK()), "--mount", sick.Mount).OK()
+	bed.Restart("dev2")
+	sick.Wait()
+	soon(t, "the order is over", func() bool { return !strings.Contains(bed.RunAdmin("cluster", "status").Stderr, "yet to discard") })
+	sick.Run("pause", "--persist").OK()
+	sick.Write("thesis", "good work")
+	bed.Shutdown("dev2")
+	bed.Restart("dev2")
+	soon(t, "it resumes", func() bool { return sick.Run("resume").Code == 0 })
+	require.Contains(t, bed.RequireSame(), "thesis")
 }

@@ -1,13 +1,17 @@
 package deferral
 
 import (
+	"cmp"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/wire"
 )
 
 // Discarded returns the entries whose queued ops must all go, if the chosen ones do.
 // A file that comes back needs its directory back, and a directory that goes takes along what was put in it.
-func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool) map[uint64]bool {
+// A file that was moved over another comes back with that. stored gives what the servers have of an entry.
+func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool, stored func(id uint64) *wire.Content) map[uint64]bool {
+	movedIn := sources(queue, stored)
 	created, deleted := map[uint64]bool{}, map[uint64]bool{}
 	ops, inside := map[uint64][]*entry.Queued{}, map[uint64][]uint64{}
 	var todo []uint64
@@ -26,6 +30,7 @@ func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool) map[uint6
 		if discarded[id] {
 			continue
 		}
+		todo = append(todo, movedIn[id]...)
 		if discarded[id] = true; created[id] {
 			todo = append(todo, inside[id]...)
 			continue
@@ -37,4 +42,23 @@ func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool) map[uint6
 		}
 	}
 	return discarded
+}
+
+// sources returns the files that were moved over each. That is queued as a save, and then a deletion of a file with the same bytes.
+func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[uint64][]uint64 {
+	movedIn, holds, savedTo := map[uint64][]uint64{}, map[uint64]*wire.Content{}, map[entry.ContentKey]uint64{}
+	for _, q := range queue {
+		if q.Op.Content != nil {
+			if holds[q.Entry] = q.Op.Content; q.Op.Content.Size > 0 {
+				savedTo[entry.KeyOf(q.Op.Content)] = q.Entry
+			}
+		} else if q.Op.Verb == wire.Op_DELETE {
+			bytes := entry.KeyOf(cmp.Or(holds[q.Entry], stored(q.Entry)))
+			if target, saved := savedTo[bytes]; saved {
+				movedIn[target] = append(movedIn[target], q.Entry)
+				delete(savedTo, bytes)
+			}
+		}
+	}
+	return movedIn
 }

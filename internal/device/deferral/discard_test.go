@@ -31,7 +31,8 @@ func TestWhatADiscardTakesAlong(t *testing.T) {
 	for name, want := range map[string][]uint64{
 		"edited": {8}, "deleted": {2, 3}, "moved": {2, 5}, "rescued": {2, 5}, "new": {6, 7}, "final": {7}, "other": nil,
 	} {
-		chosen := Discarded(queue, func(q *entry.Queued) bool { return string(q.Op.Place.Name) == name || string(q.From.GetName()) == name })
+		chosen := Discarded(queue, func(q *entry.Queued) bool { return string(q.Op.Place.Name) == name || string(q.From.GetName()) == name },
+			func(uint64) *wire.Content { return nil })
 		assert.Equal(t, want, slices.Sorted(maps.Keys(chosen)), name)
 	}
 }

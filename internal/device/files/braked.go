@@ -207,7 +207,8 @@ func (c *Core) chooseBraked(f *folder, path string) []*op {
 	for i, o := range ops {
 		queue[i] = o.Queued
 	}
-	chosen := deferral.Discarded(queue, func(q *entry.Queued) bool { return c.concerns(f, q, path) })
+	chosen := deferral.Discarded(queue, func(q *entry.Queued) bool { return c.concerns(f, q, path) },
+		func(id uint64) *wire.Content { return c.peek(key{f, id}).GetRemote().GetContent() })
 	return slices.DeleteFunc(ops, func(o *op) bool { return !chosen[o.Entry] })
 }
 

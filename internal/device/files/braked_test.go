@@ -91,6 +91,28 @@ func TestDiscardingSomeChangesAndApprovingTheRestLosesNothing(t *testing.T) {
 	})
 }
 
+func TestDiscardingTheTargetOfAMoveBringsItsSourceBack(t *testing.T) {
+	for _, moves := range [][][2]string{{{"a", "b"}}, {{"a", "c"}, {"c", "b"}}} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			sick := s.join("sick")
+			for name, text := range (tree{"a": "first", "b": "second", "c": "third", "equal": "first"}) {
+				sick.write(name, text)
+			}
+			sick.wait()
+			s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+			for _, move := range moves {
+				sick.rename(move[0], move[1])
+				sick.wait()
+			}
+			sick.remove("equal")
+			sick.wait()
+			sick.discardBraked("shared/b")
+			s.defers.Store(nil)
+			require.Equal(t, tree{"a": "first", "b": "second", "c": "third"}, requireSame(sick, s.join("colleague")))
+		})
+	}
+}
+
 func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		sick := s.join("sick")

@@ -26,7 +26,7 @@ type folder struct {
 
 	queue         *outbox.Queue[*op]
 	savedDeferral *wire.Deferral // As in deferralTable.
-	cameClear     bool           // It had nothing to send at the last welcome, and has not been braked since.
+	cameClear     bool           // Nothing that it had to send at the last welcome can have been stopped, and it has not been braked since.
 
 	restored   uint64   // As in its grant.
 	recoveries []uint64 // Likewise.
@@ -147,13 +147,14 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 	for _, f := range c.all {
 		f.Member, f.Writer = permissions[f.Id] != wire.Permission_NONE, permissions[f.Id] == wire.Permission_WRITE
 		if c.saveFolder(f); f.Member {
-			f.recoveries, f.cameClear = recoveries, len(f.unsent()) == 0
+			f.recoveries, f.cameClear = recoveries, f.isClear()
 			c.noteRestore(f, restored)
 		}
 	}
 	c.welcomed = true
 	c.outbox.RetryDeferred()
 	c.attend.raise()
+	c.withdrawals.Raise()
 }
 
 // removedName is what a folder is called once another has taken its name.

@@ -1,5 +1,7 @@
 package files
 
+import "vouch/internal/wire"
+
 // A restore can bring back a stop that has since been ended, and an order to discard with it. What is
 // queued then is later work. Only the device can tell, so it remembers how far it is past the brake.
 
@@ -24,6 +26,25 @@ func (c *Core) IsPastStop(folder uint64, stopNs int64) (is bool) {
 		}
 	})
 	return is
+}
+
+// isClear runs at a welcome. A folder that came back clear under a stop that it knew of stays so: no later work can have caused that.
+func (f *folder) isClear() bool {
+	return len(f.unsent()) == 0 || f.cameClear && f.queue.Deferral.Last().GetReason() == wire.Braked
+}
+
+// mayInheritStop reports a folder whose brake this index knows nothing of. A stop from before it is only heard of by asking.
+func (c *Core) mayInheritStop(f *folder) bool {
+	return f.Writer && f.cameClear && c.index.Get(unbrakedTable.in(f)) == nil
+}
+
+// NoteStopAsked records that the servers have said how a folder's brake stands.
+func (c *Core) NoteStopAsked(folder uint64) {
+	c.locked(func() {
+		if f := c.folderWithID(folder); c.mayInheritStop(f) {
+			c.noteUnbraked(f, 0)
+		}
+	})
 }
 
 // HasOnlyLaterWork reports that whatever the brake stopped in a folder had gone by the time that the device connected.

@@ -28,12 +28,12 @@ func (c *Core) withdrawn(f *folder, most int) (ids []byte) {
 	return ids
 }
 
-// AwaitWithdrawn returns the folders that have such ops, once there are any.
+// AwaitWithdrawn returns the folders that have such ops or may inherit a stop, once there are any.
 func (c *Core) AwaitWithdrawn(ctx context.Context) (folders []uint64, _ error) {
 	for {
 		c.locked(func() {
 			for _, f := range c.all {
-				if f.Member && c.withdrawn(f, 1) != nil {
+				if f.Member && c.withdrawn(f, 1) != nil || c.mayInheritStop(f) {
 					folders = append(folders, f.Id)
 				}
 			}
