@@ -9,4 +9,4 @@
 - **Test:** `TestAProgramThatCouldNotReadAFileDoesNotReplaceIt`.
 
 **What the fix broke.** A model testing it showed that the device's own content then counts as a colleague's for every program that has exited too, so `mv f.orig f` makes a conflict copy for one person alone.
-The fix stays, since the overwrite was worse. `TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile` is marked.
+Only running programs were spared. The file's remembered readers now are too (`TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile`).

@@ -9,7 +9,7 @@ A model found these by typing fifty commands that put an old copy back. The seco
 | `cp -t /tmp f`, and later `cp -t . /tmp/f` | The last operand was taken for the destination | `-t` names it |
 | `cp cur /tmp` and back, where `cur` is a link. A model testing [an earlier fix](outside-copies-held-too-little-and-too-much.md) found it | That fix wanted the copy to have one of the names in the file's real path | The name of a single source counts too |
 
-**Still not followed,** with no code tried:
+**Still not followed,** with no code tried. [A later fix](a-writer-was-judged-before-it-had-its-text.md) follows `cat y x`, `mv t f` and equal bytes.
 
 | Command | Why |
 |---|---|

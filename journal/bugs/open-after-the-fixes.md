@@ -9,15 +9,12 @@ Two runs of the whole suite met a disk that stalled for minutes under other test
 
 [Fresh seeds](../fresh-seeds.md) 8301 and 8332 of the independent check each showed a small fault once. Neither was traced, and neither has a test.
 
-`TestLibreOfficeSavesADocumentThatStaysOpen` failed once at `d1c94c54`, at a load near 200: one of two stale saves took the name from the colleague's, where both should have gone to the copy. It was not traced.
+`TestLibreOfficeSavesADocumentThatStaysOpen` failed once at `d1c94c54`, at a load near 200, and [has been traced](a-child-read-for-nobody-past-256-descriptors.md).
 In the same run `TestARunOnABedCrossesItsNetwork` counted fewer bytes on the devices' links than they had received.
 
 ## Leads that nobody followed
 
 Models testing the fixes saw each of these once or twice.
 
-- `cat x | tr a b | tee f`, from an old copy, overwrote a colleague's save in 2 runs of 4.
 - Offline, on a name that had gone back beside its conflict copy, later edits overwrote the copy after it was renamed, or began a second one.
-- After discarding only the target of `mv a b`, `approve` sent the deletion of `a`.
-- `diff3 -m mine base f >merged; mv merged f` made a needless conflict copy.
 - One power cut with several torn files marked a healthy device as sick.

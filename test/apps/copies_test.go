@@ -49,6 +49,10 @@ func TestTextThatPassesThroughAFileOutsideOverwritesNothingUnread(t *testing.T) 
 		"beside the copy":        {apart + "cp d/f $OUTSIDE", "sed s/theirs/mine/ d/f >$OUTSIDE/a; cp $OUTSIDE/a $OUTSIDE/b; cp $OUTSIDE/b d/f", replaced, replaced},
 		"its directory, by name": {apart + "cp -r d $OUTSIDE; echo mine >$OUTSIDE/d/f", "cp -r $OUTSIDE/d .", keptBeside, keptBeside},
 		"once it was packed":     {apart + "cp d/f $OUTSIDE" + edit, "gzip d/f; sleep 1; gunzip d/f.gz; cp $OUTSIDE/f d", keptBeside, keptBeside},
+		"by a temporary file":    {apart + "cp d/f $OUTSIDE" + edit, "cp $OUTSIDE/f new; mv new d/f", keptBeside, keptBeside},
+		"filtered into one":      {apart + "cp d/f $OUTSIDE/x", "sed s/first/mine/ $OUTSIDE/x >new; cp new newer; mv newer d/f", keptBeside, keptBeside},
+		"one of another job's":   {apart + "cp d/f $OUTSIDE", "cp $OUTSIDE/template new; mv new d/f", replaced, replaced},
+		"merged into one":        {apart + "cp d/f $OUTSIDE" + edit, "grep -vxFf d/f $OUTSIDE/f >new; mv new d/f", replaced, replaced},
 		"copied with another":    {apart + "cp d/f x; mkdir e; echo mine | cat >e/f", "cp x e/f d", replaced, keptBeside},
 		"copied out again":       {"cp d/f $OUTSIDE", "cp d/f $OUTSIDE; sed -i s/theirs/mine/ $OUTSIDE/f; cp $OUTSIDE/f d", replaced, replaced},
 		"another job's file":     {apart + "cp d/f $OUTSIDE/x", "cp $OUTSIDE/template d/f", replaced, replaced},
@@ -90,6 +94,16 @@ func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testi
 		"sorted with another":  {apart + filter + "d/f >x; : >y", "sort x y >d/f", keptBeside},
 		"pasted to another":    {apart + filter + "d/f >x; : >y", "paste -d '' x y >z; mv z d/f", keptBeside},
 		"by way of a variable": {apart + filter + "d/f >x; v=$(cat x)", "echo $v >d/f", keptBeside},
+		"after a header":       {apart + filter + "d/f | tail -c +2 >x; printf m >h", "cat h x >d/f", keptBeside},
+		"with one, in a list":  {apart + filter + "d/f | tail -c +2 >x; printf m >h", "{ cat h x; true; } >y; mv y d/f", keptBeside},
+		"opened before that":   {apart + filter + "d/f >x", `python3 -c 'with open("d/f", "w") as f: f.write(open("x").read())'`, keptBeside},
+		"by an early tee":      {apart + "cp d/f x", "{ while [ -s d/f ]; do sleep 0.01; done; exec cat x; } | " + filter + "| tee d/f", keptBeside},
+		"with a later equal":   {apart + filter + "d/f >x; sleep 1; echo mine | cat >y", "cp x d/f", keptBeside},
+		"copied back twice":    {apart + filter + "d/f >x", "cp x d/f; until [ -e d/*conflict* ]; do sleep 0.05; done; cp x d/f", keptBeside},
+		"that later equal":     {apart + filter + "d/f >x; sleep 1; echo mine | cat >y", "cp y d/f", replaced},
+		"from other parts":     {apart + "cp d/f x; printf m >h; echo ine >y", "cat h y >d/f", replaced},
+		"and an empty one":     {apart + "sed d d/f >stamp; echo mine >y", "cat stamp y >d/f", replaced},
+		"made before reading":  {apart + `python3 -c 'open("x", "w").write("mine\n"); import time; time.sleep(3); open("d/f").read()'`, "cp x d/f", replaced},
 		"emptied first":        {apart + "cp d/f x; : >x; echo mine >>x", "mv x d/f", replaced},
 		"filtered again":       {apart + filter + "d/f >sorted", "sed s/theirs/mine/ d/f >sorted; mv sorted d/f", replaced},
 		"another file":         {apart + filter + "d/f >sorted; echo mine | cat >other", "mv other d/f", replaced},
@@ -97,6 +111,33 @@ func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testi
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, race(t, "mkdir d; echo first >d/f", c.before, c.after)) })
 	}
+}
+
+func TestAMergeThatAChildReadsForReplacesTheFile(t *testing.T) {
+	need(t, "diff3")
+	want := replaced
+	if testbed.AsUser() { // Nothing shows that diff3 is a filter.
+		want = keptBeside
+	}
+	const merge = "diff3 -m mine base d/f >merged || [ $? = 1 ]; sed -n /^mine/p merged >clean; mv clean d/f"
+	require.Equal(t, want, race(t, "mkdir d; echo first >d/f", "set -m; cp d/f base; sed s/first/mine/ d/f >mine", merge))
+}
+
+func TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile(t *testing.T) {
+	bed, a, _ := pair(t)
+	a.Write("doc", "first")
+	sh(t, a, `cp doc doc.orig`)
+	a.Write("doc", "second")
+	bed.Sync()
+	// The client forgets the programs that have ended once it has met enough others.
+	sh(t, a, `for i in $(seq 300); do (: >>doc.orig); done`)
+	a.Run("evict", "shared/doc").OK()
+	a.Run("pause").OK()
+	sh(t, a, `! cat doc`)
+	a.Run("resume").OK()
+	sh(t, a, `mv doc.orig doc`)
+	require.Len(t, settle(t, bed), 1)
+	require.Equal(t, "first", a.Read("doc"))
 }
 
 func TestAJobThatFoundNothingReplacesNoFileThatCameSince(t *testing.T) {

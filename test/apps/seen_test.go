@@ -93,6 +93,28 @@ func TestAProgramKnowsWhatAChildReadsForIt(t *testing.T) {
 	require.Equal(t, "seven\nsix\nmine", sh(t, b, "zcat f *conflict*"))
 }
 
+func TestAChildReadsForAProgramThatHasManyFilesOpen(t *testing.T) {
+	need(t, "python3")
+	bed, a, b := pair(t)
+	const load, save = `text = subprocess.check_output(["cat", "f"])`, `pathlib.Path("f").write_bytes(text + b"mine\n") and None`
+	colleagueSaves := func(text string) {
+		bed.Sync()
+		sh(t, b, "echo "+text+" >f")
+		bed.Sync()
+	}
+	colleagueSaves("five")
+	program := startSession(t, a, "python3 -iqc 'import os, pathlib, subprocess' 2>/dev/null", `print("answered", flush=True)`)
+	program.do(load + "; held = [os.dup(0) for _ in range(900)]")
+	colleagueSaves("six")
+	program.do(load + ";" + save)
+	require.Len(t, settle(t, bed), 1, "it had read that")
+	colleagueSaves("seven")
+	program.do(save)
+	program.quit("exit()")
+	settle(t, bed)
+	require.Equal(t, "seven\nsix\nmine", sh(t, b, "cat f *conflict*"))
+}
+
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
 	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.

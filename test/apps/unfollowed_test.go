@@ -10,9 +10,8 @@ import (
 
 func TestACopyThatComesBackOutOfSightOverwritesNothingUnread(t *testing.T) {
 	for name, c := range map[string]struct{ before, after string }{
-		"after a header":      {"cp d/f x; echo header >h", "cat h x >d/f"},
-		"by a temporary file": {"cp d/f $OUTSIDE", "cp $OUTSIDE/f new; mv new d/f"},
-		"with a later equal":  {"cp d/f x; sleep 1; echo first | cat >y", "cp x d/f"},
+		"by a second outside": {"cp d/f $OUTSIDE; cp $OUTSIDE/f $OUTSIDE/g", "cp $OUTSIDE/g d/f"},
+		"piped from outside":  {"cp d/f $OUTSIDE", "cat $OUTSIDE/f | sort >d/f"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var fault error
@@ -22,23 +21,4 @@ func TestACopyThatComesBackOutOfSightOverwritesNothingUnread(t *testing.T) {
 			known.Fails(t, "was overwritten", fault)
 		})
 	}
-}
-
-func TestOnesOwnBackupGoesBackThoughAnotherProgramCouldNotReadTheFile(t *testing.T) {
-	bed, a, _ := pair(t)
-	a.Write("doc", "first")
-	sh(t, a, `cp doc doc.orig`)
-	a.Write("doc", "second")
-	bed.Sync()
-	a.Run("evict", "shared/doc").OK()
-	a.Run("pause").OK()
-	sh(t, a, `! cat doc`)
-	a.Run("resume").OK()
-	sh(t, a, `mv doc.orig doc`)
-	bed.Sync()
-	var fault error
-	if a.Read("doc") != "first" {
-		fault = errors.New("it became a conflict copy")
-	}
-	known.Races(t, "a conflict copy", fault)
 }

@@ -110,7 +110,7 @@ func (c *Core) take(e *file, step plan.Step) bool {
 		c.handOver(e)
 		c.leaveCompanions(e)
 		if e.Kind == wire.Kind_FILE && e.Saved != nil && e.Remote.ConflictOf == 0 {
-			c.seen.Relabel(e.id, entry.VersionOf(e.Saved))
+			c.seen.Relabel(c.targetOf(e))
 			c.markAsTheirs(e)
 		}
 		c.noteLink(e, c.seen.LinkLeft)

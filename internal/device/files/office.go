@@ -64,8 +64,8 @@ func (c *Core) openInOffice(e *file) bool {
 // a document first closes the old one. One that still has the old one is taking a backup or a lock.
 func (c *Core) isPartOfOfficeSave(opened *handle, e *file, stale bool) bool {
 	holds := func(h *handle) bool { return h != opened && h.opener == opened.opener && h.writable() }
-	// One that is not stale will let go of the document and open it again, and a revision may arrive in between.
-	begins := !stale && slices.ContainsFunc(opened.node.handles, holds) && c.openInOffice(e)
+	// It will let go of the document and open it again, and a revision may arrive in between. It may then hold that one, unread.
+	begins := slices.ContainsFunc(opened.node.handles, holds) && c.openInOffice(e)
 	if stale {
 		for _, h := range c.handles {
 			begins = begins || holds(h) && h.node.orphan.where() != nil && h.node.orphan.entry == e.id

@@ -88,8 +88,8 @@ func (c *Core) noteFailedRead(h *handle) {
 		if h.node.work != nil || e.Saved == nil || e.Agreed == nil || program.Stale(c.targetOf(e), seen.Replace) {
 			continue
 		}
-		if v := entry.VersionOf(e.Saved); v.Theirs == 0 {
-			c.seen.Relabel(e.id, v)
+		if t := c.targetOf(e); t.Theirs == 0 {
+			c.seen.Relabel(t)
 			c.markAsTheirs(e)
 		}
 		program.FailToRead(c.targetOf(e))
@@ -123,7 +123,10 @@ func (c *Core) takeIn(program *seen.Program, e *file) {
 		return
 	}
 	var drafters seen.Makers
-	content := entry.VersionOf(e.Saved).Content
+	var content seen.Sum
+	if e.Saved.GetContent().GetSize() > 0 { // An empty file holds nobody's text.
+		content = entry.VersionOf(e.Saved).Content
+	}
 	if n := c.byEntry[e.key]; n != nil && n.work != nil { // Its save may be closed, and not yet judged.
 		if drafters = n.work.makers; n.work.author != nil && n.work.Parent == nil {
 			drafters = n.work.author.Join(drafters)
@@ -132,5 +135,5 @@ func (c *Core) takeIn(program *seen.Program, e *file) {
 			content = 0
 		}
 	}
-	program.TakeIn(content, drafters)
+	program.TakeIn(e.id, content, drafters)
 }

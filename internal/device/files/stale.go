@@ -50,18 +50,27 @@ func (c *Core) isOrdinary(e *file) bool {
 // judgeEdit runs with each edit, once the draft is there. It reports whether the draft's parent changed.
 func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 	if !h.wrote {
-		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
+		h.harm, h.overwriting, h.intake = seen.Append, seen.Overwriting{}, seen.Intake{}
 	}
-	begins := change.data != nil && change.offset == 0 && h.harm == seen.Replace && h.overwriting == seen.Overwriting{} // A shell may have emptied it for this command.
+	isNewText := change.data != nil && p != 0 && c.drawsOnNewText(n.work, c.seen.Program(p), h)
 	harm := h.overwriting.Add(seen.Edit{Offset: change.offset, End: change.end, HasData: change.data != nil, Empties: change.empties}, int64(c.savedOf(n).GetContent().GetSize()))
 	isAdopted := n.work.author == nil && n.work.Parent != nil // Whatever it does to an orphan makes a conflict copy, for its next save to continue.
-	if harm <= h.harm && !isAdopted && !begins && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
+	if harm <= h.harm && !isAdopted && (n.work.author == nil || p == 0 || p == n.work.lastWriter && !isNewText) {
 		return false
 	}
 	if r := c.rereadings[h]; p == 0 && r != nil {
 		r.NoteMappedWrite()
 	}
 	return c.judgeWriter(n, cmp.Or(p, h.opener), h, max(harm, h.harm))
+}
+
+// drawsOnNewText reports whether a write draws on other text than the handle's last. A program may open its output before its inputs.
+func (c *Core) drawsOnNewText(w *work, program *seen.Program, h *handle) bool {
+	if h.intake == program.Intake() {
+		return false
+	}
+	h.intake, w.makers = program.Intake(), program.Write(w.makers)
+	return true
 }
 
 func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {

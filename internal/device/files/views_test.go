@@ -321,6 +321,36 @@ func TestARevisionThatArrivesInTheMiddleOfAnOfficeSaveIsNotOverwritten(t *testin
 	})
 }
 
+func TestAnOfficeProgramThatIsSlowToReopenItsStaleSaveOverwritesNothingWithTheNext(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		office := a.as(newEditor())
+		office.write("doc", "5")
+		office.write(".~lock.doc#", "")
+		document := office.open("doc", os.O_RDWR)
+		settle(a, b)
+		b.write("doc", "6")
+		for _, text := range []string{"mine", "more"} {
+			settle(b, a)
+			time.Sleep(time.Minute)
+			office.read("doc") // For a backup.
+			document.close()
+			office.replace("doc", text)
+			time.Sleep(3 * time.Second)
+			document = office.open("doc", os.O_RDWR)
+		}
+		document.close()
+		settle(a, b)
+		require.Equal(t, []string{"6", "more"}, contents(b.tree()))
+
+		time.Sleep(time.Minute)
+		require.Equal(t, "6", office.read("doc"))
+		office.replace("doc", "reloaded")
+		settle(a, b)
+		require.Equal(t, "reloaded", b.read("doc"))
+	})
+}
+
 func TestATemporaryFileDoesNotContinueAConflictCopyMadeAfterItsBirth(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

@@ -176,10 +176,7 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 	return info, true
 }
 
-// maxDescribed bounds the work for a server with thousands of descriptors.
-const maxDescribed = 256
-
-// descriptorsOf only reads links, which asks no file system anything.
+// descriptorsOf only reads links, which asks no file system anything. It reads all, since a child's pipe is among the newest.
 func descriptorsOf(p files.Process) map[int]string {
 	directory, targets := fmt.Sprintf("/proc/%d/fd/", p), map[int]string{}
 	listing, err := os.Open(directory)
@@ -187,7 +184,7 @@ func descriptorsOf(p files.Process) map[int]string {
 		return nil
 	}
 	defer listing.Close()
-	names, _ := listing.Readdirnames(maxDescribed)
+	names, _ := listing.Readdirnames(0)
 	for _, name := range names {
 		number, _ := strconv.Atoi(name)
 		targets[number], _ = os.Readlink(directory + name)

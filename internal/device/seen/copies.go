@@ -116,15 +116,20 @@ func (p *Program) outside() (o Outside) {
 	return o
 }
 
-// noteTrace has p's reading replace its batch's last, and the last copy to the same place.
-// A person who opens the colleague's content on a terminal chooses what replaces it, so that ends all older ones.
-func (p *Program) noteTrace(t Target) {
+// outlets is asked once, since p may close its output before it ends.
+func (p *Program) outlets() *outlets {
 	if p.output == nil {
 		to := p.redirection(standardOutput)
 		isPiped := strings.HasPrefix(to, "pipe:")
 		p.output = &outlets{p.outside(), isPiped, isPiped || strings.HasPrefix(to, "/") && !strings.HasPrefix(to, "/dev/")}
 	}
-	if (p.output.isPiped || p.output.IsHidden) && len(p.input) > 0 {
+	return p.output
+}
+
+// noteTrace has p's reading replace its batch's last, and the last copy to the same place.
+// A person who opens the colleague's content on a terminal chooses what replaces it, so that ends all older ones.
+func (p *Program) noteTrace(t Target) {
+	if (p.outlets().isPiped || p.output.IsHidden) && len(p.input) > 0 {
 		p.table.piped.Add(p.batch(), p.input)
 	}
 	copies := slices.Concat(p.output.To, p.output.Shared)
@@ -141,11 +146,23 @@ func (p *Program) noteTrace(t Target) {
 			traces[i].copies = nil
 		}
 	}
+	p.table.addTrace(t.Path, traces, trace{p, true, copies})
+}
+
+// noteRelay has a filter's output hold what a child has read for it, as that of diff3 does.
+func (l listener) noteRelay(t Target) {
+	if r, _ := l.own(t); r.Source == ByChild && !l.isShell() && !l.info.IsWrapper && l.outlets().isFilter {
+		traces, _ := l.table.traces.Peek(t.Path)
+		l.table.addTrace(t.Path, slices.DeleteFunc(traces, func(old trace) bool { return old.reader == l.Program }), trace{reader: l.Program})
+	}
+}
+
+func (t *Table) addTrace(path uint64, traces []trace, added trace) {
 	if len(traces) >= maxTraces {
-		idle := max(0, slices.IndexFunc(traces, func(old trace) bool { return len(old.copies) == 0 && !old.reader.hasMade }))
+		idle := max(0, slices.IndexFunc(traces, func(old trace) bool { return len(old.copies) == 0 && old.reader.from == nil }))
 		traces = slices.Delete(traces, idle, idle+1)
 	}
-	p.table.traces.Add(t.Path, append(traces, trace{p, true, copies}))
+	t.traces.Add(path, append(traces, added))
 }
 
 // TraceOpen runs before p opens the target. It has p work for the last reader whose outside copy it takes in, so
@@ -161,19 +178,28 @@ func (p *Program) trace(t Target, path func() string, changes bool) {
 		p.source = nil
 	}
 	traces, _ := p.table.traces.Peek(t.Path)
-	if t.Theirs == 0 || !slices.ContainsFunc(traces, func(old trace) bool { return old.isBehind(t) }) || p.Knows(t) {
+	if t.Theirs == 0 || !slices.ContainsFunc(traces, func(old trace) bool { return old.isBehind(t) }) {
+		return
+	}
+	hasBegun := changes && p.hasOnlyTaken(t)
+	if p.Knows(t) && !hasBegun {
 		return
 	}
 	from, names := p.outside().From, strings.Split(path(), "/")
+	isIn := func(old trace, made Makers) bool {
+		return slices.ContainsFunc(made, func(m maker) bool { return old.wentInto(m, t) || old.isAmong(m.from.paths, names) })
+	}
 	for _, informs := range []func(trace) bool{
 		func(old trace) bool { return old.isAmong(from, names) },
-		func(old trace) bool { return changes && slices.ContainsFunc(p.input, old.wentInto) },
+		func(old trace) bool { return changes && isIn(old, p.input) },
 		func(old trace) bool { return changes && old.mayReach(p, from) },
-		func(old trace) bool { return changes && slices.ContainsFunc(p.pipedInput(), old.wentInto) },
+		func(old trace) bool { return changes && isIn(old, p.pipedInput()) },
 	} {
 		for _, old := range slices.Backward(traces) {
 			if informs(old) {
-				p.source = old.reader
+				if p.source = old.reader; hasBegun && old.isBehind(t) {
+					p.Forget(t)
+				}
 				return
 			}
 		}
@@ -194,9 +220,13 @@ func (old trace) isAmong(inputs, names []string) bool {
 	})
 }
 
-func (old trace) wentInto(m maker) bool {
+func (old trace) wentInto(m maker, t Target) bool {
+	if old.reader.identity() == m.identity {
+		known := old.reader.byPath[t.Path]
+		return known == nil || known.first < m.until
+	}
 	output := old.reader.output
-	return old.reader.identity() == m.identity || old.isLast && old.reader.batch() == m.batch && (output.isPiped || output.IsHidden)
+	return old.isLast && old.reader.batch() == m.batch && (output.isPiped || output.IsHidden)
 }
 
 // mayReach is for copies of copies and for pipes, which cannot be followed one by one.

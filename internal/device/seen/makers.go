@@ -1,6 +1,9 @@
 package seen
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Each content that is saved here remembers the programs whose output went into it.
 
@@ -8,16 +11,51 @@ import "slices"
 type maker struct {
 	identity
 	batch
+	from  *sources
+	until int64 // When its part was saved. What it read later is not in that.
 }
+
+// sources is the files outside the mount that a program may have taken in, as it first wrote.
+type sources struct {
+	paths   []string
+	isKnown bool
+}
+
+// product is a content in one file or, with no file, in whichever it was last saved to. Equal bytes may be new work in one file and an old copy in another.
+type product struct {
+	content Sum
+	file    uint64
+}
+
+// Intake stays the same for as long as a program takes in nothing new.
+type Intake struct {
+	identity
+	count uint64
+}
+
+// Intake is what p's next write draws on.
+func (p *Program) Intake() Intake { return Intake{p.identity(), p.intakes} }
 
 // Makers is the first few, each once.
 type Makers []maker
 
 func (m Makers) with(others ...maker) Makers {
 	for _, other := range others {
-		if len(m) < maxTraces && !slices.Contains(m, other) {
+		switch i := slices.IndexFunc(m, func(have maker) bool { return have.identity == other.identity && have.batch == other.batch }); {
+		case i < 0 && len(m) < maxTraces:
 			m = append(slices.Clip(m), other)
+		case i >= 0 && other.until > m[i].until:
+			m = slices.Replace(slices.Clone(m), i, i+1, other)
 		}
+	}
+	return m
+}
+
+// saved ends the part of those that were still writing.
+func (m Makers) saved(now int64) Makers {
+	m = slices.Clone(m)
+	for i := range m {
+		m[i].until = min(m[i].until, now)
 	}
 	return m
 }
@@ -27,36 +65,65 @@ func (p *Program) Join(m Makers) Makers {
 	if p.IsVersionControl() {
 		return m
 	}
-	p.hasMade = true
-	return m.with(maker{p.identity(), p.batch()}).with(p.input...)
+	if p.from == nil {
+		p.from = &sources{}
+	}
+	return m.with(maker{p.identity(), p.batch(), p.from, math.MaxInt64}).with(p.input...)
+}
+
+// Write is Join as p writes, when it is sure to be running. A shell's redirections last for one command only.
+func (p *Program) Write(m Makers) Makers {
+	if m = p.Join(m); p.from != nil && !p.from.isKnown && !p.isShell() {
+		*p.from = sources{p.outside().From, true}
+	}
+	return m
 }
 
 // noteMade records who made a content. A stale save is kept for a person to judge, so it binds nobody.
 func (p *Program) noteMade(replaced, saved Target) {
-	if p.Stale(replaced, Replace) || p.IsVersionControl() {
-		p.table.makers.Remove(saved.Content)
-	} else {
-		p.table.makers.Add(saved.Content, p.Join(nil))
+	var made Makers
+	if !p.Stale(replaced, Replace) {
+		made = p.Join(nil).saved(p.table.now())
 	}
+	p.table.makers.Add(product{saved.Content, saved.File}, &made)
+	p.table.makers.Add(product{saved.Content, 0}, &made)
+}
+
+// makersOf falls back on the content, which may have come to the file by a link or a move.
+func (t *Table) makersOf(content Sum, file uint64) Makers {
+	for _, by := range []uint64{file, 0} {
+		if made, known := t.makers.Peek(product{content, by}); known {
+			return *made
+		}
+	}
+	return nil
 }
 
 // Credit runs after a save that was not stale. It adds those who wrote for its author, and the makers of any content that it only changed.
 func (t *Table) Credit(saved, changed Sum, writers Makers) {
-	authors, _ := t.makers.Peek(saved)
-	earlier, _ := t.makers.Peek(changed)
-	if all := authors.with(earlier...).with(writers...); len(all) > len(authors) {
-		t.makers.Add(saved, all)
+	all := t.makersOf(saved, 0).with(t.makersOf(changed, 0)...).with(writers...).saved(t.now())
+	if made, known := t.makers.Peek(product{saved, 0}); known {
+		*made = all
+	} else {
+		t.makers.Add(product{saved, 0}, &all)
 	}
 }
 
 // TakeIn records that what p writes next may be this content, which it has opened or is moving. What cat or a filter writes is all that it has opened.
 // drafters have changed it since it was saved.
-func (p *Program) TakeIn(content Sum, drafters Makers) {
-	made, _ := p.table.makers.Peek(content)
+func (p *Program) TakeIn(file uint64, content Sum, drafters Makers) {
+	made := p.table.makersOf(content, file)
 	if made = made.with(drafters...); len(p.input) > 0 && !p.isShell() && (p.info.IsViewer || p.output != nil && (p.output.isFilter || p.output.IsHidden)) { // A shell's fork may have become one.
 		made = made.with(p.input...)
 	}
-	p.input = made
+	p.setInput(made)
+}
+
+func (p *Program) setInput(made Makers) {
+	if !slices.Equal(p.input, made) {
+		p.input = made
+		p.intakes++
+	}
 }
 
 // pipedInput returns the makers of what was last piped in p's batch, if that may have reached p, and in those that made its input.

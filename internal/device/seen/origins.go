@@ -1,6 +1,10 @@
 package seen
 
-import "cmp"
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
 
 // Whose content a file is built on usually passes from each save to the next. These keep it true where it cannot.
 
@@ -56,7 +60,7 @@ func (p *Program) Succeeds(t Target, isUnsent bool) Sum {
 		return 0
 	}
 	label := (t.Content + theirs) | 1
-	p.table.relabel(t.File, t.Version, label)
+	p.table.relabel(t, label)
 	t.Theirs = label
 	for _, q := range p.table.programs {
 		if d := q.byPath[t.Path]; d != nil && d.File != t.File && d.covers(Version{theirs, theirs}, Replace) {
@@ -83,16 +87,21 @@ func (p *Program) missed(t Target) Sum {
 }
 
 // Relabel hears that a file's content is about to count as a colleague's, since they have moved it.
-// That is for those who know another file by its new path. Whoever could replace this one still can.
-func (t *Table) Relabel(file uint64, v Version) {
-	if v.Theirs != v.Content {
-		t.relabel(file, v, v.Content)
+// That is for those who know another file by its new path. Whoever could replace this one still can, as can the text of a reader that has ended.
+func (t *Table) Relabel(target Target) {
+	if target.Theirs != target.Content {
+		t.relabel(target, target.Content)
 	}
 }
 
-func (t *Table) relabel(file uint64, v Version, theirs Sum) {
-	for _, p := range t.programs {
-		if d := p.byFile[file]; d != nil && (v.Theirs == 0 || d.covers(v, Replace)) {
+func (t *Table) relabel(target Target, theirs Sum) {
+	programs := slices.Collect(maps.Values(t.programs))
+	traces, _ := t.traces.Peek(target.Path)
+	for _, old := range traces {
+		programs = append(programs, old.reader)
+	}
+	for _, p := range programs {
+		if d := p.byFile[target.File]; d != nil && d.Theirs != theirs && (target.Theirs == 0 || d.covers(target.Version, Replace)) {
 			d.Theirs = theirs
 			t.log(p.recordEntry(d))
 		}

@@ -23,9 +23,10 @@ type Program struct {
 	lastRead *Rereading // See Program.BeginChange.
 	isSketch bool       // It was described for a lookup.
 
-	output    *outlets // Nil until it reads.
-	input     Makers   // Of the last file that it took in.
-	hasMade   bool
+	output    *outlets         // Nil until it reads.
+	input     Makers           // Of the last file that it took in.
+	intakes   uint64           // How often that has changed.
+	from      *sources         // Nil until it has made anything.
 	source    *Program         // The reader that its latest change draws on. See Program.TraceChange.
 	descended map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
 
@@ -119,7 +120,7 @@ func (p *Program) Read(t Target) {
 	p.noteTrace(t)
 	for _, l := range p.listeners() {
 		if l.substitutes && len(p.input) > 0 {
-			l.input = p.input
+			l.setInput(p.input)
 		}
 		switch old, knows := l.own(t); {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
@@ -129,6 +130,7 @@ func (p *Program) Read(t Target) {
 		case knows && old.Source == ByChild && !l.isGuess:
 			l.put(t, recordOf(t, old.Source))
 		}
+		l.noteRelay(t)
 	}
 }
 
@@ -200,6 +202,12 @@ func (p *Program) Take(t Target) {
 	} else if informant != nil && informant.byPath[t.Path] == nil {
 		informant.put(t, r)
 	}
+}
+
+// hasOnlyTaken reports whether p knows the target from Take alone, which says nothing of where its text comes from.
+func (p *Program) hasOnlyTaken(t Target) bool {
+	r, knows := p.own(t)
+	return knows && r == Record{Path: t.Path, File: t.File, Version: t.Version}
 }
 
 // Refill runs as p writes over a target on which it is current. If p has just moved or deleted that file, its history has stayed

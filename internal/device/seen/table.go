@@ -60,14 +60,14 @@ type Table struct {
 
 	programs  map[Process]*Program
 	pruneAt   int
-	searching bool                            // See searcher.
-	ownSaves  *simplelru.LRU[uint64, Version] // By file.
-	ways      *simplelru.LRU[uint64, []Way]   // By the path that they lead to.
-	misses    *simplelru.LRU[uint64, []*miss] // By path.
-	traces    *simplelru.LRU[uint64, []trace] // By path, oldest first.
-	makers    *simplelru.LRU[Sum, Makers]     // The last first.
-	piped     *simplelru.LRU[batch, Makers]   // Of the last file that went into one of its pipes.
-	left      *simplelru.LRU[uint64, origin]  // By path, and by file.
+	searching bool                             // See searcher.
+	ownSaves  *simplelru.LRU[uint64, Version]  // By file.
+	ways      *simplelru.LRU[uint64, []Way]    // By the path that they lead to.
+	misses    *simplelru.LRU[uint64, []*miss]  // By path.
+	traces    *simplelru.LRU[uint64, []trace]  // By path, oldest first.
+	makers    *simplelru.LRU[product, *Makers] // The last first.
+	piped     *simplelru.LRU[batch, Makers]    // Of the last file that went into one of its pipes.
+	left      *simplelru.LRU[uint64, origin]   // By path, and by file.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -76,7 +76,7 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
 	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
-	makers, _ := simplelru.NewLRU[Sum, Makers](maxTracedPaths, nil)
+	makers, _ := simplelru.NewLRU[product, *Makers](2*maxTracedPaths, nil)
 	piped, _ := simplelru.NewLRU[batch, Makers](maxTracedPaths, nil)
 	left, _ := simplelru.NewLRU[uint64, origin](2*maxOwnSaves, nil)
 	return &Table{
