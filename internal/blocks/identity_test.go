@@ -82,3 +82,27 @@ func TestARestoredClusterTakesAnUnlabelledDiskOfTheLostOne(t *testing.T) {
 	c.start(n)
 	c.awaitReady(n)
 }
+
+func TestADiskOfALaterRestoreIsRefusedAndOneOfAnEarlierIsTaken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.meta.edit(func(m *wire.ClusterMap) {
+		m.Restore, m.Servers[1].PublicKey = &wire.Restore{Number: 7}, []byte("rehearsed")
+	})
+	c.save(10, 100)
+	c.eventually("repair has settled", c.settled)
+	n := c.nodes[0]
+	n.stop()
+	c.meta.edit(func(m *wire.ClusterMap) { m.Restore, m.Servers[1].PublicKey = nil, []byte("real") })
+	server, err := open(Config{
+		Name: n.Name, FS: n.disk.Boot(), IndexFS: n.index, Dialer: c.trust.Dialer(identity.Block, n.Name), Logger: slog.New(slog.DiscardHandler),
+	}, c.meta)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.ErrorContains(t, server.Run(ctx), "belongs to another cluster")
+
+	c.meta.edit(func(m *wire.ClusterMap) { m.Restore = &wire.Restore{Number: 8} })
+	c.start(n)
+	c.awaitReady(n)
+}

@@ -54,17 +54,22 @@ func (s *Server) checkLabel() (labelled bool, _ error) {
 }
 
 // adopt labels a disk, unless the last map that it knew shows that it is another cluster's.
-func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap) error {
-	if !mayList(last, s.cfg.Dialer.Credentials.Peer().Key) {
+// A later restore, such as a rehearsal, is another: it has the same label, but no delete here could pass its stamps.
+func (s *Server) adopt(ctx context.Context, last *wire.ClusterMap, labelled bool) error {
+	if (!labelled || last.GetRestore() != nil) && !mayList(last, s.cfg.Dialer.Credentials.Peer().Key) {
 		for s.meta.Map() == nil {
 			if !clock.Sleep(ctx, mapPause) {
 				return nil
 			}
 		}
 		now := s.meta.Map()
-		if !slices.ContainsFunc(now.KeysSoFar(), func(key []byte) bool { return mayList(last, key) }) {
+		related := labelled || slices.ContainsFunc(now.KeysSoFar(), func(key []byte) bool { return mayList(last, key) })
+		if !related || last.Restore.GetNumber() > now.Restore.GetNumber() {
 			return s.errForeign()
 		}
+	}
+	if labelled {
+		return nil
 	}
 	if err := s.writeLabel(); err != nil { // A full disk must still serve.
 		s.cfg.Logger.Warn("cannot record which cluster this disk belongs to", "error", err)

@@ -143,10 +143,8 @@ func (s *Server) runSession(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if !labelled {
-		if err := s.adopt(ctx, repairer.LastMap()); err != nil || ctx.Err() != nil {
-			return err
-		}
+	if err := s.adopt(ctx, repairer.LastMap(), labelled); err != nil || ctx.Err() != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	current := &session{store: store, repairer: repairer, ctx: ctx, missing: missing{rounds: map[wire.BlockKey]int{}}}

@@ -53,9 +53,18 @@ type Dropped struct {
 	collect.Report
 }
 
-// DropHistory ends, for good, every revision that has been replaced or deleted, and collects
-// the folder's garbage. If empty is set, it first deletes every file.
-func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, empty bool) (done Dropped, err error) {
+// Head returns the position of a folder's last revision.
+func (a *Admin) Head(ctx context.Context, folder *wire.Folder) (uint64, error) {
+	heads, err := a.Meta.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{folder.Id}})
+	if err != nil {
+		return 0, err
+	}
+	return heads.Heads[0].GetSeq(), nil
+}
+
+// DropHistory ends, for good, every revision that had been replaced or deleted by a position, and collects the folder's
+// garbage. If empty is set, it first deletes every file that has not changed since, and drops all history.
+func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, through uint64, empty bool) (done Dropped, err error) {
 	action := fmt.Sprintf("drop the history of %q", folder.Name)
 	if empty {
 		action = fmt.Sprintf("empty %q and drop its history", folder.Name)
@@ -66,11 +75,13 @@ func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, empty bool
 			return "", err
 		}
 		if empty {
-			if err := a.deleteAll(ctx, folder.Id, &done); err != nil {
+			if err := a.deleteAll(ctx, folder.Id, through, &done); err != nil {
+				return "", err
+			} else if through, err = a.Head(ctx, folder); err != nil {
 				return "", err
 			}
 		}
-		if done.DroppedBytes, err = a.dropReplaced(ctx, folder); err != nil {
+		if done.DroppedBytes, err = a.dropReplaced(ctx, folder, through); err != nil {
 			return "", err
 		}
 		return fmt.Sprintf(": %d files and directories deleted, %s dropped", done.Deleted, humanize.IBytes(done.DroppedBytes)), nil
@@ -86,14 +97,13 @@ func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, empty bool
 }
 
 // dropReplaced returns by how much the folder shrank, which is less than was dropped if others saved meanwhile.
-func (a *Admin) dropReplaced(ctx context.Context, folder *wire.Folder) (uint64, error) {
-	heads, err := a.Meta.Heads(ctx, &wire.HeadsRequest{Folders: []uint64{folder.Id}})
-	if err != nil || heads.Heads[0].GetSeq() == 0 {
-		return 0, err
+func (a *Admin) dropReplaced(ctx context.Context, folder *wire.Folder, through uint64) (uint64, error) {
+	if through == 0 {
+		return 0, nil
 	}
 	before, err := a.Usage(ctx, folder)
 	if err == nil {
-		err = a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, DropThrough: heads.Heads[0].Seq})
+		err = a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, DropThrough: through})
 	}
 	if err != nil {
 		return 0, err
@@ -105,8 +115,8 @@ func (a *Admin) dropReplaced(ctx context.Context, folder *wire.Folder) (uint64, 
 	return before[0].StoredBytes - min(before[0].StoredBytes, after[0].StoredBytes), nil
 }
 
-// deleteAll commits ordinary deletions, so whatever is saved meanwhile stays.
-func (a *Admin) deleteAll(ctx context.Context, folder uint64, done *Dropped) error {
+// deleteAll commits ordinary deletions, so whatever is saved after a position stays.
+func (a *Admin) deleteAll(ctx context.Context, folder, through uint64, done *Dropped) error {
 	directories := map[uint64]*wire.Revision{}
 	for request := (&wire.SnapshotRequest{Folder: folder}); ; {
 		page, err := a.Meta.Snapshot(ctx, request)
@@ -115,9 +125,12 @@ func (a *Admin) deleteAll(ctx context.Context, folder uint64, done *Dropped) err
 		}
 		var files []*wire.Revision
 		for _, r := range page.Revisions {
-			if r.Kind == wire.Kind_DIRECTORY {
+			switch {
+			case r.Seq > through:
+				done.Left++
+			case r.Kind == wire.Kind_DIRECTORY:
 				directories[r.File] = r
-			} else {
+			default:
 				files = append(files, r)
 			}
 		}

@@ -68,8 +68,8 @@ func (s *Server) submit(calls []commitCall, ended func()) {
 // compose fills in one shard's command, and encodes it.
 func (s *Server) compose(command *wire.ShardCommand, calls []commitCall) []byte {
 	shard := calls[0].Shard
-	command.Format, command.TimeNs = s.commandFormat(shard), s.commitTime().UnixNano()
-	command.Reign, command.Era = s.reignOf(shard, command.Format), s.host.Era(shard)
+	s.stamp(shard, command)
+	command.TimeNs = s.commitTime().UnixNano()
 	for _, call := range calls {
 		command.Commits = append(command.Commits, call.Commits...)
 	}

@@ -75,9 +75,14 @@ func (s *Server) command(ctx context.Context, shard uint32, command *wire.ShardC
 	if shard == wire.ControlGroup {
 		return nil, errNotAShard
 	}
-	command.Format = s.commandFormat(shard)
-	command.Reign = s.reignOf(shard, command.Format)
+	s.stamp(shard, command)
 	return propose[folder.Result](ctx, s, shard, command)
+}
+
+// stamp fills in what every command says of its leader.
+func (s *Server) stamp(shard uint32, command *wire.ShardCommand) {
+	command.Format, command.Era = s.commandFormat(shard), s.host.Era(shard)
+	command.Reign, command.EraEndsLocks = s.reignOf(shard, command.Format), command.Era != 0
 }
 
 func readShard[Reply any](ctx context.Context, s *Server, shard uint32, read func(kv.Reader) (Reply, error)) (none Reply, _ error) {

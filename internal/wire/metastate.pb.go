@@ -41,7 +41,8 @@ type ShardCommand struct {
 	Usage          *UsageCommand          `protobuf:"bytes,40,opt,name=usage,proto3" json:"usage,omitempty"`
 	Lock           *LockRequest           `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
-	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"` // With commits: that of the group's log. Each recovery begins a later one.
+	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
+	EraEndsLocks   bool                   `protobuf:"varint,91,opt,name=era_ends_locks,json=eraEndsLocks,proto3" json:"era_ends_locks,omitempty"` // Set with every era, but for the first logs of format 5.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *ShardCommand) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *ShardCommand) GetEraEndsLocks() bool {
+	if x != nil {
+		return x.EraEndsLocks
+	}
+	return false
 }
 
 // Scouting saves replicas lookups that the leader has already made. It never
@@ -1269,7 +1277,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\x81\x04\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1290,7 +1298,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05usage\x18( \x01(\v2\x13.vouch.UsageCommandR\x05usage\x12&\n" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
-	"\x03era\x18Z \x01(\x04R\x03era\"\xa5\x01\n" +
+	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
+	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\"\xa5\x01\n" +
 	"\bScouting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\fR\x06absent\x12+\n" +

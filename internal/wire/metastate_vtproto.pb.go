@@ -40,6 +40,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Lock = m.Lock.CloneVT()
 	r.Brake = m.Brake.CloneVT()
 	r.Era = m.Era
+	r.EraEndsLocks = m.EraEndsLocks
 	if rhs := m.Commits; rhs != nil {
 		tmpContainer := make([]*ShardCommit, len(rhs))
 		for k, v := range rhs {
@@ -441,6 +442,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 		return false
 	}
 	if this.Era != that.Era {
+		return false
+	}
+	if this.EraEndsLocks != that.EraEndsLocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -954,6 +958,18 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EraEndsLocks {
+		i--
+		if m.EraEndsLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -2181,6 +2197,9 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.EraEndsLocks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2983,6 +3002,26 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraEndsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraEndsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6134,6 +6173,26 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraEndsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraEndsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

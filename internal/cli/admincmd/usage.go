@@ -101,8 +101,11 @@ func dropping(empty bool, cmd *cobra.Command) *cobra.Command {
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
 		var folder *wire.Folder
 		var before []usage.Folder
+		var shown uint64 // The figures cover all up to this position.
 		if err := promptly(ctx, func(ctx context.Context) (err error) {
-			if folder, err = admin.Meta.Folder(ctx, args[0]); err == nil {
+			if folder, err = admin.Meta.Folder(ctx, args[0]); err != nil {
+				return err
+			} else if shown, err = admin.Head(ctx, folder); err == nil {
 				before, err = admin.Usage(ctx, folder)
 			}
 			return err
@@ -113,7 +116,14 @@ func dropping(empty bool, cmd *cobra.Command) *cobra.Command {
 			return errors.New("nothing was changed: answer yes, or add --yes")
 		}
 		defer showElapsed(cmd, "Dropping")()
-		done, err := admin.DropHistory(ctx, folder, empty)
+		if empty && !*yes { // History is dropped from its beginning, so what came meanwhile would go with the deletions that follow it.
+			if now, err := admin.Head(ctx, folder); err != nil {
+				return err
+			} else if now != shown {
+				return errors.New("nothing was changed, because something was saved in the folder while the question waited: run it again, or add --yes")
+			}
+		}
+		done, err := admin.DropHistory(ctx, folder, shown, empty)
 		if err != nil {
 			return err
 		}

@@ -86,11 +86,6 @@ func (f *folder) noteFork(revision *wire.Revision) {
 	}
 }
 
-// awaitsRestore reports a restore, and not just a recovery, that a folder has yet to follow.
-func (c *Core) awaitsRestore(f *folder) bool {
-	return f.restored != c.knownRestore(f) && !slices.Contains(f.recoveries, c.knownRestore(f))
-}
-
 // hasDiverged judges a snapshot before any of it is applied. A position that has expired is lost if the histories
 // part before it, or after a restore by a release that recorded no forks. Otherwise every page is read for a contradiction.
 func (c *Core) hasDiverged(f *folder, parting uint64, first *wire.SnapshotReply, next snapshotPages) (diverged bool, _ error) {
@@ -98,7 +93,7 @@ func (c *Core) hasDiverged(f *folder, parting uint64, first *wire.SnapshotReply,
 	var restored bool
 	c.locked(func() {
 		cursor, known, diverged = f.Cursor, cmp.Or(f.Cursor, f.Taking), f.RolledBack
-		restored = c.awaitsRestore(f)
+		restored = f.restored != c.knownRestore(f) && !slices.Contains(f.recoveries, c.knownRestore(f))
 	})
 	if diverged {
 		return true, nil

@@ -142,7 +142,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		across.from, across.followed = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks)
 		if diverged && across.parting != 0 {
 			c.abandonHistory(f)
-		} else if diverged && !f.RolledBack && !c.awaitsRestore(f) {
+		} else if diverged && !f.RolledBack && f.restored == c.knownRestore(f) {
 			c.noteRollback(f)
 		}
 		c.beginSnapshot(f, cursor, diverged)

@@ -36,7 +36,7 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	}
 	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
 	s.State.RunningNs = max(s.State.RunningNs, command.RunningNs)
-	s.enterEra(command.Era)
+	s.enterEra(command)
 	for _, commit := range command.Commits {
 		s.Replies = append(s.Replies, s.commit(commit, command.TimeNs))
 	}

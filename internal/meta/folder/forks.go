@@ -13,11 +13,15 @@ import (
 
 const forkFormat = 5
 
-// enterEra comes before a command's commits.
-func (s shard) enterEra(era uint64) {
-	if s.format >= forkFormat && era > s.State.Era {
-		s.State.Era, s.State.Fork = era, era
-		kv.Save(s.tx, kv.Table(shardTag), s.State)
+// enterEra comes before all else in a command. Locks end as in a restore: see withoutLocks.
+func (s shard) enterEra(command *wire.ShardCommand) {
+	if s.format < forkFormat || command.Era <= s.State.Era {
+		return
+	}
+	s.State.Era, s.State.Fork = command.Era, command.Era
+	kv.Save(s.tx, kv.Table(shardTag), s.State)
+	if command.EraEndsLocks {
+		s.endEveryLock()
 	}
 }
 

@@ -36,3 +36,17 @@ func TestAFolderRecordsWhereEachRecoveryWentOn(t *testing.T) {
 	m.Fork(8)
 	require.Equal(t, [][2]uint64{{7, 1}, {8, 3}}, forks())
 }
+
+func TestARecoveryEndsEveryLockOnce(t *testing.T) {
+	w := lockedWorld(t)
+	w.lock("dev2", "b")
+	w.Apply(&wire.ShardCommand{Era: 1})
+	require.Len(t, w.locks(), 2, "an earlier log must replay the same")
+	news := w.Apply(&wire.ShardCommand{Era: 2, EraEndsLocks: true}).Commits
+	require.Empty(t, w.locks())
+	require.Len(t, news, 1)
+	require.Len(t, news[0].Locks.Ended, 2)
+	w.lock("dev2", "d/e/a")
+	w.Apply(&wire.ShardCommand{Era: 2, EraEndsLocks: true})
+	require.Equal(t, map[string]string{"d/e/a": "dev2"}, w.locks())
+}

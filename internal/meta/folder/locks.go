@@ -75,6 +75,19 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	s.Commits = append(s.Commits, &wire.FolderCommit{Folder: w.id, Locks: s.Lock.News})
 }
 
+func (s shard) endEveryLock() {
+	holders := loadAll[wire.LockHolder](s.tx, kv.Table(holderTag))
+	for _, holder := range slices.CompactFunc(holders, func(a, b *wire.LockHolder) bool { return a.Folder == b.Folder }) {
+		v := view{s.tx, holder.Folder}
+		w := &writer{view: v, tx: s.tx, format: s.format, folder: v.state()}
+		for _, lock := range loadAll[wire.Lock](w, w.table(lockTag)) {
+			w.endLock(lock)
+		}
+		s.Commits = append(s.Commits, &wire.FolderCommit{Folder: w.id, Locks: w.lockNews()})
+		kv.Save(w.tx, w.table(folderTag), w.folder)
+	}
+}
+
 // take gives even a lock that its device holds a new id, so that no release which is still on its way can end it.
 func (w *writer) take(file uint64, automatic bool) (_ *wire.Lock, seq uint64, _ error) {
 	head := w.head(file)
