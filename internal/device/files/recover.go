@@ -90,8 +90,13 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		c.noteOrder()
 		slices.SortFunc(c.unapplied, func(a, b *tracked) int { return cmp.Compare(order[a.version.ID()], order[b.version.ID()]) })
 	})
-	for n, found := range r.drafts {
-		c.recoverDraft(n, found)
+	// Sealed ones go first: they have no draft, and judging a database takes in its journals.
+	for _, sealed := range []bool{true, false} {
+		for n, found := range r.drafts {
+			if (found.Version != nil) == sealed {
+				c.recoverDraft(n, found)
+			}
+		}
 	}
 	inChunks(c, unsettled, func(k key) { c.revisit(c.get(k)) })
 	// Files that have yet to arrive may be a whole folder, and nothing here depends on them.
