@@ -63,8 +63,8 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallQuarantine, func(context.Context, local.None, *local.Stream) ([]quarantine.Item, error) {
 		return d.Quarantine().List()
 	})
-	query(d, mux, CallOccupant, func(_ context.Context, path string, _ *local.Stream) (report.Occupant, error) {
-		return d.core.Occupant(path), nil
+	query(d, mux, CallOccupant, func(ctx context.Context, path string, _ *local.Stream) (report.Occupant, error) {
+		return d.occupant(ctx, path), nil
 	})
 	CallLimits.Handle(mux, func(_ context.Context, limits Limits, _ *local.Stream) (Limits, error) {
 		return d.SetLimits(limits)

@@ -22,6 +22,9 @@ func TestQuarantineRestoresOverNothingThatWouldBeLostOrMissed(t *testing.T) {
 	a.Write("my.key", "a week of work")
 	b.Write("later", "unread")
 	bed.Sync()
+	bed.Shutdown("dev1")
+	bed.Restart("dev1")
+	bed.Sync()
 
 	a.Run("quarantine", "restore", ids["shared/my.key"]).Fails(1, "no history")
 	a.Run("quarantine", "restore", ids["shared/later"]).Fails(1, "dev2 has saved")

@@ -228,8 +228,8 @@ func (c *Core) Occupant(path string) (o report.Occupant) {
 	if err != nil || e.Kind != wire.Kind_FILE {
 		return o
 	}
-	if o.OnlyHere = e.Saved != nil && (e.Ignored || e.Refused != ""); e.Alive() && e.Remote.Device != c.cfg.Device {
-		o.Author, o.Time = e.Remote.Device, time.Unix(0, e.Remote.TimeNs)
+	if o.OnlyHere = e.Saved != nil && (e.Ignored || e.Refused != ""); e.Saved.GetForeign() {
+		o.Author, o.Time = "a colleague", time.Unix(0, e.Saved.ArrivedNs)
 	}
 	return o
 }
