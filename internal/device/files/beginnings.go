@@ -1,7 +1,11 @@
 package files
 
 import (
+	"bytes"
+
+	"vouch/internal/device/entry"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
 
@@ -25,7 +29,12 @@ func noteBeginning(e *file) {
 
 // putsDraftInPlace reports the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
 func putsDraftInPlace(e *file, to *wire.Place) bool {
-	return e.Agreed != nil && e.Draft != nil && settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(to.Name))
+	if e.Agreed == nil || e.Draft == nil || settle.IsTemporary(string(to.Name)) || entry.VersionOf(e.Saved).Theirs != 0 {
+		return false
+	}
+	// What was sent is deleted for everyone, so it must have been written under a name that plainly led to this one.
+	sent := e.Agreed.Place.Name
+	return settle.IsTemporary(string(sent)) && (sharing.IsWorkingName(string(sent), false) || bytes.Contains(sent, to.Name))
 }
 
 // dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.

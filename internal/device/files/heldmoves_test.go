@@ -1,7 +1,9 @@
 package files_test
 
 import (
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -102,6 +104,26 @@ func TestATemporaryFileThatIsRenamedBeforeItsWriterDiesShowsNoBeginning(t *testi
 			require.Equal(t, tree{"doc": "good"}, b.tree())
 			require.NoError(t, a.Discard("shared/"+name))
 			require.Equal(t, tree{"doc": "good"}, requireSame(a, b))
+		})
+	}
+}
+
+func TestAGoodFileOutlastsAHeldEditUnderANameThatLooksTemporary(t *testing.T) {
+	for _, c := range []struct{ first, steps, edited string }{
+		{"doc", "mv doc doc.part", "doc.part"},
+		{"temp_june.csv", "s", "temp_june.csv"},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			a.write(c.first, "good")
+			a.wait()
+			a.play(c.steps)
+			a.program().open(c.edited, os.O_WRONLY).atEnd().write(", half").closeAndExit(1)
+			a.rename(c.edited, "doc")
+			settle(a, b)
+			require.Equal(t, []string{"good"}, slices.Collect(maps.Values(b.tree())), c)
+			require.NoError(t, a.Discard("shared/doc"))
+			require.Equal(t, tree{"doc": "good"}, requireSame(a, b), c)
 		})
 	}
 }
