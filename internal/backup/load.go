@@ -152,6 +152,9 @@ func nextChunk(next func() (pages.Entry, bool)) (_ *wire.RaftSnapshotChunk, err 
 	return chunk, nil
 }
 
+// namedGaps is how many of a batch's missing blocks the servers hear of.
+const namedGaps = 16
+
 // loadBlocks sends those of one folder's blocks that the servers lack.
 func (s store) loadBlocks(ctx context.Context, cluster Cluster, keys []wire.BlockKey, epoch uint64, progress *Progress) (lacking uint64, _ error) {
 	id, hashes := keys[0].Folder, make([]wire.Hash, len(keys))
@@ -167,7 +170,9 @@ func (s store) loadBlocks(ctx context.Context, cluster Cluster, keys []wire.Bloc
 	for i, hash := range missing {
 		switch data, err := s.Read(wire.BlockKey{Folder: id, Hash: hash}); {
 		case isDamage(err):
-			lacking++
+			if lacking++; lacking <= namedGaps {
+				_, _ = cluster.Blocks.Get(ctx, id, hash) // A block that a read has missed counts as lost.
+			}
 		case err != nil:
 			return 0, permanent{err}
 		default:

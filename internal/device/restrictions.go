@@ -10,7 +10,10 @@ import (
 	"vouch/internal/wire"
 )
 
-const restrictionsFile = "restrictions"
+const (
+	restrictionsFile = "restrictions"
+	earlierLists     = 4
+)
 
 // restrictions is a syncer.Restrictions in the state directory. Its signature exposes rot, and colleagues keep the same.
 type restrictions struct {
@@ -32,7 +35,13 @@ func loadRestrictions(state string, log *slog.Logger) *restrictions {
 func (r *restrictions) Kept() *wire.SignedRestrictions { return r.kept.Load() }
 
 func (r *restrictions) Keep(latest *wire.SignedRestrictions) {
-	if r.kept.Swap(latest.CloneVT()).EqualVT(latest) && !r.unsaved {
+	before := r.kept.Load().CloneVT()
+	latest = latest.CloneVT()
+	if latest.Earlier = before.Earlier; before.Restored != latest.Restored && len(before.Restrictions) > 0 {
+		before.Earlier, latest.Earlier = nil, append(latest.Earlier, before)
+		latest.Earlier = latest.Earlier[max(0, len(latest.Earlier)-earlierLists):]
+	}
+	if r.kept.Swap(latest).EqualVT(latest) && !r.unsaved {
 		return
 	}
 	data, _ := latest.MarshalVT() // It cannot fail.

@@ -48,7 +48,20 @@ func (s *Server) heads(ctx context.Context, c *session, request *wire.HeadsReque
 			return nil, err
 		}
 	}
-	return s.meta.Heads(ctx, request)
+	if len(request.Blocks) == 0 {
+		return s.meta.Heads(ctx, request)
+	} else if len(request.Folders) != 1 || len(request.Blocks)%wire.HashSize != 0 {
+		return nil, rpc.Errorf(rpc.Invalid, "want whole hashes of one folder's blocks")
+	}
+	lacking, err := s.blocks.Present(ctx, request.Folders[0], 0, wire.SplitHashes(request.Blocks))
+	if err != nil {
+		return nil, err
+	}
+	reply, err := s.meta.Heads(ctx, &wire.HeadsRequest{Folders: request.Folders})
+	if err == nil {
+		reply.Lacking = wire.JoinHashes(lacking)
+	}
+	return reply, err
 }
 
 func (s *Server) report(ctx context.Context, c *session, report *wire.IncidentReport) (*wire.Empty, error) {

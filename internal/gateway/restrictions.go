@@ -29,22 +29,35 @@ func (c *session) takeBackRestrictions(ctx context.Context, of *uint64, signatur
 	restored := a.restrictions.GetRestored()
 	if of != nil && a.restrictions != nil && (*of != restored || !bytes.Equal(signature, a.restrictions.Signature)) {
 		kept, err := wire.DeviceRestrictions.Do(ctx, c.conn, &wire.Empty{})
-		if err == nil && len(kept.Restrictions) > 0 {
-			kept.Keeper = c.device.peer.Name
-			if err = s.meta.Reimpose(ctx, kept); err == nil {
-				c.device.changes.Add(1) // The watch may be a moment behind.
-				s.refresh(c.device)
-			}
+		if err == nil {
+			err = c.reimpose(ctx, kept, *of != restored)
 		}
-		if rpc.CodeOf(err) == rpc.Invalid { // An older device has none, and damaged ones will never do.
-			s.log.Debug("no restrictions were taken from a device", "device", c.device.peer.Name, "error", err)
-		} else if err != nil {
+		if err != nil && rpc.CodeOf(err) != rpc.Invalid { // An older device has none.
 			return err
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.handedBack = handedBack{restored: restored}
+	return nil
+}
+
+// reimpose goes from the newest list to the oldest, so that nothing which was lifted holds for a moment.
+func (c *session) reimpose(ctx context.Context, kept *wire.SignedRestrictions, earlierToo bool) error {
+	const mostLists = 8
+	lists := []*wire.SignedRestrictions{kept}
+	if earlierToo {
+		lists = slices.Concat(kept.Earlier[max(0, len(kept.Earlier)-mostLists):], lists)
+	}
+	for _, list := range slices.Backward(lists) {
+		if list.Keeper, list.Earlier = c.device.peer.Name, nil; len(list.Restrictions) == 0 {
+			continue
+		} else if err := c.server.meta.Reimpose(ctx, list); err != nil && rpc.CodeOf(err) != rpc.Invalid { // A damaged one will never do.
+			return err
+		}
+	}
+	c.device.changes.Add(1) // The watch may be a moment behind.
+	c.server.refresh(c.device)
 	return nil
 }
 

@@ -55,11 +55,17 @@ func (c *Client) SnapshotPage(ctx context.Context, request *wire.SnapshotRequest
 
 // Heads returns, for each folder, a position that covers every commit acknowledged so far.
 func (c *Client) Heads(ctx context.Context, folders []uint64) ([]*wire.Cursor, error) {
-	reply, err := call(ctx, c, wire.GatewayHeads, &wire.HeadsRequest{Folders: folders})
-	if err == nil && len(reply.Heads) != len(folders) {
-		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d folders with %d positions", len(folders), len(reply.Heads))
-	}
+	reply, err := c.AskHeads(ctx, &wire.HeadsRequest{Folders: folders})
 	return reply.GetHeads(), err
+}
+
+// AskHeads is Heads with the whole request and reply.
+func (c *Client) AskHeads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
+	reply, err := call(ctx, c, wire.GatewayHeads, request)
+	if err == nil && len(reply.Heads) != len(request.Folders) {
+		return nil, rpc.Errorf(rpc.Invalid, "the gateway answered %d folders with %d positions", len(request.Folders), len(reply.Heads))
+	}
+	return reply, err
 }
 
 // History returns every page of an answer, joined.

@@ -1171,11 +1171,14 @@ func (x *Restrictions) GetHearsay() bool {
 
 // SignedRestrictions is what a device keeps for the cluster, and hands back after a restore or a recovery.
 type SignedRestrictions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Restored      uint64                 `protobuf:"varint,1,opt,name=restored,proto3" json:"restored,omitempty"`        // As in Grant.
-	Restrictions  []byte                 `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"` // An encoded Restrictions: the device's own, and those in its folders.
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`       // The authority's, of those bytes, unless there are none.
-	Keeper        string                 `protobuf:"bytes,4,opt,name=keeper,proto3" json:"keeper,omitempty"`             // The device, as the gateway that takes them back knows it.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Restored     uint64                 `protobuf:"varint,1,opt,name=restored,proto3" json:"restored,omitempty"`        // As in Grant.
+	Restrictions []byte                 `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"` // An encoded Restrictions: the device's own, and those in its folders.
+	Signature    []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`       // The authority's, of those bytes, unless there are none.
+	Keeper       string                 `protobuf:"bytes,4,opt,name=keeper,proto3" json:"keeper,omitempty"`             // The device, as the gateway that takes them back knows it.
+	// On a device: its last lists from before the servers went back. A restored cluster
+	// drops decisions on devices and folders that it lacks, and a later backup may have those.
+	Earlier       []*SignedRestrictions `protobuf:"bytes,5,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,6 +1239,13 @@ func (x *SignedRestrictions) GetKeeper() string {
 		return x.Keeper
 	}
 	return ""
+}
+
+func (x *SignedRestrictions) GetEarlier() []*SignedRestrictions {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // MemberCount is how many members a folder has, up to 1,000.
@@ -3498,12 +3508,13 @@ const file_control_proto_rawDesc = "" +
 	"\fRestrictions\x12$\n" +
 	"\x03all\x18\x01 \x03(\v2\x12.vouch.RestrictionR\x03all\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\tR\x06keeper\x12\x18\n" +
-	"\ahearsay\x18\x03 \x01(\bR\ahearsay\"\x8a\x01\n" +
+	"\ahearsay\x18\x03 \x01(\bR\ahearsay\"\xbf\x01\n" +
 	"\x12SignedRestrictions\x12\x1a\n" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\"\n" +
 	"\frestrictions\x18\x02 \x01(\fR\frestrictions\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
-	"\x06keeper\x18\x04 \x01(\tR\x06keeper\"[\n" +
+	"\x06keeper\x18\x04 \x01(\tR\x06keeper\x123\n" +
+	"\aearlier\x18\x05 \x03(\v2\x19.vouch.SignedRestrictionsR\aearlier\"[\n" +
 	"\vMemberCount\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x1a\n" +
@@ -3775,36 +3786,37 @@ var file_control_proto_depIdxs = []int32{
 	3,  // 17: vouch.Restriction.kind:type_name -> vouch.Restriction.Kind
 	0,  // 18: vouch.Restriction.permission:type_name -> vouch.Permission
 	15, // 19: vouch.Restrictions.all:type_name -> vouch.Restriction
-	6,  // 20: vouch.WatchReply.map:type_name -> vouch.ClusterMap
-	21, // 21: vouch.WatchReply.gateways:type_name -> vouch.SignedList
-	6,  // 22: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
-	24, // 23: vouch.IncidentReport.incidents:type_name -> vouch.Incident
-	6,  // 24: vouch.LocateReply.map:type_name -> vouch.ClusterMap
-	9,  // 25: vouch.DeviceList.devices:type_name -> vouch.Device
-	32, // 26: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
-	46, // 27: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
-	41, // 28: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
-	44, // 29: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
-	7,  // 30: vouch.FolderList.folders:type_name -> vouch.Folder
-	10, // 31: vouch.MemberList.members:type_name -> vouch.Membership
-	24, // 32: vouch.IncidentList.incidents:type_name -> vouch.Incident
-	37, // 33: vouch.AuditList.entries:type_name -> vouch.AuditEntry
-	40, // 34: vouch.Overview.totals:type_name -> vouch.Totals
-	41, // 35: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
-	42, // 36: vouch.Overview.alarms:type_name -> vouch.Alarms
-	41, // 37: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	44, // 38: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	43, // 39: vouch.Alarms.rollback:type_name -> vouch.Rollback
-	50, // 40: vouch.MassChange.folders:type_name -> vouch.Activity
-	44, // 41: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	46, // 42: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	51, // 43: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	50, // 44: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	17, // 20: vouch.SignedRestrictions.earlier:type_name -> vouch.SignedRestrictions
+	6,  // 21: vouch.WatchReply.map:type_name -> vouch.ClusterMap
+	21, // 22: vouch.WatchReply.gateways:type_name -> vouch.SignedList
+	6,  // 23: vouch.CertificateReply.map:type_name -> vouch.ClusterMap
+	24, // 24: vouch.IncidentReport.incidents:type_name -> vouch.Incident
+	6,  // 25: vouch.LocateReply.map:type_name -> vouch.ClusterMap
+	9,  // 26: vouch.DeviceList.devices:type_name -> vouch.Device
+	32, // 27: vouch.DeviceList.records:type_name -> vouch.DeviceRecord
+	46, // 28: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
+	41, // 29: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
+	44, // 30: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
+	7,  // 31: vouch.FolderList.folders:type_name -> vouch.Folder
+	10, // 32: vouch.MemberList.members:type_name -> vouch.Membership
+	24, // 33: vouch.IncidentList.incidents:type_name -> vouch.Incident
+	37, // 34: vouch.AuditList.entries:type_name -> vouch.AuditEntry
+	40, // 35: vouch.Overview.totals:type_name -> vouch.Totals
+	41, // 36: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
+	42, // 37: vouch.Overview.alarms:type_name -> vouch.Alarms
+	41, // 38: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
+	44, // 39: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	43, // 40: vouch.Alarms.rollback:type_name -> vouch.Rollback
+	50, // 41: vouch.MassChange.folders:type_name -> vouch.Activity
+	44, // 42: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	46, // 43: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	51, // 44: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	50, // 45: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -28,6 +28,7 @@ const (
 type HeadsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Folders       []uint64               `protobuf:"varint,1,rep,packed,name=folders,proto3" json:"folders,omitempty"`
+	Blocks        []byte                 `protobuf:"bytes,2,opt,name=blocks,proto3" json:"blocks,omitempty"` // Hashes in the only folder, for a gateway to look for. One of an earlier release misses none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,10 +70,18 @@ func (x *HeadsRequest) GetFolders() []uint64 {
 	return nil
 }
 
+func (x *HeadsRequest) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type HeadsReply struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Heads         []*Cursor               `protobuf:"bytes,1,rep,name=heads,proto3" json:"heads,omitempty"`
 	Locks         map[uint64]*LockSummary `protobuf:"bytes,60,rep,name=locks,proto3" json:"locks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // For each folder that has ever had a lock.
+	Lacking       []byte                  `protobuf:"bytes,61,opt,name=lacking,proto3" json:"lacking,omitempty"`                                                                        // Those of the request's blocks that no server within reach has.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +126,13 @@ func (x *HeadsReply) GetHeads() []*Cursor {
 func (x *HeadsReply) GetLocks() map[uint64]*LockSummary {
 	if x != nil {
 		return x.Locks
+	}
+	return nil
+}
+
+func (x *HeadsReply) GetLacking() []byte {
+	if x != nil {
+		return x.Lacking
 	}
 	return nil
 }
@@ -751,13 +767,15 @@ var File_folder_proto protoreflect.FileDescriptor
 
 const file_folder_proto_rawDesc = "" +
 	"\n" +
-	"\ffolder.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\"(\n" +
+	"\ffolder.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vlocks.proto\"@\n" +
 	"\fHeadsRequest\x12\x18\n" +
-	"\afolders\x18\x01 \x03(\x04R\afolders\"\xb3\x01\n" +
+	"\afolders\x18\x01 \x03(\x04R\afolders\x12\x16\n" +
+	"\x06blocks\x18\x02 \x01(\fR\x06blocks\"\xcd\x01\n" +
 	"\n" +
 	"HeadsReply\x12#\n" +
 	"\x05heads\x18\x01 \x03(\v2\r.vouch.CursorR\x05heads\x122\n" +
-	"\x05locks\x18< \x03(\v2\x1c.vouch.HeadsReply.LocksEntryR\x05locks\x1aL\n" +
+	"\x05locks\x18< \x03(\v2\x1c.vouch.HeadsReply.LocksEntryR\x05locks\x12\x18\n" +
+	"\alacking\x18= \x01(\fR\alacking\x1aL\n" +
 	"\n" +
 	"LocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12(\n" +

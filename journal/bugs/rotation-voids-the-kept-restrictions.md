@@ -8,5 +8,5 @@
 - **Fix:** Such a list is *hearsay*, and is held to what an administrator can undo in one command. It only takes access away, from devices that share a folder with its keeper, and a revocation counts as a removal from those folders.
   It is not stored as a decision, so it outranks nothing and is not signed anew, and any decision since the restore beats it. It counts for 90 days after a restore or a recovery, and never if its authority was replaced before the backup. The audit log names the keeper.
 - **Cost:** Someone with such a key and an enrolled device can, once after a restore, remove or freeze that device's colleagues. Three new fields, in control format 3 and the gateway's call.
-- **Left:** A restriction that was lifted later stays if every device that knows of the lifting missed the rotation too. A second restore of the same backup forgets what hearsay brought back.
+- **Left:** A restriction that was lifted later stays if every device that knows of the lifting missed the rotation too.
 - **Tests:** `TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation` in `test/backup`, and `hearsay_test.go` in `internal/meta/control`.

@@ -148,6 +148,30 @@ func TestAMemberWhoMissedLaterDecisionsBringsNoOldOnesBack(t *testing.T) {
 	require.Error(t, os.WriteFile(reader.Path("no"), nil, 0o644))
 }
 
+func TestARemovalOutlastsTheRestoreOfABackupFromBeforeItsMember(t *testing.T) {
+	t.Parallel()
+	bed, older, newer := testbed.Start(t, 1), t.TempDir(), t.TempDir()
+	stays := bed.Device(1)
+	take(bed, older)
+	bed.RunAdmin("device", "add", "guest", "--write", "shared").OK()
+	take(bed, newer)
+	bed.RunAdmin("member", "remove", "shared", "guest").OK()
+	require.Eventually(t, func() bool {
+		kept, _ := os.ReadFile(filepath.Join(stays.State, "restrictions"))
+		return bytes.Contains(kept, []byte("guest"))
+	}, testbed.Patience, 10*time.Millisecond)
+	for _, archive := range []string{older, newer} {
+		bed.Shutdown(stays.Name)
+		beginRestore(t, bed, archive)
+		bed.RunAdmin("restore", "load", archive).OK()
+		bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
+		bed.Restart("gateway1")
+		comeBack(t, bed, stays)
+		stays.Wait()
+	}
+	require.NotContains(t, bed.RunAdmin("member", "list", "shared").OK(), "guest")
+}
+
 func rewindAsAdministrator(t *testing.T, bed *testbed.Bed, to time.Time) {
 	admin, err := cluster.OpenAdmin(bed.Admin)
 	require.NoError(t, err)

@@ -134,9 +134,10 @@ func (c *Core) shrink() (again bool) {
 		return streaming
 	}
 	var fetched []victim
+	partial := map[key]bool{}
 	inChunks(c, victims, func(v victim) {
 		if e := c.get(v.key); c.evictable(e) {
-			fetched = append(fetched, c.victimOf(e))
+			fetched, partial[v.key] = append(fetched, c.victimOf(e)), true
 		}
 	})
 	current := true
@@ -147,13 +148,25 @@ func (c *Core) shrink() (again bool) {
 	}
 	slices.SortStableFunc(victims, byLastUse)
 	passed := map[key]bool{}
-	for ; len(victims) > 0 && excess > 0; victims = victims[min(chunk, len(victims)):] {
-		inChunks(c, victims[:min(chunk, len(victims))], func(v victim) {
+	for len(victims) > 0 && excess > 0 {
+		var next []victim
+		var keys []key
+		c.locked(func() { // No more are asked about than it takes.
+			for size := int64(0); len(next) < min(chunk, len(victims)) && size < excess; next = victims[:len(next)+1] {
+				keys = append(keys, victims[len(next)].key)
+				size += int64(c.peek(keys[len(next)]).GetSaved().GetContent().GetSize())
+			}
+		})
+		there, err := c.findOnServers(keys)
+		if victims = victims[len(next):]; err != nil {
+			victims, current = slices.DeleteFunc(victims, func(v victim) bool { return !partial[v.key] }), false
+		}
+		inChunks(c, next, func(v victim) {
 			if excess <= 0 {
 				return
 			}
 			passed[v.key] = true
-			if e := c.get(v.key); c.evictable(e) && (e.Saved.Partial || c.lastUse[v.key] <= max(v.lastUse, 0) || v.lastUse == math.MinInt64) {
+			if e := c.get(v.key); c.evictable(e) && there.covers(e) && (e.Saved.Partial || c.lastUse[v.key] <= max(v.lastUse, 0) || v.lastUse == math.MinInt64) {
 				excess -= c.evict(e)
 				c.noteStarved()
 				c.tooLittle = c.worthAWalk()

@@ -159,18 +159,24 @@ func (c *Core) Evict(path string, progress report.Progress) (freed int64, err er
 	if whole {
 		unconfirmed = c.confirmHistory(stored[0].folder)
 	}
-	confirmed := whole && unconfirmed == nil
+	confirmed, lacking := whole && unconfirmed == nil, 0
 	if err == nil && unconfirmed == nil { // A choice that failed must not take effect later.
 		stored = nil
 		err = c.choose(path, entry.Keep_ON_DEMAND, func(keep entry.Keep) bool { return keep != entry.Keep_PINNED }, list)
 	}
 	for done := 0; err == nil; {
 		batch := stored[done:min(done+evictBatch, len(stored))]
+		var there onServers
+		if confirmed {
+			there, unconfirmed = c.findOnServers(batch)
+			confirmed = unconfirmed == nil
+		}
 		inChunks(c, batch, func(k key) {
-			if e := c.get(k); c.evictable(e) && (e.Saved.Partial || confirmed) {
+			if e := c.get(k); c.evictable(e) && there.covers(e) {
 				freed += c.evict(e)
 			}
 		})
+		lacking += there.lacking
 		c.measureCache()
 		if err = c.settle(true); errors.Is(err, syscall.ENOSPC) {
 			err = c.settle(true) // The first round has made room for itself.
@@ -180,6 +186,9 @@ func (c *Core) Evict(path string, progress report.Progress) (freed int64, err er
 		} else if progress != nil {
 			progress(int64(done), int64(len(stored)))
 		}
+	}
+	if lacking > 0 {
+		err = errors.Join(err, fmt.Errorf("%d files stay, since the servers lack some of their bytes: ask an administrator to run 'vouch admin fsck --repair'", lacking))
 	}
 	if err = errors.Join(err, unconfirmed); err != nil {
 		return freed, fmt.Errorf("evict %s: %w", path, err)

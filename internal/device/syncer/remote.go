@@ -31,8 +31,8 @@ func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wir
 // Heads implements files.Remote.
 func (s *Syncer) Heads(ctx context.Context, request *wire.HeadsRequest) (*wire.HeadsReply, error) {
 	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.HeadsReply, error) {
-		heads, err := s.link.Heads(ctx, request.Folders)
-		return &wire.HeadsReply{Heads: heads}, err
+		reply, err := s.link.AskHeads(ctx, request)
+		return &wire.HeadsReply{Heads: reply.GetHeads(), Lacking: reply.GetLacking()}, err
 	})
 }
 

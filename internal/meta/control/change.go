@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -226,18 +227,19 @@ func (e *edit) revoke(name string) (string, error) {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
 	e.replaceDevice(old, &wire.Device{Name: name, PublicKey: old.PublicKey, Revoked: true})
-	if enrolled(old) {
-		e.later(func() {
-			e.decide(&wire.Restriction{Device: name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)
-		})
-	}
 	return "revoke device " + name, nil
 }
 
+// replaceDevice records the end of a key as its revocation, which a restore must not forget.
 func (e *edit) replaceDevice(old, device *wire.Device) {
 	recount(e.state.Totals, old, device)
 	e.devices[device.Name] = device
 	e.later(func() { kv.Save(e.tx, named(deviceTag, device.Name), device) })
+	if enrolled(old) && (device.Revoked || !bytes.Equal(old.PublicKey, device.PublicKey)) {
+		e.later(func() {
+			e.decide(&wire.Restriction{Device: old.Name, Kind: wire.Restriction_REVOCATION, Key: old.PublicKey}, true)
+		})
+	}
 }
 
 func (e *edit) setMembership(m *wire.Membership) (string, error) {

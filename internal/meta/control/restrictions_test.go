@@ -105,6 +105,17 @@ func TestARevocationIsOfOneKey(t *testing.T) {
 	require.Empty(t, forgotten(g, kept))
 }
 
+func TestAKeyThatANewTokenEndedStaysEndedAfterARestore(t *testing.T) {
+	g := sharedGroup(t)
+	restore := g.backUp()
+	require.NoError(t, g.change(&wire.Change{AddDevices: []*wire.Device{{Name: "revoked", TokenKey: make([]byte, 32)}}, Keep: wire.Change_ALL}).Refusal)
+	kept := g.keptBy("ana")
+	require.Empty(t, forgotten(g, kept))
+	restore()
+	g.apply(&wire.ControlCommand{Reimpose: kept})
+	require.True(t, g.access("revoked").Device.Revoked)
+}
+
 func TestOldRestrictionsAreNotHandedOut(t *testing.T) {
 	g := sharedGroup(t)
 	g.grant("removed", wire.Permission_NONE)
