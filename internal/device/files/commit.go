@@ -16,6 +16,7 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		var vacancies, restored uint64
 		var durable bool
 		c.locked(func() {
+			c.catchUpToSend()
 			if commit = c.takeSound(); commit != nil {
 				restored = c.knownRestore(commit.Ops[0].folder)
 				vacancies, durable = c.vacancies, !slices.ContainsFunc(commit.Ops, func(o *op) bool { return o.pushed > c.durableOps })

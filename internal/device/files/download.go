@@ -97,6 +97,9 @@ func (c *Core) SetConnected(connected bool) {
 			c.retryNow = true
 			c.rebalance.raise()
 			c.attend.raise()
+			c.catchUpToSend()
+		} else {
+			c.fallBehind()
 		}
 	})
 	followAgain()

@@ -103,7 +103,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	case n.orphan != nil:
 		return Attr{}, syscall.ENOENT
 	}
-	private := c.sharesPrivateInode(n, nil)
+	private := c.linksPrivately(n, place)
 	if private {
 		c.endHistoryAt(parent.folder, place)
 	}

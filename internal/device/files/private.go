@@ -218,6 +218,14 @@ func (c *Core) sharesPrivateInode(n *node, except *file) (private bool) {
 	return private
 }
 
+// linksPrivately reports whether a new name for an inode stays here. A link that keeps a working name ends no save.
+func (c *Core) linksPrivately(n *node, to *wire.Place) bool {
+	entries := c.entriesOf(n)
+	return !slices.ContainsFunc(entries, func(e *file) bool { return e.Agreed != nil }) && slices.ContainsFunc(entries, func(e *file) bool {
+		return e.isPrivate() && (bytes.Equal(e.Place.Name, to.Name) || !c.renaming(e, to).OnItsWay())
+	})
+}
+
 func (c *Core) isLinkToPrivate(e *file) bool {
 	if e.Link == 0 {
 		return false

@@ -105,12 +105,14 @@ func TestTheLosingSaveOfASyncedFileLeavesWhateverTheRulesSay(t *testing.T) {
 func TestALinkToAnIgnoredFileStays(t *testing.T) {
 	link := func(a *member, from, to string) { require.NoError(a.t, a.tryLink(from, to)) }
 	for name, use := range map[string]func(a *member){
-		"beside it":            func(a *member) { link(a, "passwords", "copy") },
-		"out of a directory":   func(a *member) { link(a, "private/pay", "pay"); a.child().remove("private") },
-		"renamed":              func(a *member) { link(a, "passwords", "x.tmp"); a.rename("x.tmp", "copy") },
-		"over a synced file":   func(a *member) { link(a, "passwords", "Cu1b2c3d"); a.rename("Cu1b2c3d", "doc") },
-		"after a deleted file": func(a *member) { a.remove("doc"); link(a, "passwords", "doc") },
-		"or a backup":          func(a *member) { a.rename("passwords", "passwords.bak") },
+		"beside it":             func(a *member) { link(a, "passwords", "copy") },
+		"out of a directory":    func(a *member) { link(a, "private/pay", "pay"); a.child().remove("private") },
+		"renamed":               func(a *member) { link(a, "passwords", "x.tmp"); a.rename("x.tmp", "copy") },
+		"over a synced file":    func(a *member) { link(a, "passwords", "Cu1b2c3d"); a.rename("Cu1b2c3d", "doc") },
+		"after a deleted file":  func(a *member) { a.remove("doc"); link(a, "passwords", "doc") },
+		"of a working name":     func(a *member) { a.write("x.tmp", "secret"); link(a, "x.tmp", "x.tmp.1") },
+		"to an editor's backup": func(a *member) { a.write("private/pay~", "secret"); link(a, "private/pay~", "pay~") },
+		"or a backup":           func(a *member) { a.rename("passwords", "passwords.bak") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {

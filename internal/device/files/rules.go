@@ -29,7 +29,8 @@ type rulesFile struct {
 // ruleFiles is a folder's own rules, and those of its subdirectories.
 type ruleFiles struct {
 	rulesFile
-	nested map[uint64]*rulesFile
+	nested      map[uint64]*rulesFile
+	stopCatchUp func() // Not nil while hearRules runs.
 }
 
 func isRulesFile(place *wire.Place) bool { return string(place.GetName()) == ignore.FileName }
@@ -158,6 +159,7 @@ func (r *rulesFile) isForgotten() bool { return r.directory.folder.rulesIn(r.dir
 
 // resumeRules finishes what a crash may have cut short.
 func (c *Core) resumeRules(f *folder) {
+	f.queue.Behind = true
 	for _, id := range c.lastParts(oddNameTable.in(f)) { // Earlier releases listed a subdirectory's rules there, and never read them.
 		if place := c.peek(key{f, id}).GetPlace(); isRulesFile(place) {
 			c.addRules(key{f, place.Directory})

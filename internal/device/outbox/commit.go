@@ -40,7 +40,7 @@ func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 		if !q.mayTake() || !q.MaySend() || len(q.out) > 0 && b.followers >= maxFollowers {
 			continue
 		}
-		ops := q.ready(q.Waiting)
+		ops := q.ready(q.Waiting, q.Behind)
 		if len(ops) == 0 {
 			continue
 		}
@@ -58,10 +58,11 @@ func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 	return nil
 }
 
-func (q *Queue[O]) ready(waiting order.Waiting) []O {
+func (q *Queue[O]) ready(waiting order.Waiting, isBehind bool) []O {
 	describe := func(o O) order.Candidate {
 		p := o.pending()
-		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waiting.Blocks(p.Position), InlineBytes: p.inlineBytes()}
+		waits := waiting.Blocks(p.Position) || isBehind && p.Op.Verb == wire.Op_CREATE
+		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waits, InlineBytes: p.inlineBytes()}
 	}
 	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
 	if q.fewer > 0 && q.fewer < len(ops) {

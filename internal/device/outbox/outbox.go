@@ -81,6 +81,8 @@ type Queue[O Op] struct {
 	large []O          // Those that are sure to need an upload, oldest first.
 	// Waiting is the changes that are yet to be ops. No later op leaves before them.
 	Waiting order.Waiting
+	// Behind says that the folder may have rules which the device has yet to hear of. No new file leaves, nor any op after one.
+	Behind bool
 }
 
 type origin struct {
@@ -132,7 +134,7 @@ func (q *Queue[O]) Front() []O { return q.Ops[:min(len(q.Ops), lookahead)] }
 
 // Idle reports that no commit is out, and none could be without an upload.
 func (q *Queue[O]) Idle() bool {
-	return !q.reading && len(q.out) == 0 && len(q.ready(order.Waiting{})) == 0
+	return !q.reading && len(q.out) == 0 && len(q.ready(order.Waiting{}, false)) == 0
 }
 
 // Compact forgets the Gone ops among the first ones.

@@ -34,6 +34,7 @@ type reach struct {
 	grace  *time.Timer // Runs during an outage.
 	paused bool
 	why    error
+	linked linked
 	gone   func() // Runs before online ends, so that a call which then fails finds the core offline.
 }
 
@@ -55,6 +56,7 @@ func (r *reach) pause() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.paused = true
+	r.linked.set(false)
 	r.restore()
 	r.gone()
 	r.end(errPaused)
@@ -64,6 +66,7 @@ func (r *reach) set(status link.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.why = status.Err
+	r.linked.set(status.Connected && !r.paused)
 	switch {
 	case r.paused:
 	case status.Connected:
@@ -91,6 +94,7 @@ func (r *reach) doubt() {
 		if r.grace != grace {
 			return
 		}
+		r.linked.set(false)
 		if r.gone(); r.why == nil {
 			r.end(errOffline)
 			return
@@ -99,6 +103,14 @@ func (r *reach) doubt() {
 		r.end(fmt.Errorf("%w: %s", errOffline, r.why.Error()))
 	})
 	r.grace = grace
+}
+
+// whenOffline has a function called once the servers count as gone.
+func (r *reach) whenOffline(do func(why error)) (stop func() bool) {
+	r.mu.Lock()
+	online := r.online
+	r.mu.Unlock()
+	return context.AfterFunc(online, func() { do(context.Cause(online)) })
 }
 
 // patience runs from a call's first failure: its time on a slow link before that is none, and nor is a wait in line.
@@ -115,13 +127,10 @@ func (p *patience) endsWith(refusal *rpc.Error) bool {
 // whileOnline makes a call that gives up once the device is offline or paused,
 // or the servers behind its gateway have been failing for long.
 func whileOnline[Reply any](ctx context.Context, r *reach, call func(context.Context) (Reply, error)) (Reply, error) {
-	r.mu.Lock()
-	online := r.online
-	r.mu.Unlock()
 	var p patience
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	defer context.AfterFunc(online, func() { giveUp(context.Cause(online)) })()
+	defer r.whenOffline(giveUp)()
 	reply, err := call(link.WatchRefusals(ctx, func(err error) {
 		if p.endsWith(rpc.AsError(err)) {
 			giveUp(fmt.Errorf("%w: %s", errOffline, err.Error()))

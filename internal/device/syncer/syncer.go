@@ -92,7 +92,7 @@ func New(cfg Config) *Syncer {
 		linking.Restrictions = cfg.Restrictions.Kept
 	}
 	s.link = link.New(linking)
-	s.sender = NewSender(s.link, cfg.Logger)
+	s.sender = NewSender(recalling{s.link, s.reach}, cfg.Logger)
 	s.problems = &s.sender.problems
 	return s
 }
@@ -125,7 +125,7 @@ func (s *Syncer) Resume() {
 	s.mu.Unlock()
 	s.followGranted()
 	run.workers.Go(func() { s.link.Run(run.ctx) })
-	run.workers.Go(func() { s.sender.Run(run.ctx, s.core) })
+	run.workers.Go(func() { s.sender.Run(run.ctx, linkedSource{s.core, &s.reach.linked}) })
 	if s.reporter != nil {
 		run.workers.Go(func() { s.reportDamage(run.ctx) })
 	}

@@ -1,0 +1,100 @@
+package files
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"vouch/internal/wire"
+)
+
+// A colleague may add a rule while this device is away. So after a start, a pause or an
+// outage, a new file leaves only once its folder's log has been read, and the rules in it.
+
+// No device is kept from sending for good: it gives up a catch-up that stands still, or is very long.
+const (
+	catchUpPatience = 30 * time.Second
+	longestCatchUp  = 10 * time.Minute
+)
+
+// fallBehind runs as the device goes offline.
+func (c *Core) fallBehind() {
+	for _, f := range c.all {
+		if f.queue.Behind = true; f.stopCatchUp != nil {
+			f.stopCatchUp()
+			f.stopCatchUp = nil
+		}
+	}
+}
+
+// awaitsCatchUp reports whether a file's bytes must stay here for now.
+func (c *Core) awaitsCatchUp(k key) bool {
+	if !k.folder.queue.Behind {
+		return false
+	} else if ops := c.queued[k]; len(ops) > 0 {
+		return ops[0].Op.Verb == wire.Op_CREATE
+	}
+	return c.get(k).Agreed == nil
+}
+
+// catchUpToSend leaves the folders that have nothing to send, so that a returning crowd asks the servers little.
+func (c *Core) catchUpToSend() {
+	for _, f := range c.all {
+		if !f.queue.Behind || f.stopCatchUp != nil || !c.connected.Load() || len(f.queue.Ops) == 0 && !c.hasDrafts(f) {
+			continue
+		}
+		ctx, stop := context.WithCancel(c.ctx)
+		f.stopCatchUp = stop
+		c.spawn(func() {
+			defer stop()
+			c.hearRules(ctx, f)
+			c.locked(func() {
+				if ctx.Err() == nil {
+					f.queue.Behind, f.stopCatchUp = false, nil
+					c.outbox.Sendable.Raise()
+					c.outbox.Uploadable.Raise()
+				}
+			})
+		})
+	}
+}
+
+func (c *Core) hasDrafts(f *folder) bool {
+	for n := range c.working {
+		if n.folder == f {
+			return true
+		}
+	}
+	return false
+}
+
+// hearRules returns once the rules that the servers have now are in force, or it has given up.
+func (c *Core) hearRules(ctx context.Context, f *folder) {
+	ctx, cancel := context.WithTimeout(ctx, longestCatchUp)
+	defer cancel()
+	patiently := func(step func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+		defer cancel()
+		return step(ctx)
+	}
+	var heads map[*folder]uint64
+	err := patiently(func(ctx context.Context) (err error) {
+		heads, err = c.heads(ctx, scope{covers: func(other *folder) bool { return other == f }})
+		return err
+	})
+	isOnItsWay := func(r *rulesFile) bool { return c.rulesUnread(r) && r.rulesProblem == nil }
+	var seq uint64
+	var paged time.Time
+	for done := false; err == nil && !done; {
+		err = patiently(func(ctx context.Context) error {
+			return c.until(ctx, func() bool {
+				// A rebuild waits for the queue, and takes nothing back from it.
+				done = f.Rebuilding || hasLearned(heads) && !slices.ContainsFunc(f.allRules(), isOnItsWay)
+				learned := min(f.Cursor.GetSeq(), heads[f])
+				moved := learned != seq || !c.lastProgress.Equal(paged)
+				seq, paged = learned, c.lastProgress
+				return done || moved
+			})
+		})
+	}
+}

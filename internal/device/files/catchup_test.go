@@ -1,0 +1,60 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestAColleaguesRuleStopsWhatWasQueuedWhileAway(t *testing.T) {
+	for way, comeBack := range map[string]func(*member){"reconnecting": (*member).connect, "restarting": (*member).startAgain} {
+		for _, directory := range []string{"", "project/"} {
+			t.Run(way+"/"+directory, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := withSecrets(s)
+					a.disconnect()
+					b.write(directory+rulesName, rulesText+"*.pem\n")
+					b.wait()
+					large := "secret" + noise(1, 2*wire.BlockSize)
+					a.write("project/a.pem", "secret")
+					a.write("project/large.pem", large)
+					a.write("done", "work")
+					time.Sleep(time.Minute)
+					a.beforeFetch = func(wire.Hash) { time.Sleep(time.Second) }
+					comeBack(a)
+					requireNoLeak(a, b)
+					require.Equal(t, "work", b.read("done"))
+					require.Equal(t, "secret", a.read("project/a.pem"))
+					require.True(t, s.blocks[wire.Sum([]byte(large[:wire.BlockSize]))] == nil, "a block has left")
+				})
+			})
+		}
+	}
+}
+
+func TestAQueueLeavesInOrderThoughNewRulesCannotBeFetched(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("marker", "0")
+		settle(a, b)
+		a.disconnect()
+		b.write(rulesName, "*.pem\n")
+		b.wait()
+		s.log[len(s.log)-1].Blocks = nil
+		a.write("data", "1")
+		a.write("marker", "1")
+		time.Sleep(time.Minute)
+		fetchable := make(chan struct{})
+		defer close(fetchable)
+		a.beforeFetch = func(wire.Hash) { <-fetchable }
+		a.connect()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "0", b.read("marker"))
+		time.Sleep(time.Minute)
+		require.Equal(t, "1", b.read("data"))
+		require.Equal(t, "1", b.read("marker"))
+	})
+}
