@@ -17,19 +17,19 @@ const (
 	longestCatchUp  = 10 * time.Minute
 )
 
-// fallBehind runs as the device goes offline.
+// fallBehind runs as the device goes offline. The syncer asks for no commit until it is back.
 func (c *Core) fallBehind() {
 	for _, f := range c.all {
-		if f.queue.Behind = true; f.stopCatchUp != nil {
+		if f.wasAway = true; f.stopCatchUp != nil {
 			f.stopCatchUp()
-			f.stopCatchUp = nil
+			f.queue.Behind, f.stopCatchUp = false, nil
 		}
 	}
 }
 
 // awaitsCatchUp reports whether a file's bytes must stay here for now.
 func (c *Core) awaitsCatchUp(k key) bool {
-	if !k.folder.queue.Behind {
+	if !k.folder.wasAway {
 		return false
 	} else if ops := c.queued[k]; len(ops) > 0 {
 		return ops[0].Op.Verb == wire.Op_CREATE
@@ -40,17 +40,17 @@ func (c *Core) awaitsCatchUp(k key) bool {
 // catchUpToSend leaves the folders that have nothing to send, so that a returning crowd asks the servers little.
 func (c *Core) catchUpToSend() {
 	for _, f := range c.all {
-		if !f.queue.Behind || f.stopCatchUp != nil || !c.connected.Load() || len(f.queue.Ops) == 0 && !c.hasDrafts(f) {
+		if !f.wasAway || f.queue.Behind || !c.connected.Load() || len(f.queue.Ops) == 0 && !c.hasDrafts(f) {
 			continue
 		}
 		ctx, stop := context.WithCancel(c.ctx)
-		f.stopCatchUp = stop
+		f.queue.Behind, f.stopCatchUp = true, stop
 		c.spawn(func() {
 			defer stop()
 			c.hearRules(ctx, f)
 			c.locked(func() {
 				if ctx.Err() == nil {
-					f.queue.Behind, f.stopCatchUp = false, nil
+					f.wasAway, f.queue.Behind, f.stopCatchUp = false, false, nil
 					c.outbox.Sendable.Raise()
 					c.outbox.Uploadable.Raise()
 				}

@@ -16,7 +16,9 @@ func (c *Core) arrive(p Process, parent *file, place *wire.Place, kind wire.Kind
 	if e == nil {
 		e = c.add(key{parent.folder, c.newID()}, kind)
 	}
-	e.Place = place
+	if e.Place = place; e.Agreed == nil && c.crossedFrom(e).isPrivate() {
+		e.Ignored = true
+	}
 	c.touch(parent)
 	c.save(e)
 	return e
@@ -29,7 +31,7 @@ func (c *Core) reclaim(p Process, f *folder, place *wire.Place, kind wire.Kind) 
 	switch {
 	case e == nil:
 		return nil
-	case e.Kind != kind, c.isReplacedByPrivate(p, e):
+	case e.Kind != kind, c.isTakenBack(e), c.isReplacedByPrivate(p, e):
 		c.publish(e, true)
 		return nil
 	case e.Place != nil:

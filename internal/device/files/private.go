@@ -38,6 +38,8 @@ type recent struct {
 	archived *simplelru.LRU[key, struct{}]
 	// unheld has the inodes of ignored saves that were made from a held file.
 	unheld *simplelru.LRU[uint64, struct{}]
+	// crossings has the entries that programs were told to copy to another folder, by where to.
+	crossings *simplelru.LRU[spot, key]
 	// lookedUpBy has the name by which each process last found a file that is partly shared.
 	lookedUpBy *simplelru.LRU[Process, key]
 }
@@ -51,6 +53,7 @@ func newRecent() (r recent) {
 	r.archived, _ = simplelru.NewLRU[key, struct{}](maxRecent, nil)
 	r.copiers, _ = simplelru.NewLRU(maxCopiers, func(_ Process, w Watch) { w.Close() })
 	r.unheld, _ = simplelru.NewLRU[uint64, struct{}](maxRecent, nil)
+	r.crossings, _ = simplelru.NewLRU[spot, key](maxRecent, nil)
 	r.unread = map[key]uint64{}
 	return r
 }
@@ -95,8 +98,12 @@ func (c *Core) editsPrivately(n *node, p Process) bool {
 }
 
 // rewritesPrivate reports whether a new file has the path of an ignored one that its writer has read, or is named as its working copy.
+// A likely secret counts wherever it was read, since whoever copies a project is not thinking of each thing in it.
 func (c *Core) rewritesPrivate(program *seen.Program, e *file) bool {
 	name := string(e.Place.Name)
+	if c.sources.HasOpened(program, name) && c.looksSecret(e) {
+		return true
+	}
 	for _, name := range []string{name, cmp.Or(sharing.Original(name), sharing.Stem(name))} {
 		t := c.rivalOf(e, placeIn(e.Place.Directory, name))
 		if name != "" && program.Known(t).Source == seen.ByReading && c.knowsPrivate(program, e.folder, t) {

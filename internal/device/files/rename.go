@@ -34,6 +34,7 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	oldParent, occupant := c.parent(e), c.at(newParent.folder, place)
 	switch {
 	case newParent.folder != e.folder:
+		c.noteCrossing(e, newParent.folder, place)
 		return syscall.EXDEV
 	case occupant != nil && mode == NoReplace:
 		return syscall.EEXIST

@@ -29,7 +29,9 @@ type rulesFile struct {
 // ruleFiles is a folder's own rules, and those of its subdirectories.
 type ruleFiles struct {
 	rulesFile
-	nested      map[uint64]*rulesFile
+	nested map[uint64]*rulesFile
+	// wasAway holds from a start, a pause or an outage until the rules have been heard.
+	wasAway     bool
 	stopCatchUp func() // Not nil while hearRules runs.
 }
 
@@ -159,7 +161,7 @@ func (r *rulesFile) isForgotten() bool { return r.directory.folder.rulesIn(r.dir
 
 // resumeRules finishes what a crash may have cut short.
 func (c *Core) resumeRules(f *folder) {
-	f.queue.Behind = true
+	f.wasAway = true
 	for _, id := range c.lastParts(oddNameTable.in(f)) { // Earlier releases listed a subdirectory's rules there, and never read them.
 		if place := c.peek(key{f, id}).GetPlace(); isRulesFile(place) {
 			c.addRules(key{f, place.Directory})

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
@@ -62,15 +63,25 @@ func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
 // unqueueSaves drops the ops of a file that is about to be deleted for having become ignored, if none has left.
 // The deletion still goes, since an earlier run may have sent them. It does nothing to a file that the servers lack.
 func (c *Core) unqueueSaves(e *file) {
-	ops := slices.Clone(c.queued[e.key])
-	if len(ops) == 0 || ops[0].Op.Verb != wire.Op_CREATE || e.isDir() || e.Remote != nil || e.Saved.GetPartial() || e.folder.Rebuilding ||
-		slices.ContainsFunc(ops, func(o *op) bool { return !o.IsUntried() }) {
+	if !c.hasNeverLeft(e) {
 		return
 	}
+	ops := slices.Clone(c.queued[e.key])
 	for _, o := range ops {
 		c.drop(o)
 	}
 	c.uncompacted[e.folder] = max(c.uncompacted[e.folder], ops[len(ops)-1].Position)
+}
+
+func (c *Core) hasNeverLeft(e *file) bool {
+	ops := c.queued[e.key]
+	return len(ops) > 0 && ops[0].Op.Verb == wire.Op_CREATE && !e.isDir() && e.Remote == nil && !e.Saved.GetPartial() && !e.folder.Rebuilding &&
+		!slices.ContainsFunc(ops, func(o *op) bool { return !o.IsUntried() })
+}
+
+// isTakenBack reports such a file that has just been moved to an ignored place, and not as a backup. Whatever fills its name must not send it.
+func (c *Core) isTakenBack(e *file) bool {
+	return e.Place != nil && c.hasNeverLeft(e) && c.leavesSync(e, e.Place) && settle.OfMove(e.Agreed.Place, e.Place) != settle.Backup
 }
 
 // compactQueues runs once for each transaction, which may have moved a whole tree.

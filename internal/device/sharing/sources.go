@@ -62,6 +62,12 @@ func (s *Sources[Program, Directory]) MayFeed(p Program, in Directory, hasEnded 
 		hasEnded && s.opened.Contains(from{program: p})
 }
 
+// HasOpened reports whether a program, or its job, has opened an ignored file of this name.
+func (s *Sources[Program, Directory]) HasOpened(p Program, name string) bool {
+	type from = source[Program, Directory]
+	return name != "" && (s.opened.Contains(from{program: p, name: name}) || s.opened.Contains(from{job: p.Job(), name: name}))
+}
+
 // Written is a new file.
 type Written struct {
 	Name        string
@@ -74,9 +80,6 @@ type Written struct {
 func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written) bool {
 	type from = source[Program, Directory]
 	opened, job := s.opened.Contains, p.Job()
-	named := func(name string) bool {
-		return name != "" && (opened(from{program: p, name: name}) || opened(from{job: job, name: name}))
-	}
 	if scratch.MatchString(w.Name) && (opened(from{program: p}) || opened(from{job: job, directory: in})) {
 		return true
 	}
@@ -90,7 +93,7 @@ func (s *Sources[Program, Directory]) Explain(p Program, in Directory, w Written
 	}
 	// A shell reads settings, and then writes results such as prices_new. Editors put the whole path in a backup's name.
 	isResult := p.IsShell() && strings.IndexAny(w.Name[len(original):], "_-") == 0
-	return !isResult && opened(from{program: p, directory: in}) || named(original[strings.LastIndexAny(original, "%!")+1:])
+	return !isResult && opened(from{program: p, directory: in}) || s.HasOpened(p, original[strings.LastIndexAny(original, "%!")+1:])
 }
 
 // IsDrawnFor reports whether a unique name is a document's with a random ending, as rsync's .NAME.a8Kq2z is.

@@ -34,6 +34,7 @@ func (s *Syncer) onWelcome(welcome *wire.Welcome) {
 		s.core.SetFolders(welcome.Grants)
 		s.reach.set(link.Status{Connected: true}) // Or the grace of the last outage could end after this.
 		s.core.SetConnected(true)
+		s.reach.welcome()
 		s.doubtLocks(welcome.Grants)
 		s.followGranted()
 		select {

@@ -48,6 +48,7 @@ func TestACommitStaysWithItsCoreDuringAnOutage(t *testing.T) {
 			return len(source.here) == 0
 		}
 		isOutAfter(true)
+		r.welcome()
 		isOutAfter(false)
 		source.here <- new(wire.CommitRequest)
 		require.False(t, isOutAfter(false), "saved just after the connection ended")
@@ -57,6 +58,8 @@ func TestACommitStaysWithItsCoreDuringAnOutage(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, source.here, 1)
 		require.Empty(t, sender.problems.failures)
-		require.True(t, isOutAfter(true))
+		require.False(t, isOutAfter(true), "the core has yet to hear")
+		time.Sleep(outageGrace)
+		require.True(t, isOutAfter(true), "no welcome may come")
 	})
 }

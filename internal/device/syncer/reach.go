@@ -35,7 +35,9 @@ type reach struct {
 	paused bool
 	why    error
 	linked linked
-	gone   func() // Runs before online ends, so that a call which then fails finds the core offline.
+	// welcomed says that the core has heard of the last absence's end.
+	welcomed bool
+	gone     func() // Runs before online ends, so that a call which then fails finds the core offline.
 }
 
 func newReach(gone func()) *reach {
@@ -47,7 +49,7 @@ func newReach(gone func()) *reach {
 func (r *reach) resume() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.paused = false
+	r.paused, r.welcomed = false, false
 	r.restore()
 	r.doubt()
 }
@@ -66,13 +68,25 @@ func (r *reach) set(status link.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.why = status.Err
-	r.linked.set(status.Connected && !r.paused)
+	r.linked.set(status.Connected && r.welcomed && !r.paused)
 	switch {
 	case r.paused:
 	case status.Connected:
-		r.restore()
+		if r.restore(); !r.welcomed {
+			time.AfterFunc(outageGrace, r.welcome) // A spare connection that takes over may bring none.
+		}
 	case r.grace == nil:
 		r.doubt()
+	}
+}
+
+// welcome lets commits go, now that the core knows to read the rules first.
+func (r *reach) welcome() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.paused && r.grace == nil {
+		r.welcomed = true
+		r.linked.set(true)
 	}
 }
 
@@ -94,6 +108,7 @@ func (r *reach) doubt() {
 		if r.grace != grace {
 			return
 		}
+		r.welcomed = false
 		r.linked.set(false)
 		if r.gone(); r.why == nil {
 			r.end(errOffline)

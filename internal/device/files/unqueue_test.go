@@ -1,0 +1,51 @@
+package files_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed/known"
+)
+
+func TestAQueuedFileThatIsMovedToAnIgnoredPlaceStaysThoughItsNameIsFilled(t *testing.T) {
+	for way, fill := range map[string]func(*member, string, string){"written": (*member).write, "renamed": (*member).replace} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				a.disconnect()
+				a.write("settings", "secret")
+				time.Sleep(time.Minute)
+				a.rename("settings", "private/settings")
+				fill(a, "settings", "template")
+				time.Sleep(time.Minute)
+				a.connect()
+				requireNoLeak(a, b)
+				require.Equal(t, "template", b.read("settings"))
+				require.Equal(t, "secret", a.read("private/settings"))
+			})
+		})
+	}
+}
+
+func TestAQueuedFileStaysWhenItsDirectoryIsMovedIntoARulesReach(t *testing.T) {
+	var fault error
+	inBubble(t, func(_ *testing.T, s *servers) {
+		a := s.join("a")
+		a.write(rulesName, "/app/settings\n")
+		a.disconnect()
+		a.mkdir("new")
+		a.write("new/settings", "secret")
+		time.Sleep(time.Minute)
+		a.rename("new", "app")
+		time.Sleep(time.Minute)
+		a.connect()
+		if a.wait(); strings.Contains(strings.Join(s.story(), " "), "secret") {
+			fault = errors.New("it was published")
+		}
+	})
+	known.Fails(t, "it was published", fault)
+}
