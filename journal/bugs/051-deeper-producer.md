@@ -57,3 +57,22 @@ That counts for the writer's first file alone, and not for a shell's own: `cat l
 
 **Still open** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`): a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not. Only the process connector hears of its end. That event has no name
 and no pipe, so an exception looks like `grep`'s answer, and the previous command's failure like the producer's. Holding every such save would hold every such use of `sponge`.
+
+## A producer in a script's own pipelines
+
+**Found by** a model testing the client with an artist's scripts: a producer that was killed after a second was missed 12 times of 12.
+
+| Shape | Cause | Fix |
+|---|---|---|
+| `dump \| ./pack.sh`, where that is `tr … \| gzip >f` | The search stopped at the first level that had a feeder | It goes on from the script's own input |
+| `{ echo header; dump \| sort; } >f` | A writer that inherits the file is first heard of when it writes, and `sort` does that last | The producer closes its copy of the file as it takes the pipe, so it is recalled like one before `sponge` |
+| `( dump \| tr … ) \| gzip >f` | Only a producer's newest child was followed | So is the pipeline before that |
+
+**Failed first.** Counting a failing exit in the last two. Of 17 healthy scripts with a line such as `ls absent | wc -l`, 11 had their whole output held. The recall for `sponge` had just brought the same fault to 6 of them.
+In those two shapes only a death by a signal counts now.
+
+**Cost.** A few more reads of `/proc` at each look at a producer that runs a pipeline.
+
+**Left.** An exception in those two shapes, which ends just as `ls absent` does. And `make | gzip >f` whose recipe is killed: a build's output counts as its log.
+
+**Test.** "killed before a script's pipeline", the two after it, and "a group counts what is absent" with its neighbours, in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.

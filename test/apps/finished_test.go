@@ -86,6 +86,10 @@ var endings = map[string]ending{
 	"that with the shell's redirection":  {script: `w shell="tee -p /dev/fd/3 3>&1 >$f" say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
 	"that through its pipeline":          {script: `w shell="cat | tee -p $f" say=half wait exit=1`, kept: "first half", needs: laterStatus | tracing | processTable},
 	"killed while it feeds a shell":      {script: `w shell="timeout 60 tee -p $f; true" say=half signal=KILL 2>&1 | cat`, kept: "first half", needs: laterStatus | tracing | processTable},
+	"Ctrl-C in a loop's $(…)":            {script: `for i in 1; do echo half; x=$(exec perl -e '$SIG{INT} = "DEFAULT"; kill INT, $$'); done >$f`, kept: "half\n", needs: laterStatus | processTable},
+	"killed before a script's pipeline":  {script: `w say=half size=4 signal=KILL | dash -c 'cat | tee $f; true'`, kept: "half", needs: laterStatus | tracing | processTable},
+	"killed before a group's sort":       {script: `{ echo head; perl -e 'syswrite STDOUT, q{half}; select undef, undef, undef, 0.1; kill 9, $$' | sort; } >$f`, kept: "head\nhalf\n", needs: laterStatus | tracing | processTable},
+	"killed inside a producer":           {script: `dash -c 'w say=half size=4 sleep=1 signal=KILL | cat' | tee $f`, kept: "half", needs: laterStatus | tracing | processTable},
 	"killed before a sponge":             {script: `w read=$f say=half signal=KILL | ` + sponge, kept: "half", needs: laterStatus | tracing | processTable},
 	"an exception before a sponge":       {script: `w read=$f say=half exit=1 | ` + sponge, kept: "half", needs: laterStatus | tracing | processTable},
 
@@ -151,6 +155,10 @@ var endings = map[string]ending{
 	"a loop whose last test is false": {script: `for i in 1 2; do sleep 0.1; [ $i = 1 ] && echo whole; done | cat >$f`, synced: "whole\n"},
 	"a traced shell empties it first": {script: `dash -xc ": >$f; echo whole >>$f"`, synced: "whole\n"},
 	"a pipeline":                      {script: `echo whole | gzip | zcat | tee $f`, synced: "whole\n"},
+	"a loop's $(…) fails":             {script: `for i in 1; do echo whole; x=$(w exit=1); done >$f`, synced: "whole\n"},
+	"an answer before a group's sort": {script: `{ echo whole; grep absent /dev/null | sort; } >$f`, synced: "whole\n"},
+	"a failure inside a producer":     {script: `dash -c 'w say=whole size=5 sleep=0.1 exit=1 | cat' | tee $f`, synced: "whole"},
+	"a group counts what is absent":   {script: `{ cat $f absent | perl -e '@all = <STDIN>; select undef, undef, undef, 0.1; print "whole"'; } >$f`, synced: "whole"},
 	"a sponge":                        {script: `w read=$f say=whole | ` + sponge, synced: "whole"},
 	"an answer before a sponge":       {script: `grep -c absent $f | ` + sponge, synced: "0\n"},
 	"a log before a sponge":           {script: `w read=$f say=failed exit=1 2>&1 | ` + sponge, synced: "failed"},
@@ -349,6 +357,16 @@ func TestAFailingTarReplacesNoArchive(t *testing.T) {
 	bed.Sync()
 	require.Equal(t, "good\ngood\ngood\nsource", sh(t, b, `cat missing partial lost; tar tzf whole`))
 	require.Equal(t, 3, a.Status().Held)
+}
+
+func TestABatchThatFailsOnAnotherFileSendsWhatItMadeOfADeletedOne(t *testing.T) {
+	need(t, "gzip")
+	bed, a, b := pair(t)
+	sh(t, a, `seq 9999 | tee one | gzip >two.gz`)
+	bed.Sync()
+	sh(t, a, `gzip absent one || gunzip absent.gz two.gz || true`)
+	requireUntroubled(t, bed)
+	require.Equal(t, "one.gz\ntwo", sh(t, b, `ls`))
 }
 
 func TestAnErrorBeforeTheOpenHoldsNothing(t *testing.T) {

@@ -34,6 +34,20 @@ func (c *Core) clearsItsWay(p Process, e *file) bool {
 	return true
 }
 
+// moverByDeletion returns a program whose deletion shows that it has finished its last file, or zero. Any other may be cleaning up after a failure. The core is not locked.
+func (c *Core) moverByDeletion(p Process) Process {
+	var isAwaited bool
+	if c.locked(func() { isAwaited = len(c.awaited) > 0 }); !isAwaited {
+		return 0
+	}
+	watch := c.cfg.Processes.Watch(p)
+	defer watch.Close()
+	if !settle.DeletesWhenDone(watch.Status().Command.Name) {
+		return 0
+	}
+	return p
+}
+
 // allowForCopier runs as a step's wait ends.
 func (c *Core) allowForCopier(k key, copier Process) {
 	watch, _ := c.copiers.Peek(copier)

@@ -17,7 +17,7 @@ func (c *Core) Rmdir(p Process, directory Node, name string) error {
 }
 
 func (c *Core) remove(p Process, directory Node, name string, isDir bool) error {
-	c.decideBeforeName(0, directory, name)
+	c.decideBeforeName(c.moverByDeletion(p), directory, name)
 	c.mu.Lock()
 	defer c.unlock()
 	if !isDir && c.dismissFallback(directory, name) {

@@ -92,5 +92,5 @@ func (h *history) cutInput(p *program, save Save) bool {
 	isFalse := p.status.Code == 1 && p.isSubshell()
 	isLog := p.mergesErrors || save.isNamedLog() && !h.midLine
 	isAnswer := (isFalse || h.isAnswer(p, p.status.Code, save)) && !p.status.FailedStep
-	return p.endedInput && p.status.failed() && !isLog && !isAnswer && !h.stopsReading
+	return p.endedInput && (p.status.failed() && !isAnswer || p.status.BrokenStep) && !isLog && !h.stopsReading
 }

@@ -213,6 +213,8 @@ func (h *history) findOrAdd(id ID) *program {
 func (h *history) mayHaveBeenCutShort(p *program) bool {
 	signal, opener := p.status.stoppedBy(), h.opener()
 	switch {
+	case h.endedLoop(p):
+		return true
 	case p.atClose.State == Running: // Many commands close their output before they exit.
 		return !h.written && p.status.failed() && opener.command.IsShell() && !p.atClose.Forked && !p.atClose.Command.IsShell()
 	case !h.written || h.mapped:
@@ -220,6 +222,12 @@ func (h *history) mayHaveBeenCutShort(p *program) bool {
 	}
 	suspect := signal != 0 && !dismissals.has(signal) || p.status.State == Unknown && p.status.Provisional
 	return suspect && p.parent == opener.id && opener.atClose.State == Running
+}
+
+// endedLoop reports a shell's command that had let go of the file, as one in $(…) does, and whose Ctrl-C ends all that the shell was writing to it.
+func (h *history) endedLoop(p *program) bool {
+	opener := h.opener()
+	return p.isIdle() && p.atClose.State == Running && p.parent == opener.id && opener.command.IsShell() && p.status.stoppedBy() == Interrupt
 }
 
 // MovedOn notes that a program has begun to write another file, which one that is being stopped does not.

@@ -152,6 +152,8 @@ func (h *history) judge(p *program, save Save) Verdict {
 	switch signal := p.stoppedBy(); {
 	case closedIt && p.vouches(save) && !p.failed:
 		return Verdict{}
+	case h.endedLoop(p):
+		return interrupted
 	case p.mayRetry(save) && (save.Waited >= Limit || save.Waited >= retryPause*9/10 && !p.status.Busy):
 		return cutOff
 	case h.mayYetTell(p, save), p.mayRetry(save) && !p.movedOn:

@@ -1,6 +1,9 @@
 package finished
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // ID identifies a program for as long as it runs.
 type ID uint32
@@ -58,6 +61,7 @@ type Status struct {
 	MergesErrors bool // Its standard error goes to the same pipe.
 	ClosedOutput bool
 	FailedStep   bool // It runs commands, and the last that was seen of them IsFailure.
+	BrokenStep   bool // The last that was seen of them was a pipeline that wrote its output, and an earlier step of that WasStruck.
 
 	LostProducer bool // A shell gave it a pipe whose producer had gone before that could be seen.
 
@@ -81,6 +85,11 @@ func (s Status) failed() bool {
 
 // IsFailure reports a command that has ended with a code which it does not document as a result.
 func (s Status) IsFailure() bool { return s.failed() && !s.Forked && !s.Command.answers(s.Code) }
+
+// WasStruck reports a command that died by a signal which no script uses to end its own.
+func (s Status) WasStruck() bool {
+	return !slices.Contains([]Signal{0, BrokenPipe, Terminate}, s.stoppedBy())
+}
 
 // WasCutShort reports a program that has ended before its work was done.
 func (s Status) WasCutShort() bool {

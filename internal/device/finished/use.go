@@ -318,6 +318,11 @@ func (u *Use) watchWriter(id ID) {
 	u.keep(id, watch)
 	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
+		// A script's output has many pipelines, and one that ended as "ls absent | wc -l" does is no fault of the whole.
+		if id != u.opener().id && u.find(feeder) == nil && watch.Status().failed() {
+			watch.Close()
+			continue
+		}
 		if u.find(feeder) == nil {
 			u.actor(feeder).feeds = true
 		}

@@ -129,6 +129,8 @@ func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found boo
 		// The first step that was seen may have had a producer too, if it reads a pipe or has just ended.
 		if found && fd == 0 && isShell(stat.parent) && (input != "" && input != pipeOf(stat.parent, 0) || targetOf(first, 0) == "") {
 			w.recallProducer(stat.parent, input)
+		} else if found && fd == 0 && input != "" && isShell(stat.parent) { // It is a script's, or a subshell's, that is fed in turn.
+			w.followPipe(stat.parent, 0, input)
 		}
 		reader = stat.parent
 	}

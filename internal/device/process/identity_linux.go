@@ -67,6 +67,7 @@ func (w *watch) named(status finished.Status) finished.Status {
 		status.Starter = finished.ID(w.starter.id)
 	}
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
+	status.BrokenStep = status.State != finished.Running && slices.ContainsFunc(w.stepFeeders, func(step *watch) bool { return step.status().WasStruck() })
 	return status
 }
 
@@ -102,10 +103,43 @@ func (w *watch) findStep() {
 		return
 	}
 	step := w.table.watch(children[len(children)-1])
-	if step.status(); w.step != nil { // That learns its name.
-		w.step.release()
+	if step.status(); step == w.step { // That learns its name.
+		step.release()
+	} else if slices.Contains(w.stepFeeders, step) { // It has outlived the step that it fed.
+		step.release()
+		return
+	} else {
+		w.dropStep()
+		w.step = step
 	}
-	w.step = step
+	w.findStepFeeders(children[max(0, len(children)-1-nearSiblings) : len(children)-1])
+}
+
+// findStepFeeders adds to what earlier looks found, since the shell lays the pipes one by one.
+func (w *watch) findStepFeeders(earlier []files.Process) {
+	first := w.step
+	if found := len(w.stepFeeders); found > 0 {
+		first = w.stepFeeders[found-1]
+	}
+	input := pipeOf(first.id, 0)
+	if input == "" || pipeOf(w.step.id, 1) != w.feeds {
+		return
+	}
+	for _, near := range slices.Backward(earlier) {
+		if input != "" && w.table.feeds(near, input) && near != first.id {
+			first = w.table.watch(near)
+			w.stepFeeders, input = append(w.stepFeeders, first), pipeOf(near, 0)
+		}
+	}
+}
+
+func (w *watch) dropStep() {
+	if w.step != nil {
+		for _, step := range append(w.stepFeeders, w.step) {
+			step.release()
+		}
+	}
+	w.step, w.stepFeeders = nil, nil
 }
 
 // Written needs the right to trace the process.

@@ -3,7 +3,7 @@ package process
 import "vouch/internal/device/files"
 
 // A pipeline's last program may open its file when its producer has gone, and nothing then says who wrote the pipe.
-// But a producer that has called the mount is still among the recent watches.
+// But a producer that has called the mount still has a watch. Closing a file that it inherited is such a call.
 
 // output is where a process's standard output went when it last called.
 type output struct {
@@ -19,9 +19,16 @@ func (w *watch) noteOutput(stat threadStat) {
 	}
 }
 
+// noteRedirection runs as a program closes a file. A shell's fork does so as it takes a pipe for its output, before it starts its command.
+func (w *watch) noteRedirection(stat threadStat) {
+	if stat.forked && w.command.IsShell() && w.output.pipe == "" {
+		w.noteOutput(stat)
+	}
+}
+
 // recallProducer runs if no child of a shell writes a pipe any longer. What is recalled may have had a producer too, so one is lost either way.
 func (w *watch) recallProducer(shell files.Process, pipe string) {
-	for _, producer := range w.table.recent.Keys() {
+	for _, producer := range w.table.known {
 		if pipe != "" && producer.output.pipe == pipe && producer.output.parent == shell {
 			producer.references++
 			w.addFeeder(producer, pipe).mergesErrors = producer.output.takesErrors

@@ -109,6 +109,7 @@ func (t *Table) Closer(thread uint32) files.Closer {
 	defer w.release()
 	if stat, ok := t.stat(thread); ok && !stat.exiting && files.Process(thread) == p {
 		w.identify(stat)
+		w.noteRedirection(stat)
 		w.keepVigil()
 		return files.Closer{Process: p, Status: w.named(stat.running())}
 	}

@@ -31,7 +31,8 @@ type watch struct {
 	identity
 
 	feeders      []*watch
-	step         *watch // Of a feeder: its child that was seen last.
+	step         *watch   // Of a feeder: its child that was seen last.
+	stepFeeders  []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
 	searches     int
 	starter      *watch // The one of its feeders that started it.
 	startersPipe string
@@ -71,9 +72,7 @@ func (w *watch) release() {
 	for _, feeder := range w.feeders {
 		feeder.release()
 	}
-	if w.step != nil {
-		w.step.release()
-	}
+	w.dropStep()
 }
 
 func (w *watch) Close() {

@@ -29,6 +29,11 @@ var replacers = strings.Fields("install cp mv tar gtar bsdtar unzip cpio 7z 7za 
 // ClearsItsWay reports a program that deletes a file which it has not read only in order to make another of that name.
 func ClearsItsWay(program string) bool { return slices.Contains(replacers, program) }
 
+var converters = strings.Fields("mv gzip gunzip pigz unpigz bzip2 bunzip2 xz unxz lzma unlzma zstd unzstd lz4 brotli")
+
+// DeletesWhenDone reports a program that deletes a file only once what it has made of that is whole.
+func DeletesWhenDone(program string) bool { return slices.Contains(converters, program) }
+
 // IsBackup guesses whether a move puts a file out of the way of a save.
 func IsBackup(from, to *wire.Place) bool {
 	return IsTemporary(string(to.Name)) || to.Directory == from.Directory && bytes.HasPrefix(to.Name, from.Name)
