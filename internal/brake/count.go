@@ -111,11 +111,32 @@ func endRun(b *wire.Brake) {
 
 // extendRun goes by when harm was saved, since what was done offline all arrives at once.
 func extendRun(b *wire.Brake, savedNs int64) {
-	files := min(int64(b.Destroyed)+int64(Scrambled)*int64(b.Scrambled), int64(runPause/pausePerFile))
-	if b.LatestNs != 0 && savedNs-b.LatestNs > files*int64(pausePerFile) {
+	if b.LatestNs != 0 && runIsOver(b, savedNs) {
 		endRun(b)
 	}
 	b.LatestNs = max(b.LatestNs, savedNs)
+}
+
+func runIsOver(b *wire.Brake, savedNs int64) bool {
+	files := min(int64(b.Destroyed)+int64(Scrambled)*int64(b.Scrambled), int64(runPause/pausePerFile))
+	return savedNs-b.LatestNs > files*int64(pausePerFile)
+}
+
+// LedUpTo reports whether the harm that b has counted belongs to a stop in another folder, whose run began at a time.
+// It does if it would have been of that run in one folder, or is grave and has yet to drain away.
+func LedUpTo(b *wire.Brake, beganNs int64) bool {
+	all := b.CloneVT()
+	endRun(all)
+	_, grave := Earlier(all)
+	return b.State == wire.Brake_COUNTING && Used(b, beganNs) > 0 && (grave || Through(b) > 0 && !runIsOver(b, beganNs))
+}
+
+// Reported returns b once its runs have been reported as damage. They still count.
+func Reported(b *wire.Brake) *wire.Brake {
+	b = b.CloneVT()
+	endRun(b)
+	b.FirstNs, b.EarlierDestroyed, b.EarlierScrambled = 0, 0, 0
+	return b
 }
 
 func approved(b *wire.Brake, e Event, nowNs int64) bool {

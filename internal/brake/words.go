@@ -22,6 +22,14 @@ func Earlier(b *wire.Brake) (through uint32, grave bool) {
 	return b.GetEarlierDestroyed() + b.GetEarlierScrambled(), b.GetEarlierScrambled() > 0 || b.GetEarlierDestroyed() >= DefaultThreshold/10
 }
 
+// Damage returns how many changes a record of damage covers, and when the first that is to be undone was saved.
+func Damage(b *wire.Brake) (through uint32, sinceNs int64) {
+	if earlier, grave := Earlier(b); grave {
+		return Through(b) + earlier, b.FirstNs
+	}
+	return Through(b), b.BeganNs
+}
+
 // Deferral answers a stopped device's commit. A released client shows nothing but its message.
 func Deferral(b *wire.Brake) *wire.Deferral {
 	if b.State == wire.Brake_DISCARDING {

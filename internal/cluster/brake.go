@@ -54,8 +54,37 @@ func (a *Admin) Approve(ctx context.Context, stop *wire.Brake) error {
 }
 
 // Discard has a stopped device put its work in quarantine, now or when it next connects.
-func (a *Admin) Discard(ctx context.Context, stop *wire.Brake) error {
-	return a.decide(ctx, stop, wire.BrakeRequest_DISCARD, "discard")
+// It returns the harm in its other folders that is not undone.
+func (a *Admin) Discard(ctx context.Context, stop *wire.Brake) (elsewhere []*wire.Brake, _ error) {
+	if err := a.decide(ctx, stop, wire.BrakeRequest_DISCARD, "discard"); err != nil {
+		return nil, err
+	}
+	folders, err := a.harmedBy(ctx, stop.Device)
+	if err == nil {
+		elsewhere, err = a.Meta.Implicate(ctx, stop, folders)
+	}
+	if err != nil {
+		err = fmt.Errorf("the order stands, but what got through in other folders is not known: %w", err)
+	}
+	return elsewhere, err
+}
+
+// harmedBy returns the folders in which a device has a count, whether or not it is still a member.
+func (a *Admin) harmedBy(ctx context.Context, device string) (folders []*wire.Folder, _ error) {
+	for _, shard := range metaclient.Shards(a.Meta.Map()) {
+		list, err := a.Meta.Stops(ctx, shard, device)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range list.Stops {
+			named, err := a.Meta.Folders(ctx, &wire.ListRequest{FolderId: b.Folder})
+			if err != nil && rpc.CodeOf(err) != rpc.NotFound {
+				return nil, err
+			}
+			folders = append(folders, named.GetFolders()...)
+		}
+	}
+	return folders, nil
 }
 
 func (a *Admin) decide(ctx context.Context, stop *wire.Brake, verb wire.BrakeRequest_Verb, word string) error {

@@ -21,7 +21,7 @@ func (c *console) decide(ctx context.Context, r *http.Request) (next string, _ e
 	case r.FormValue("decision") == "approve":
 		err = c.admin.Approve(ctx, stops[0])
 	case r.FormValue("decision") == "discard":
-		if err = c.admin.Discard(ctx, stops[0]); brake.Through(stops[0]) > 0 {
+		if _, err = c.admin.Discard(ctx, stops[0]); brake.Through(stops[0]) > 0 {
 			return "/rewind?" + url.Values{"folder": {stops[0].FolderName}, "to": {justBefore(stops[0].BeganNs)}, "device": {name}}.Encode(), err
 		}
 	default:

@@ -42,6 +42,16 @@ type Decision struct {
 	EarlierIsGrave bool
 	Device         string
 	WasHeld        bool // Some held file was discarded.
+	// Elsewhere is the harm in other folders that is not undone, once a discard has ended the stop.
+	Elsewhere        []Damage
+	ElsewhereUnknown bool
+}
+
+// Damage is how many harmful changes have reached the others in a folder, from a time on.
+type Damage struct {
+	Folder  string
+	Through uint32
+	Since   time.Time
 }
 
 func (d *Device) serveBrake(mux local.Mux) {
@@ -178,9 +188,10 @@ func (d *Device) withdrawDiscarded(ctx context.Context) {
 // release names the stop that it ends, so that a late copy of the request cannot end a later one.
 func (d *Device) release(ctx context.Context, request *wire.BrakeRequest) (Decision, error) {
 	stop, err := d.stopIn(ctx, request.Folder)
+	var reply *wire.BrakeReply
 	if stop != nil {
-		request.StopNs = stop.LastNs
-		_, err = d.syncer.Brake(ctx, request)
+		request.StopNs, request.BeganNs = stop.LastNs, stop.BeganNs
+		reply, err = d.syncer.Brake(ctx, request)
 	}
 	if err != nil {
 		return Decision{}, err
@@ -190,7 +201,11 @@ func (d *Device) release(ctx context.Context, request *wire.BrakeRequest) (Decis
 	}
 	d.core.Released(request.Folder)
 	decision := d.decisionOn(stop)
-	decision.Released = decision.Stopped
+	decision.Released, decision.ElsewhereUnknown = decision.Stopped, reply.GetDamageUnknown()
+	for _, damage := range reply.GetDamage() {
+		through, since := brake.Damage(damage)
+		decision.Elsewhere = append(decision.Elsewhere, Damage{damage.FolderName, through, time.Unix(0, since)})
+	}
 	return decision, nil
 }
 

@@ -189,5 +189,24 @@ func (s *Server) decideBrake(ctx context.Context, c *session, request *wire.Brak
 		d.brakes.note(request.Folder, 0, 0)
 		s.audit(ctx, d.peer.Name, fmt.Sprintf("device %s %s its braked changes in %q", d.peer.Name, deed, d.folderName(request.Folder)))
 	}
+	// The stop is over if this is the request's second try.
+	if began := cmp.Or(reply.GetStop().GetBeganNs(), request.BeganNs); err == nil && request.Verb == wire.BrakeRequest_DISCARDED && began != 0 {
+		s.implicate(ctx, d, &wire.Brake{Folder: request.Folder, Device: d.peer.Name, BeganNs: began}, reply)
+	}
 	return reply, err
+}
+
+// implicatePatience keeps a shard that is down from holding up a discard in another.
+const implicatePatience = 3 * time.Second
+
+// implicate outlasts a device that hangs up, since its stop is over by then.
+func (s *Server) implicate(ctx context.Context, d *device, stop *wire.Brake, reply *wire.BrakeReply) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), implicatePatience)
+	defer cancel()
+	var folders []*wire.Folder
+	for _, grant := range d.access.Load().grants {
+		folders = append(folders, grant.Folder)
+	}
+	damage, err := s.meta.Implicate(ctx, stop, folders)
+	reply.Damage, reply.DamageUnknown = damage, err != nil
 }

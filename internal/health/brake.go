@@ -56,7 +56,7 @@ func (r *Report) judgeBrakes(f Facts) {
 
 func describeStop(b *wire.Brake) string {
 	if earlier, _ := brake.Earlier(b); b.State == wire.Brake_DISCARDED {
-		return fmt.Sprintf("has discarded what the brake stopped in %q, but the %d changes that got through have not been undone. Rewind them, or clear the alarm",
+		return fmt.Sprintf("has discarded what the brake stopped, but in %q the %d changes that got through have not been undone. Rewind them, or clear the alarm",
 			cmp.Or(b.FolderName, "a folder"), brake.Through(b)+earlier)
 	}
 	text := fmt.Sprintf("is stopped by the brake in %q for %s. That began at %s, and %d got through",

@@ -18,7 +18,7 @@ func (s *Server) decideBrake(ctx context.Context, conn *rpc.Conn, request *wire.
 	reply, err := folderRead(s, folder.Brake)(ctx, conn, request)
 	shard, setting := wire.ShardOf(request.Folder), request.Verb == wire.BrakeRequest_SET_THRESHOLD
 	decides := request.Verb != wire.BrakeRequest_ASK && reply.GetStop() != nil
-	erases := (request.Forget || request.Verb == wire.BrakeRequest_CLEAR || len(request.Withdrawn) > 0 || request.VoidTicket) && s.commandFormat(shard) >= 5
+	erases := (request.Forget || request.Verb == wire.BrakeRequest_CLEAR || len(request.Withdrawn) > 0 || request.VoidTicket || reply.GetDamage() != nil) && s.commandFormat(shard) >= 5
 	switch {
 	case err != nil, !setting && !decides && !erases:
 		return reply, err

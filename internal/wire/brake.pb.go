@@ -88,6 +88,7 @@ const (
 	BrakeRequest_DISCARDED     BrakeRequest_Verb = 3 // The device has.
 	BrakeRequest_CLEAR         BrakeRequest_Verb = 4
 	BrakeRequest_SET_THRESHOLD BrakeRequest_Verb = 5
+	BrakeRequest_IMPLICATE     BrakeRequest_Verb = 6 // A stop in another folder is discarded, so the harm here that led up to it is damage too.
 )
 
 // Enum value maps for BrakeRequest_Verb.
@@ -99,6 +100,7 @@ var (
 		3: "DISCARDED",
 		4: "CLEAR",
 		5: "SET_THRESHOLD",
+		6: "IMPLICATE",
 	}
 	BrakeRequest_Verb_value = map[string]int32{
 		"ASK":           0,
@@ -107,6 +109,7 @@ var (
 		"DISCARDED":     3,
 		"CLEAR":         4,
 		"SET_THRESHOLD": 5,
+		"IMPLICATE":     6,
 	}
 )
 
@@ -494,6 +497,7 @@ type BrakeRequest struct {
 	// Ids of ops that the device has discarded, joined. A copy of one that is still on its way will be dropped.
 	Withdrawn     []byte `protobuf:"bytes,7,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	Forget        bool   `protobuf:"varint,8,opt,name=forget,proto3" json:"forget,omitempty"`                            // With DISCARDED: the name goes to another device, so its count goes too, stopped or not.
+	BeganNs       int64  `protobuf:"varint,9,opt,name=began_ns,json=beganNs,proto3" json:"began_ns,omitempty"`           // With IMPLICATE, and a device's DISCARDED: as in that stop.
 	VoidTicket    bool   `protobuf:"varint,41,opt,name=void_ticket,json=voidTicket,proto3" json:"void_ticket,omitempty"` // A commit has been refused for now: see CommitRequest.ticket.
 	Id            []byte `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                    // With SET_THRESHOLD: random, so that a late copy does not undo a later one.
 	unknownFields protoimpl.UnknownFields
@@ -586,6 +590,13 @@ func (x *BrakeRequest) GetForget() bool {
 	return false
 }
 
+func (x *BrakeRequest) GetBeganNs() int64 {
+	if x != nil {
+		return x.BeganNs
+	}
+	return 0
+}
+
 func (x *BrakeRequest) GetVoidTicket() bool {
 	if x != nil {
 		return x.VoidTicket
@@ -601,11 +612,14 @@ func (x *BrakeRequest) GetId() []byte {
 }
 
 type BrakeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stop          *Brake                 `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"` // As it was before the request. Unset unless the device was stopped.
-	Threshold     uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Used          int64                  `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"` // As in Brake, at used_ns.
-	UsedNs        int64                  `protobuf:"varint,4,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stop      *Brake                 `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"` // As it was before the request. Unset unless the device was stopped.
+	Threshold uint32                 `protobuf:"varint,2,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Used      int64                  `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"` // As in Brake, at used_ns.
+	UsedNs    int64                  `protobuf:"varint,4,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	// With IMPLICATE: the device's harm here that is not undone. From a gateway, with DISCARDED: that in its other folders.
+	Damage        []*Brake `protobuf:"bytes,5,rep,name=damage,proto3" json:"damage,omitempty"`
+	DamageUnknown bool     `protobuf:"varint,6,opt,name=damage_unknown,json=damageUnknown,proto3" json:"damage_unknown,omitempty"` // From a gateway: some of those did not answer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +680,20 @@ func (x *BrakeReply) GetUsedNs() int64 {
 		return x.UsedNs
 	}
 	return 0
+}
+
+func (x *BrakeReply) GetDamage() []*Brake {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+func (x *BrakeReply) GetDamageUnknown() bool {
+	if x != nil {
+		return x.DamageUnknown
+	}
+	return false
 }
 
 type StopsRequest struct {
@@ -812,7 +840,7 @@ const file_brake_proto_rawDesc = "" +
 	"\tlatest_ns\x18\x03 \x01(\x03R\blatestNs\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\rR\x05files\x12\x18\n" +
 	"\aearlier\x18\x05 \x01(\rR\aearlier\x12\x19\n" +
-	"\bfirst_ns\x18\x06 \x01(\x03R\afirstNs\"\x98\x03\n" +
+	"\bfirst_ns\x18\x06 \x01(\x03R\afirstNs\"\xc2\x03\n" +
 	"\fBrakeRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12,\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x18.vouch.BrakeRequest.VerbR\x04verb\x12\x16\n" +
@@ -822,24 +850,28 @@ const file_brake_proto_rawDesc = "" +
 	"\vapproved_ns\x18\x06 \x01(\x10H\x00R\n" +
 	"approvedNs\x88\x01\x01\x12\x1c\n" +
 	"\twithdrawn\x18\a \x01(\fR\twithdrawn\x12\x16\n" +
-	"\x06forget\x18\b \x01(\bR\x06forget\x12\x1f\n" +
+	"\x06forget\x18\b \x01(\bR\x06forget\x12\x19\n" +
+	"\bbegan_ns\x18\t \x01(\x03R\abeganNs\x12\x1f\n" +
 	"\vvoid_ticket\x18) \x01(\bR\n" +
 	"voidTicket\x12\x0e\n" +
-	"\x02id\x18\x14 \x01(\fR\x02id\"V\n" +
+	"\x02id\x18\x14 \x01(\fR\x02id\"e\n" +
 	"\x04Verb\x12\a\n" +
 	"\x03ASK\x10\x00\x12\v\n" +
 	"\aAPPROVE\x10\x01\x12\v\n" +
 	"\aDISCARD\x10\x02\x12\r\n" +
 	"\tDISCARDED\x10\x03\x12\t\n" +
 	"\x05CLEAR\x10\x04\x12\x11\n" +
-	"\rSET_THRESHOLD\x10\x05B\x0e\n" +
-	"\f_approved_ns\"y\n" +
+	"\rSET_THRESHOLD\x10\x05\x12\r\n" +
+	"\tIMPLICATE\x10\x06B\x0e\n" +
+	"\f_approved_ns\"\xc6\x01\n" +
 	"\n" +
 	"BrakeReply\x12 \n" +
 	"\x04stop\x18\x01 \x01(\v2\f.vouch.BrakeR\x04stop\x12\x1c\n" +
 	"\tthreshold\x18\x02 \x01(\rR\tthreshold\x12\x12\n" +
 	"\x04used\x18\x03 \x01(\x03R\x04used\x12\x17\n" +
-	"\aused_ns\x18\x04 \x01(\x03R\x06usedNs\">\n" +
+	"\aused_ns\x18\x04 \x01(\x03R\x06usedNs\x12$\n" +
+	"\x06damage\x18\x05 \x03(\v2\f.vouch.BrakeR\x06damage\x12%\n" +
+	"\x0edamage_unknown\x18\x06 \x01(\bR\rdamageUnknown\">\n" +
 	"\fStopsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\"+\n" +
@@ -876,12 +908,13 @@ var file_brake_proto_depIdxs = []int32{
 	4, // 1: vouch.FolderBrakes.sweeps:type_name -> vouch.Sweep
 	1, // 2: vouch.BrakeRequest.verb:type_name -> vouch.BrakeRequest.Verb
 	2, // 3: vouch.BrakeReply.stop:type_name -> vouch.Brake
-	2, // 4: vouch.Stops.stops:type_name -> vouch.Brake
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 4: vouch.BrakeReply.damage:type_name -> vouch.Brake
+	2, // 5: vouch.Stops.stops:type_name -> vouch.Brake
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_brake_proto_init() }

@@ -126,6 +126,7 @@ func (m *BrakeRequest) CloneVT() *BrakeRequest {
 	r.Threshold = m.Threshold
 	r.StopNs = m.StopNs
 	r.Forget = m.Forget
+	r.BeganNs = m.BeganNs
 	r.VoidTicket = m.VoidTicket
 	if rhs := m.ApprovedNs; rhs != nil {
 		tmpVal := *rhs
@@ -161,6 +162,14 @@ func (m *BrakeReply) CloneVT() *BrakeReply {
 	r.Threshold = m.Threshold
 	r.Used = m.Used
 	r.UsedNs = m.UsedNs
+	r.DamageUnknown = m.DamageUnknown
+	if rhs := m.Damage; rhs != nil {
+		tmpContainer := make([]*Brake, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Damage = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +417,9 @@ func (this *BrakeRequest) EqualVT(that *BrakeRequest) bool {
 	if this.Forget != that.Forget {
 		return false
 	}
+	if this.BeganNs != that.BeganNs {
+		return false
+	}
 	if string(this.Id) != string(that.Id) {
 		return false
 	}
@@ -440,6 +452,26 @@ func (this *BrakeReply) EqualVT(that *BrakeReply) bool {
 		return false
 	}
 	if this.UsedNs != that.UsedNs {
+		return false
+	}
+	if len(this.Damage) != len(that.Damage) {
+		return false
+	}
+	for i, vx := range this.Damage {
+		vy := that.Damage[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Brake{}
+			}
+			if q == nil {
+				q = &Brake{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.DamageUnknown != that.DamageUnknown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -850,6 +882,11 @@ func (m *BrakeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.BeganNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Forget {
 		i--
 		if m.Forget {
@@ -932,6 +969,28 @@ func (m *BrakeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DamageUnknown {
+		i--
+		if m.DamageUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Damage) > 0 {
+		for iNdEx := len(m.Damage) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Damage[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if m.UsedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedNs))
@@ -1211,6 +1270,9 @@ func (m *BrakeRequest) SizeVT() (n int) {
 	if m.Forget {
 		n += 2
 	}
+	if m.BeganNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganNs))
+	}
 	l = len(m.Id)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1240,6 +1302,15 @@ func (m *BrakeReply) SizeVT() (n int) {
 	}
 	if m.UsedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedNs))
+	}
+	if len(m.Damage) > 0 {
+		for _, e := range m.Damage {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DamageUnknown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2280,6 +2351,25 @@ func (m *BrakeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forget = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
@@ -2478,6 +2568,60 @@ func (m *BrakeReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = append(m.Damage, &Brake{})
+			if err := m.Damage[len(m.Damage)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamageUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DamageUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3704,6 +3848,25 @@ func (m *BrakeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Forget = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganNs", wireType)
+			}
+			m.BeganNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
@@ -3899,6 +4062,60 @@ func (m *BrakeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = append(m.Damage, &Brake{})
+			if err := m.Damage[len(m.Damage)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamageUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DamageUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

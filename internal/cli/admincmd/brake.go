@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -55,6 +57,7 @@ func discardCommand() *cobra.Command {
 			return err
 		}
 		var left error
+		elsewhere := map[string]*wire.Brake{}
 		for _, stop := range stops {
 			files, err := offerUndo(ctx, cmd, admin, stop, *undo) // First, while the device can add nothing to it.
 			if err != nil {
@@ -63,12 +66,30 @@ func discardCommand() *cobra.Command {
 				left = errors.Join(left, fmt.Errorf("%d files in %q are not as they were", files, stop.FolderName))
 			}
 			left = errors.Join(left, tellEarlier(cmd, stop, *undo))
-			if err := promptly(ctx, func(ctx context.Context) error { return admin.Discard(ctx, stop) }); err != nil {
+			left = errors.Join(left, promptly(ctx, func(ctx context.Context) error {
+				found, err := admin.Discard(ctx, stop)
+				for _, damage := range found {
+					elsewhere[damage.FolderName] = damage
+				}
 				return err
-			}
+			}))
+		}
+		for _, name := range slices.Sorted(maps.Keys(elsewhere)) {
+			left = errors.Join(left, tellElsewhere(cmd, elsewhere[name], *undo))
 		}
 		return left
 	})
+}
+
+// tellElsewhere leaves another folder's harm to the administrator, since the device has gone on working there.
+func tellElsewhere(cmd *cobra.Command, damage *wire.Brake, undo bool) error {
+	through, since := brake.Damage(damage)
+	cmd.PrintErrf("%s: it did harm there too. To look at all since then: vouch rewind FOLDER --device %s --to %s\n",
+		cliutil.Text(damage.FolderName), damage.Device, justBefore(since))
+	if undo {
+		return fmt.Errorf("%d harmful changes got through in %q too, and were not undone", through, damage.FolderName)
+	}
+	return nil
 }
 
 func justBefore(timeNs int64) string { return time.Unix(0, timeNs-1).UTC().Format(time.RFC3339Nano) }

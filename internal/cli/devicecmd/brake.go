@@ -72,7 +72,7 @@ under the path, or all in the folder once nothing there is braked. The brake is 
 		if decision.Released {
 			at.path, _, _ = strings.Cut(at.path, "/")
 		}
-		return errors.Join(offerUndo(cmd, at, decision, *undo), tellEarlier(cmd, at, decision, *undo))
+		return errors.Join(offerUndo(cmd, at, decision, *undo), tellEarlier(cmd, at, decision, *undo), tellElsewhere(cmd, at, decision, *undo))
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := discard(cmd, args); err != nil || stopped || !*undo {
@@ -99,6 +99,22 @@ func tellEarlier(cmd *cobra.Command, at target, d device.Decision, undo bool) er
 		return fmt.Errorf("%s from before a pause reached the others too, and were not undone", count(int(d.Earlier), "harmful change"))
 	}
 	return nil
+}
+
+// tellElsewhere leaves other folders' harm to the person, since the device has gone on working there.
+func tellElsewhere(cmd *cobra.Command, at target, d device.Decision, undo bool) (left error) {
+	for _, damage := range d.Elsewhere {
+		at.path = damage.Folder
+		tell(cmd, "This device did harm in %s too. To look at all since then:\n%s", cliutil.Text(damage.Folder), rewindLine(at, d, damage.Since))
+		left = errors.Join(left, fmt.Errorf("%s got through in %q too, and were not undone", count(int(damage.Through), "harmful change"), damage.Folder))
+	}
+	if d.ElsewhereUnknown {
+		left = errors.Join(left, errors.New("the servers did not say what got through in every other folder: see `vouch log`"))
+	}
+	if !undo {
+		return nil
+	}
+	return left
 }
 
 func offerUndo(cmd *cobra.Command, at target, d device.Decision, undo bool) error {

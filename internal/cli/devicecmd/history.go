@@ -245,7 +245,7 @@ func tellLeft(cmd *cobra.Command, plan rewind.Plan) {
 
 func errTainted(plan rewind.Plan) error {
 	if tainted := len(plan.Tainted()); tainted > 0 {
-		return fmt.Errorf("%s may still hold what was to be undone, under a colleague's save", count(tainted, "file"))
+		return fmt.Errorf("%s may still hold what was to be undone, under a colleague's save or a lock", count(tainted, "file"))
 	}
 	return nil
 }

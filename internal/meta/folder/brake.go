@@ -307,6 +307,8 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 		state.Brakes = &wire.FolderBrakes{Threshold: request.Threshold, Devices: state.Brakes.GetDevices(), Sweeps: state.Brakes.GetSweeps()}
 		kv.Save(s.tx, v.table(folderTag), state)
 		s.Brake.Threshold = brake.Threshold(request.Threshold)
+	case request.Verb == wire.BrakeRequest_IMPLICATE:
+		s.implicate(v, before, request.BeganNs)
 	case request.Forget:
 		saveBrake(s.tx, state, before, &wire.Brake{Folder: v.id, Device: before.Device})
 		s.tx.Delete(v.brakeKey(before.Device))
@@ -342,7 +344,12 @@ func brakeReply(state *wire.FolderState, b *wire.Brake, request *wire.BrakeReque
 func Brake(r kv.Reader, request *wire.BrakeRequest) (_ *wire.BrakeReply, err error) {
 	defer kv.Catch(&err)
 	v := view{r, request.Folder}
-	return brakeReply(v.state(), v.brake(request.Device), request), nil
+	b := v.brake(request.Device)
+	reply := brakeReply(v.state(), b, request)
+	if request.Verb == wire.BrakeRequest_IMPLICATE {
+		reply.Stop, reply.Damage = nil, v.implicated(b, request.BeganNs)
+	}
+	return reply, nil
 }
 
 // Stops lists the devices that are stopped in a shard's folders, or else all the brakes of the named ones.

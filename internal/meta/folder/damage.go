@@ -18,12 +18,33 @@ func (w *writer) noteDamage(stop *wire.Brake) {
 	if _, grave := brake.Earlier(stop); w.format < 5 || brake.Through(stop) == 0 && !grave {
 		return
 	}
-	damage := stop.CloneVT()
+	kv.Save(w.tx, w.damageKey(w.device), w.damageOf(stop))
+}
+
+func (v view) damageOf(b *wire.Brake) *wire.Brake {
+	damage := b.CloneVT()
 	damage.State, damage.Recent = wire.Brake_DISCARDED, nil
-	if older := kv.Load[wire.Brake](w, w.damageKey(w.device)); older != nil {
+	if older := kv.Load[wire.Brake](v, v.damageKey(b.Device)); older != nil {
 		damage.FirstNs = min(damage.FirstNs, older.FirstNs)
 	}
-	kv.Save(w.tx, w.damageKey(w.device), damage)
+	return damage
+}
+
+// implicated returns a device's damage, if any, once a stop in another folder that began at a time is discarded.
+func (v view) implicated(b *wire.Brake, beganNs int64) []*wire.Brake {
+	if brake.LedUpTo(b, beganNs) {
+		return []*wire.Brake{v.damageOf(b)}
+	} else if damage := kv.Load[wire.Brake](v, v.damageKey(b.Device)); damage != nil && !brake.Stopped(b) {
+		return []*wire.Brake{damage}
+	}
+	return nil
+}
+
+func (s shard) implicate(v view, b *wire.Brake, beganNs int64) {
+	if s.Brake.Damage = v.implicated(b, beganNs); brake.LedUpTo(b, beganNs) {
+		kv.Save(s.tx, v.damageKey(b.Device), s.Brake.Damage[0])
+		kv.Save(s.tx, v.brakeKey(b.Device), brake.Reported(b))
+	}
 }
 
 // noteRewind ends the damage of each device whose work a commit rewinds.

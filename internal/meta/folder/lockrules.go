@@ -160,9 +160,9 @@ func (t target) spareLocked(asker string) {
 		switch {
 		case lock == nil:
 		case c.now.Deleted:
-			c.Result = undo.Result{Left: "its name is locked by " + lock.Device}
+			c.Result = undo.Result{Left: "its name is locked by " + lock.Device, Tainted: true}
 		case moves || !undo.SameContent(c.now, c.Want) || !undo.SameAttributes(c.now, c.Want):
-			c.Result = undo.Result{Want: asItIs(c.now), Left: lockedBy(lock, c.now)}
+			c.Result = undo.Result{Want: asItIs(c.now), Left: lockedBy(lock, c.now), Tainted: c.Want == nil || !undo.SameContent(c.now, c.Want)}
 		}
 	}
 }

@@ -28,7 +28,7 @@ type Result struct {
 	Want    *wire.Revision // Nil if it should not exist. Its author and time are its content's.
 	Origin  *wire.Origin
 	Left    string // Why that is not wholly as it was, if it is not.
-	Tainted bool   // Its content is a colleague's save on top of content that is undone.
+	Tainted bool   // It keeps what is to be undone, under a colleague's save or a lock.
 }
 
 // source is where one aspect's value comes from.
