@@ -31,7 +31,9 @@ func (c *Core) fallBehind() {
 func (c *Core) awaitsCatchUp(k key) bool {
 	if !k.folder.wasAway {
 		return false
-	} else if ops := c.queued[k]; len(ops) > 0 {
+	}
+	c.beginCatchUp(k.folder)
+	if ops := c.queued[k]; len(ops) > 0 {
 		return ops[0].Op.Verb == wire.Op_CREATE
 	}
 	return c.get(k).Agreed == nil
@@ -40,32 +42,29 @@ func (c *Core) awaitsCatchUp(k key) bool {
 // catchUpToSend leaves the folders that have nothing to send, so that a returning crowd asks the servers little.
 func (c *Core) catchUpToSend() {
 	for _, f := range c.all {
-		if !f.wasAway || f.queue.Behind || !c.connected.Load() || len(f.queue.Ops) == 0 && !c.hasDrafts(f) {
-			continue
+		if f.wasAway && len(f.queue.Ops) > 0 {
+			c.beginCatchUp(f)
 		}
-		ctx, stop := context.WithCancel(c.ctx)
-		f.queue.Behind, f.stopCatchUp = true, stop
-		c.spawn(func() {
-			defer stop()
-			c.hearRules(ctx, f)
-			c.locked(func() {
-				if ctx.Err() == nil {
-					f.wasAway, f.queue.Behind, f.stopCatchUp = false, false, nil
-					c.outbox.Sendable.Raise()
-					c.outbox.Uploadable.Raise()
-				}
-			})
-		})
 	}
 }
 
-func (c *Core) hasDrafts(f *folder) bool {
-	for n := range c.working {
-		if n.folder == f {
-			return true
-		}
+func (c *Core) beginCatchUp(f *folder) {
+	if f.queue.Behind || !c.connected.Load() {
+		return
 	}
-	return false
+	ctx, stop := context.WithCancel(c.ctx)
+	f.queue.Behind, f.stopCatchUp = true, stop
+	c.spawn(func() {
+		defer stop()
+		c.hearRules(ctx, f)
+		c.locked(func() {
+			if ctx.Err() == nil {
+				f.wasAway, f.queue.Behind, f.stopCatchUp = false, false, nil
+				c.outbox.Sendable.Raise()
+				c.outbox.Uploadable.Raise()
+			}
+		})
+	})
 }
 
 // hearRules returns once the rules that the servers have now are in force, or it has given up.

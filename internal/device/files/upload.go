@@ -86,7 +86,6 @@ func (c *Core) NextUpload(ctx context.Context) (*outbox.Upload, error) {
 	for {
 		var next *outbox.Upload
 		c.locked(func() {
-			c.catchUpToSend()
 			if next = c.takeUpload(); next == nil {
 				next = c.takeEarlyUpload()
 			}
