@@ -70,7 +70,13 @@ func (c *cluster) override() {
 	for name := range c.nodes {
 		server, err := c.admin.Server(name)
 		require.NoError(c.t, err)
-		_, err = wire.OverrideRestartGate.Do(c.ctx, server, &wire.RaftOverride{Servers: []string{"meta1", "meta2", "meta3"}})
+		request := &wire.RaftOverride{Servers: []string{"meta1", "meta2", "meta3"}}
+		_, err = wire.OverrideRestartGate.Do(c.ctx, server, request)
+		require.ErrorContains(c.t, err, "too old", "the last release names no groups")
+		for _, group := range c.admin.Map().Groups {
+			request.Groups = append(request.Groups, group.Id)
+		}
+		_, err = wire.OverrideRestartGate.Do(c.ctx, server, request)
 		require.NoError(c.t, err)
 	}
 }

@@ -11,8 +11,17 @@ import (
 // progress lets a read that lacks a block have a download get it next, so that it crosses the link once.
 type progress struct {
 	*download
-	blocks  []func() error // Each puts its block in the draft, once.
+	blocks  []func() error  // Each puts its block in the draft, once.
+	wanted  []chan struct{} // Each is closed, under the store's lock, when a read waits for its block.
 	readers sync.WaitGroup
+}
+
+type wantedKey struct{}
+
+// Wanted gives Config.Fetch a channel that is closed once a read waits for the block that a download is fetching. It is nil for any other.
+func Wanted(ctx context.Context) <-chan struct{} {
+	wanted, _ := ctx.Value(wantedKey{}).(chan struct{})
+	return wanted
 }
 
 // eachBlock is the download's own pass over its blocks.
@@ -20,7 +29,9 @@ func (dl *download) eachBlock(ctx context.Context, get func(ctx context.Context,
 	ctx, fail := context.WithCancelCause(ctx)
 	s, p := dl.v.store, &progress{download: dl, blocks: make([]func() error, blockCount(dl.want))}
 	for block := range p.blocks {
-		p.blocks[block] = once(func() error { return get(ctx, block) })
+		wanted := make(chan struct{})
+		p.wanted = append(p.wanted, wanted)
+		p.blocks[block] = once(func() error { return get(context.WithValue(ctx, wantedKey{}, wanted), block) })
 	}
 	s.mu.Lock()
 	s.underWay = append(s.underWay, p)
@@ -65,6 +76,11 @@ func (s *Store) fromDownload(content *wire.Content, block int) []byte {
 	}
 	p := s.underWay[i]
 	p.readers.Add(1)
+	select {
+	case <-p.wanted[block]:
+	default:
+		close(p.wanted[block])
+	}
 	s.mu.Unlock()
 	defer p.readers.Done()
 	data := make([]byte, content.BlockLength(block))

@@ -21,7 +21,8 @@ func (c *Core) Prefetch(incoming *wire.Incoming) {
 	name := content.Name{Folder: f.Id, Path: f.Name}
 	stage := func() (*content.Stage, error) { return c.store.Stage(name) }
 	c.spawn(func() {
-		run(c.ctx, fetch.Staging[*content.Stage]{New: stage, Discard: c.discardStage, Room: c.diskRoom})
+		downloading := context.WithValue(c.ctx, sourcesKey{}, &sources{}) // Any other fetch is taken for a program's read.
+		run(downloading, fetch.Staging[*content.Stage]{New: stage, Discard: c.discardStage, Room: c.diskRoom})
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/clock"
+	"vouch/internal/device/fetch"
 )
 
 const (
@@ -24,9 +25,10 @@ type meter struct {
 	total   atomic.Int64
 	limit   atomic.Pointer[limit] // Nil if there is none.
 	folders lines[uint64]
+	blocks  background
 }
 
-// limit queues small saves apart from large transfers, which make up for what the small ones used.
+// limit queues small saves, and what a program waits for, apart from large transfers, which make up for what those used.
 type limit struct {
 	small, large *rate.Limiter
 	replaced     chan struct{}
@@ -70,7 +72,7 @@ func (m *meter) pass(ctx context.Context, bytes int, small bool) error {
 		n := min(bytes, slice)
 		if l := m.limit.Load(); l != nil {
 			turn := l.large.ReserveN(time.Now(), n)
-			if small {
+			if small || fetch.IsAwaited(ctx) {
 				turn = l.small.ReserveN(time.Now(), n)
 			}
 			select {

@@ -1,7 +1,7 @@
 package syncer
 
 import (
-	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,23 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/fetch"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
 func TestALargeBlockThatAProgramWaitsForPassesTheOthers(t *testing.T) {
-	var fault error
 	synctest.Test(t, func(t *testing.T) {
+		const others, perSecond = 32, 3 << 20
 		var down meter
-		down.setLimit(3 << 20)
-		for range 32 {
-			go func() { _ = down.pass(t.Context(), wire.BlockSize, false) }()
+		var background sync.WaitGroup
+		down.setLimit(perSecond)
+		for range others {
+			background.Go(func() { _ = down.pass(t.Context(), wire.BlockSize, false) })
 		}
 		began := time.Now()
 		require.NoError(t, down.pass(fetch.Awaited(t.Context()), wire.BlockSize, false))
-		if took := time.Since(began); took > 10*time.Second {
-			fault = fmt.Errorf("it shared the link with them for %v", took)
-		}
+		require.Less(t, time.Since(began), 2*time.Second)
+		background.Wait()
+		require.InDelta(t, float64((others+1)*wire.BlockSize)/perSecond, time.Since(began).Seconds(), 0.1, "the limit holds")
 	})
-	known.Fails(t, "shared the link", fault)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/fetch"
 	"vouch/internal/device/report"
 	"vouch/internal/link"
@@ -16,12 +17,14 @@ import (
 // Block implements files.Remote.
 func (s *Syncer) Block(ctx context.Context, request *wire.GetBlockRequest) (*wire.Block, error) {
 	size := cmp.Or(int(request.Size), wire.BlockSize)
-	if fetch.IsAwaited(ctx) {
-		ctx = link.Hurry(ctx)
-	}
-	return whileOnline(ctx, s.reach, func(ctx context.Context) (*wire.Block, error) {
-		block, err := s.link.Get(ctx, request, size)
-		if err != nil {
+	return whileOnline(ctx, s.reach, func(ctx context.Context) (block *wire.Block, err error) {
+		if fetch.IsAwaited(ctx) {
+			ctx = link.Hurry(ctx)
+		} else if size == wire.BlockSize {
+			leave := s.down.blocks.enter(ctx, content.Wanted(ctx))
+			defer func() { leave(err == nil) }()
+		}
+		if block, err = s.link.Get(ctx, request, size); err != nil {
 			return nil, err
 		}
 		return block, s.down.pass(ctx, len(block.Data), len(block.Data) <= wire.MaxSmallBytes)

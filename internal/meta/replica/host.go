@@ -84,6 +84,9 @@ func (h *Host) Register(mux *rpc.Mux) {
 	})
 	wire.MetaLoad.Handle(mux, h.load)
 	wire.OverrideRestartGate.Handle(mux, func(_ context.Context, _ *rpc.Conn, request *wire.RaftOverride) (*wire.RaftOverrideReply, error) {
+		if len(request.Groups) == 0 { // It would let the shards take queued work before devices know of the loss.
+			return nil, rpc.Errorf(rpc.Invalid, "this vouch is too old to recover these servers: upgrade it, and run the command again")
+		}
 		groups, err := h.override(request)
 		return &wire.RaftOverrideReply{Groups: groups}, err
 	})
