@@ -72,12 +72,22 @@ func (d *Device) Log(ctx context.Context, request LogRequest, use func([]Version
 	return nil
 }
 
-// occupant asks the servers whose revision a path shows, since the index does not keep that.
+// occupant asks the servers whose content a path shows, since the index does not keep that.
 func (d *Device) occupant(ctx context.Context, path string) report.Occupant {
 	o := d.core.Occupant(path)
 	if info, _ := d.core.Inspect(path); o.Author != "" && info.Shown != nil && d.core.Connected() {
-		if reply, _ := d.syncer.History(ctx, &wire.HistoryRequest{Folder: info.Folder, Revision: info.Shown.Id}); len(reply.GetRevisions()) == 1 {
-			o.Author, o.Time = reply.Revisions[0].Device, time.Unix(0, reply.Revisions[0].TimeNs)
+		find := func(id []byte) (revision *wire.Revision) {
+			if reply, _ := d.syncer.History(ctx, &wire.HistoryRequest{Folder: info.Folder, Revision: id}); len(reply.GetRevisions()) == 1 {
+				revision = reply.Revisions[0]
+			}
+			return revision
+		}
+		wrote := find(info.Shown.Id)
+		if len(wrote.GetContentId()) > 0 && !wrote.WroteContent() {
+			wrote = find(wrote.ContentId)
+		}
+		if wrote != nil {
+			o.Author, o.Time = wrote.Device, time.Unix(0, wrote.TimeNs)
 		}
 	}
 	return o

@@ -21,6 +21,7 @@ func TestQuarantineRestoresOverNothingThatWouldBeLostOrMissed(t *testing.T) {
 	}
 	a.Write("my.key", "a week of work")
 	b.Write("later", "unread")
+	sh(t, b, "chmod +x earlier")
 	bed.Sync()
 	bed.Shutdown("dev1")
 	bed.Restart("dev1")

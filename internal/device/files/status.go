@@ -229,7 +229,7 @@ func (c *Core) Occupant(path string) (o report.Occupant) {
 		return o
 	}
 	if o.OnlyHere = e.Saved != nil && (e.Ignored || e.Refused != ""); e.Saved.GetForeign() {
-		o.Author, o.Time = "a colleague", time.Unix(0, e.Saved.ArrivedNs)
+		o.Author, o.Time = "a colleague", time.Unix(0, e.Saved.GetAttributes().GetMtimeNs())
 	}
 	return o
 }

@@ -53,7 +53,7 @@ type FileInfo struct {
 type Occupant struct {
 	OnlyHere bool      // No history would keep it.
 	Author   string    // Set if it is another device's revision.
-	Time     time.Time // When that was committed, or failing that when it arrived.
+	Time     time.Time // When its content was committed. Offline, its time of modification.
 }
 
 // Conflict is a conflict copy.
