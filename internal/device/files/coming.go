@@ -73,8 +73,10 @@ func (c *Core) endOfCopy(e *file) []byte {
 	case end != nil:
 		copied = c.copyEndingIn(e, start)
 	default:
-		if copied = c.copyShowing(e); copied != nil {
+		if copied = c.copyShowing(e); copied != nil && entry.SameContent(copied.Saved.GetContent(), e.Saved.Content) {
 			end = copied.Agreed.Parent
+		} else if copied != nil {
+			end = copied.Remote.Id
 		}
 	}
 	if copied == nil || copied.Unsent != nil || copied.Draft != nil || !entry.HasConflictName(copied.Entry) || copied.Place.Directory != e.Remote.Place.Directory {
@@ -110,19 +112,20 @@ func (c *Core) goBack(e *file) {
 	}
 	c.invalidate(e, e.Place)
 	e.Saved, e.Earlier = whole, e.Earlier[:slices.Index(e.Earlier, whole)]
-	if copied := c.copyShowing(e); copied != nil && c.nextStep(copied) != plan.GoBack {
+	if copied := c.copyShowing(e); copied != nil && (copied.LastWhole() != nil || c.nextStep(copied) != plan.GoBack) {
 		whole.Parent = besideCopy
 	}
 	e.Agreed, whole.Parent = &entry.Agreed{Parent: whole.Parent, Place: e.Place}, nil
 }
 
-// copyShowing returns the conflict copy of a file that holds what the file shows in the winner's stead, or nil.
+// copyShowing returns the conflict copy of a file that holds, here or on the servers, what the file shows in the winner's stead, or nil.
 func (c *Core) copyShowing(e *file) *file {
 	if !e.Alive() || e.Saved == nil || entry.SameContent(e.Saved.Content, e.Remote.Content) {
 		return nil
 	}
 	for _, id := range c.lastParts(conflictTable.in(e.folder)) {
-		if copied := c.get(key{e.folder, id}); copied.exists() && copied.ConflictOf == e.id && copied.Agreed != nil && entry.SameContent(copied.Saved.GetContent(), e.Saved.Content) {
+		if copied := c.get(key{e.folder, id}); copied.exists() && copied.ConflictOf == e.id && copied.Agreed != nil &&
+			(entry.SameContent(copied.Saved.GetContent(), e.Saved.Content) || copied.Alive() && !c.hasOwnChanges(copied) && entry.SameContent(copied.Remote.Content, e.Saved.Content)) {
 			return copied
 		}
 	}

@@ -67,13 +67,15 @@ func (c *Core) want(k key, wanted *wire.Content) {
 	if _, already := c.wanted[k]; already {
 		return
 	}
-	if c.stalled[k] == nil && isComing(c.get(k)) && c.hasElsewhere(k.folder, wanted) {
+	l := c.learning
+	isInline := l != nil && l.inline.MayFinish(wanted)
+	if e := c.get(k); c.stalled[k] == nil && isComing(e) && (c.hasElsewhere(k.folder, wanted) || !isInline && c.originalHolding(e, wanted) != nil) {
 		c.wanted[k], c.copying[k] = nil, true
 		c.localCopies.Add(k, wanted)
 		c.announceChange()
 		return
 	}
-	if l := c.learning; l != nil && l.inline.MayFinish(wanted) {
+	if isInline {
 		c.wanted[k], l.keys = leftToUpdate, append(l.keys, k)
 		return
 	}

@@ -80,8 +80,11 @@ func readBlock(ctx context.Context, version *content.Version, hash wire.Hash) ([
 // findDonors opens the files here that hold blocks which e wants and lacks, so
 // that a copy, a rotation or a conflict copy is not downloaded.
 func (c *Core) findDonors(e *file, want, have *wire.Content) (donors []*content.Version) {
+	if donor := c.openWhole(c.originalHolding(e, want)); donor != nil {
+		donors = append(donors, donor)
+	}
 	if want.GetSize() <= wire.MaxSmallBytes {
-		return nil
+		return donors
 	}
 	for _, donor := range c.donors {
 		donors = append(donors, donor.Retain())
@@ -98,6 +101,17 @@ func (c *Core) findDonors(e *file, want, have *wire.Content) (donors []*content.
 		}
 	}
 	return donors
+}
+
+// originalHolding returns the file whose conflict copy e is, if that still has the save which e wants, or else nil.
+func (c *Core) originalHolding(e *file, want *wire.Content) *file {
+	if e.ConflictOf == 0 {
+		return nil
+	}
+	if original := c.get(key{e.folder, e.ConflictOf}); original.exists() && original.LastWhole() != nil && entry.SameContent(original.LastWhole().Content, want) {
+		return original
+	}
+	return nil
 }
 
 // hasElsewhere reports whether some file here holds, or has just held, all of some large content, as after a colleague's rename over another.

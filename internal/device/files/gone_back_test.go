@@ -152,3 +152,63 @@ func TestAnOpenFileIsSavedUnderItsNameWhileThatCouldGoBackToIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			s.terse = true
+			a, b := s.join("a"), s.join("b")
+			if !isNew {
+				b.write("doc", "base")
+			}
+			settle(b, a)
+			editor := a.as(newEditor())
+			a.disconnect()
+			a.beforeFetch = func(wire.Hash) { time.Sleep(time.Minute) }
+			editor.write("doc", "mine")
+			b.write("doc", "theirs")
+			b.wait()
+			for _, text := range []string{"mine", "more", "most"} {
+				editor.write("doc", text)
+				a.connect()
+				time.Sleep(time.Second)
+				a.disconnect()
+				require.Equal(t, []string{text, text}, contents(a.tree()))
+			}
+			a.beforeFetch = nil
+			a.connect()
+			time.Sleep(5 * time.Minute)
+			require.Equal(t, []string{"most", "theirs"}, contents(requireSame(a, b)))
+		})
+	}
+}
+
+func TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave(t *testing.T) {
+	for steps, want := range map[string]string{"rm doc": "more", "r doc;u doc": unread} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			s.terse = true
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "base")
+			settle(b, a)
+			editor := a.as(newEditor())
+			a.disconnect()
+			editor.write("doc", "mine")
+			b.write("doc", "theirs")
+			b.wait()
+			release := s.withhold("theirs")
+			a.connect()
+			time.Sleep(time.Second)
+			a.disconnect()
+			editor.write("doc", "more")
+			a.connect()
+			a.SetConnected(false) // The answer and the news come as the connection is given up.
+			time.Sleep(time.Second)
+			a.disconnect()
+			require.Equal(t, []string{"mine", "more"}, contents(a.tree()))
+			editor.play(steps + ";s")
+			release()
+			a.connect()
+			require.ElementsMatch(t, []string{want, "theirs"}, contents(requireSame(a, b)), steps)
+		})
+	}
+}

@@ -39,6 +39,7 @@ type servers struct {
 	changed chan struct{}
 	ops     int
 	traced  bool
+	terse   bool // Updates carry no blocks, as when a device is far behind.
 
 	restored uint64 // As in wire.Grant.
 	// defers, if set, is the answer to every commit.
@@ -88,6 +89,9 @@ func (s *servers) commit(device string, request *wire.CommitRequest) *wire.Commi
 		return reply
 	}
 	update := &wire.Update{Folder: folderID, Blocks: request.CloneVT().Blocks}
+	if s.terse {
+		update.Blocks = nil
+	}
 	reply.Outcomes, update.Revisions = s.meta.Commit(folderID, device, request.Ops...)
 	if s.ops += len(request.Ops); len(update.Revisions) > 0 {
 		s.log = append(s.log, update)

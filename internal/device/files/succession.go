@@ -27,7 +27,7 @@ func (c *Core) handOver(e *file) {
 		c.handed = map[spot]*entry.Stored{}
 	}
 	c.handed[at] = whole.CloneVT()
-	c.handed[at].Parent = c.newOpID() // The servers take a parent that they never had for a race.
+	c.handed[at].Parent = besideCopy
 	c.revisit(c.get(key{e.folder, successor}))
 }
 
