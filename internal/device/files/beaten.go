@@ -31,6 +31,7 @@ func (d defeat) covers(parent []byte) bool {
 func (c *Core) noteRival(e *file, revision *wire.Revision) {
 	if revision.Deleted && slices.ContainsFunc(c.queued[e.key], (*op).leavesName) {
 		c.keepFirstSaveApart(e.key)
+		c.keepNewFilesApart(e)
 	}
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
 		return
@@ -89,6 +90,8 @@ func (c *Core) noteWin(e *file, o *op) {
 
 // giveWayToWinners runs now and then, while there are defeats.
 func (c *Core) giveWayToWinners() {
+	joined := map[key]uint64{}
+	defer c.redirect(joined)
 	for k, lost := range c.defeats {
 		switch e, ops := c.get(k), c.queued[k]; {
 		case e == nil || !c.hasOwnChanges(e) || e.Place == nil && !e.Alive():
@@ -97,6 +100,10 @@ func (c *Core) giveWayToWinners() {
 		case slices.ContainsFunc(ops, (*op).mayHaveLanded):
 		case e.Place == nil:
 			c.giveUpDeletion(e, ops)
+		case e.Remote == nil && e.isDir():
+			if twin := c.joinTwin(e, ops); twin != nil {
+				joined[k] = twin.id
+			}
 		case e.Remote == nil:
 			c.giveUpName(e, ops)
 		case !slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb != wire.Op_SET_ATTRIBUTES && o.Op.Verb != wire.Op_MOVE }):
@@ -266,6 +273,17 @@ func (c *Core) keepFirstSaveApart(k key) {
 	ops := c.queued[k]
 	if i := slices.IndexFunc(ops, func(o *op) bool { return o.Op.Verb == wire.Op_CREATE || o.Op.Verb == wire.Op_WRITE }); i >= 0 && !ops[i].mayHaveLanded() {
 		c.keepApart(ops[i])
+	}
+}
+
+// keepNewFilesApart is for a directory that has moved here and was deleted elsewhere. What is new in it goes to whichever has its old name by then.
+func (c *Core) keepNewFilesApart(directory *file) {
+	for _, e := range c.children(directory.key) {
+		if e.isDir() {
+			c.keepNewFilesApart(e)
+		} else if e.Remote == nil && len(c.queued[e.key]) > 0 && c.queued[e.key][0].Op.Verb == wire.Op_CREATE {
+			c.keepFirstSaveApart(e.key)
+		}
 	}
 }
 

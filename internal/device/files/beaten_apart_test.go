@@ -130,22 +130,31 @@ func TestASaveWhoseFileHasLeftItsNameLeavesAnEqualFileThereAlone(t *testing.T) {
 	}
 }
 
-func TestASaveInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
-	var fault error
+// editBesideEqual has a save in a directory and move that, while b makes it anew with an equal file, which a then edits.
+func editBesideEqual(t *testing.T, before string) (fault error) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		b.play("md d")
+		b.play(before)
 		settle(b, a)
 		a.disconnect()
 		a.connectWithoutUploads()
 		a.write("render", noise(1, 6*megabyte))
-		a.play("u d/n;s;mv d e;s")
-		b.play("rm d;s;md d;u d/n;s")
-		a.play("w d/n;s")
+		a.play("md d/s;u d/s/n;s;mv d e;s")
+		b.play("rm d;s;md d;md d/s;u d/s/n;s")
+		a.play("w d/s/n;s")
 		a.resumeUploads()
 		if !slices.Contains(contents(requireSame(a, b)), unread) {
 			fault = errors.New("one file took the other's edit")
 		}
 	})
-	known.Fails(t, "the other's edit", fault)
+	return fault
+}
+
+func TestANewFileInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
+	require.NoError(t, editBesideEqual(t, "md d"))
+	require.NoError(t, editBesideEqual(t, "md d;md d/s"))
+}
+
+func TestAnEditInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
+	known.Fails(t, "the other's edit", editBesideEqual(t, "md d;md d/s;w d/s/n"))
 }

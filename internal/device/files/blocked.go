@@ -38,6 +38,9 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 		c.isAboutToBeJudged(occupant) && (!occupant.isDir() || !e.isDir())
 	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
 	if busy || !onlyHere {
+		if occupant.isDir() && e.isDir() {
+			c.noteTwin(occupant, c.incoming[e.key].since)
+		}
 		c.block(e, occupant.id, true)
 		return false
 	}

@@ -1,0 +1,68 @@
+package files
+
+import (
+	"slices"
+	"time"
+
+	"vouch/internal/device/entry"
+	"vouch/internal/device/order"
+	"vouch/internal/wire"
+)
+
+// The servers merge a new directory with one that has its name. If its creation has to wait, it is given up
+// here, as if the other had been there all along. Otherwise nothing that colleagues put in that would show.
+
+// noteTwin hears of a directory that has kept one from the servers from its place since some time.
+func (c *Core) noteTwin(e *file, since time.Time) {
+	if _, known := c.defeats[e.key]; !known && e.Remote == nil && len(c.queued[e.key]) > 0 {
+		c.defeats[e.key] = defeat{since: since}
+		c.attend.raise()
+	}
+}
+
+// joinTwin returns the directory that has taken e's stead, or nil. The caller then redirects the ops that name e.
+func (c *Core) joinTwin(e *file, ops []*op) *file {
+	twin := c.get(key{e.folder, c.claims[spotOf(e.folder, e.Place)]})
+	if twin == nil || !twin.Alive() || !twin.isDir() || twin.Place != nil || twin.Agreed != nil || len(c.queued[twin.key]) > 0 || c.isOffline(e.folder) || e.folder.Rebuilding ||
+		ops[0].Op.Verb != wire.Op_CREATE || !order.OnlyEdit(ops[1:], (*op).request) || e.Agreed == nil || e.Vacated() {
+		return nil
+	}
+	e.AttributesUnsent = e.AttributesUnsent || len(ops) > 1
+	for _, o := range slices.Clone(ops) {
+		c.drop(o)
+		c.uncompacted[e.folder] = max(c.uncompacted[e.folder], o.Position)
+	}
+	e.Landed, e.Agreed = twin.id, &entry.Agreed{Parent: twin.Remote.Id, Place: e.Place}
+	c.merge(e)
+	delete(c.defeats, e.key)
+	return twin
+}
+
+// redirect has queued ops name the twins of some directories instead.
+func (c *Core) redirect(twins map[key]uint64) {
+	if len(twins) == 0 {
+		return
+	}
+	c.compactQueues()
+	for _, f := range c.all {
+		inTwin := func(place *wire.Place) *wire.Place {
+			if twin, ok := twins[key{f, place.GetDirectory()}]; ok {
+				return placeIn(twin, string(place.Name))
+			}
+			return place
+		}
+		for _, o := range f.queue.Ops {
+			if inTwin(o.Op.Place) == o.Op.Place && inTwin(o.From) == o.From {
+				continue
+			}
+			if at := spotOf(f, o.Op.Place); c.deletions[at] == o {
+				delete(c.deletions, at)
+				c.deletions[spotOf(f, inTwin(o.Op.Place))] = o
+			}
+			c.changeOp(o, func() {
+				o.Op = o.Op.CloneVT() // A commit may be on its way with the old one.
+				o.Op.Place, o.From = inTwin(o.Op.Place), inTwin(o.From)
+			})
+		}
+	}
+}
