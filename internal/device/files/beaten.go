@@ -253,6 +253,9 @@ func (c *Core) passSaves(e, copied *file, place *wire.Place) {
 	kept, ops := e.CloneVT(), c.queued[e.key]
 	copied.Place, copied.Inode, copied.Saved, copied.Earlier = place, c.newID(), kept.Saved, kept.Earlier
 	copied.Agreed = &entry.Agreed{Parent: kept.Agreed.Parent, Place: place}
+	if e.isBesideCopy() {
+		copied.Agreed.Parent = ops[len(ops)-1].Op.Id
+	}
 	c.stampArrival(copied.Saved)
 	c.stamp(copied)
 	c.invalidate(copied, place)

@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/files"
+	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -186,19 +189,7 @@ func TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded(t *testing.
 func TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave(t *testing.T) {
 	for steps, want := range map[string]string{"rm doc": "more", "r doc;u doc": unread} {
 		inBubble(t, func(t *testing.T, s *servers) {
-			s.terse = true
-			a, b := s.join("a"), s.join("b")
-			b.write("doc", "base")
-			settle(b, a)
-			editor := a.as(newEditor())
-			a.disconnect()
-			editor.write("doc", "mine")
-			b.write("doc", "theirs")
-			b.wait()
-			release := s.withhold("theirs")
-			a.connect()
-			time.Sleep(time.Second)
-			a.disconnect()
+			a, b, editor, release := goBack(s)
 			editor.write("doc", "more")
 			a.connect()
 			a.SetConnected(false) // The answer and the news come as the connection is given up.
@@ -211,4 +202,82 @@ func TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave(t *testing.T) {
 			require.ElementsMatch(t, []string{want, "theirs"}, contents(requireSame(a, b)), steps)
 		})
 	}
+}
+
+func TestACopyThatShowsTheQueuedSavesOfItsNameCanBeEdited(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, editor, release := goBack(s)
+		a.write("render", noise(1, 6*megabyte))
+		editor.write("doc", "more")
+		release()
+		a.connectWithoutUploads()
+		time.Sleep(time.Minute)
+		copied := path.Base(a.Conflicts()[0].Path)
+		require.Equal(t, "more", a.read(copied))
+		a.write(copied, "most")
+		a.resumeUploads()
+		require.ElementsMatch(t, []string{"most", "theirs", briefly(a.read("render"))}, brieflyAll(requireSame(a, b)))
+	})
+}
+
+// goBack leaves a offline, with its editor's "mine" under both the name and its conflict copy's.
+func goBack(s *servers) (a, b, editor *member, release func()) {
+	s.terse = true
+	a, b = s.join("a"), s.join("b")
+	b.write("doc", "base")
+	settle(b, a)
+	editor = a.as(newEditor())
+	a.disconnect()
+	editor.write("doc", "mine")
+	b.write("doc", "theirs")
+	b.wait()
+	release = s.withhold("theirs")
+	a.connect()
+	time.Sleep(time.Second)
+	a.disconnect()
+	return a, b, editor, release
+}
+
+func TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt(t *testing.T) {
+	var fault error
+	inBubble(t, func(t *testing.T, s *servers) {
+		s.terse = true
+		a, b := s.join("a"), s.join("b")
+		a.disconnect()
+		a.write("doc", "mine")
+		b.write("doc", "theirs")
+		b.wait()
+		defer s.withhold("theirs")()
+		open := a.open("doc", os.O_RDWR)
+		a.connect()
+		time.Sleep(time.Second)
+		a.disconnect()
+		open.write("f").close()
+		require.Contains(t, contents(a.tree()), "fine")
+		if a.read("doc") == "mine" {
+			fault = errors.New("the name shows what the save replaced")
+		}
+	})
+	known.Fails(t, "what the save replaced", fault)
+}
+
+func TestAnEditorFollowsItsOwnSaveThatTheDiskLostAfterItWasSent(t *testing.T) {
+	var fault error
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		editor := newEditor()
+		a.as(editor).write("doc", "first")
+		time.Sleep(time.Minute)
+		a.as(editor).write("doc", "second")
+		time.Sleep(10 * time.Millisecond)
+		require.Contains(t, s.story(), "doc=second")
+		a.cutPower(faultdisk.LoseEverything) // Only the disk's: the editor goes on.
+		a.start()
+		a.as(editor).write("doc", "third")
+		a.connect()
+		if a.wait(); len(a.Conflicts()) > 0 {
+			fault = errors.New("a needless conflict copy")
+		}
+	})
+	known.Fails(t, "a needless conflict copy", fault)
 }

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"bytes"
 	"fmt"
 
 	"vouch/internal/device/entry"
@@ -42,14 +41,11 @@ func (c *Core) mayShowAgain(e *file, lost *orphan) bool {
 	if !e.exists() || !e.Alive() || !e.Place.EqualVT(lost.place) || e.Agreed == nil || e.Link != 0 || c.hasOwnChanges(e) || c.finishing[e.key] > 0 {
 		return false
 	}
-	whole, parent := e.LastWhole(), e.Agreed.Parent
 	if n := c.byEntry[e.key]; n != nil && (n.openForWriting() || isComing(e) && len(n.handles) > 0) || isComing(e) && !order.MayGoBack(e.Entry) {
 		return false
-	} else if isComing(e) {
-		parent = whole.GetParent()
 	}
-	return whole != nil && entry.SameContent(whole.Content, lost.saved.GetContent()) && !entry.SameContent(whole.Content, e.Remote.Content) &&
-		(bytes.Equal(parent, lost.parent) || bytes.Equal(parent, besideCopy))
+	whole := e.LastWhole()
+	return whole != nil && entry.SameContent(whole.Content, lost.saved.GetContent()) && !entry.SameContent(whole.Content, e.Remote.Content)
 }
 
 // adoptOrphan finds a name for a node that is written after a remote revision
