@@ -10,8 +10,9 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 |---|---|---|---|
 | 8101 to 8105 | Just before `ed04e858` | | All passed |
 | 8201 to 8212 | About `5ec2ce4b` | 95 to 130 | 9 passed. 8202: a new file that waited for ignore rules lost its name. 8208: a needless second conflict copy. 8209: a silent overwrite |
-| 8301 to 8317 | `30768e4a` | 90 to 180 | 13 passed. 8301: a file that equalled a revision was quarantined, after a mapped writer was killed and the index rolled back; not traced. 8302 and 8317: needless second conflict copies. 8310: [a device missed a directory's move](bugs/inside-out-move-never-arrives.md) |
-| 8331 to 8333 | `b9c91dde` | 90 to 110 | 2 passed. 8332: an open gave ESTALE while colleagues moved the directories above it; not traced |
+| 8301 to 8317 | `30768e4a` | 90 to 180 | 13 passed. 8301: [a file that equalled a revision was quarantined](bugs/a-revision-passed-for-an-unsent-save.md). 8302 and 8317: needless second conflict copies. 8310: [a device missed a directory's move](bugs/inside-out-move-never-arrives.md) |
+| 8331 to 8333 | `b9c91dde` | 90 to 110 | 2 passed. 8332: an open gave ESTALE while colleagues moved the directories above it |
+| 8401 to 8430 | `b69545f7` | 125 to 235 | 24 passed. 8417, 8424 and 8427: [edits of a save that won after all became a copy](bugs/a-save-that-won-after-all.md). 8424 also gave `EIO`. 8415 and 8416: [a file was open as the winner came](bugs/a-name-went-back-to-its-conflict-copy.md). 8429: as 8301 |
 
 ## The campaign
 

@@ -25,5 +25,14 @@ A copy that has been moved to another directory is not continued. The same test 
 - **Fix:** such a write takes the name back, unless a program has opened the new revision or that is whole. Otherwise it continues the copy if its program holds those bytes. A touch leaves the parent alone, and every edit looks at the copy.
 - **What failed:** the first rule also caught an inode that was replaced because a draft was torn, which a test noticed. Counting the write as an open of the winner was rejected: offline, the name would give `EIO`.
 - **Cost:** a revision that only `stat` has seen can give way to such a draft, as if that had begun a moment sooner. An extended attribute that is set and removed again on a name beside its copy stays on the winner.
-- **What is left:** if both devices created the file, the write still gets a name of its own.
 - **Test:** `TestAnOpenFileIsSavedUnderItsNameWhileThatCouldGoBackToIt`, and more cases in the one above.
+
+## The copy had yet to be downloaded
+
+- **Who found it:** a seeded model of the check's writers, with slow downloads, written to test the last fix. It made a needless copy in 31 of 1,500 stories, and afterwards in 7.
+- **How it showed:** the name was beside a copy that then vanished offline, or showed an earlier save, and the next edit began a second copy. So did an edit of a copy that showed the name's queued saves.
+- **Cause:** a device downloaded its own small save to fill the copy. The copy was known only by what it showed, and took the name's false parent along with its saves.
+- **Fix:** the copy is filled from the name's bytes, is also known by what the servers have in it, and gets its last op as its parent.
+- **What is left:** if both devices created the file, an open descriptor goes with the copy, so its next save does not show under the name (`TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt`, marked).
+  Most of the model's other stories are [a save to a name that is absent here](107-second-conflict-copy.md).
+- **Tests:** `TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded`, `TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave`, `TestACopyThatShowsTheQueuedSavesOfItsNameCanBeEdited`.

@@ -7,7 +7,7 @@ By reading, a gateway that is silent for over a second is passed over, and a sil
 Two runs of the whole suite met a disk that stalled for minutes under other tests, and the partial cuts of `test/network` failed in both, some before their cut. They pass on a quiet machine.
 `TestASeriesKeepsItsOrderWhenItsGatewayDies` times out about once in twenty with six copies of it on two cores, where a run that passes takes nearly as long. No run showed a wrong order.
 
-[Fresh seeds](../fresh-seeds.md) 8301 and 8332 of the independent check each showed a small fault once. Neither was traced, and neither has a test.
+[Fresh seed](../fresh-seeds.md) 8332 of the independent check showed [an open that failed beneath a moved directory](working-directory-loses-its-path.md) once.
 
 `TestLibreOfficeSavesADocumentThatStaysOpen` failed once at `d1c94c54`, at a load near 200, and [has been traced](a-child-read-for-nobody-past-256-descriptors.md).
 In the same run `TestARunOnABedCrossesItsNetwork` counted fewer bytes on the devices' links than they had received.
@@ -16,5 +16,4 @@ In the same run `TestARunOnABedCrossesItsNetwork` counted fewer bytes on the dev
 
 Models testing the fixes saw each of these once or twice.
 
-- Offline, on a name that had gone back beside its conflict copy, later edits overwrote the copy after it was renamed, or began a second one.
 - One power cut with several torn files marked a healthy device as sick.

@@ -6,5 +6,9 @@
 - **Cause:** An arrival waits for whatever has its name and has ops queued. [Bug 118's fix](118-a-queued-save-hid-a-colleagues-revision.md) gives way only for one file's saves, and for a new file.
 - **Tried:** On paper only, three ways for the directories. Merging them here ahead of the servers goes wrong if the colleague moves theirs meanwhile: the queued ops still name ours, which the servers then make after all.
   Moving ours aside takes its files from the job that is writing them. Letting the `mkdir` pass the upload needs a queue that can be reordered, and positions in it are stored.
-- **Not fixed.** Nothing is lost, the devices end alike, and `wait` does not return early.
-- **Test:** `TestAColleaguesFileShowsInADirectoryWhoseTwinIsQueued`, marked.
+- **Fix, for `mkdir`:** After 3 s the queued creation is dropped, and the ops that name our directory name theirs instead, as if it had been there first. If the colleague then moves it, our files go along, as they would have.
+  A first version kept the creation and the ops as they were. By reading, a later ignore rule would then have missed the queued files, whose directory had no path any more.
+  600 seeded crowds with held uploads made 298 such merges, and all converged with no work lost.
+- **Cost:** One pass over the queue for each batch of merges. Each level of `mkdir -p` takes up to a second more.
+- **Left:** `rm -r`, a move to the name, and a file that was deleted and made again. Nothing is lost, the devices end alike, and `wait` does not return early.
+- **Tests:** `twins_test.go`, and for what is left `TestAColleaguesFileShowsInADirectoryWhoseDeletionIsQueued`, marked.

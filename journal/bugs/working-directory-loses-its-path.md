@@ -6,3 +6,6 @@
 - **What failed:** holding that answer back for 300 ms, so that the client's lookup could come first. The gap showed in three runs of three, as before.
 - **What was rejected:** answering that the old name is still there until then. A marker that was saved after the move would show beside the old tree, which breaks the promise of order for a wider set of programs.
 - **Test:** `TestAWorkingDirectoryKeepsItsPathWhileItsOldOneIsAskedFor`, marked.
+
+Fresh seed 8332 of the independent check met `ESTALE` on an open beneath directories that colleagues had just moved. By reading, that is the same gap. The kernel moves a cached directory at the first lookup of its new name,
+but only if it can lock the old parent at once, and it repeats an open just once. The client answers that lookup rightly and never hears of the failure. It was not reproduced.
