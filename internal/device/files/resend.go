@@ -206,7 +206,10 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
 			e := c.get(key{f, file.ID})
-			file.HasBytes = e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) && c.hasChanges(e, file.Base(), onServers)
+			if e.Saved != nil && entry.SameContent(e.Saved.Content, file.Last.Content) {
+				file.HasBytes = file.Origin() != nil && entry.SameContent(file.Origin(), file.Last.Content) || c.hasChanges(e, file.Base(), onServers)
+				file.Evicted = !file.HasBytes
+			}
 		}
 		c.index.Delete(rewoundKey(key{f, file.ID}))
 		c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
@@ -217,8 +220,14 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 			tree.Used = append(tree.Used, o.Op.Place.Directory)
 		}
 	}
-	return resend.Make(files, tree)
+	plan := resend.Make(files, tree)
+	for _, place := range plan.Spared {
+		c.notify(c.pathAt(f, place), sparedOriginal)
+	}
+	return plan
 }
+
+const sparedOriginal = "a deletion was not sent again after the servers went back, because a file that was saved before it is lost, and may have been its copy. Delete it again if you mean to"
 
 // blocksOf takes the files that this device's work replaces or deletes. Their content may only have moved, as by a rename over another file.
 func blocksOf(heads []*wire.Revision) map[wire.Hash]bool {

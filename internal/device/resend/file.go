@@ -19,9 +19,11 @@ type File struct {
 	// Last is its newest revision in the history that was lost, or nil if that is this device's deletion.
 	Last     *wire.Revision
 	HasBytes bool // The device has what Last's content does not share with Base.
+	Evicted  bool // It shows that content, and has not.
 	Rewound  Work // What administrators have done to it, whether or not the servers lack that.
 
 	base, head *wire.Revision // The last on the servers that the work was built on, and the last of all.
+	origin     *wire.Revision // The last up to base that had Work.Content.
 	kept       bool           // The servers have the work.
 	builtOn    bool           // They have Work.BuiltOn, so no later revision of another device's was seen here.
 }
@@ -30,7 +32,9 @@ type File struct {
 func (f *File) See(r *wire.Revision) {
 	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0)) || f.asOf(r) == f.Work.Revision
 	if r.File == f.ID && f.isBase(r) {
-		f.base = r
+		if f.base = r; alive(r) && contentSum(r) == f.Work.Content {
+			f.origin = r
+		}
 	}
 	f.builtOn = f.builtOn || bytes.Equal(r.Id, f.Work.BuiltOn[:])
 }
@@ -68,10 +72,13 @@ func (f *File) Remaining(w Work) Work {
 // Base returns the content that the servers have of what the work was built on, or nil.
 func (f *File) Base() *wire.Content { return f.base.GetContent() }
 
+// Origin returns the content that the work went back to, if the servers have that in the file's history, or nil.
+func (f *File) Origin() *wire.Content { return f.origin.GetContent() }
+
 // SeeOnly takes the servers' newest revision alone, if that says enough. If not, call See for all of them.
 func (f *File) SeeOnly(head *wire.Revision) bool {
 	known := head.Device == f.Device || bytes.Equal(head.Id, f.Work.BuiltOn[:])
-	enough := known && f.Work.follows(head, f.Parting) || bytes.Equal(head.Id, f.Work.Revision[:])
+	enough := known && f.Work.follows(head, f.Parting) && (!f.Work.PutsBack || f.Work.Deleted) || bytes.Equal(head.Id, f.Work.Revision[:])
 	if enough {
 		f.See(head)
 	}
@@ -101,6 +108,7 @@ type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
 	turn                                            turn
+	lacks                                           bool // It would create or write, if the device had the bytes.
 	planned                                         bool
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool
@@ -120,10 +128,13 @@ func (f *File) decide() change {
 	wrote, shared := f.Work.Content == contentSum(f.Last), alive(f.base) && contentSum(f.base) == contentSum(f.Last)
 	// Content that was written back is sent again too, or the work that it undid would return unopposed.
 	rewritten := !shared || f.Work.WroteSeq > f.base.Seq && !f.isRegained(f.base)
-	if f.Last.Kind == wire.Kind_DIRECTORY {
+	switch {
+	case f.Last.Kind == wire.Kind_DIRECTORY:
 		c.creates = wrote && f.head == f.base && !alive(f.head)
-	} else if wrote && f.HasBytes && rewritten {
+	case wrote && f.HasBytes && rewritten:
 		c.creates, c.writes = f.head == nil, f.head != nil
+	default:
+		c.lacks = wrote && f.Evicted && rewritten
 	}
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.

@@ -2,6 +2,7 @@ package resend
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"vouch/internal/device/order"
@@ -34,6 +35,8 @@ type Plan struct {
 	Steps []Step
 	// Parents gives, for a file, what is to stand for its lost revision as the parent of later work.
 	Parents map[uint64][]byte
+	// Spared lists the files whose deletions are left out.
+	Spared []*wire.Place
 }
 
 // Make orders the ops so that each finds its directory, and finds its name free of this device's other files.
@@ -52,7 +55,9 @@ func Make(files []*File, tree Tree) Plan {
 		p.need(directory)
 	}
 	giveTurns(p.all)
-	emptiedLate, wanted := p.emptiedByMoves(), p.wantedPlaces()
+	wanted := p.wantedPlaces()
+	p.spareOriginals(wanted)
+	emptiedLate := p.emptiedByMoves()
 	doomed := p.sorted(func(c *change) bool { return c.deletes }, func(c *change) int { return -p.doomedAbove(c) })
 	early := map[uint64]bool{} // It is in the way, or in a directory that is.
 	for _, c := range slices.Backward(doomed) {
@@ -123,6 +128,22 @@ func (p *planner) wantedPlaces() map[name]bool {
 		}
 	}
 	return wanted
+}
+
+// spareOriginals leaves out the deletions that followed a save which cannot be sent, since that may have been their
+// file's copy. One whose name is taken by work that is sent still goes. The servers keep a directory that is not empty.
+func (p *planner) spareOriginals(wanted map[name]bool) {
+	first := uint64(math.MaxUint64)
+	for _, c := range p.all {
+		if c.lacks {
+			first = min(first, c.Work.WroteSeq)
+		}
+	}
+	for _, c := range p.all {
+		if c.deletes && c.Work.Seq >= first && !c.isDirectory() && !wanted[nameOf(c.head.Place)] {
+			c.deletes, p.Spared = false, append(p.Spared, c.head.Place)
+		}
+	}
 }
 
 // doomedParent returns the directory that holds a file on the servers, if that is to be deleted.
@@ -229,13 +250,15 @@ func (p *planner) op(c *change, verb wire.Op_Verb, place *wire.Place, step byte)
 		}
 		if op.Kind == wire.Kind_DIRECTORY {
 			op.Id = opID(c.Last.Id, step)
-		} else if alive(c.base) && contentSum(c.base) == contentSum(c.Last) {
-			op.Origin = &wire.Origin{Content: c.base.Seq}
+		} else if c.origin != nil && (c.origin == c.base || c.Work.PutsBack) {
+			op.Origin = &wire.Origin{Content: c.origin.Seq}
 		}
 	case wire.Op_SET_ATTRIBUTES:
 		op.Attributes = c.Last.Attributes
 	case wire.Op_MOVE, wire.Op_DELETE:
-		s.From = c.head.Place
+		if s.From = c.head.Place; verb == wire.Op_DELETE && c.Work.PutsBack {
+			op.Origin = new(wire.Origin)
+		}
 	}
 	p.Steps, p.last[c.ID] = append(p.Steps, s), op.Id
 }

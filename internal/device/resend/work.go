@@ -31,6 +31,7 @@ type Work struct {
 	Half     bool   // The deletion was half of a rename or a replacement, so it follows a directory's move.
 	MovedSeq uint64 // The position at which Place was taken. Earlier releases did not store it.
 	SavedNs  int64  // When the latest was saved, if that was before TimeNs.
+	PutsBack bool   // Content, or the deletion, came from a rewind or a restore.
 }
 
 // Encode returns what the index stores, which is nothing for none.
@@ -61,8 +62,11 @@ func (w Work) After(before, r *wire.Revision) Work {
 	w.Revision, w.Seq, w.TimeNs, w.SavedNs, w.Deleted = wire.ID(r.Id), r.Seq, r.TimeNs, r.SavedNs, r.Deleted
 	if before == nil || contentSum(before) != contentSum(r) {
 		if r.WroteContent() || r.Kind == wire.Kind_DIRECTORY {
-			w.Content, w.WroteSeq = contentSum(r), r.Seq
+			w.Content, w.WroteSeq, w.PutsBack = contentSum(r), r.Seq, r.Origin != nil
 		}
+	}
+	if r.Deleted {
+		w.PutsBack = r.Origin != nil
 	}
 	if before == nil || !before.Place.EqualVT(r.Place) {
 		w.Place, w.MovedSeq = sum(r.Place), r.Seq
@@ -83,6 +87,7 @@ func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 		w.Revision = wire.ID(opID(binary.BigEndian.AppendUint64(taker.Revision[:], file), 0))
 		w.Seq, w.TimeNs, w.SavedNs, w.BuiltOn = taker.Seq, taker.TimeNs, taker.SavedNs, wire.ID{}
 	}
+	w.PutsBack = w.PutsBack && w.Deleted == (last == nil)
 	if w.Deleted = last == nil; !w.Deleted {
 		w.Place = sum(last.Place)
 	}
