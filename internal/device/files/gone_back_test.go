@@ -178,7 +178,6 @@ func TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded(t *testing.
 				a.disconnect()
 				require.Equal(t, []string{text, text}, contents(a.tree()))
 			}
-			a.beforeFetch = nil
 			a.connect()
 			time.Sleep(5 * time.Minute)
 			require.Equal(t, []string{"most", "theirs"}, contents(requireSame(a, b)))
@@ -191,8 +190,10 @@ func TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave(t *testing.T) {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b, editor, release := goBack(s)
 			editor.write("doc", "more")
+			s.mu.Lock()
 			a.connect()
 			a.SetConnected(false) // The answer and the news come as the connection is given up.
+			s.mu.Unlock()
 			time.Sleep(time.Second)
 			a.disconnect()
 			require.Equal(t, []string{"mine", "more"}, contents(a.tree()))
