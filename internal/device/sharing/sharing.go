@@ -76,6 +76,11 @@ func (r Rename) PutsAside() bool {
 	return Original(r.To) == r.From || !r.OnItsWay() && r.To != r.From && strings.HasPrefix(r.To, r.From)
 }
 
+// becomesTemporary does not count a word that its old name had too, or one as vague.
+func (r Rename) becomesTemporary() bool {
+	return !strings.HasPrefix(r.From, r.To) && (IsWorkingName(r.To, r.IsDir) || Temporary(r.To) && !Temporary(r.From))
+}
+
 // Returns reports whether a tree that was moved to an ignored place has an ordinary one again.
 func (r Rename) Returns() bool { return r.Matched && !r.PutsAside() && !Temporary(r.To) }
 
@@ -84,7 +89,7 @@ func (r Rename) Frees() bool {
 	switch {
 	case r.Matched && !r.IsDir && r.From == r.To+".lock": // It is how git saves, whatever a branch's name looks like.
 		return true
-	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (r.To != r.From && Temporary(r.To) || Original(r.To) != ""):
+	case r.PutsAside(), r.IsDir && Temporary(r.To), !r.OnItsWay() && (r.becomesTemporary() || Original(r.To) != ""):
 		return false
 	case r.MovedOut:
 		return true
