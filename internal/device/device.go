@@ -187,6 +187,10 @@ func (d *Device) openCore(cfg Config) (err error) {
 		Clock: d.clock, Contact: d.syncer.LastContact, Random: cfg.Random, Logger: d.log, Budget: int64(d.settings.DiskBudget.Bytes),
 		Descriptors: int(min(descriptors.Cur, math.MaxInt32)), QueueMemory: heap.Available() / 3, // The collector may double it.
 	}
+	if d.state != "" {
+		o, _ := loadOwner(d.state)
+		coreConfig.EnrolledNs = o.SinceNs
+	}
 	if cfg.Disk == nil {
 		dir, err := disk.Open(d.state)
 		if err != nil {

@@ -20,10 +20,11 @@ type owner struct {
 	Version int    `toml:"version"`
 	Cluster string `toml:"cluster" comment:"The files here belong to this cluster and device. Do not edit this."`
 	Device  string `toml:"device"`
+	SinceNs int64  `toml:"since_ns,omitempty"` // When it was first enrolled, by the cluster's clock. Zero if that is not known.
 }
 
 func ownerOf(credentials *identity.Credentials) owner {
-	return owner{settingsVersion, fmt.Sprintf("%x", sha256.Sum256(credentials.Cluster())), credentials.Peer().Name}
+	return owner{settingsVersion, fmt.Sprintf("%x", sha256.Sum256(credentials.Cluster())), credentials.Peer().Name, credentials.Issued().UnixNano()}
 }
 
 // admits refuses another device, since the state's unsent saves would leave in that one's name.
@@ -69,7 +70,10 @@ func confirmOwner(state string, claimant owner) error {
 	if known && hasRun(state) {
 		return o.admits(state, claimant)
 	}
-	if o != claimant {
+	if hasRun(state) {
+		claimant.SinceNs = 0 // Its certificate may be a later one.
+	}
+	if !known || o.admits(state, claimant) != nil {
 		_ = config.Save(filepath.Join(state, ownerFile), claimant) // A full disk must not keep the device from starting, and the next start tries again.
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 
 func TestAStateWithoutItsIdentityIsGivenOnlyToItsOwner(t *testing.T) {
 	state, ours, theirs := t.TempDir(), strings.Repeat("a", 64), strings.Repeat("b", 64)
-	ana, ben, stranger := owner{1, ours, "ana"}, owner{1, ours, "ben"}, owner{1, theirs, "ana"}
+	ana, ben, stranger := owner{1, ours, "ana", 0}, owner{1, ours, "ben", 0}, owner{1, theirs, "ana", 0}
 	require.NoError(t, checkHeir(state, stranger), "it holds nothing yet")
 	require.NoError(t, confirmOwner(state, ana))
 	require.NoError(t, os.Mkdir(filepath.Join(state, "index"), 0o700))

@@ -27,11 +27,11 @@ func rewoundKey(k key) []byte { return workTable.in(k.folder, k.id, 0) }
 func (c *Core) rewindsOf(k key) resend.Work { return resend.Decode(c.index.Get(rewoundKey(k))) }
 
 // isOwn tells this device's revisions from those of an earlier holder of its name, which only a snapshot brings.
-// A sound index has a trace of every file that was changed here.
+// A sound index has a trace of every file that was changed here. Only a lost one goes by the time.
 func (c *Core) isOwn(e *file, revision *wire.Revision) bool {
 	f := e.folder
 	return revision.Device == c.cfg.Device &&
-		(f.Taking == nil || f.Rebuilding || e.Remote != nil || len(c.queued[e.key])+len(c.queued[key{f, revision.ConflictOf}]) > 0)
+		(f.Taking == nil || f.Rebuilding && revision.TimeNs >= c.cfg.EnrolledNs || e.Remote != nil || len(c.queued[e.key])+len(c.queued[key{f, revision.ConflictOf}]) > 0)
 }
 
 // noteWork runs before an entry takes a revision.

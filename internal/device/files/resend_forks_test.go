@@ -343,20 +343,28 @@ func TestWorkDoesNotOverwriteWhatWasSeenOnceButNeverSentAgain(t *testing.T) {
 }
 
 func TestANewDeviceSendsNothingAgainForAnEarlierHolderOfItsName(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		stolen, ben := s.join("laptop"), s.join("ben")
-		ben.write("doc", "good")
-		strike := s.disaster(stolen, ben)
-		stolen.write("doc", "ruined")
-		stolen.write("ransom", "note")
-		stolen.wait()
-		stolen.disconnect()
-		replacement := s.join("laptop")
-		replacement.write("own", "work")
-		settle(replacement, ben)
-		replacement.disconnect()
-		strike()
-		connectInTurn(ben, replacement)
-		require.Equal(t, tree{"doc": "good", "own": "work"}, requireSame(ben, replacement))
-	})
+	for _, losesIndex := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			stolen, ben := s.join("laptop"), s.join("ben")
+			ben.write("doc", "good")
+			strike := s.disaster(stolen, ben)
+			stolen.write("doc", "ruined")
+			stolen.write("ransom", "note")
+			stolen.wait()
+			stolen.disconnect()
+			time.Sleep(time.Minute)
+			replacement := s.join("laptop")
+			replacement.write("own", "work")
+			if losesIndex {
+				replacement.wait()
+				replacement.loseIndex()
+				replacement.comeBack()
+			}
+			settle(replacement, ben)
+			replacement.disconnect()
+			strike()
+			connectInTurn(ben, replacement)
+			require.Equal(t, tree{"doc": "good", "own": "work"}, requireSame(ben, replacement))
+		})
+	}
 }

@@ -150,6 +150,7 @@ func (s *servers) text(content *wire.Content) string {
 
 // member is a core on a fault disk, the client's sender and a follower for it, and an application.
 type member struct {
+	enrolledNs int64
 	*files.Core
 	t          *testing.T
 	servers    *servers
@@ -224,7 +225,7 @@ func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 }
 
 func (s *servers) join(name string) *member {
-	m := &member{t: s.t, servers: s, name: name, disk: faultdisk.New(faultdisk.Memory(), 1), outside: faultdisk.New(faultdisk.Memory(), 1), permission: wire.Permission_WRITE}
+	m := &member{t: s.t, servers: s, name: name, enrolledNs: time.Now().UnixNano(), disk: faultdisk.New(faultdisk.Memory(), 1), outside: faultdisk.New(faultdisk.Memory(), 1), permission: wire.Permission_WRITE}
 	m.start()
 	m.connect()
 	s.t.Cleanup(m.stop)
@@ -237,7 +238,7 @@ func (m *member) start() {
 	if m.wrap != nil {
 		fsys = m.wrap(fsys)
 	}
-	cfg := files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{&m.servers.editors}, Kernel: editors{}, Device: m.name, Budget: m.budget, QueueMemory: m.memory, Random: m.servers.newRandom()}
+	cfg := files.Config{Disk: fsys, Memory: m.disk.Shm(), Remote: m, Processes: editors{&m.servers.editors}, Kernel: editors{}, Device: m.name, EnrolledNs: m.enrolledNs, Budget: m.budget, QueueMemory: m.memory, Random: m.servers.newRandom()}
 	if m.outside != nil {
 		cfg.Outside = m.outside.Boot()
 	}

@@ -28,8 +28,10 @@ type Config struct {
 	Clock     clock.Clock
 	Stopwatch clock.Clock  // Times the pauses between the steps of a save. Unlike Clock, it never jumps.
 	Contact   func() int64 // When the device was last connected, by the servers' clock.
-	Random    io.Reader
-	Logger    *slog.Logger
+	// EnrolledNs is when it took its name, by the same clock, or zero.
+	EnrolledNs int64
+	Random     io.Reader
+	Logger     *slog.Logger
 	// Memory, if set, speeds up streams of appends.
 	Memory  content.Memory
 	Buffers content.Buffers // Nil means content.Pooled.
