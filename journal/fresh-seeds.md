@@ -13,6 +13,7 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 8301 to 8317 | `30768e4a` | 90 to 180 | 13 passed. 8301: [a file that equalled a revision was quarantined](bugs/a-revision-passed-for-an-unsent-save.md). 8302 and 8317: needless second conflict copies. 8310: [a device missed a directory's move](bugs/inside-out-move-never-arrives.md) |
 | 8331 to 8333 | `b9c91dde` | 90 to 110 | 2 passed. 8332: an open gave ESTALE while colleagues moved the directories above it |
 | 8401 to 8430 | `b69545f7` | 125 to 235 | 24 passed. 8417, 8424 and 8427: [edits of a save that won after all became a copy](bugs/a-save-that-won-after-all.md). 8424 also gave `EIO`. 8415 and 8416: [a file was open as the winner came](bugs/a-name-went-back-to-its-conflict-copy.md). 8429: as 8301 |
+| 8501 to 8521 | `8d710dbd` | 120 to 430 | 20 passed. 8501: [an editor outlived its disk](bugs/an-editor-outlives-its-disk.md) |
 
 ## The campaign
 

@@ -1,0 +1,32 @@
+package files_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"vouch/internal/testbed/known"
+)
+
+func TestOfflineWorkOutlastsServersThatAllWentBackUnannounced(t *testing.T) {
+	var fault error
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "in the copy")
+		a.wait()
+		putBack := s.backUp()
+		a.write("doc", "after the copy")
+		a.wait()
+		a.disconnect()
+		a.write("doc", "offline")
+		time.Sleep(time.Hour)
+		putBack()
+		a.emptyPages = 1 // Its queue leaves before it hears what the servers have.
+		a.connect()
+		time.Sleep(time.Minute)
+		if shown := a.tree(); shown["doc"] != "offline" {
+			fault = fmt.Errorf("the offline edit lost its name: %v", shown)
+		}
+	})
+	known.Races(t, "lost its name", fault)
+}
