@@ -30,6 +30,6 @@ func (d *Device) mountAlone() error {
 	}
 	d.signMountPoint()
 	d.hidden = hiddenBy(d.mountDir)
-	memory, _ := outsideOf(d.state, d.credentials) // The core has reported a failure.
+	memory, _ := outsideOf(d.state, d.credentials).Directory() // The core has reported a failure.
 	return d.mount.Serve(d.core, memory)
 }

@@ -11,18 +11,21 @@ import (
 
 	"vouch/internal/device/seenfile"
 	"vouch/internal/device/shm"
+	"vouch/internal/device/waiting"
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 )
 
-// outsideOf returns a device's directory in shared memory. It is for one cluster, since another's ids would mean other files.
-func outsideOf(state string, credentials *identity.Credentials) (string, error) {
-	return shm.For(state, credentials.Peer().Name+string(credentials.Cluster())).Directory()
+// outsideOf names what a device keeps beyond its state. It is for one cluster, since another's ids would mean other files.
+func outsideOf(state string, credentials *identity.Credentials) shm.File {
+	return shm.For(state, credentials.Peer().Name+string(credentials.Cluster()))
 }
 
-// openOutside opens that directory.
+// openOutside opens its directory in shared memory. While the client is stopped the notes of unsent work
+// are on a disk too, since the machine may restart before the state is put back from a backup.
 func (d *Device) openOutside() (disk.FS, error) {
-	path, err := outsideOf(d.state, d.credentials)
+	outside := outsideOf(d.state, d.credentials)
+	path, err := outside.Directory()
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +33,18 @@ func (d *Device) openOutside() (disk.FS, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.closers = append(d.closers, dir.Close)
+	lasting := outside.Lasting()
+	if waiting.RestoreUnsent(dir, lasting.Left()) == nil {
+		lasting.Remove(nil)
+	}
+	d.closers = append(d.closers, func() error {
+		if notes := waiting.SaveUnsent(dir); notes == nil {
+			lasting.Remove(nil)
+		} else if err := lasting.Store(notes); err != nil {
+			d.log.Warn("cannot note the unsent work outside the state directory", "error", err)
+		}
+		return dir.Close()
+	})
 	return dir, nil
 }
 
@@ -51,7 +65,7 @@ func (d *Device) signMountPoint() {
 	_ = unix.Setxattr(d.mountDir, attribute, now, 0) // On a file system without attributes, the other two witnesses must do.
 }
 
-// FreeMemory moves what a stopped device keeps in shared memory about running programs into its state directory.
+// FreeMemory moves what a stopped device keeps in shared memory about running programs into its state directory, and drops all else that it keeps outside.
 func FreeMemory(state string) error {
 	lock := flock.New(state, flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
@@ -62,7 +76,9 @@ func FreeMemory(state string) error {
 	if err != nil {
 		return err
 	}
-	path, err := outsideOf(state, credentials)
+	outside := outsideOf(state, credentials)
+	outside.Lasting().Remove(nil)
+	path, err := outside.Directory()
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,12 @@
 
 **What failed.** Quarantining by a new file's note, as by a listed save. A file that was renamed aside is such a new file, and its sent content was set aside.
 
-**No fix is possible** for the bytes: putting a backup over the only copy destroys it. Nor is anything said if the machine restarts in between, since then no record is left anywhere.
+**No fix is possible** for the bytes: putting a backup over the only copy destroys it. Only a second copy of every unsent byte, outside the state, could keep them.
+
+**After a restart of the machine** nothing was said either. A client that stops with unsent work now copies its notes to a private file in `/var/tmp`, and the next start takes them back.
+Writing them there as it runs was rejected: after a power cut they could be ahead of the index or behind the servers, and name work that was not lost. So a crash followed by a restart still says nothing, nor does a snapshot of the whole disk.
+The cost is that those files' names lie outside the state while the client is stopped.
 
 **Cost.** A few writes to memory for each save, and about 300 bytes for each unsent file, up to 8,192. A second reader added that bound: a long queue would have filled `/dev/shm`, and every save would then have written all the notes again.
 
-**Tests.** `unsent_test.go` in `internal/device/files`, and `TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts`, marked to fail.
+**Tests.** `unsent_test.go` in `internal/device/files`, `TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack` in `test/e2e`, and for a crash `TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts`, marked to fail.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -36,6 +37,12 @@ func (f File) Directory() (string, error) {
 	}
 	return path, nil
 }
+
+// Lasting names the device's place on a disk that outlasts the machine's next start, and that backups leave out.
+func (f File) Lasting() File { return File{filepath.Join("/var/tmp", filepath.Base(f.path))} }
+
+// Store replaces the file, which is private.
+func (f File) Store(data []byte) error { return disk.WritePrivateFile(f.path, data) }
 
 // isOwn is asked because anyone can put something at a name in shared memory.
 func isOwn(path string, mode fs.FileMode) bool {

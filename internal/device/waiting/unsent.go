@@ -55,6 +55,28 @@ func OpenUnsent(memory disk.FS) (*Unsent, []*Note) {
 	return &Unsent{memory: memory, live: map[fileID]*Note{}}, last.all()
 }
 
+// SaveUnsent returns the notes that a run has left in memory, or nil.
+func SaveUnsent(memory disk.FS) (saved []byte) {
+	_, notes := OpenUnsent(memory)
+	return encodeNotes(notes)
+}
+
+// RestoreUnsent puts saved notes back, if the memory has been emptied.
+func RestoreUnsent(memory disk.FS, saved []byte) error {
+	if _, err := memory.Lstat(unsentName); len(saved) == 0 || !disk.IsAbsence(err) {
+		return nil
+	}
+	return appendLines(memory, unsentName, [][]byte{saved})
+}
+
+func encodeNotes(notes []*Note) (data []byte) {
+	for _, note := range notes {
+		line, _ := json.Marshal(note) // It has no way to fail.
+		data = append(append(data, line...), '\n')
+	}
+	return data
+}
+
 func (u *Unsent) all() []*Note {
 	return slices.SortedFunc(maps.Values(u.live), func(a, b *Note) int { return cmp.Compare(a.Serial, b.Serial) })
 }
@@ -100,11 +122,7 @@ func (u *Unsent) Write(serial uint64) {
 		u.log, u.size, u.lines = log, 0, 0
 		notes = slices.DeleteFunc(u.all(), func(note *Note) bool { return note.Serial > serial })
 	}
-	var data []byte
-	for _, note := range notes {
-		line, _ := json.Marshal(note) // It has no way to fail.
-		data = append(append(data, line...), '\n')
-	}
+	data := encodeNotes(notes)
 	if _, err := u.log.WriteAt(data, u.size); err != nil {
 		u.close()
 		u.rest = len(u.live)
