@@ -102,6 +102,8 @@ func TestTextThatPassesThroughAPipeOrAFileBesideOverwritesNothingUnread(t *testi
 		"copied back twice":    {apart + filter + "d/f >x", "cp x d/f; until [ -e d/*conflict* ]; do sleep 0.05; done; cp x d/f", keptBeside},
 		"that later equal":     {apart + filter + "d/f >x; sleep 1; echo mine | cat >y", "cp y d/f", replaced},
 		"from other parts":     {apart + "cp d/f x; printf m >h; echo ine >y", "cat h y >d/f", replaced},
+		"one of them tidied":   {apart + "printf m >h; echo ine >y; sed -i s/x/y/ d/f y", "cat h y >d/f", replaced},
+		"one of them a sum":    {apart + "echo >h; cksum d/f h >sums", `python3 -c 'f = open("d/f", "wb", 0); f.write(b"m"); open("sums").read(); f.write(b"ine\n")'`, replaced},
 		"and an empty one":     {apart + "sed d d/f >stamp; echo mine >y", "cat stamp y >d/f", replaced},
 		"made before reading":  {apart + `python3 -c 'open("x", "w").write("mine\n"); import time; time.sleep(3); open("d/f").read()'`, "cp x d/f", replaced},
 		"emptied first":        {apart + "cp d/f x; : >x; echo mine >>x", "mv x d/f", replaced},

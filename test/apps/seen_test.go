@@ -115,6 +115,15 @@ func TestAChildReadsForAProgramThatHasManyFilesOpen(t *testing.T) {
 	require.Equal(t, "seven\nsix\nmine", sh(t, b, "cat f *conflict*"))
 }
 
+func TestAPromptThatShowsGitsStatusHasReadNoFile(t *testing.T) {
+	need(t, "git")
+	want := replaced
+	if testbed.AsUser() { // A hidden command is not known for git.
+		want = keptBeside
+	}
+	require.Equal(t, want, race(t, "mkdir d; echo first >d/f; git init -q; git add d", "touch d/f; dirty=$(git status --porcelain)", "echo mine >d/f"))
+}
+
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
 	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.

@@ -12,6 +12,10 @@ func TestACopyThatComesBackOutOfSightOverwritesNothingUnread(t *testing.T) {
 	for name, c := range map[string]struct{ before, after string }{
 		"by a second outside": {"cp d/f $OUTSIDE; cp $OUTSIDE/f $OUTSIDE/g", "cp $OUTSIDE/g d/f"},
 		"piped from outside":  {"cp d/f $OUTSIDE", "cat $OUTSIDE/f | sort >d/f"},
+		"handed to a child": {
+			`coproc python3 -uc "import subprocess; open('d/f', 'w').write('mine'); print(); input(); subprocess.run(['dd', 'of=d/f'], input=b'more')"; read <&$COPROC`,
+			"echo >&${COPROC[1]}; wait",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var fault error

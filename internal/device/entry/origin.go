@@ -15,7 +15,7 @@ func SumOf(content *wire.Content) seen.Sum {
 // VersionOf says whose content a save, which may be nil, holds or is built on.
 func VersionOf(saved *Stored) seen.Version {
 	v := seen.Version{Content: SumOf(saved.GetContent()), Theirs: seen.Sum(saved.GetBuiltOn())}
-	if saved.GetForeign() {
+	if saved.GetForeign() && v.Theirs == 0 {
 		v.Theirs = v.Content
 	}
 	return v

@@ -27,6 +27,25 @@ func TestASlowSaveStillHoldsTheColleaguesContentThatItsProgramRead(t *testing.T)
 	}
 }
 
+func TestAColleaguesUndoingOfASaveLeavesItsProgramStale(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		editor, reader := a.as(newEditor()), a.as(newEditor())
+		b.write("doc", "good")
+		settle(b, a)
+		editor.read("doc")
+		reader.read("doc")
+		editor.write("doc", "bad")
+		settle(a, b)
+		b.as(newEditor()).write("doc", "good")
+		settle(b, a)
+		editor.write("doc", "bad again")
+		require.Equal(t, "good", requireSame(a, b)["doc"])
+		reader.write("doc", "better")
+		require.Equal(t, []string{"bad again", "better"}, contents(requireSame(a, b)))
+	})
+}
+
 func TestAColleaguesMoveSetsNoProgramsOfOneDeviceAgainstEachOther(t *testing.T) {
 	for _, name := range []string{"d/A", "own"} {
 		inBubble(t, func(t *testing.T, s *servers) {

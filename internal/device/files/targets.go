@@ -47,6 +47,8 @@ func (c *Core) setOrigin(e *file, stored *entry.Stored) {
 	v := c.seen.Arriving(e.id, entry.SumOf(stored.Content))
 	if stored.Foreign = v.Theirs == v.Content; !stored.Foreign {
 		stored.BuiltOn = uint64(v.Theirs)
+	} else if e.Agreed != nil && e.Remote.Device != c.cfg.Device && bytes.Equal(e.Remote.Parent, e.Agreed.Parent) {
+		stored.BuiltOn = uint64(seen.Undone(entry.VersionOf(e.Saved), v.Content))
 	}
 }
 

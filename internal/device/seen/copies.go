@@ -196,7 +196,8 @@ func (p *Program) trace(t Target, path func() string, changes bool) {
 		func(old trace) bool { return changes && isIn(old, p.pipedInput()) },
 	} {
 		for _, old := range slices.Backward(traces) {
-			if informs(old) {
+			// Of a job's many inputs, one may have been through a tool that went over the whole tree, and that makes it no copy.
+			if isNoCopy := hasBegun && old.reader.readsSeveral && old.isBehind(t); !isNoCopy && informs(old) {
 				if p.source = old.reader; hasBegun && old.isBehind(t) {
 					p.Forget(t)
 				}

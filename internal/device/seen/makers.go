@@ -71,12 +71,22 @@ func (p *Program) Join(m Makers) Makers {
 	return m.with(maker{p.identity(), p.batch(), p.from, math.MaxInt64}).with(p.input...)
 }
 
-// Write is Join as p writes, when it is sure to be running. A shell's redirections last for one command only.
+// Write is Join for a filter that goes on writing. It also looks at p's inputs outside, since p is sure to be running.
+// A shell's redirections last for one command only.
 func (p *Program) Write(m Makers) Makers {
-	if m = p.Join(m); p.from != nil && !p.from.isKnown && !p.isShell() {
+	joined := p.Join(m)
+	if p.from != nil && !p.from.isKnown && !p.isShell() {
 		*p.from = sources{p.outside().From, true}
 	}
+	if p.isFilter() {
+		return joined
+	}
 	return m
+}
+
+// isFilter reports whether what p writes may be all that it has opened. A shell's fork may have become one.
+func (p *Program) isFilter() bool {
+	return !p.isShell() && (p.info.IsViewer || p.output != nil && (p.output.isFilter || p.output.IsHidden))
 }
 
 // noteMade records who made a content. A stale save is kept for a person to judge, so it binds nobody.
@@ -113,7 +123,7 @@ func (t *Table) Credit(saved, changed Sum, writers Makers) {
 // drafters have changed it since it was saved.
 func (p *Program) TakeIn(file uint64, content Sum, drafters Makers) {
 	made := p.table.makersOf(content, file)
-	if made = made.with(drafters...); len(p.input) > 0 && !p.isShell() && (p.info.IsViewer || p.output != nil && (p.output.isFilter || p.output.IsHidden)) { // A shell's fork may have become one.
+	if made = made.with(drafters...); len(p.input) > 0 && p.isFilter() {
 		made = made.with(p.input...)
 	}
 	p.setInput(made)

@@ -20,8 +20,10 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
-	lastRead *Rereading // See Program.BeginChange.
-	isSketch bool       // It was described for a lookup.
+	lastRead     *Rereading // See Program.BeginChange.
+	readFile     uint64     // The last that it read.
+	readsSeveral bool
+	isSketch     bool // It was described for a lookup.
 
 	output    *outlets         // Nil until it reads.
 	input     Makers           // Of the last file that it took in.
@@ -115,6 +117,7 @@ func recordOf(t Target, source Source) Record {
 func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
 	p.lastRead = nil
+	p.readsSeveral, p.readFile = p.readsSeveral || p.readFile != 0 && p.readFile != t.File, t.File
 	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
 	p.noteTrace(t)

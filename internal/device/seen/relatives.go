@@ -53,7 +53,9 @@ func (p *Program) listeners() []listener {
 		return p.heardBy
 	}
 	const output = 1
-	p.heardBy = []listener{}
+	if p.heardBy = []listener{}; p.info.OnlyLooks { // Its report is no text to save, and a prompt takes one in after every command.
+		return p.heardBy
+	}
 	for q := p; q.parent != nil && (q == p || q.info.IsShell || q.info.IsWrapper); q = q.parent {
 		held := q.descriptors()
 		switch pipe := held[output]; {
