@@ -11,7 +11,7 @@ since they end when they are done. By behaviour, a renderer that makes a directo
 
 **Cost.** A copy begins to upload when it ends, or after 8 s, and other saves in that folder wait behind it. A single file's copy does not wait.
 
-**Still open,** but for [likely names](#likely-names). Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
+**Still open.** Rules that come over 8 s after the file, or never, as when the copy is interrupted, or from a program that is not on the list. Nothing tells that an archive has rules further on, so only waiting for the whole copy would do. Keeping its turn,
 an hour's copy would stop every other save of the folder; without one, markers would pass its files. Either way a copy larger than the free disk could not be evicted as it comes.
 
 **Test.** `TestAFileThatIsUnpackedBeforeItsRulesStays`, `TestAProjectsRulesKeepBackWhatIsCopiedInAheadOfThem`, `TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds`, and `TestAFileThatIsUnpackedLongBeforeItsRulesStays` and `TestAPlainlyNamedFileThatIsUnpackedAsTheClientIsKilledStays` for what is open.
@@ -45,12 +45,8 @@ It would need to know who made the file's directory, which the client is not tol
 
 **Test.** `TestASecretThatIsUnpackedAsTheClientEndsStays`. Real `tar` kept its `.env` back in 7 runs of 7, under SIGTERM and SIGKILL.
 
-## Likely names
+## Tried and undone: more for likely names
 
-The same guess now covers two more of the open cases. A likely secret waits up to a minute for its copier, and stays if that is killed or fails meanwhile, as on Ctrl-C or a cut archive.
-
-**Tried and dropped.** We weighed waiting for the whole copy without keeping the file's turn. A marker that is written after the copy would then pass it.
-
-**Cost.** While a long copy runs, its folder's saves can be a minute late after such a name. One that no rule would have matched needs `accept` if its copier fails for any reason.
-
-**Test.** `TestALikelySecretWaitsAMinuteForItsRules`, `TestALikelySecretStaysIfItsCopierIsCutShort`. The marked test for late rules now uses an ordinary name.
+A likely secret waited up to a minute for its copier, and stayed if that was killed or failed. A model testing this showed both to be worse than what they ended. One `.env.example` in a long `rsync` stopped
+every save of the folder for 59 s, and `vouch wait` failed. After Ctrl-C and a second, whole run, or a `git am` that met a conflict, ordinary files stayed for good as "once ignored".
+Letting the file wait without its turn would have a marker pass it. `TestALikelySecretOfALongOrFailingCopyHoldsUpNothing` keeps both from coming back.

@@ -369,6 +369,14 @@ func TestABatchThatFailsOnAnotherFileSendsWhatItMadeOfADeletedOne(t *testing.T) 
 	require.Equal(t, "one.gz\ntwo", sh(t, b, `ls`))
 }
 
+func TestAProducerThatHasFailedAndGoneHoldsNoWholeFileOfAnUnpacker(t *testing.T) {
+	need(t, "tar")
+	bed, a, b := pair(t)
+	sh(t, a, `mkdir to; echo whole >doc; tar cf - doc absent | (sleep 0.5; exec tar xf - -C to) || true`)
+	requireUntroubled(t, bed)
+	require.Equal(t, "whole\n", b.Read("to/doc"))
+}
+
 func TestAnErrorBeforeTheOpenHoldsNothing(t *testing.T) {
 	bed, a, b := pair(t)
 	need(t, "python3")

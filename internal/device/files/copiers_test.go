@@ -58,30 +58,28 @@ func TestAFileThatIsMovedOutIsDeletedThoughItsMoverFails(t *testing.T) {
 	})
 }
 
-func TestALikelySecretStaysIfItsCopierIsCutShort(t *testing.T) {
+func TestALikelySecretOfALongOrFailingCopyHoldsUpNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
-		tar := a.tool("tar")
-		tar.write(".env", "secret")
-		tar.write("code", "work")
+		cp := a.tool("cp")
+		cp.write(".env.example", "work")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "work", b.read(".env.example"))
+		cp.write("talk.key", "work")
 		time.Sleep(time.Second)
-		tar.endWith(finished.KilledBy(finished.Interrupt))
-		requireNoLeak(a, b)
-		require.Equal(t, tree{"code": "work"}, b.tree())
-		require.Equal(t, []string{".env"}, a.problemPaths())
+		cp.endWith(finished.ExitedWith(1))
+		require.Equal(t, "work", requireSame(a, b)["talk.key"])
 	})
 }
 
-func TestALikelySecretWaitsAMinuteForItsRules(t *testing.T) {
+func TestAnEmptyFileThatIsArchivedIsDeletedThoughTarFails(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
+		a.write("empty", "")
+		a.wait()
 		tar := a.tool("tar")
-		tar.write(".env", "secret")
-		tar.write("public.pem", "work")
-		time.Sleep(50 * time.Second)
-		tar.write(rulesName, ".env\n")
-		time.Sleep(20 * time.Second)
-		require.Equal(t, tree{"public.pem": "work", rulesName: ".env\n"}, b.tree(), "though its copier goes on")
-		requireNoLeak(a, b)
+		tar.remove("empty") // It has no need to open that.
+		tar.endWith(finished.ExitedWith(2))
+		require.Empty(t, requireSame(a, b))
 	})
 }

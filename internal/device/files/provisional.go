@@ -28,19 +28,18 @@ func (c *Core) noteProvisional(n *node, w *work, saved *entry.Stored) {
 	writer := cmp.Or(w.lastWriter, w.opener) // What only adds to a file has no author.
 	hasEnded := func(p Process) bool { return w.lastUse.HasEnded(finished.ID(p)) }
 	rewrites := func(p Process) bool { return c.sources.MayFeed(c.seen.Program(p), c.parent(e).key, hasEnded(p)) }
-	wait := func(kind settle.Step, job seen.Lineage, copier Process) {
-		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job, copier})
+	wait := func(kind settle.Step, job seen.Lineage) {
+		c.provisional.Add(n.inode, &step{settle.Evidence{Step: kind}, c.cfg.Stopwatch(), job, 0})
 		delete(c.due, e.key) // An earlier step's wait, as for the empty file that tar makes first, is not this one.
 	}
 	switch isCopier := settle.BringsTrees(string(w.Writer)); {
 	case w.author != nil && c.copies.Has(n.inode) && !w.InPlace && (isCopier || hasEnded(writer)):
-		wait(settle.Unpack, w.author.Lineage(), 0)
+		wait(settle.Unpack, w.author.Lineage())
 	case e.Agreed != nil:
 	case w.author != nil && slices.ContainsFunc(w.writers, rewrites):
-		wait(settle.Rewrite, w.author.Lineage(), 0)
+		wait(settle.Rewrite, w.author.Lineage())
 	case isCopier && !hasEnded(writer):
-		c.keepCopier(writer, c.cfg.Processes.Watch(writer))
-		wait(settle.Unpack, seen.Alone(writer), writer)
+		wait(settle.Unpack, seen.Alone(writer))
 	}
 }
 
@@ -64,10 +63,9 @@ func (c *Core) awaitsItsJob(e *file) bool {
 		return false
 	}
 	now := c.cfg.Stopwatch()
-	longest := settle.Evidence{Step: c.asNamedNow(e, settle.Unpack)}.Wait()
 	switch wait, isDue := c.due[e.key]; {
 	case wait.step != nil:
-	case !isDue, now.Sub(waiting.made) < longest && c.rulesAreBeingWritten(e):
+	case !isDue, now.Sub(waiting.made) < settle.Unpacking && c.rulesAreBeingWritten(e):
 		c.settleAt(e.key, settling{settle.Deadline(now, settle.Short), waiting})
 	default:
 		c.provisional.Remove(e.inode())
@@ -103,14 +101,6 @@ func (c *Core) keepIfSecret(e *file) {
 		e.Ignored = true
 		c.save(e)
 	}
-}
-
-// asNamedNow allows for a copier that saves under a temporary name.
-func (c *Core) asNamedNow(e *file, kind settle.Step) settle.Step {
-	if kind == settle.Unpack && c.isNewSecret(e) {
-		return settle.UnpackSecret
-	}
-	return kind
 }
 
 func (c *Core) isNewSecret(e *file) bool {

@@ -38,7 +38,7 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	}
 	c.keepBothRevisions(e)
 	c.touch(c.parent(e))
-	clears := c.clearsItsWay(p, e)
+	clears := e.Saved.GetContent().GetSize() > 0 && c.clearsItsWay(p, e) // tar archives an empty file unread.
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)
 	c.noteUnlink(p, e)

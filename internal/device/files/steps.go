@@ -50,13 +50,11 @@ func (c *Core) hasSettled(k key, longest time.Duration) bool {
 
 // publishDue publishes what has settled, or everything that is waiting to.
 func (c *Core) publishDue(all bool) {
-	ready, steps, now := map[key]settling{}, map[key]settle.Step{}, c.cfg.Stopwatch()
+	ready, now := map[key]settling{}, c.cfg.Stopwatch()
 	c.locked(func() {
 		for k, wait := range c.due {
 			if all || !now.Before(wait.until) {
-				if ready[k] = wait; wait.step != nil {
-					steps[k] = c.asNamedNow(c.get(k), wait.step.Step)
-				}
+				ready[k] = wait
 			}
 		}
 	})
@@ -64,7 +62,7 @@ func (c *Core) publishDue(all bool) {
 	for k, wait := range ready {
 		if wait.step != nil && !all {
 			evidence := wait.step.Evidence
-			evidence.Step, evidence.Job = steps[k], jobs.Of(wait.step.lineage)
+			evidence.Job = jobs.Of(wait.step.lineage)
 			left[k] = evidence.Left(now.Sub(wait.step.made))
 		}
 	}

@@ -37,8 +37,8 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 	for _, feeder := range w.feeders {
 		isGone := feeder.isReaped()
 		w.lostProducer = w.lostProducer || isGone && isFirst // It went as it was found.
-		// One that has gone counts against the first file alone, since a loop or an unpacker makes many whole ones of what it gave.
-		if !isGone || searches && feeder.output.pipe == feeder.feeds && !isShell(w.id) {
+		// One that has gone counts against the first file alone, and not if the writer makes many whole ones of what it gave.
+		if !isGone || searches && feeder.output.pipe == feeder.feeds && !w.makesManyFiles() {
 			if found == nil {
 				found = map[finished.ID]finished.Watch{}
 			}
@@ -47,6 +47,11 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 		}
 	}
 	return found
+}
+
+func (w *watch) makesManyFiles() bool {
+	command := w.status().Command
+	return command.IsShell() || slices.Contains([]string{"tar", "bsdtar", "cpio", "pax", "split", "csplit"}, command.Name)
 }
 
 func (w *watch) IsDirected() bool {

@@ -22,8 +22,6 @@ const (
 	Scripted = 2 * time.Second
 	// Unpacking covers a job whose later files may keep an earlier one back: a project's rules, or a database's journal.
 	Unpacking = 8 * time.Second
-	// UnpackingSecret is the same where a wrong guess is likely to cost more than time.
-	UnpackingSecret = time.Minute
 	// Temporary is for a new file that looks as if it is about to be renamed.
 	Temporary = 200 * time.Millisecond
 	// Short covers a program that is handed its next step by another, and sleeps until then.
@@ -53,8 +51,6 @@ const (
 	Rewrite
 	// Unpack brings in one file of several.
 	Unpack
-	// UnpackSecret does so with a new file whose name is one that rules usually keep back.
-	UnpackSecret
 )
 
 // Evidence is what is known of a change.
@@ -71,8 +67,6 @@ func (e Evidence) Wait() time.Duration {
 		return Rendering
 	case (e.Step == Backup || e.Step == Rewrite) && e.Job == seen.Working:
 		return Scripted
-	case e.Step == UnpackSecret && e.Job != seen.Over:
-		return UnpackingSecret
 	case e.Step == Unpack && e.Job != seen.Over:
 		return Unpacking
 	case e.Job == seen.Over && e.Step >= Clear, e.Job == seen.Resting && e.Step == Move && !e.Knew:
@@ -87,7 +81,7 @@ func (e Evidence) Left(waited time.Duration) time.Duration {
 	if waited >= e.Wait() {
 		return 0
 	}
-	if e.Step >= Unpack {
+	if e.Step == Unpack {
 		return min(max(waited, Short), look, e.Wait()-waited)
 	}
 	return min(max(waited, Short), e.Wait()-waited)
