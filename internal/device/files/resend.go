@@ -217,7 +217,7 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 	tree := resend.Tree{Directory: last, Absent: absent}
 	for _, o := range f.queue.Ops {
 		if o.Op.Verb != wire.Op_DELETE {
-			tree.Used = append(tree.Used, o.Op.Place.Directory)
+			tree.Used = append(tree.Used, o.Op.Place)
 		}
 	}
 	plan := resend.Make(files, tree)

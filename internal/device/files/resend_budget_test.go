@@ -38,6 +38,26 @@ func TestADeletionIsNotSentAgainWithoutTheCopyThatWasSavedBeforeIt(t *testing.T)
 	}
 }
 
+func TestADeletionWhoseNameIsTakenGoesThoughAnEarlierSaveIsLost(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		ana := s.join("ana")
+		ana.play("md out;w out/x;w note")
+		strike := s.disaster(ana)
+		ana.write("video", noise(1, 2*megabyte))
+		ana.wait()
+		_, err := ana.Evict("shared/video", nil)
+		require.NoError(t, err)
+		ana.remove("out")
+		ana.play("rm note;s;md out")
+		ana.write("out/x", "rebuilt")
+		ana.wait()
+		strike()
+		ana.write("note", "anew")
+		connectInTurn(ana)
+		require.Equal(t, tree{"out": "/", "out/x": "rebuilt", "note": "anew"}, s.join("ben").tree())
+	})
+}
+
 func TestADevicesRewindIsSentAgainAsOne(t *testing.T) {
 	good := tree{"spoilt": noise(1, 2*megabyte), "deleted": noise(2, 2*megabyte)}
 	for _, evicts := range []bool{false, true} {

@@ -2,6 +2,7 @@ package resend
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -15,8 +16,8 @@ type Tree struct {
 	Directory func(id uint64) *wire.Revision
 	// Absent holds the files that are not alive on the servers.
 	Absent map[uint64]bool
-	// Used lists the directories that queued ops put something in.
-	Used []uint64
+	// Used lists the places where queued ops put something.
+	Used []*wire.Place
 }
 
 // Step is an op, with what the queue needs to know of it.
@@ -51,8 +52,8 @@ func Make(files []*File, tree Tree) Plan {
 			p.need(c.Last.Place.Directory)
 		}
 	}
-	for _, directory := range tree.Used {
-		p.need(directory)
+	for _, place := range tree.Used {
+		p.need(place.Directory)
 	}
 	giveTurns(p.all)
 	wanted := p.wantedPlaces()
@@ -131,7 +132,7 @@ func (p *planner) wantedPlaces() map[name]bool {
 }
 
 // spareOriginals leaves out the deletions that followed a save which cannot be sent, since that may have been their
-// file's copy. One whose name is taken by work that is sent still goes. The servers keep a directory that is not empty.
+// file's copy. One whose path is taken by other work still goes. The servers keep a directory that is not empty.
 func (p *planner) spareOriginals(wanted map[name]bool) {
 	first := uint64(math.MaxUint64)
 	for _, c := range p.all {
@@ -139,8 +140,20 @@ func (p *planner) spareOriginals(wanted map[name]bool) {
 			first = min(first, c.Work.WroteSeq)
 		}
 	}
+	taken := maps.Clone(wanted)
+	for _, place := range p.tree.Used {
+		taken[nameOf(place)] = true
+	}
+	isTaken := func(c *change) bool { // A directory that is made anew would merge with one that a spared file keeps.
+		for levels := 0; c != nil && levels <= wire.MaxDepth; c, levels = p.doomedParent(c), levels+1 {
+			if taken[nameOf(c.head.Place)] {
+				return true
+			}
+		}
+		return false
+	}
 	for _, c := range p.all {
-		if c.deletes && c.Work.Seq >= first && !c.isDirectory() && !wanted[nameOf(c.head.Place)] {
+		if c.deletes && c.Work.Seq >= first && !c.isDirectory() && !isTaken(c) {
 			c.deletes, p.Spared = false, append(p.Spared, c.head.Place)
 		}
 	}
