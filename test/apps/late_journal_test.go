@@ -1,6 +1,8 @@
 package apps
 
 import (
+	"maps"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +41,33 @@ func TestACopyOfADatabaseHereThatIsInMidTransactionIsHeld(t *testing.T) {
 	bed.Sync()
 	require.True(t, b.Read("backup") == whole && b.Read("earlier") == whole && b.Read("later") == a.Read("db"))
 	require.Equal(t, 1, a.Status().Held)
+}
+
+func TestADiscardedDatabaseIsRestoredWithItsJournal(t *testing.T) {
+	need(t, "sqlite3")
+	bed, a, b := pair(t)
+	sql(t, a, "fill one delete; fill two delete; fill log wal")
+	bed.Sync()
+	before := contents(t, b)
+	sql(t, a, "crash one; crash two; crash log")
+	bed.Sync()
+	a.Run("discard", a.Path(".")).OK()
+	bed.Sync()
+	ids := map[string]string{}
+	for _, item := range quarantine(a) {
+		ids[filepath.Base(item.Path)] = item.ID
+	}
+	for _, restored := range []string{"one", "two-journal", "log"} {
+		a.Run("quarantine", "restore", ids[restored]).OK()
+	}
+	a.Run("quarantine", "restore", ids["one"], "--to", a.Path("copy")).OK()
+	bed.Sync()
+	require.Equal(t, 4, a.Status().Held)
+	require.True(t, maps.Equal(before, contents(t, b)))
+	a.Run("quarantine", "restore", ids["one-journal"]).OK()
+	for _, name := range []string{"one", "two", "log", "copy"} {
+		require.Equal(t, "ok kept", sql(t, a, "rows "+name), name)
+		bed.Sync()
+		require.Equal(t, "ok kept", sql(t, b, "rows "+name), name)
+	}
 }

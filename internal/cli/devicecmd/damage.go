@@ -141,21 +141,27 @@ Look at them first: the list gives their place on disk. The item stays until it 
 		}
 		var replaced report.Occupant
 		i := slices.IndexFunc(items, func(item quarantine.Item) bool { return item.ID == args[0] })
-		switch {
-		case i < 0:
+		if i < 0 {
 			return fmt.Errorf("%q: %w", args[0], quarantine.ErrNotFound)
+		}
+		item := items[i]
+		switch {
 		case *to != "" && exists(*to):
 			return fmt.Errorf("%s already exists", *to)
 		case *to == "":
-			if replaced, err = ask(cmd, found.state, device.CallOccupant, items[i].Path); err != nil {
+			item = ownerOf(item, items)
+			if replaced, err = ask(cmd, found.state, device.CallOccupant, item.Path); err != nil {
 				return err
 			}
-			if *to, err = homeOf(items[i], replaced, found); err != nil {
+			if *to, err = homeOf(item, replaced, found); err != nil {
 				return err
 			}
 		}
-		if err := copyOut(items[i].File, *to); err != nil {
+		if err := copyWithJournals(item, items, *to); err != nil {
 			return err
+		}
+		if len(journalsOf(item, items)) > 0 {
+			tell(cmd, "The database and its journal are restored together. Open and close it with SQLite, which recovers it.")
 		}
 		if replaced.Author != "" {
 			tell(cmd, "It replaces what %s saved at %s, which history keeps.", cliutil.Text(replaced.Author), formatTime(replaced.Time))
