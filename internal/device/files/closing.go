@@ -189,6 +189,7 @@ func (c *Core) noteRelease(h *handle, verdict finished.Verdict) bool {
 	w.lastUse = cmp.Or(w.lastUse, h.use) // It may only have made the file.
 	w.ended = w.ended.Worse(verdict)
 	w.ended = w.ended.Worse(c.judgeSource(h))
+	c.keepConsumed(h)
 	w.turn = h.use.keptTurn()
 	if c.noteLeaving(h, verdict); !n.beingWritten() {
 		w.endRefused()

@@ -56,7 +56,7 @@ func (c *Core) allowForCopier(k key, copier Process) {
 	case watch == nil || e == nil || !watch.Status().WasCutShort():
 	case e.Place != nil:
 		c.keepIfSecret(e)
-	case e.Agreed != nil && c.get(key{k.folder, e.Agreed.Place.Directory}).exists() && c.at(k.folder, e.Agreed.Place) == nil:
-		c.archived.Add(k, struct{}{})
+	default:
+		c.undoDeletion(k)
 	}
 }

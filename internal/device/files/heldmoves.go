@@ -17,7 +17,13 @@ const undoneArchiving = "a deletion was undone, because what its program made in
 
 // noteArchived runs before a program removes a name. Like gzip, it may have made of a held file something that is held in turn.
 func (c *Core) noteArchived(p Process, e *file) {
+	c.noteConsumed(p, e)
 	n := c.byEntry[e.key]
+	if n != nil && slices.ContainsFunc(c.entriesOf(n), func(link *file) bool {
+		return link != e && link.Saved.GetBeginning() && !e.Saved.GetBeginning() && !c.staysHere(link) && strandsSave(e, link.Place)
+	}) {
+		c.archived.Add(e.key, struct{}{})
+	}
 	if e.Agreed == nil || n == nil || n.work == nil || !n.work.MayHaveReached(c.place(p), true) {
 		return
 	}
@@ -26,6 +32,44 @@ func (c *Core) noteArchived(p Process, e *file) {
 			c.archived.Add(e.key, struct{}{})
 			return
 		}
+	}
+}
+
+// strandsSave reports a held file whose last save others still need under its old name, if a new one takes that for a mere beginning.
+func strandsSave(e *file, to *wire.Place) bool {
+	return e.Agreed != nil && e.Draft.GetHeld() != "" && !putsDraftInPlace(e, to)
+}
+
+// noteConsumed ties the deletion of a program's input to the outputs that it has closed, and that await its fate. A file of its own making is no input.
+func (c *Core) noteConsumed(p Process, e *file) {
+	if len(c.awaited) == 0 || e.Agreed == nil || e.Kind != wire.Kind_FILE {
+		return
+	}
+	program, t := c.seen.Program(p), c.targetOf(e)
+	if born, _ := c.births.Peek(e.inode()); born.author == program || !program.KnowsFirstHand(t) || program.HasOnlySaved(t) {
+		return
+	}
+	for _, h := range c.awaited {
+		if h.opener == p && h.node != c.byEntry[e.key] {
+			h.use.consumed = append(h.use.consumed, e.key)
+		}
+	}
+}
+
+// keepConsumed runs once a handle has been judged.
+func (c *Core) keepConsumed(h *handle) {
+	if h.use == nil || h.node.work.ended.Outcome == finished.Finished || c.sharedName(h.node) == nil {
+		return
+	}
+	for _, k := range h.use.consumed {
+		c.undoDeletion(k)
+	}
+}
+
+// undoDeletion brings a file back if its deletion has yet to be queued, and its place is still there and free.
+func (c *Core) undoDeletion(k key) {
+	if e := c.get(k); e != nil && e.Place == nil && e.Agreed != nil && c.get(key{k.folder, e.Agreed.Place.Directory}).exists() && c.at(k.folder, e.Agreed.Place) == nil {
+		c.archived.Add(k, struct{}{})
 	}
 }
 

@@ -153,6 +153,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	if heir != nil {
 		c.births.Remove(e.inode())
 		defer c.passOn(e.key)
+		if heir.Saved != nil && strandsSave(e, place) {
+			defer c.undoDeletion(e.key)
+		}
 		if e.Agreed != nil && from.Theirs != 0 { // A save that fills its name next is built on what it holds.
 			e = c.split(e)
 		}

@@ -24,6 +24,7 @@ type use struct {
 	ending           sync.Once
 	writer           held.Program // Its opener, once any held file has been read.
 	byIgnoredName    bool
+	consumed         []key // What its opener has read, and deleted since the release.
 }
 
 type programs struct {

@@ -1,0 +1,94 @@
+package files_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/finished"
+	"vouch/internal/testbed/known"
+)
+
+func TestAnInputStaysIfWhatItsProgramMadeOfItIsHeld(t *testing.T) {
+	for name, c := range map[string]struct {
+		removes string
+		code    int
+		leaves  tree
+	}{
+		"it fails":             {"doc", 1, tree{"doc": "good", "other": "unread"}},
+		"it succeeds":          {"doc", 0, tree{"out": "made of good", "other": "unread"}},
+		"it has not read that": {"other", 1, tree{"doc": "good"}},
+		"it has made that":     {"running", 1, tree{"doc": "good", "other": "unread"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := s.join("a"), s.join("b")
+				a.write("doc", "good")
+				a.write("other", "unread")
+				tool := a.tool("convert")
+				if c.removes == "running" {
+					tool.write("running", "1")
+					tool.read("running")
+				}
+				a.wait()
+				fates.Store(tool.process, finished.Status{Busy: true, Command: finished.Command{Name: "convert"}})
+				tool.convert("doc", "out").remove(c.removes)
+				tool.endWith(finished.ExitedWith(c.code))
+				settle(a, b)
+				require.Equal(t, c.leaves, b.tree())
+			})
+		})
+	}
+}
+
+// withHeldEdit has a held edit of a good "new", beside an older "final".
+func withHeldEdit(s *servers) (a, b *member) {
+	a, b = s.join("a"), s.join("b")
+	a.write("new", "good")
+	a.write("final", "older")
+	a.wait()
+	a.program().open("new", os.O_WRONLY).atEnd().write(", half").closeAndExit(1)
+	settle(a, b)
+	return a, b
+}
+
+func TestAHeldFileThatTakesAnotherNameLeavesOthersItsLastSave(t *testing.T) {
+	for steps, leaves := range map[string]tree{
+		"mv new final":              {"new": "good", "final": "older"},
+		"mv new t;mv t final":       {"new": "good", "final": "older"},
+		"mv final old;mv new final": {"new": "good", "final": "older", "old": "older"},
+		"ln new other;rm new":       {"new": "good", "final": "older"},
+		"ln new other;rm other":     {"new": "good", "final": "older"},
+		"mv new other":              {"other": "good", "final": "older"},
+		"mv new final;s;rm new":     {"final": "older"},
+		"mv new final;w new":        {"new": "step 1 of a", "final": "older"},
+	} {
+		t.Run(steps, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withHeldEdit(s)
+				a.play(steps)
+				settle(a, b)
+				require.Equal(t, leaves, b.tree())
+				require.NoError(t, a.Discard("shared"))
+				require.Equal(t, leaves, requireSame(a, b))
+			})
+		})
+	}
+}
+
+func TestAHeldFileThatSwapsNamesLeavesOthersItsLastSave(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withHeldEdit(s)
+		a.play("mv final t;mv new final;mv t new")
+		settle(a, b)
+		var fault error
+		if !slices.Contains(slices.Collect(maps.Values(b.tree())), "good") {
+			fault = fmt.Errorf("the good save is in no file: %v", b.tree())
+		}
+		known.Fails(t, "the good save is in no file", fault)
+	})
+}
