@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 
-	"vouch/internal/device/entry"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
@@ -27,14 +26,23 @@ func noteBeginning(e *file) {
 	}
 }
 
-// putsDraftInPlace reports the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
-func putsDraftInPlace(e *file, to *wire.Place) bool {
-	if e.Agreed == nil || e.Draft == nil || settle.IsTemporary(string(to.Name)) || entry.VersionOf(e.Saved).Theirs != 0 {
+// mayPutDraftInPlace reports what may be the last step of an unfinished save whose temporary file has been sent. As a move, it would show the beginning.
+// A file that was moved to its temporary name was whole before.
+func (c *Core) mayPutDraftInPlace(e *file, to *wire.Place) bool {
+	if e.Agreed == nil || e.Draft == nil || settle.IsTemporary(string(to.Name)) || !settle.IsTemporary(string(e.Agreed.Place.Name)) {
 		return false
 	}
-	// What was sent is deleted for everyone, so it must have been written under a name that plainly led to this one.
+	work := c.workOn(e.key)
+	return work.MovedSeq <= work.WroteSeq
+}
+
+// putsDraftInPlace is sure of it. What was sent is deleted for everyone, so it must have been written here, under a name that plainly led to this one.
+func (c *Core) putsDraftInPlace(e *file, to *wire.Place) bool {
+	if !c.mayPutDraftInPlace(e, to) || e.Saved.GetForeign() {
+		return false
+	}
 	sent := e.Agreed.Place.Name
-	return settle.IsTemporary(string(sent)) && (sharing.IsWorkingName(string(sent), false) || bytes.Contains(sent, to.Name))
+	return sharing.IsWorkingName(string(sent), false) || bytes.Contains(sent, to.Name)
 }
 
 // dropBeginning goes back to what a name had before, once the draft that came with a beginning has been given up.

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/finished"
@@ -20,7 +21,7 @@ func (c *Core) noteArchived(p Process, e *file) {
 	c.noteConsumed(p, e)
 	n := c.byEntry[e.key]
 	if n != nil && slices.ContainsFunc(c.entriesOf(n), func(link *file) bool {
-		return link != e && link.Saved.GetBeginning() && !e.Saved.GetBeginning() && !c.staysHere(link) && strandsSave(e, link.Place)
+		return link != e && link.Saved.GetBeginning() && !e.Saved.GetBeginning() && !c.staysHere(link) && c.strandsSave(e, link.Place)
 	}) {
 		c.archived.Add(e.key, struct{}{})
 	}
@@ -36,8 +37,12 @@ func (c *Core) noteArchived(p Process, e *file) {
 }
 
 // strandsSave reports a held file whose last save others still need under its old name, if a new one takes that for a mere beginning.
-func strandsSave(e *file, to *wire.Place) bool {
-	return e.Agreed != nil && e.Draft.GetHeld() != "" && !putsDraftInPlace(e, to)
+func (c *Core) strandsSave(e *file, to *wire.Place) bool {
+	if e.Agreed == nil || e.Draft.GetHeld() == "" {
+		return false
+	}
+	sent := string(e.Agreed.Place.Name) // People keep real files as .bashrc and report.new.
+	return !c.putsDraftInPlace(e, to) || !sharing.IsWorkingName(sent, false) || strings.HasSuffix(sent, ".new")
 }
 
 // noteConsumed ties the deletion of a program's input to the outputs that it has closed, and that await its fate. A file of its own making is no input.

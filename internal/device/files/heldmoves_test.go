@@ -1,9 +1,7 @@
 package files_test
 
 import (
-	"maps"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -111,7 +109,10 @@ func TestATemporaryFileThatIsRenamedBeforeItsWriterDiesShowsNoBeginning(t *testi
 func TestAGoodFileOutlastsAHeldEditUnderANameThatLooksTemporary(t *testing.T) {
 	for _, c := range []struct{ first, steps, edited string }{
 		{"doc", "mv doc doc.part", "doc.part"},
+		{"doc", "mv doc doc.part;s", "doc.part"},
 		{"temp_june.csv", "s", "temp_june.csv"},
+		{".doc", "s", ".doc"},
+		{"doc.new", "s", "doc.new"},
 	} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")
@@ -121,9 +122,9 @@ func TestAGoodFileOutlastsAHeldEditUnderANameThatLooksTemporary(t *testing.T) {
 			a.program().open(c.edited, os.O_WRONLY).atEnd().write(", half").closeAndExit(1)
 			a.rename(c.edited, "doc")
 			settle(a, b)
-			require.Equal(t, []string{"good"}, slices.Collect(maps.Values(b.tree())), c)
+			require.Equal(t, tree{c.first: "good"}, b.tree(), c)
 			require.NoError(t, a.Discard("shared/doc"))
-			require.Equal(t, tree{"doc": "good"}, requireSame(a, b), c)
+			require.Equal(t, tree{c.first: "good"}, requireSame(a, b), c)
 		})
 	}
 }

@@ -92,3 +92,35 @@ func TestAHeldFileThatSwapsNamesLeavesOthersItsLastSave(t *testing.T) {
 		known.Fails(t, "the good save is in no file", fault)
 	})
 }
+
+func TestAHeldFileThatReplacesItsEqualLeavesOthersOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withHeldEdit(s)
+		b.write("same", "good")
+		b.write("twin", "good")
+		settle(b, a)
+		a.program().open("twin", os.O_WRONLY).atEnd().write(", half").closeAndExit(1)
+		a.play("mv twin same")
+		settle(a, b)
+		require.Contains(t, []string{b.tree()["twin"], b.tree()["same"]}, "good")
+	})
+}
+
+func TestATemporaryFileThatAColleagueLeftShowsNoBeginningUnderItsFinalName(t *testing.T) {
+	for rewrites, leaves := range map[bool]tree{true: {}, false: {"out.tmp": "theirs"}} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("out.tmp", "theirs")
+			if settle(b, a); rewrites {
+				a.write("out.tmp", "header")
+				a.wait()
+			}
+			a.program().open("out.tmp", os.O_WRONLY).atEnd().write(", half").closeAndExit(1)
+			a.rename("out.tmp", "out")
+			settle(a, b)
+			require.Equal(t, leaves, b.tree())
+			require.NoError(t, a.Discard("shared/out"))
+			require.Equal(t, leaves, requireSame(a, b))
+		})
+	}
+}

@@ -153,7 +153,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	if heir != nil {
 		c.births.Remove(e.inode())
 		defer c.passOn(e.key)
-		if heir.Saved != nil && strandsSave(e, place) {
+		if heir.Saved != nil && c.strandsSave(e, place) {
 			defer c.undoDeletion(e.key)
 		}
 		if e.Agreed != nil && from.Theirs != 0 { // A save that fills its name next is built on what it holds.
@@ -166,7 +166,10 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if c.noteMoved(e); born.unique {
 			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author, inPlace: sharing.IsDrawnFor(fromName, string(place.Name))})
 		}
-		if replacesEqual && !e.isDir() || putsDraftInPlace(e, place) {
+		if c.strandsSave(e, place) && (replacesEqual || c.mayPutDraftInPlace(e, place)) {
+			defer c.undoDeletion(e.key)
+			e = c.split(e)
+		} else if replacesEqual && !e.isDir() || c.putsDraftInPlace(e, place) {
 			e = c.split(e)
 		}
 		e.Place, e.Intended, e.Refused = place, nil, ""
