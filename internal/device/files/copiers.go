@@ -6,7 +6,7 @@ import (
 	"vouch/internal/wire"
 )
 
-// A copier that is cut short never takes the next step: the new file after a deletion, or the rules after a secret.
+// A copier that is cut short never makes the new file that it has deleted one for.
 
 const maxCopiers = 16
 
