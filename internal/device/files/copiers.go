@@ -51,12 +51,7 @@ func (c *Core) moverByDeletion(p Process) Process {
 // allowForCopier runs as a step's wait ends.
 func (c *Core) allowForCopier(k key, copier Process) {
 	watch, _ := c.copiers.Peek(copier)
-	e := c.get(k)
-	switch {
-	case watch == nil || e == nil || !watch.Status().WasCutShort():
-	case e.Place != nil:
-		c.keepIfSecret(e)
-	default:
+	if e := c.get(k); watch != nil && e != nil && e.Place == nil && watch.Status().WasCutShort() {
 		c.undoDeletion(k)
 	}
 }
