@@ -10,3 +10,7 @@
 - **Left:** The servers cannot know before a device that saw the lost history connects. No fork is recorded, so work is sent again by its times alone. All that a restore forgets is forgotten.
 - **Cost:** A key and a command in control format 3. 64 bytes in a hello, and one more call for a device that was away during a decision in its folders. Servers of the last release list the report as that device's incident.
 - **Tests:** `TestTheOperatorHearsThatEveryServerWasRolledBack` and `TestARemovalOutlastsTheRollbackOfEveryServer` in `test/backup`, and `rollback_test.go` in `internal/meta/control`.
+
+A model testing the fix rolled the servers back to before a recovery, and no alarm came: the device's own fork seemed to explain the loss. A restore number lower than the one that the device knows now counts too. `TestTheOperatorHearsOfARollbackToBeforeARecovery` shows it.
+
+A first version of that test put back only the data directories, and was cut off after 170 s on an overloaded machine. The settings keep the newest map, so the servers may then count it as a recovery and raise no alarm. That was not traced.

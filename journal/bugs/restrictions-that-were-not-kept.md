@@ -7,3 +7,5 @@
 - **Rejected:** Having the servers carry such decisions. They have no folder to list some of them under, and storing them for each keeper would cost a command for every device as the fleet reconnects.
 - **Cost:** A device that was given a new token after the backup is revoked by the restore, where its old key used to work again. `device add --keep` lets it in.
 - **Tests:** `TestARemovalOutlastsTheRestoreOfABackupFromBeforeItsMember` in `test/backup`, and `TestAKeyThatANewTokenEndedStaysEndedAfterARestore`.
+
+**What it broke,** as a model testing it showed. A freeze names no key, so one from an earlier list fell on a new device of that name at the next recovery. Adding a name after a restore now counts as its thaw. `TestANewDeviceIsNotFrozenForALostOneOfItsName` shows it.

@@ -22,7 +22,7 @@ func snapshotServers(t *testing.T, bed *testbed.Bed) (rollBack func()) {
 			bed.Kill(server.Name)
 		}
 		for _, server := range bed.Servers {
-			do(server.Dir, filepath.Join(copies, server.Name))
+			do(filepath.Join(bed.Dir, server.Name), filepath.Join(copies, server.Name))
 			bed.Restart(server.Name)
 		}
 		for _, server := range bed.Servers {
@@ -65,6 +65,20 @@ func TestTheOperatorHearsThatEveryServerWasRolledBack(t *testing.T) {
 	bed.Sync()
 	require.Equal(t, "new", away.Read("lost"))
 	require.Eventually(t, func() bool { return bed.RunAdmin("cluster", "status").Code == 0 }, testbed.Patience, 100*time.Millisecond)
+}
+
+func TestTheOperatorHearsOfARollbackToBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	author := bed.Device(1)
+	bed.Sync()
+	rollBack := snapshotServers(t, bed)
+	leaveMeta3Behind(bed)
+	recoverFromMeta3(t, bed)
+	author.Write("lost", "new")
+	bed.Sync()
+	rollBack()
+	awaitRollbackAlarm(t, bed, author.Name)
 }
 
 func TestARemovalOutlastsTheRollbackOfEveryServer(t *testing.T) {

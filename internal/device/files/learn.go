@@ -142,7 +142,9 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		across.from, across.followed = f.Cursor.GetSeq(), c.followedBefore(f, first.Forks)
 		if diverged && across.parting != 0 {
 			c.abandonHistory(f)
-		} else if diverged && !f.RolledBack && f.restored == c.knownRestore(f) {
+		}
+		// Each restore or recovery raises the number, so a lower one is from before the last of those.
+		if known := c.knownRestore(f); diverged && !f.RolledBack && (f.restored < known || f.restored == known && across.parting == 0) {
 			c.noteRollback(f)
 		}
 		c.beginSnapshot(f, cursor, diverged)

@@ -212,6 +212,8 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 		return "", rpc.Errorf(rpc.Exists, "the device %s is already enrolled: revoke it first to reuse its name, or add --keep if it is the same device", added.Name)
 	case e.command.Format >= 2 && old != nil && !keeps(keep, old):
 		e.later(func() { e.forget(added.Name) })
+	case old == nil: // A history that was lost may have frozen another of this name.
+		e.later(func() { e.decide(&wire.Restriction{Device: added.Name, Kind: wire.Restriction_FREEZE}, false) })
 	}
 	if e.command.Format >= 2 {
 		added = added.CloneVT()

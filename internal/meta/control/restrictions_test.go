@@ -116,6 +116,23 @@ func TestAKeyThatANewTokenEndedStaysEndedAfterARestore(t *testing.T) {
 	require.True(t, g.access("revoked").Device.Revoked)
 }
 
+func TestANewDeviceIsNotFrozenForALostOneOfItsName(t *testing.T) {
+	g := sharedGroup(t)
+	restore := g.backUp()
+	add := func() {
+		require.NoError(t, g.change(&wire.Change{AddDevices: []*wire.Device{device("ben")}}).Refusal)
+		g.grant("ben", wire.Permission_WRITE)
+	}
+	add()
+	g.change(&wire.Change{FreezeDevices: []string{"ben"}})
+	kept := g.keptBy("ana")
+	require.Len(t, kept.All, 1)
+	restore()
+	add()
+	g.backUp()()
+	require.Empty(t, forgotten(g, kept))
+}
+
 func TestOldRestrictionsAreNotHandedOut(t *testing.T) {
 	g := sharedGroup(t)
 	g.grant("removed", wire.Permission_NONE)
