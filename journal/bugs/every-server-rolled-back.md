@@ -13,4 +13,4 @@
 
 A model testing the fix rolled the servers back to before a recovery, and no alarm came: the device's own fork seemed to explain the loss. A restore number lower than the one that the device knows now counts too. `TestTheOperatorHearsOfARollbackToBeforeARecovery` shows it.
 
-A first version of that test put back only the data directories, and was cut off after 170 s on an overloaded machine. The settings keep the newest map, so the servers may then count it as a recovery and raise no alarm. That was not traced.
+**Left.** If only the data directories go back to before a recovery, the settings keep the newer map. The servers then go on as after a recovery, which their log says, and no alarm comes. A first version of that test showed it.
