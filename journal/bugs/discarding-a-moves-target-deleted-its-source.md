@@ -7,3 +7,6 @@
 - **What is left:** an empty file or a link that was moved so stays deleted.
 - **Cost:** the source's own unsent saves go to quarantine with it. The deletion of a file that merely had equal bytes is undone.
 - **Test:** `TestDiscardingTheTargetOfAMoveBringsItsSourceBack`.
+
+**What the fix broke.** A model testing it made a new `a` after the move. The old one came back, and the approved one got a conflict name. A source whose name is taken again now stays deleted (`TestDiscardingTheTargetOfAMoveLeavesALaterFileItsName`).
+Its bytes are then only in history and quarantine, as they are after `mv b c; mv a b` and a discard of `c`, where the source is queued as a save (`TestDiscardingTheEndOfAChainOfMovesKeepsItsSourceInAFile`, marked).

@@ -47,6 +47,14 @@ func Discarded(queue []*entry.Queued, chosen func(*entry.Queued) bool, stored fu
 // sources returns the files that were moved over each. That is queued as a save, and then a deletion of a file with the same bytes.
 func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[uint64][]uint64 {
 	movedIn, holds, savedTo := map[uint64][]uint64{}, map[uint64]*wire.Content{}, map[entry.ContentKey]uint64{}
+	type name struct {
+		directory uint64
+		name      string
+	}
+	nameOf, lastAt := func(q *entry.Queued) name { return name{q.Op.Place.Directory, string(q.Op.Place.Name)} }, map[name]uint64{}
+	for _, q := range queue {
+		lastAt[nameOf(q)] = q.Entry
+	}
 	for _, q := range queue {
 		if q.Op.Content != nil {
 			if holds[q.Entry] = q.Op.Content; q.Op.Content.Size > 0 {
@@ -55,7 +63,9 @@ func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[ui
 		} else if q.Op.Verb == wire.Op_DELETE {
 			bytes := entry.KeyOf(cmp.Or(holds[q.Entry], stored(q.Entry)))
 			if target, saved := savedTo[bytes]; saved {
-				movedIn[target] = append(movedIn[target], q.Entry)
+				if lastAt[nameOf(q)] == q.Entry { // Otherwise a later file has its name, and keeps that.
+					movedIn[target] = append(movedIn[target], q.Entry)
+				}
 				delete(savedTo, bytes)
 			}
 		}

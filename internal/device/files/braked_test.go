@@ -2,6 +2,7 @@ package files_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"path"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -111,6 +113,44 @@ func TestDiscardingTheTargetOfAMoveBringsItsSourceBack(t *testing.T) {
 			require.Equal(t, tree{"a": "first", "b": "second", "c": "third"}, requireSame(sick, s.join("colleague")))
 		})
 	}
+}
+
+func TestDiscardingTheTargetOfAMoveLeavesALaterFileItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		sick := s.join("sick")
+		sick.write("a", "first")
+		sick.write("b", "second")
+		sick.wait()
+		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+		sick.rename("a", "b")
+		time.Sleep(time.Minute)
+		sick.write("a", "later")
+		sick.wait()
+		sick.discardBraked("shared/b")
+		s.defers.Store(nil)
+		require.Equal(t, tree{"a": "later", "b": "second"}, requireSame(sick, s.join("colleague")))
+	})
+}
+
+func TestDiscardingTheEndOfAChainOfMovesKeepsItsSourceInAFile(t *testing.T) {
+	var fault error
+	inBubble(t, func(t *testing.T, s *servers) {
+		sick := s.join("sick")
+		for _, name := range []string{"a", "b", "c"} {
+			sick.write(name, name)
+		}
+		sick.wait()
+		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+		sick.rename("b", "c")
+		sick.rename("a", "b")
+		sick.wait()
+		sick.discardBraked("shared/c")
+		s.defers.Store(nil)
+		if !slices.Contains(contents(requireSame(sick, s.join("colleague"))), "b") {
+			fault = errors.New("its bytes are in no file")
+		}
+	})
+	known.Fails(t, "in no file", fault)
 }
 
 func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {

@@ -123,9 +123,9 @@ func (c *Core) takeIn(program *seen.Program, e *file) {
 		return
 	}
 	var drafters seen.Makers
-	var content seen.Sum
-	if e.Saved.GetContent().GetSize() > 0 { // An empty file holds nobody's text.
-		content = entry.VersionOf(e.Saved).Content
+	content := entry.VersionOf(e.Saved).Content
+	if e.Saved.GetContent().GetSize() == 0 && !c.seen.HasMakers(e.id, content) { // One empty file is no copy of another.
+		content = 0
 	}
 	if n := c.byEntry[e.key]; n != nil && n.work != nil { // Its save may be closed, and not yet judged.
 		if drafters = n.work.makers; n.work.author != nil && n.work.Parent == nil {

@@ -99,6 +99,11 @@ func (p *Program) noteMade(replaced, saved Target) {
 	p.table.makers.Add(product{saved.Content, 0}, &made)
 }
 
+// HasMakers reports whether a content was saved to that very file here.
+func (t *Table) HasMakers(file uint64, content Sum) bool {
+	return t.makers.Contains(product{content, file})
+}
+
 // makersOf falls back on the content, which may have come to the file by a link or a move.
 func (t *Table) makersOf(content Sum, file uint64) Makers {
 	for _, by := range []uint64{file, 0} {
