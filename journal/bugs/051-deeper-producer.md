@@ -55,7 +55,7 @@ That counts for the writer's first file alone, and not for a shell's own: `cat l
 
 **Test.** "killed before a sponge", the one after it and three healthy twins in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
 
-**Still open** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`): a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not. Only the process connector hears of its end. That event has no name
+**Still open** (`TestAProducerThatIsKilledBeforeItsFileIsOpenedPublishesNothing`): a producer that never calls the mount, as in `curl … | sponge f`, or one behind a filter that does not, as in `jq . f | sed … | sponge f`. Only the process connector hears of its end. That event has no name
 and no pipe, so an exception looks like `grep`'s answer, and the previous command's failure like the producer's. Holding every such save would hold every such use of `sponge`.
 
 ## A producer in a script's own pipelines

@@ -85,7 +85,6 @@ func (c *Core) newAttributes(mode fs.FileMode) *wire.Attributes {
 // Link gives an inode another name. Here the names share every change. Other
 // devices get each as a file of its own.
 func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error) {
-	c.decideBefore(p, func() []*node { return nil }) // A stranger's link, as by a backup, is no sign that a save was whole.
 	c.mu.Lock()
 	defer c.unlock()
 	n, err := c.current(number)

@@ -43,19 +43,10 @@ func TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave(t *testing.T) {
 	})
 }
 
-func TestALinkThatIsMadeJustAfterASaveHasOnlyTheNewBytes(t *testing.T) {
+func TestALinkIsNoSignThatASaveWasWhole(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, program := shrink(t, s)
 		program.play("ln doc link")
-		a.wait()
-		require.Equal(t, []string{"doc=a long save", "doc=short", "link=short"}, s.story())
-	})
-}
-
-func TestAStrangersLinkIsNoSignThatASaveWasWhole(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, program := shrink(t, s)
-		a.program().play("ln doc link")
 		fates.Store(program.process, finished.ExitedWith(1))
 		a.wait()
 		require.Equal(t, []string{"doc=a long save", "link=a long save"}, s.story())
