@@ -24,6 +24,10 @@ func TestTheLoserOfTwoPushesCannotPullUntilHerCommitIsSafe(t *testing.T) {
 	bed.Sync()
 
 	require.Equal(t, "first\nhers", sh(t, b, hers+"git pull -q --rebase 2>/dev/null && echo pulled; ls"))
+	bed.Shutdown("dev2")
+	bed.Restart("dev2")
+	bed.Sync()
+	require.Equal(t, "first\nhers", sh(t, b, hers+"git pull -q --rebase 2>/dev/null && echo pulled; ls"))
 	require.Contains(t, b.Run("status").Stdout, "git pull --no-rebase")
 	sh(t, a, his+"git pull -q --rebase")
 	sh(t, a, "git -C tools.git pack-refs --all")
