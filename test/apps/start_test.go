@@ -1,9 +1,9 @@
 package apps
 
 import (
+	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,6 +16,9 @@ func TestADeviceTakesCommandsAsSoonAsItsFilesShow(t *testing.T) {
 	bed, a, _ := pair(t)
 	a.Write("f", "text")
 	bed.Sync()
+	state, err := os.Open(a.State)
+	require.NoError(t, err)
+	defer state.Close()
 	for range 10 {
 		bed.Shutdown("dev1")
 		bed.Restart("dev1")
@@ -25,7 +28,7 @@ func TestADeviceTakesCommandsAsSoonAsItsFilesShow(t *testing.T) {
 			}
 			require.True(t, time.Now().Before(end), "the mount did not come up")
 		}
-		conn, err := net.Dial("unix", filepath.Join(a.State, "device.sock"))
+		conn, err := net.Dial("unix", fmt.Sprintf("/proc/self/fd/%d/device.sock", state.Fd())) // Its own path may be too long.
 		require.NoError(t, err)
 		require.NoError(t, conn.Close())
 	}
