@@ -27,3 +27,6 @@
 ## Open: its directory is moved into a rule's reach
 
 With a rule `/app/settings`, a queued `new/settings` leaves after `mv new app`. Comparing the queue's matches before and after each directory's move, as a change of rules does, takes time that grows with the queue times the moves. Taking back all that match afterwards would also stop losing saves and work that is sent again after a restore. Neither was built. `TestAQueuedFileStaysWhenItsDirectoryIsMovedIntoARulesReach` is marked.
+
+At first only the new file and later ops waited. A deletion then left ahead of the file that took its name, where one commit had carried both, and
+`TestAPowerCutAfterADownloadLeavesTheNameInPlace` failed one run in three. The ops before a new file now wait with it.

@@ -59,10 +59,13 @@ func (b *Outbox[O]) Take(open func(O) Content) *Commit[O] {
 }
 
 func (q *Queue[O]) ready(waiting order.Waiting, isBehind bool) []O {
+	// What comes before a new file waits with it, or others would see a name's deletion apart from its successor.
+	if isBehind && slices.ContainsFunc(q.unsent(), func(o O) bool { return o.pending().Op.Verb == wire.Op_CREATE }) {
+		return nil
+	}
 	describe := func(o O) order.Candidate {
 		p := o.pending()
-		waits := waiting.Blocks(p.Position) || isBehind && p.Op.Verb == wire.Op_CREATE
-		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waits, InlineBytes: p.inlineBytes()}
+		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waiting.Blocks(p.Position), InlineBytes: p.inlineBytes()}
 	}
 	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
 	if q.fewer > 0 && q.fewer < len(ops) {

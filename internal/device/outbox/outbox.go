@@ -81,7 +81,7 @@ type Queue[O Op] struct {
 	large []O          // Those that are sure to need an upload, oldest first.
 	// Waiting is the changes that are yet to be ops. No later op leaves before them.
 	Waiting order.Waiting
-	// Behind says that the folder may have rules which the device has yet to hear of. No new file leaves, nor any op after one.
+	// Behind says that the folder may have rules which the device has yet to hear of. Nothing leaves while a new file is among the next ops.
 	Behind bool
 }
 
