@@ -157,3 +157,21 @@ func TestSmallAppendsTakeLittleRoomOnTheServers(t *testing.T) {
 		known.Fails(t, "stores its block again", fault)
 	})
 }
+
+func TestAStumpThatItsFailingWriterDeletesIsInNoRevision(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "good")
+		a.wait()
+		gunzip := a.program()
+		gunzip.open("doc", overwrite).write("half").close()
+		gunzip.remove("doc")
+		fates.Store(gunzip.process, finished.ExitedWith(1))
+		a.wait()
+		var fault error
+		if slices.Contains(s.story(), "doc=half") {
+			fault = errors.New("the stump is in history")
+		}
+		known.Fails(t, "in history", fault)
+	})
+}
