@@ -372,7 +372,8 @@ func TestABatchThatFailsOnAnotherFileSendsWhatItMadeOfADeletedOne(t *testing.T) 
 func TestAProducerThatHasFailedAndGoneHoldsNoWholeFileOfAnUnpacker(t *testing.T) {
 	need(t, "tar")
 	bed, a, b := pair(t)
-	sh(t, a, `mkdir to; echo whole >doc; tar cf - doc absent | (sleep 0.5; exec tar xf - -C to) || true`)
+	sh(t, a, `mkdir to; echo whole >doc; pid=`+t.TempDir()+`/pid
+		sh -c "echo \$\$ >$pid; exec tar cf - doc absent" | (until [ -s $pid ] && [ ! -e /proc/$(cat $pid) ]; do sleep 0.05; done; exec tar xf - -C to) || true`)
 	requireUntroubled(t, bed)
 	require.Equal(t, "whole\n", b.Read("to/doc"))
 }

@@ -14,15 +14,19 @@ import (
 	"vouch/internal/testbed"
 )
 
-// snapshotServers returns what puts back every server's directory as it is now.
-func snapshotServers(t *testing.T, bed *testbed.Bed) (rollBack func()) {
+// snapshotServers returns what puts back every server's data as it is now, and its settings if asked.
+func snapshotServers(t *testing.T, bed *testbed.Bed, withSettings bool) (rollBack func()) {
 	copies := t.TempDir()
 	whileStopped := func(do func(dir, copied string)) {
 		for _, server := range bed.Servers {
 			bed.Kill(server.Name)
 		}
 		for _, server := range bed.Servers {
-			do(filepath.Join(bed.Dir, server.Name), filepath.Join(copies, server.Name))
+			dir := server.Dir
+			if withSettings {
+				dir = filepath.Join(bed.Dir, server.Name)
+			}
+			do(dir, filepath.Join(copies, server.Name))
 			bed.Restart(server.Name)
 		}
 		for _, server := range bed.Servers {
@@ -51,7 +55,7 @@ func TestTheOperatorHearsThatEveryServerWasRolledBack(t *testing.T) {
 	author, away := bed.Device(1), bed.Device(2)
 	author.Write("kept", "old")
 	bed.Sync()
-	rollBack := snapshotServers(t, bed)
+	rollBack := snapshotServers(t, bed, false)
 	author.Write("lost", "new")
 	bed.Sync()
 	bed.Shutdown(away.Name)
@@ -72,7 +76,7 @@ func TestTheOperatorHearsOfARollbackToBeforeARecovery(t *testing.T) {
 	bed := testbed.Start(t, 1)
 	author := bed.Device(1)
 	bed.Sync()
-	rollBack := snapshotServers(t, bed)
+	rollBack := snapshotServers(t, bed, true)
 	leaveMeta3Behind(bed)
 	recoverFromMeta3(t, bed)
 	author.Write("lost", "new")
@@ -87,7 +91,7 @@ func TestARemovalOutlastsTheRollbackOfEveryServer(t *testing.T) {
 	stays, removed := bed.Device(1), bed.Device(2)
 	bed.Sync()
 	bed.Shutdown(removed.Name)
-	rollBack := snapshotServers(t, bed)
+	rollBack := snapshotServers(t, bed, false)
 	bed.RunAdmin("member", "remove", "shared", removed.Name).OK()
 	require.Eventually(t, func() bool {
 		kept, _ := os.ReadFile(filepath.Join(stays.State, "restrictions"))

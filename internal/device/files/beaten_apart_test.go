@@ -131,7 +131,7 @@ func TestASaveWhoseFileHasLeftItsNameLeavesAnEqualFileThereAlone(t *testing.T) {
 }
 
 // editBesideEqual has a save in a directory and move that, while b makes it anew with an equal file, which a then edits.
-func editBesideEqual(t *testing.T, before string) (fault error) {
+func editBesideEqual(t *testing.T, before, name string) (fault error) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		b.play(before)
@@ -139,9 +139,9 @@ func editBesideEqual(t *testing.T, before string) (fault error) {
 		a.disconnect()
 		a.connectWithoutUploads()
 		a.write("render", noise(1, 6*megabyte))
-		a.play("md d/s;u d/s/n;s;mv d e;s")
-		b.play("rm d;s;md d;md d/s;u d/s/n;s")
-		a.play("w d/s/n;s")
+		a.play("md d/s;u " + name + ";s;mv d e;s")
+		b.play("rm d;s;md d;md d/s;u " + name + ";s")
+		a.play("w " + name + ";s")
 		a.resumeUploads()
 		if !slices.Contains(contents(requireSame(a, b)), unread) {
 			fault = errors.New("one file took the other's edit")
@@ -151,10 +151,11 @@ func editBesideEqual(t *testing.T, before string) (fault error) {
 }
 
 func TestANewFileInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
-	require.NoError(t, editBesideEqual(t, "md d"))
-	require.NoError(t, editBesideEqual(t, "md d;md d/s"))
+	require.NoError(t, editBesideEqual(t, "md d", "d/n"))
+	require.NoError(t, editBesideEqual(t, "md d", "d/s/n"))
+	require.NoError(t, editBesideEqual(t, "md d;md d/s", "d/s/n"))
 }
 
 func TestAnEditInAMovedDirectoryLeavesAColleaguesNewOneAlone(t *testing.T) {
-	known.Fails(t, "the other's edit", editBesideEqual(t, "md d;md d/s;w d/s/n"))
+	known.Fails(t, "the other's edit", editBesideEqual(t, "md d;md d/s;w d/s/n", "d/s/n"))
 }

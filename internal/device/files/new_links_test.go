@@ -43,6 +43,16 @@ func TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave(t *testing.T) {
 	})
 }
 
+func TestAStrangersLinkIsNoSignThatASaveWasWhole(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, program := shrink(t, s)
+		a.program().play("ln doc link")
+		fates.Store(program.process, finished.ExitedWith(1))
+		a.wait()
+		require.Equal(t, []string{"doc=a long save", "link=a long save"}, s.story())
+	})
+}
+
 func TestALinkIsNoSignThatASaveWasWhole(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, program := shrink(t, s)

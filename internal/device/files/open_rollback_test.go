@@ -2,8 +2,11 @@ package files_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed/known"
 )
@@ -24,6 +27,7 @@ func TestOfflineWorkOutlastsServersThatAllWentBackUnannounced(t *testing.T) {
 		a.emptyPages = 1 // Its queue leaves before it hears what the servers have.
 		a.connect()
 		time.Sleep(time.Minute)
+		require.Contains(t, slices.Concat(contents(a.tree()), contents(a.keptAside())), "offline")
 		if shown := a.tree(); shown["doc"] != "offline" {
 			fault = fmt.Errorf("the offline edit lost its name: %v", shown)
 		}

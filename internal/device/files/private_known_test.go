@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/device/finished"
 	"vouch/internal/testbed/known"
 )
 
@@ -30,10 +31,25 @@ func TestAFileThatIsUnpackedLongBeforeItsRulesStays(t *testing.T) {
 		a := s.join("a")
 		tar := a.tool("tar")
 		tar.mkdir("project")
-		tar.write("project/notes", "secret")
+		tar.write("project/key", "secret")
 		time.Sleep(time.Minute) // As while the rest is unpacked.
-		tar.write("project/"+rulesName, "notes\n")
-		if a.wait(); slices.Contains(s.story(), "notes=secret") {
+		tar.write("project/"+rulesName, "key\n")
+		if a.wait(); slices.Contains(s.story(), "key=secret") {
+			fault = errors.New("it was published")
+		}
+	})
+	known.Fails(t, "it was published", fault)
+}
+
+func TestALikelySecretStaysIfItsCopierIsCutShort(t *testing.T) {
+	var fault error
+	inBubble(t, func(_ *testing.T, s *servers) {
+		a := s.join("a")
+		tar := a.tool("tar")
+		tar.write(".env", "secret")
+		tar.endWith(finished.KilledBy(finished.Interrupt))
+		time.Sleep(time.Minute)
+		if a.wait(); slices.Contains(s.story(), ".env=secret") {
 			fault = errors.New("it was published")
 		}
 	})

@@ -352,7 +352,9 @@ func TestANewDeviceSendsNothingAgainForAnEarlierHolderOfItsName(t *testing.T) {
 			stolen.write("ransom", "note")
 			stolen.wait()
 			stolen.disconnect()
-			time.Sleep(time.Minute)
+			if losesIndex { // Only then does the time of its enrolment count.
+				time.Sleep(time.Minute)
+			}
 			replacement := s.join("laptop")
 			replacement.write("own", "work")
 			if losesIndex {
