@@ -36,3 +36,6 @@ A copy that has been moved to another directory is not continued. The same test 
 - **What is left:** if both devices created the file, an open descriptor goes with the copy, so its next save does not show under the name (`TestASaveOfAnOpenFileShowsOfflineThoughBothDevicesCreatedIt`, marked).
   Most of the model's other stories are [a save to a name that is absent here](107-second-conflict-copy.md).
 - **Tests:** `TestANameBesideItsCopyContinuesThatThoughNothingCanBeDownloaded`, `TestANameIsKeptApartFromACopyThatHasYetToShowItsLastSave`, `TestACopyThatShowsTheQueuedSavesOfItsNameCanBeEdited`.
+
+Filling the copy from the file itself first raced that file's next save. The copy then had no source, left the mount, and the save after began a second one.
+`TestAnEditorContinuesAConflictCopyThatWasNeverAcknowledged` failed one run in five. The source is now kept open from the moment that the copy is asked for.

@@ -71,6 +71,7 @@ func (c *Core) want(k key, wanted *wire.Content) {
 	isInline := l != nil && l.inline.MayFinish(wanted)
 	if e := c.get(k); c.stalled[k] == nil && isComing(e) && (c.hasElsewhere(k.folder, wanted) || !isInline && c.originalHolding(e, wanted) != nil) {
 		c.wanted[k], c.copying[k] = nil, true
+		c.addDonor(c.originalHolding(e, wanted)) // It may be saved again before the copy is made.
 		c.localCopies.Add(k, wanted)
 		c.announceChange()
 		return

@@ -83,7 +83,7 @@ func (c *Core) findDonors(e *file, want, have *wire.Content) (donors []*content.
 	if donor := c.openWhole(c.originalHolding(e, want)); donor != nil {
 		donors = append(donors, donor)
 	}
-	if want.GetSize() <= wire.MaxSmallBytes {
+	if want.GetSize() <= wire.MaxSmallBytes && e.ConflictOf == 0 {
 		return donors
 	}
 	for _, donor := range c.donors {
@@ -135,9 +135,12 @@ func (c *Core) openWhole(e *file) *content.Version {
 
 // keepAsDonor keeps large content that is being replaced for as long as other downloads are under way.
 func (c *Core) keepAsDonor(e *file) {
-	if e.LastWhole().Content.GetSize() <= wire.MaxSmallBytes || len(c.incoming) < 2 {
-		return
+	if e.LastWhole().Content.GetSize() > wire.MaxSmallBytes && len(c.incoming) > 1 {
+		c.addDonor(e)
 	}
+}
+
+func (c *Core) addDonor(e *file) {
 	if donor := c.openWhole(e); donor != nil {
 		if c.donors = append(c.donors, donor); len(c.donors) > maxDonors {
 			c.donors[0].Close()
