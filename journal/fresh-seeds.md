@@ -16,6 +16,7 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 8401 to 8430 | `b69545f7` | 125 to 235 | 24 passed. 8417, 8424 and 8427: [edits of a save that won after all became a copy](bugs/a-save-that-won-after-all.md). 8424 also [gave `EIO` after a lost store](bugs/edited-file-not-refetched-after-a-lost-store.md). 8415 and 8416: [a file was open as the winner came](bugs/a-name-went-back-to-its-conflict-copy.md). 8429: as 8301 |
 | 8501 to 8521 | `8d710dbd` | 120 to 430 | 20 passed. 8501: [an editor outlived its disk](bugs/an-editor-outlives-its-disk.md) |
 | 8531 to 8533 | `d96ff481` | Up to 500 | Two passed. The third was stopped, with no violation printed, as 8522 had been |
+| 8601 to 8630 | `8bde4afb` | About 200 to 350 | 27 passed. [8612, 8622 and 8627](bugs/left-by-the-last-seeds.md) did not |
 
 ## The campaign
 
@@ -26,5 +27,6 @@ Each is `audit local -for 90s -pace 300ms`. The load is the machine's average of
 | 120000000 | `e77eb7e5` | Stopped from outside at 90,425 faults, with no violation printed |
 | 130000000, `--faults 30000` | `d1c94c54` | 30,234 faults, no violation |
 | 140000000 | `b69545f7` | 100,580 faults, 3 violations: [a flipped op](bugs/flipped-op-gets-a-new-sum.md), [stamps that went back](bugs/stamps-go-back-with-the-clock.md), and a needless conflict copy through a reader that had exited. All are fixed |
+| 150000000 | `fc9f9f7c` | 101,038 faults, nothing poisoned or lost. [12 violations on 3 of 4,561 devices](bugs/left-by-the-last-seeds.md) |
 
 With `--only 'editors and'`, 4 of 3,314 rounds made a needless conflict copy. Seed 5194 does so every time; there the checker asks for more than the manual's rule.
