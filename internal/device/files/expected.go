@@ -15,7 +15,7 @@ func (c *Core) cachedOf(update *wire.Update) (cached []Cached) {
 	}
 	add := func(id uint64, name []byte, isFile bool) {
 		if n := c.byEntry[key{f, id}]; n != nil {
-			cached = append(cached, Cached{n.id, string(name), isFile})
+			cached = append(cached, Cached{Node: n.id, Name: string(name), IsFile: isFile})
 		}
 	}
 	for _, revision := range update.Revisions {

@@ -13,10 +13,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// Lineage is what locks know a file by. Each revision is a new node, so that open files keep
-// what they opened, but it has the lineage of the one before, as if it had been written in place.
-type Lineage uint64
-
 type handle struct {
 	node    *node
 	lineage Lineage

@@ -132,7 +132,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 		if !lookup {
 			attr.Node = 0
 		}
-		accepted := add(DirEntry{name, cookie, attr})
+		accepted := add(DirEntry{Name: name, Cookie: cookie, Attr: attr})
 		if accepted && lookup {
 			n.lookups++
 		}
@@ -140,7 +140,7 @@ func (c *Core) ReadDir(directory Node, after uint64, lookup bool, add func(DirEn
 	}
 	offer := func(e *file, name string, cookie uint64) bool {
 		if c.byEntry[e.key] == nil && !lookup && e.Link == 0 {
-			return add(DirEntry{name, cookie, describeEntry(e)})
+			return add(DirEntry{Name: name, Cookie: cookie, Attr: describeEntry(e)})
 		}
 		return offerNode(c.nodeOf(e), name, cookie)
 	}

@@ -6,16 +6,12 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/seen"
+	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
 
 // Reads from the kernel's cache never get here, so an open counts as reading. For a stale program
 // it does not: editors also open a file to lock it, to back it up or to save it. Its reads are watched.
-
-const watchedHandle Handle = 1 << 62
-
-// IsWatched reports whether the core must hear of each read through a handle, as the program makes it.
-func (h Handle) IsWatched() bool { return h&watchedHandle != 0 }
 
 // noteOpen hears of each open that could read, and returns the number that its handle is to have.
 func (c *Core) noteOpen(number Handle, h *handle) Handle {
@@ -49,7 +45,7 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 		case stale && size > 0 && c.rereadings[h] == nil:
 			c.rereadings[h] = program.Reread(t, string(e.Place.GetName()), size)
 			delete(c.handles, number)
-			number |= watchedHandle
+			number |= vfs.Watched
 			c.handles[number] = h
 		default:
 			c.noteRead(program, n, e.Place, t)

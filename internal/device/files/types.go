@@ -3,15 +3,13 @@ package files
 import (
 	"context"
 	"io"
-	"io/fs"
 	"log/slog"
-	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
-	"vouch/internal/device/seen"
+	"vouch/internal/device/vfs"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -56,56 +54,11 @@ type Remote interface {
 	History(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryReply, error)
 }
 
-// Process identifies a process, whichever of its threads calls. Zero is nobody,
-// as when the kernel writes back mapped pages.
-type Process = seen.Process
-
-// ProcessInfo describes a running process. Its start is counted as by Kernel.Fence.
-type ProcessInfo = seen.ProcessInfo
-
-// Processes answers questions about the applications that use the mount.
-type Processes interface {
-	// Describe reports false only for a process that is known to be gone.
-	Describe(p Process) (info ProcessInfo, alive bool)
-	// Running lists every process that may have used the mount.
-	Running() []Process
-	// Watch follows a process that is making a call.
-	Watch(p Process) Watch
-}
-
 // Watch brings news of a process.
 type Watch = finished.Watch
 
 // Unwatched is for a process of which only its closes tell anything.
 var Unwatched Watch = finished.Steady{State: finished.Unknown}
-
-// Kernel hears of changes that did not come through the mount. Its methods are
-// called with the core locked, so they must only take note, except for Expect.
-type Kernel interface {
-	// Expect returns once the kernel has dropped what is about to change, and has it cache none of that until done is called.
-	// The notices below come after a change, so by themselves they would let a program see it beside what an earlier one replaced.
-	Expect(changes []Cached) (done func())
-	// InvalidateName says that a name appeared, vanished or leads to another node.
-	InvalidateName(directory Node, name string)
-	// InvalidateNode says that attributes, content or a listing changed.
-	InvalidateNode(node Node)
-	// InvalidateAttributes says that nothing but attributes changed.
-	InvalidateAttributes(node Node)
-	// DirectoryMoved says that a directory has a new path. from is zero, or has had InvalidateName for the old name.
-	DirectoryMoved(directory, from Node, name string)
-	// DropPages says that a large file is about to lose its name.
-	DropPages(node Node)
-	// Fence returns a test of ProcessInfo.Started. It fails only for a process that
-	// started after the kernel had heard all of the above, and so never saw the names as they were.
-	Fence() (mayPredate func(started uint64) bool)
-}
-
-// Cached is a name in a directory, and the directory's listing. With no name, it is a node's attributes.
-type Cached struct {
-	Node   Node
-	Name   string
-	IsFile bool // The name is that of a file now.
-}
 
 // Observer follows a device's progress through each folder's log. Its methods
 // are called with the core locked.
@@ -118,68 +71,36 @@ type Observer interface {
 	Shown(folder uint64, revision *wire.Revision)
 }
 
-// Node is an inode. Every call that returns an Attr for a name counts one
-// lookup of its node, which stays valid until Forget has returned them all.
-// Numbers are never reused.
-type Node uint64
-
-// Root lists the folders.
-const Root Node = 1
-
-// Handle is an open file.
-type Handle uint64
-
-// Attr is what stat shows.
-type Attr struct {
-	Node         Node
-	Inode        uint64 // Survives restarts, unlike Node.
-	Mode         fs.FileMode
-	Size         int64
-	Holes        int64 // Bytes in whole blocks of zeros.
-	Links        uint32
-	Mtime, Ctime time.Time
-}
-
-// Change is what SetAttr alters. Nil fields stay as they are, but the ctime always moves.
-type Change struct {
-	Mode   *fs.FileMode
-	Mtime  *time.Time
-	Size   *int64
-	Handle Handle // The handle that Size came through, if any.
-}
-
-// Closer describes the process that closes a descriptor.
-type Closer struct {
-	Process Process
-	Status  finished.Status // Running if it called close, and did not just end.
-}
-
-// DirEntry is one name in a listing.
-type DirEntry struct {
-	Name   string
-	Cookie uint64 // Resumes the listing after this name. Above 2 and below 1<<63.
-	Attr   Attr
-}
-
-// RenameMode says what Rename does about an existing target.
-type RenameMode int
-
-// The modes of renameat2.
-const (
-	Replace RenameMode = iota
-	NoReplace
-	Exchange
-)
-
-// XattrMode says what SetXattr does about an existing attribute.
-type XattrMode int
-
-// The modes of setxattr.
-const (
-	XattrAny XattrMode = iota
-	XattrCreate
-	XattrReplace
-)
-
 // Subscription is a folder that the device follows.
 type Subscription = entry.Subscription
+
+var _ vfs.FileSystem = (*Core)(nil)
+
+// The words of package vfs.
+type (
+	Attr        = vfs.Attr
+	Cached      = vfs.Cached
+	Change      = vfs.Change
+	Closer      = vfs.Closer
+	DirEntry    = vfs.DirEntry
+	Handle      = vfs.Handle
+	Kernel      = vfs.Kernel
+	Lineage     = vfs.Lineage
+	Node        = vfs.Node
+	Process     = vfs.Process
+	ProcessInfo = vfs.ProcessInfo
+	Processes   = vfs.Processes
+	RenameMode  = vfs.RenameMode
+	XattrMode   = vfs.XattrMode
+)
+
+// The values of package vfs.
+const (
+	Root         = vfs.Root
+	Replace      = vfs.Replace
+	NoReplace    = vfs.NoReplace
+	Exchange     = vfs.Exchange
+	XattrAny     = vfs.XattrAny
+	XattrCreate  = vfs.XattrCreate
+	XattrReplace = vfs.XattrReplace
+)

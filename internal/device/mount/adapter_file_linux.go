@@ -8,7 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // openFlags are the flags of open that matter to the core.
@@ -28,11 +28,11 @@ const (
 	readingHandle = 1 << 61 // Its closes may send no FLUSH.
 )
 
-func handleOf(number uint64) files.Handle {
-	return files.Handle(number &^ (directHandle | readingHandle))
+func handleOf(number uint64) vfs.Handle {
+	return vfs.Handle(number &^ (directHandle | readingHandle))
 }
 
-func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
+func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle) {
 	// A node's content changes only through the mount, so its pages stay good.
 	out.Fh, out.OpenFlags = uint64(handle), fuse.FOPEN_KEEP_CACHE
 	if flags&unix.O_ACCMODE == unix.O_RDONLY && flags&(unix.O_TRUNC|unix.O_CREAT) == 0 {
@@ -51,23 +51,23 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle files.Handle) {
 }
 
 func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	attr, handle, err := a.core.Create(a.processes.Owner(in.Pid), files.Node(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
+	attr, handle, err := a.core.Create(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
 	a.opened(&out.OpenOut, in.Flags, handle)
 	return a.entry(&out.EntryOut, attr, err)
 }
 
 func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if node, _ := a.retrying.Load(in.Pid); node == in.NodeId {
-		a.core.AllowReopening(files.Node(in.NodeId))
+		a.core.AllowReopening(vfs.Node(in.NodeId))
 	}
-	handle, err := a.core.OpenFile(a.processes.Owner(in.Pid), files.Node(in.NodeId), int(in.Flags)&openFlags)
+	handle, err := a.core.OpenFile(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), int(in.Flags)&openFlags)
 	a.opened(out, in.Flags, handle)
 	if errors.Is(err, unix.ESTALE) {
 		a.retrying.Store(in.Pid, in.NodeId)
 	} else {
 		a.retrying.Delete(in.Pid)
 	}
-	if a.notices.onItsWay(notice{node: files.Node(in.NodeId)}) { // As after a write that failed.
+	if a.notices.onItsWay(notice{node: vfs.Node(in.NodeId)}) { // As after a write that failed.
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	}
 	return status(err)
@@ -87,7 +87,7 @@ func (a *adapter) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.
 
 // Writev gets one piece, since the loop reads each request into one buffer.
 func (a *adapter) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
-	var writer files.Process
+	var writer vfs.Process
 	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		writer = a.processes.Owner(in.Pid)
 	}
@@ -119,7 +119,7 @@ func (a *adapter) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.
 func (a *adapter) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	offset, err := a.core.Seek(files.Node(in.NodeId), int64(in.Offset), in.Whence == unix.SEEK_HOLE)
+	offset, err := a.core.Seek(vfs.Node(in.NodeId), int64(in.Offset), in.Whence == unix.SEEK_HOLE)
 	out.Offset = uint64(offset)
 	return status(err)
 }
@@ -140,12 +140,12 @@ func (a *adapter) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, 
 }
 
 func (a *adapter) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, out []byte) (uint32, fuse.Status) {
-	value, err := a.core.GetXattr(files.Node(in.NodeId), name)
+	value, err := a.core.GetXattr(vfs.Node(in.NodeId), name)
 	return sized(out, value, err)
 }
 
 func (a *adapter) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, out []byte) (uint32, fuse.Status) {
-	names, err := a.core.ListXattr(files.Node(in.NodeId))
+	names, err := a.core.ListXattr(vfs.Node(in.NodeId))
 	return sized(out, []byte(strings.Join(append(names, ""), "\x00")), err)
 }
 
@@ -156,8 +156,8 @@ func sized(out, value []byte, err error) (uint32, fuse.Status) {
 	return uint32(len(value)), status(err)
 }
 
-var xattrModes = map[uint32]files.XattrMode{
-	0: files.XattrAny, unix.XATTR_CREATE: files.XattrCreate, unix.XATTR_REPLACE: files.XattrReplace,
+var xattrModes = map[uint32]vfs.XattrMode{
+	0: vfs.XattrAny, unix.XATTR_CREATE: vfs.XattrCreate, unix.XATTR_REPLACE: vfs.XattrReplace,
 }
 
 func (a *adapter) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
@@ -166,9 +166,9 @@ func (a *adapter) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, 
 		return fuse.EINVAL
 	}
 	// The value lies in the request's buffer, which is used again.
-	return status(a.core.SetXattr(files.Node(in.NodeId), name, append([]byte{}, value...), mode))
+	return status(a.core.SetXattr(vfs.Node(in.NodeId), name, append([]byte{}, value...), mode))
 }
 
 func (a *adapter) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return status(a.core.RemoveXattr(files.Node(in.NodeId), name))
+	return status(a.core.RemoveXattr(vfs.Node(in.NodeId), name))
 }

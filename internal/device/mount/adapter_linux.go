@@ -12,8 +12,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/process"
+	"vouch/internal/device/vfs"
 	"vouch/internal/wire"
 )
 
@@ -28,7 +28,7 @@ const (
 type adapter struct {
 	fuse.RawFileSystem
 	ctx       context.Context // Ends at unmount.
-	core      *files.Core
+	core      vfs.FileSystem
 	processes *process.Table
 	notices   *invalidator
 	owner     fuse.Owner
@@ -40,7 +40,7 @@ type adapter struct {
 	minorVersion atomic.Uint32
 }
 
-func newAdapter(ctx context.Context, core *files.Core, processes *process.Table, notices *invalidator) *adapter {
+func newAdapter(ctx context.Context, core vfs.FileSystem, processes *process.Table, notices *invalidator) *adapter {
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
 	return &adapter{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, notices: notices,
@@ -71,7 +71,7 @@ func typeBits(mode fs.FileMode) uint32 {
 
 func permissions(mode uint32) fs.FileMode { return fs.FileMode(mode).Perm() }
 
-func (a *adapter) attr(attr files.Attr) fuse.Attr {
+func (a *adapter) attr(attr vfs.Attr) fuse.Attr {
 	out := fuse.Attr{
 		Ino:   attr.Inode,
 		Size:  uint64(attr.Size),
@@ -86,7 +86,7 @@ func (a *adapter) attr(attr files.Attr) fuse.Attr {
 	return out
 }
 
-func (a *adapter) entry(out *fuse.EntryOut, attr files.Attr, err error) fuse.Status {
+func (a *adapter) entry(out *fuse.EntryOut, attr vfs.Attr, err error) fuse.Status {
 	if err == nil {
 		out.NodeId, out.Attr = uint64(attr.Node), a.attr(attr)
 		out.SetEntryTimeout(a.names.present)
@@ -102,7 +102,7 @@ func uncached(out *fuse.EntryOut) {
 	out.SetAttrTimeout(0)
 }
 
-func (a *adapter) attributes(out *fuse.AttrOut, attr files.Attr, err error) fuse.Status {
+func (a *adapter) attributes(out *fuse.AttrOut, attr vfs.Attr, err error) fuse.Status {
 	if err == nil {
 		out.Attr = a.attr(attr)
 		out.SetTimeout(cacheFor)
@@ -115,32 +115,32 @@ func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 		defer uncached(out)
 	}
 	_, again := a.retrying.Load(in.Pid)
-	attr, isWatched, err := a.core.LookupFor(a.processes.Owner(in.Pid), files.Node(in.NodeId), name, again)
+	attr, isWatched, err := a.core.LookupFor(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name, again)
 	if errors.Is(err, unix.ENOENT) { // The kernel may not remember an absence, since the core must hear who finds it.
 		a.retrying.Delete(in.Pid)
 	} else if isWatched {
 		defer out.SetEntryTimeout(0)
 	}
-	if attr.Links > 1 && !a.core.NoteLookup(a.processes.Owner(in.Pid), files.Node(in.NodeId), name) {
+	if attr.Links > 1 && !a.core.NoteLookup(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name) {
 		defer out.SetEntryTimeout(a.names.present)
 	}
 	return a.entry(out, attr, err)
 }
 
-func (a *adapter) Forget(node, lookups uint64) { a.core.Forget(files.Node(node), lookups) }
+func (a *adapter) Forget(node, lookups uint64) { a.core.Forget(vfs.Node(node), lookups) }
 
 func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if a.notices.isExpected(in.NodeId) {
 		defer out.SetTimeout(0)
 	}
-	attr, err := a.core.GetAttr(files.Node(in.NodeId))
+	attr, err := a.core.GetAttr(vfs.Node(in.NodeId))
 	return a.attributes(out, attr, err)
 }
 
 // SetAttr accepts and drops owners and access times, so that tar and cp -a succeed.
 func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	var change files.Change
-	var writer files.Process // Finding it takes a system call, and only a change of size needs it.
+	var change vfs.Change
+	var writer vfs.Process // Finding it takes a system call, and only a change of size needs it.
 	if mode, ok := in.GetMode(); ok {
 		change.Mode = new(permissions(mode))
 	}
@@ -154,15 +154,15 @@ func (a *adapter) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 	}
 	// Each write moves the time, so those made through a mapping must get here first. The kernel
 	// sends them when told to drop its pages, except during a change of size.
-	if change.Mtime != nil && change.Size == nil && a.core.MayBeMapped(files.Node(in.NodeId)) {
-		a.send(notice{node: files.Node(in.NodeId)}.encode())
+	if change.Mtime != nil && change.Size == nil && a.core.MayBeMapped(vfs.Node(in.NodeId)) {
+		a.send(notice{node: vfs.Node(in.NodeId)}.encode())
 	}
-	attr, err := a.core.SetAttr(a.ctx, writer, files.Node(in.NodeId), change)
+	attr, err := a.core.SetAttr(a.ctx, writer, vfs.Node(in.NodeId), change)
 	return a.attributes(out, attr, err)
 }
 
 func (a *adapter) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	attr, err := a.core.Mkdir(files.Node(in.NodeId), name, permissions(in.Mode))
+	attr, err := a.core.Mkdir(vfs.Node(in.NodeId), name, permissions(in.Mode))
 	return a.entry(out, attr, err)
 }
 
@@ -172,39 +172,39 @@ func (a *adapter) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *f
 		return fuse.EPERM
 	}
 	maker := a.processes.Owner(in.Pid)
-	attr, handle, err := a.core.Create(maker, files.Node(in.NodeId), name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions(in.Mode))
+	attr, handle, err := a.core.Create(maker, vfs.Node(in.NodeId), name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions(in.Mode))
 	if err == nil {
-		err = a.core.Flush(handle, files.Closer{Process: maker})
+		err = a.core.Flush(handle, vfs.Closer{Process: maker})
 		a.core.Release(handle)
 	}
 	return a.entry(out, attr, err)
 }
 
 func (a *adapter) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	attr, err := a.core.Symlink(files.Node(in.NodeId), name, target)
+	attr, err := a.core.Symlink(vfs.Node(in.NodeId), name, target)
 	return a.entry(out, attr, err)
 }
 
 func (a *adapter) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	target, err := a.core.Readlink(files.Node(in.NodeId))
+	target, err := a.core.Readlink(vfs.Node(in.NodeId))
 	return []byte(target), status(err)
 }
 
 func (a *adapter) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	attr, err := a.core.Link(a.processes.Owner(in.Pid), files.Node(in.Oldnodeid), files.Node(in.NodeId), name)
+	attr, err := a.core.Link(a.processes.Owner(in.Pid), vfs.Node(in.Oldnodeid), vfs.Node(in.NodeId), name)
 	return a.entry(out, attr, err)
 }
 
 func (a *adapter) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return status(a.core.Unlink(a.processes.Owner(in.Pid), files.Node(in.NodeId), name))
+	return status(a.core.Unlink(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name))
 }
 
 func (a *adapter) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return status(a.core.Rmdir(a.processes.Owner(in.Pid), files.Node(in.NodeId), name))
+	return status(a.core.Rmdir(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name))
 }
 
-var renameModes = map[uint32]files.RenameMode{
-	0: files.Replace, unix.RENAME_NOREPLACE: files.NoReplace, unix.RENAME_EXCHANGE: files.Exchange,
+var renameModes = map[uint32]vfs.RenameMode{
+	0: vfs.Replace, unix.RENAME_NOREPLACE: vfs.NoReplace, unix.RENAME_EXCHANGE: vfs.Exchange,
 }
 
 func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
@@ -212,8 +212,8 @@ func (a *adapter) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) 
 	if !known {
 		return fuse.EINVAL
 	}
-	err := a.core.Rename(a.processes.Owner(in.Pid), files.Node(in.NodeId), from, files.Node(in.Newdir), to, mode)
-	a.notices.renamed(notice{node: files.Node(in.NodeId), name: from}, notice{node: files.Node(in.Newdir), name: to})
+	err := a.core.Rename(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), from, vfs.Node(in.Newdir), to, mode)
+	a.notices.renamed(notice{node: vfs.Node(in.NodeId), name: from}, notice{node: vfs.Node(in.Newdir), name: to})
 	return status(err)
 }
 
@@ -226,13 +226,13 @@ func (a *adapter) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Sta
 func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	expected := a.notices.isExpected(in.NodeId)
 	if expected { // The kernel keeps a listing only if it has every page of it when the last, empty answer comes.
-		defer a.send(notice{node: files.Node(in.NodeId)}.encode())
+		defer a.send(notice{node: vfs.Node(in.NodeId)}.encode())
 	}
 	dots := []string{".", ".."} // The core leaves their cookies, 1 and 2, unused.
 	for ; in.Offset < uint64(len(dots)); in.Offset++ {
 		out.AddDirLookupEntry(fuse.DirEntry{Name: dots[in.Offset], Mode: unix.S_IFDIR})
 	}
-	return status(a.core.ReadDir(files.Node(in.NodeId), in.Offset, true, func(e files.DirEntry) bool {
+	return status(a.core.ReadDir(vfs.Node(in.NodeId), in.Offset, true, func(e vfs.DirEntry) bool {
 		entry := out.AddDirLookupEntry(fuse.DirEntry{Name: e.Name, Mode: typeBits(e.Attr.Mode), Ino: e.Attr.Inode, Off: e.Cookie})
 		if entry != nil {
 			if a.entry(entry, e.Attr, nil); expected {
@@ -244,7 +244,7 @@ func (a *adapter) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 }
 
 func (a *adapter) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return status(a.core.SyncDir(files.Node(in.NodeId)))
+	return status(a.core.SyncDir(vfs.Node(in.NodeId)))
 }
 
 func (a *adapter) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // expectPatience bounds the wait for a directory that a call has locked, which may be waiting for the update itself.
@@ -13,12 +13,12 @@ const expectPatience = 250 * time.Millisecond
 // expectations are the changes that the kernel is told of beforehand. The invalidator's lock guards them.
 type expectations struct {
 	loop     *loop // Nil while no notices can be sent.
-	expected map[files.Node]int
+	expected map[vfs.Node]int
 	overdue  int // Warnings that are still waiting for a lock. No update waits for another meanwhile.
 }
 
-// Expect implements files.Kernel.
-func (v *invalidator) Expect(changes []files.Cached) (done func()) {
+// Expect implements vfs.Kernel.
+func (v *invalidator) Expect(changes []vfs.Cached) (done func()) {
 	v.mu.Lock()
 	l := v.loop
 	if l == nil || len(changes) == 0 || v.overdue > 0 {
@@ -52,8 +52,8 @@ func (v *invalidator) Expect(changes []files.Cached) (done func()) {
 
 // warn drops a file's name, since an answer already on its way would renew one that had only expired.
 // It only expires a directory's, so that a working directory keeps its path.
-func warn(l *loop, changes []files.Cached) {
-	var directories []files.Node
+func warn(l *loop, changes []vfs.Cached) {
+	var directories []vfs.Node
 	for _, change := range changes {
 		if l.send(notice{node: change.Node, name: change.Name, mild: !change.IsFile}.encode()); change.Name != "" {
 			directories = append(directories, change.Node)
@@ -65,7 +65,7 @@ func warn(l *loop, changes []files.Cached) {
 	}
 }
 
-func (v *invalidator) countExpected(changes []files.Cached, by int) {
+func (v *invalidator) countExpected(changes []vfs.Cached, by int) {
 	for _, change := range changes {
 		if v.expected[change.Node] += by; v.expected[change.Node] == 0 {
 			delete(v.expected, change.Node)
@@ -89,5 +89,5 @@ func (v *invalidator) sendThrough(l *loop) {
 func (v *invalidator) isExpected(node uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.expected[files.Node(node)] > 0
+	return v.expected[vfs.Node(node)] > 0
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/process"
+	"vouch/internal/device/vfs"
 )
 
 // invalidator tells the kernel what to drop from its caches. The kernel makes
@@ -36,7 +36,7 @@ type invalidator struct {
 
 // notice names an entry of a directory or, with no name, a node.
 type notice struct {
-	node files.Node
+	node vfs.Node
 	name string
 	long bool // It has many pages to drop, and nobody needs to wait for that.
 	mild bool // The kernel keeps the node's pages, or the name until it is next used.
@@ -44,7 +44,7 @@ type notice struct {
 
 // move is a directory that has a new path.
 type move struct {
-	directory files.Node
+	directory vfs.Node
 	from      notice
 }
 
@@ -53,36 +53,36 @@ func newInvalidator() *invalidator {
 		queued:       map[notice]struct{}{},
 		waiting:      map[notice]int{},
 		heardAt:      new(atomic.Uint64),
-		expectations: expectations{expected: map[files.Node]int{}},
+		expectations: expectations{expected: map[vfs.Node]int{}},
 		wake:         make(chan struct{}, 1),
 		stopping:     make(chan struct{}),
 		stopped:      make(chan struct{}),
 	}
 }
 
-// InvalidateName implements files.Kernel.
-func (v *invalidator) InvalidateName(directory files.Node, name string) {
+// InvalidateName implements vfs.Kernel.
+func (v *invalidator) InvalidateName(directory vfs.Node, name string) {
 	v.add(notice{node: directory, name: name})
 }
 
-// InvalidateNode implements files.Kernel.
-func (v *invalidator) InvalidateNode(node files.Node) { v.add(notice{node: node}) }
+// InvalidateNode implements vfs.Kernel.
+func (v *invalidator) InvalidateNode(node vfs.Node) { v.add(notice{node: node}) }
 
-// InvalidateAttributes implements files.Kernel.
-func (v *invalidator) InvalidateAttributes(node files.Node) { v.add(notice{node: node, mild: true}) }
+// InvalidateAttributes implements vfs.Kernel.
+func (v *invalidator) InvalidateAttributes(node vfs.Node) { v.add(notice{node: node, mild: true}) }
 
-// DirectoryMoved implements files.Kernel.
-func (v *invalidator) DirectoryMoved(directory, from files.Node, name string) {
+// DirectoryMoved implements vfs.Kernel.
+func (v *invalidator) DirectoryMoved(directory, from vfs.Node, name string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.moves = append(v.moves, move{directory, notice{node: from, name: name}})
 	v.signal()
 }
 
-// DropPages implements files.Kernel.
-func (v *invalidator) DropPages(node files.Node) { v.add(notice{node: node, long: true}) }
+// DropPages implements vfs.Kernel.
+func (v *invalidator) DropPages(node vfs.Node) { v.add(notice{node: node, long: true}) }
 
-// Fence implements files.Kernel.
+// Fence implements vfs.Kernel.
 func (v *invalidator) Fence() func(started uint64) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/filelock"
-	"vouch/internal/device/files"
 	"vouch/internal/device/process"
+	"vouch/internal/device/vfs"
 )
 
 // locks are kept here, by lineage. The kernel would keep them by node, and lose them at each revision.
@@ -20,7 +20,7 @@ type locks struct {
 	mu    sync.Mutex
 	table filelock.Table
 	// lineages holds each open handle that has asked about locks, by node. Closing any other costs one look.
-	lineages map[uint64]map[files.Handle]files.Lineage
+	lineages map[uint64]map[vfs.Handle]vfs.Lineage
 	// patient holds the requests that may wait, from being read until they are answered.
 	patient  map[uint64]struct{}
 	tenants  map[uint64]map[filelock.Owner]tenancy // By handle.
@@ -32,7 +32,7 @@ type locks struct {
 func newLocks(dir, memory string) *locks {
 	root, _ := process.FileAt(dir)
 	s := &locks{
-		lineages: map[uint64]map[files.Handle]files.Lineage{}, patient: map[uint64]struct{}{},
+		lineages: map[uint64]map[vfs.Handle]vfs.Lineage{}, patient: map[uint64]struct{}{},
 		tenants: map[uint64]map[filelock.Owner]tenancy{}, bequests: map[uint64][]string{}, memory: memory, device: root.Device,
 	}
 	s.inherit()
@@ -77,7 +77,7 @@ func (l *loop) serveLock(in fuse.LkIn) {
 
 func (l *loop) lockIn(in fuse.LkIn) (filelock.Lock, error) {
 	handle := handleOf(in.Fh)
-	var lineage files.Lineage
+	var lineage vfs.Lineage
 	if l.withLocks(func() { lineage = l.locks.lineages[in.NodeId][handle] }); lineage == 0 {
 		var err error
 		if lineage, err = l.adapter.core.LineageOf(handle); err != nil {
@@ -85,7 +85,7 @@ func (l *loop) lockIn(in fuse.LkIn) (filelock.Lock, error) {
 		}
 		l.withLocks(func() {
 			if l.locks.lineages[in.NodeId] == nil {
-				l.locks.lineages[in.NodeId] = map[files.Handle]files.Lineage{}
+				l.locks.lineages[in.NodeId] = map[vfs.Handle]vfs.Lineage{}
 			}
 			l.locks.lineages[in.NodeId][handle] = lineage
 		})

@@ -11,8 +11,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/process"
+	"vouch/internal/device/vfs"
 )
 
 var options = fuse.MountOptions{
@@ -30,7 +30,7 @@ var options = fuse.MountOptions{
 	PanicHandler: func(cause any) fuse.Status { panic(cause) },
 }
 
-// Mount is one mount point. It is the core's files.Kernel and files.Processes.
+// Mount is one mount point. It is the core's vfs.Kernel and vfs.Processes.
 type Mount struct {
 	*invalidator
 	*process.Table
@@ -48,7 +48,7 @@ func New(state, dir string) *Mount {
 }
 
 // Serve mounts the core, and returns once applications can use it. memory is a directory that lasts until the machine stops, or is empty.
-func (m *Mount) Serve(core *files.Core, memory string) error {
+func (m *Mount) Serve(core vfs.FileSystem, memory string) error {
 	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return err
 	}

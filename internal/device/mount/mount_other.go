@@ -7,15 +7,15 @@ import (
 	"errors"
 	"runtime"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 var errUnsupported = errors.New("mounting is not yet supported on " + runtime.GOOS)
 
 // Mount cannot be served on this system.
 type Mount struct {
-	files.Kernel
-	files.Processes
+	vfs.Kernel
+	vfs.Processes
 }
 
 // New returns a Mount whose Serve fails.
@@ -34,7 +34,7 @@ func FreeKilled(_, _ string, _ int) error { return nil }
 func List() ([]Point, error) { return nil, nil }
 
 // Serve fails.
-func (*Mount) Serve(*files.Core, string) error { return errUnsupported }
+func (*Mount) Serve(vfs.FileSystem, string) error { return errUnsupported }
 
 // Settle fails.
 func (*Mount) Settle(context.Context) error { return errUnsupported }

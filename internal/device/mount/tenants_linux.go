@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/filelock"
-	"vouch/internal/device/files"
 	"vouch/internal/device/process"
+	"vouch/internal/device/vfs"
 )
 
 // The kernel tells of the end of most locks. It does not if a process closes a read-only descriptor that lives on in a child
@@ -35,7 +35,7 @@ func (l *loop) noteTenant(wanted filelock.Lock, thread uint32, unflushed bool) {
 	if l.withLocks(func() { t = l.locks.tenants[wanted.Handle][wanted.Owner] }); t.process == wanted.Process { // A later process may get the same owner.
 		return
 	}
-	attr, err := l.adapter.core.GetAttr(files.Node(wanted.Node))
+	attr, err := l.adapter.core.GetAttr(vfs.Node(wanted.Node))
 	if err != nil {
 		return
 	}

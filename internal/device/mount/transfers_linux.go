@@ -7,14 +7,14 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // transfer is a read, or a write of cached pages. The program may not be waiting
 // for it, and the kernel holds its handle's RELEASE back until it is answered.
 type transfer struct {
 	node   uint64
-	handle files.Handle
+	handle vfs.Handle
 	done   chan struct{} // Closed once any RELEASE that it held back is done too.
 }
 

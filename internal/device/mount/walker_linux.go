@@ -8,36 +8,36 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/device/files"
+	"vouch/internal/device/vfs"
 )
 
 // walker looks up each directory that sync has moved. No notice can tell the kernel of a move, but a
 // lookup that finds a directory under a new name moves it there, with the working directories and open files beneath.
 type walker struct {
 	dir  string
-	core *files.Core
+	core vfs.FileSystem
 	wake chan struct{}
 
 	mu    sync.Mutex
-	moved map[files.Node]struct{}
+	moved map[vfs.Node]struct{}
 	idle  chan struct{} // Closed while there is nothing to do.
 }
 
 // walkPatience bounds the wait for it: a lookup may be waiting for the servers.
 const walkPatience = time.Second
 
-func newWalker(dir string, core *files.Core) *walker {
+func newWalker(dir string, core vfs.FileSystem) *walker {
 	w := &walker{dir: dir, core: core, wake: make(chan struct{}, 1), idle: make(chan struct{})}
 	close(w.idle)
 	return w
 }
 
 // visit follows the notices for a directory's old and new names.
-func (w *walker) visit(directory files.Node) {
+func (w *walker) visit(directory vfs.Node) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.moved == nil {
-		w.moved, w.idle = map[files.Node]struct{}{}, make(chan struct{})
+		w.moved, w.idle = map[vfs.Node]struct{}{}, make(chan struct{})
 		w.wake <- struct{}{}
 	}
 	w.moved[directory] = struct{}{}
@@ -73,7 +73,7 @@ func (w *walker) run(ctx context.Context) {
 
 // reachAll tries a few times, since a path may change meanwhile. While the kernel
 // finds a directory's old parent busy it answers ESTALE, and that may last.
-func (w *walker) reachAll(ctx context.Context, moved map[files.Node]struct{}) {
+func (w *walker) reachAll(ctx context.Context, moved map[vfs.Node]struct{}) {
 	const tries = 20
 	for try := 1; len(moved) > 0 && ctx.Err() == nil; try++ {
 		for directory := range moved {
@@ -91,7 +91,7 @@ func (w *walker) reachAll(ctx context.Context, moved map[files.Node]struct{}) {
 	}
 }
 
-func (w *walker) reach(directory files.Node) error {
+func (w *walker) reach(directory vfs.Node) error {
 	names, inode := w.core.WayTo(directory)
 	if names == nil {
 		return nil
