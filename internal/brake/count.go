@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func Count(before *wire.Brake, c Commit) *wire.Brake {
 	if b.Used = Used(b, c.NowNs); b.Used == 0 {
 		b.Recent, b.FirstNs, b.EarlierDestroyed, b.EarlierScrambled = nil, 0, 0, 0
 	}
-	if b.Used == 0 || (c.Format < 5 || b.LatestNs == 0) && time.Duration(c.NowNs-b.LastNs) > runPause {
+	if b.Used == 0 || (c.Format < formats.WeighedHarm || b.LatestNs == 0) && time.Duration(c.NowNs-b.LastNs) > runPause {
 		b.Destroyed, b.Scrambled, b.BeganNs = 0, 0, 0
 	}
 	if time.Duration(c.NowNs-b.NoiseNs) > noisePause {
@@ -89,7 +90,7 @@ func Count(before *wire.Brake, c Commit) *wire.Brake {
 		b.LastNs = c.NowNs
 		return b
 	}
-	if c.Format >= 5 && b.BeganNs > refused.LatestNs && refused.LatestNs != 0 {
+	if c.Format >= formats.WeighedHarm && b.BeganNs > refused.LatestNs && refused.LatestNs != 0 {
 		endRun(refused)
 	}
 	refused.State, refused.StateNs, refused.LastNs, refused.Cleared = wire.Brake_STOPPED, c.NowNs, c.NowNs, false
@@ -163,7 +164,7 @@ func add(b *wire.Brake, e Event, c Commit) bool {
 	if e.Harm == None || slices.Contains(b.Recent, mark) {
 		return false
 	}
-	if c.Format >= 5 {
+	if c.Format >= formats.WeighedHarm {
 		extendRun(b, e.SavedNs)
 	}
 	b.Recent = append(b.Recent[max(0, len(b.Recent)-remembered+1):], mark)

@@ -3,6 +3,8 @@
 // Judge and Count, so both are part of their stored format.
 package brake
 
+import "vouch/internal/meta/formats"
+
 // Harm is what a change does to a file. Its number is its weight against the threshold.
 type Harm int
 
@@ -65,7 +67,7 @@ func Judge(c Change) Harm {
 
 // cutsText reports text that has lost a third of itself. People do that to a few files, and only a script to hundreds.
 func (c Change) cutsText() bool {
-	return c.Format >= 5 && c.Before.Look.Kind() == Text && c.Before.Size >= tiny && c.After.Size <= c.Before.Size/3*2
+	return c.Format >= formats.WeighedHarm && c.Before.Look.Kind() == Text && c.Before.Size >= tiny && c.After.Size <= c.Before.Size/3*2
 }
 
 // InstalledDirectories hold what is fetched or derived, so only scrambling harms it.

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/meta/activity"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -127,7 +128,7 @@ func (s *Server) activity(_ context.Context, _ *rpc.Conn, request *wire.Activity
 // storeMassChanges has the control group's leader join the shards' counts, since a device
 // writes to many. What fails is found again in the next round.
 func (s *Server) storeMassChanges(ctx context.Context) {
-	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || s.controlFormat() < 2 {
+	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || s.controlFormat() < formats.Alarms {
 		return
 	}
 	cleared, _ := view(s, wire.ControlGroup, func(r kv.Reader) (map[string]int64, error) {

@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
 func TestARecountJudgesACommitAsAWhole(t *testing.T) {
 	c := newCluster(t, 1)
 	id := c.newFolder("shared")
-	c.eventually(func() bool { return c.shardLeader().server.CommandFormat(1) == folder.Format }, "the newest format")
+	c.eventually(func() bool { return c.shardLeader().server.CommandFormat(1) == formats.Shard }, "the newest format")
 	a, b, other := create("a", "1"), create("b", "1"), create("other", "1")
 	c.commit(id, a, b, other)
 	byGit := write(b, "2")

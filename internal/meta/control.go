@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
@@ -132,7 +133,7 @@ func (s *Server) hearOfRollback(ctx context.Context, conn *rpc.Conn, told *wire.
 		return err
 	}
 	s.cfg.Logger.Warn("a device says that the servers have lost what they acknowledged", "device", told.Device)
-	if s.controlFormat() >= control.UpkeepFormat {
+	if s.controlFormat() >= formats.Upkeep {
 		_, err = s.decide(ctx, conn, &wire.ControlCommand{Rollback: told})
 	}
 	return err
@@ -141,7 +142,7 @@ func (s *Server) hearOfRollback(ctx context.Context, conn *rpc.Conn, told *wire.
 func (s *Server) overview(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wire.Overview, error) {
 	overview, err := readControl(ctx, s, func(r kv.Reader) (*wire.Overview, error) { return control.Overview(r, s.now()) })
 	if err == nil {
-		overview.Alarms.Stored = s.controlFormat() >= 2
+		overview.Alarms.Stored = s.controlFormat() >= formats.Alarms
 	}
 	return overview, err
 }
@@ -166,7 +167,7 @@ func (s *Server) found(ctx context.Context) error {
 		}
 		command := &wire.ControlCommand{Format: s.controlFormat(), TimeNs: s.now().UnixNano(), Actor: s.cfg.Name, Found: s.cfg.Founding}
 		if s.cfg.Founding.Trust != nil { // No older build can be among its founders.
-			command.Format = max(command.Format, 2)
+			command.Format = max(command.Format, formats.Trust)
 		}
 		_, err = propose[control.Result](ctx, s, wire.ControlGroup, command)
 	}
@@ -183,7 +184,7 @@ func (s *Server) controlFormat() uint32 {
 // checkFormat refuses a change that the command's format would apply wrongly.
 func (s *Server) checkFormat(ctx context.Context, command *wire.ControlCommand) error {
 	switch {
-	case command.Format >= 2:
+	case command.Format >= formats.Inheritance:
 		return nil
 	case command.MassChanges != nil, command.Sightings != nil, len(command.Change.GetClearDevices())+len(command.Change.GetFreezeDevices())+len(command.Change.GetThawDevices()) > 0:
 		return rpc.Errorf(rpc.Invalid, "that needs every metadata server upgraded and running")

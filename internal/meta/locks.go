@@ -8,6 +8,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/meta/control"
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/lapse"
 	"vouch/internal/rpc"
@@ -20,8 +21,6 @@ const (
 	lapseInterval    = time.Second
 	holdersPerSecond = 500
 	lapseTimeout     = 30 * time.Second
-	// lockFormat is the first that every replica can apply a lock in.
-	lockFormat = 4
 )
 
 func (s *Server) registerLockCalls(mux *rpc.Mux) {
@@ -35,12 +34,12 @@ func (s *Server) registerLockCalls(mux *rpc.Mux) {
 
 func (s *Server) lock(ctx context.Context, request *wire.LockRequest) (*wire.LockReply, error) {
 	shard := wire.ShardOf(request.Folder)
-	if s.commandFormat(shard) < lockFormat {
+	if s.commandFormat(shard) < formats.Locks {
 		// Only a leader that has caught up knows the format.
 		if _, err := readShard(ctx, s, shard, folder.State); err != nil {
 			return nil, err
 		}
-		if s.commandFormat(shard) < lockFormat {
+		if s.commandFormat(shard) < formats.Locks {
 			return nil, rpc.Errorf(rpc.Invalid, "locks need every metadata server to be upgraded")
 		}
 	}

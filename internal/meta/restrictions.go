@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -43,7 +44,7 @@ func (s *Server) reimpose(ctx context.Context, conn *rpc.Conn, kept *wire.Signed
 	})
 	if err != nil || len(list.All) == 0 {
 		return &wire.Empty{}, err
-	} else if s.controlFormat() < control.RestrictionsFormat {
+	} else if s.controlFormat() < formats.Restrictions {
 		return nil, rpc.Errorf(rpc.Unavailable, "this device knows of lost restrictions, which need every metadata server upgraded and running")
 	}
 	s.cfg.Logger.Warn("a device has handed back restrictions that were lost", "count", len(list.All))

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 )
 
 // unsavedRunning is the most running time that a restart forgets. History is then kept that much longer.
@@ -26,7 +26,7 @@ func (c *runningClock) follow(storedNs int64, now clock.Clock) {
 // command of its own. It returns zero if the shard is to have none yet.
 func (s *Server) runningNs(shard uint32, clocks agreement) (_ int64, unsaved bool) {
 	m := s.shard(shard)
-	if m == nil || s.commandFormat(shard) < folder.RunningFormat {
+	if m == nil || s.commandFormat(shard) < formats.RunningClock {
 		return 0, false
 	}
 	m.mu.Lock()

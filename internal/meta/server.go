@@ -16,8 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"vouch/internal/disk"
-	"vouch/internal/meta/control"
-	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/meta/replica"
@@ -64,7 +63,7 @@ func Open(cfg Config) (*Server, error) {
 	var err error
 	s.host, err = replica.Open(replica.Config{
 		Name: cfg.Name, Dir: cfg.Dir, SettingsDir: cfg.SettingsDir, FS: cfg.FS, Founding: cfg.Founding, Restore: cfg.Restore, Dialer: cfg.Dialer,
-		Format: folder.Format, ControlFormat: control.Format, OpenMachine: s.openMachine, Idle: s.outgoing.Flush,
+		Format: formats.Shard, ControlFormat: formats.Control, OpenMachine: s.openMachine, Idle: s.outgoing.Flush,
 		Logger: cfg.Logger, Registerer: cfg.Registerer,
 	})
 	if err != nil {

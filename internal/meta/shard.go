@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica"
@@ -119,7 +120,7 @@ func (s *Server) commandFormat(shard uint32) (format uint32) {
 		format = m.format
 		m.mu.Unlock()
 	}
-	if format < folder.Format {
+	if format < formats.Shard {
 		format = max(format, s.host.CommonFormat(shard))
 	}
 	return format

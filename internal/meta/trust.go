@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/signing"
 	"vouch/internal/rpc"
@@ -115,7 +116,7 @@ func (s *Server) changeTrust(ctx context.Context, conn *rpc.Conn, change *wire.T
 	if err != nil {
 		return nil, err
 	}
-	if s.controlFormat() < 2 {
+	if s.controlFormat() < formats.Trust {
 		return nil, rpc.Errorf(rpc.Invalid, "that needs every metadata server upgraded and running")
 	}
 	if rotation := change.Rotate; rotation != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -13,7 +14,7 @@ const replicateInterval = time.Second
 
 // replicate gives groups to the awaited servers that answer, and mends a cluster that grew under an earlier release.
 func (s *Server) replicate(ctx context.Context) {
-	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || s.controlFormat() < control.UpkeepFormat {
+	if s.host.Leader(wire.ControlGroup) != s.cfg.Name || s.controlFormat() < formats.Upkeep {
 		return
 	}
 	m := s.peers.Map()
@@ -49,7 +50,7 @@ func (s *Server) markRecovery(ctx context.Context) error {
 	back, err := confirmedView(ctx, s, wire.ControlGroup, func(r kv.Reader) (bool, error) { return control.WentBack(r, seen) })
 	if err == nil && back {
 		command := &wire.ControlCommand{Format: s.controlFormat(), TimeNs: s.now().UnixNano(), Actor: s.cfg.Name, Recovery: seen}
-		if command.Format < control.UpkeepFormat {
+		if command.Format < formats.Upkeep {
 			return nil
 		}
 		s.cfg.Logger.Warn("the control group has gone back to an earlier state, and may have lost changes")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/meta/folder"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -50,7 +51,7 @@ func (s *Server) changeUsage(ctx context.Context, command *wire.UsageCommand) er
 	if err := s.host.Barrier(ctx, shard); err != nil {
 		return redirect(err)
 	}
-	if s.commandFormat(shard) < folder.UsageFormat {
+	if s.commandFormat(shard) < formats.Usage {
 		return rpc.Errorf(rpc.Invalid, "every metadata server of shard %d must first be running, and upgraded", shard)
 	}
 	for {
@@ -90,7 +91,7 @@ func (s *Server) tendUsage(ctx context.Context, idle *sync.Map, needs func(*wire
 	var shards sync.WaitGroup
 	defer shards.Wait()
 	for _, m := range s.ledShards() {
-		if _, skip := idle.Load(m); skip || s.commandFormat(m.id) < folder.UsageFormat {
+		if _, skip := idle.Load(m); skip || s.commandFormat(m.id) < formats.Usage {
 			continue
 		}
 		shards.Go(func() {

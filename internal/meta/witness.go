@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/meta/control"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/history"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/replica/consensus"
@@ -14,7 +15,6 @@ import (
 )
 
 // The first formats whose commands have a reign.
-const shardReignFormat, controlReignFormat = 5, 3
 
 // reign names a machine's present spell as leader.
 type reign struct{ id atomic.Uint64 }
@@ -23,9 +23,9 @@ func (r *reign) renew() { r.id.Store(rand.Uint64() | 1) }
 
 // reignOf returns zero while some replica of the group would not record it.
 func (s *Server) reignOf(group, format uint32) uint64 {
-	if group == wire.ControlGroup && format >= controlReignFormat {
+	if group == wire.ControlGroup && format >= formats.ControlReigns {
 		return s.control.reign.id.Load()
-	} else if m := s.shard(group); m != nil && format >= shardReignFormat {
+	} else if m := s.shard(group); m != nil && format >= formats.Reigns {
 		return m.reign.id.Load()
 	}
 	return 0

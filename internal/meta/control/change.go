@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -95,7 +96,7 @@ func (e *edit) putServer(server *wire.Server) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if e.command.Format >= UpkeepFormat {
+	if e.command.Format >= formats.Upkeep {
 		server.Awaited = awaits(e.clusterMap, server)
 	}
 	servers, err := withServer(e.clusterMap.Servers, server)
@@ -120,7 +121,7 @@ func (e *edit) reassign() error {
 		return nil
 	}
 	size := len(e.Map.Groups[0].Servers)
-	if e.command.Format >= UpkeepFormat && size < Replicas { // Until then it may shrink too, so that adding a server can be undone.
+	if e.command.Format >= formats.Upkeep && size < Replicas { // Until then it may shrink too, so that adding a server can be undone.
 		size = replicasFor(e.Map.Servers)
 	}
 	groups, err := Assign(e.Map.Servers, e.Map.Groups, size)
@@ -161,7 +162,7 @@ func (e *edit) createFolder(name string) (string, error) {
 	shard := shards[e.state.Totals.Folders%uint64(len(shards))].Id
 	e.state.Totals.Folders++
 	folder := &wire.Folder{Id: wire.FolderID(shard, e.clusterMap.Restore.GetFolderBase()+uint32(e.state.Totals.Folders)), Name: name}
-	if e.command.Format >= 3 {
+	if e.command.Format >= formats.DrawnIDs {
 		folder.Id = e.drawFolderID(shard, name)
 	}
 	e.folders[name], e.created = folder, append(e.created, folder)
@@ -202,7 +203,7 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 	}
 	old := e.device(added.Name)
 	action, keep := "add device "+added.Name, e.command.Change.Keep
-	same := e.command.Format >= 2 && keep == wire.Change_ALL
+	same := e.command.Format >= formats.Inheritance && keep == wire.Change_ALL
 	switch {
 	case same && old == nil:
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", added.Name)
@@ -210,12 +211,12 @@ func (e *edit) addDevice(added *wire.Device) (string, error) {
 		action += " again, keeping its folders"
 	case enrolled(old):
 		return "", rpc.Errorf(rpc.Exists, "the device %s is already enrolled: revoke it first to reuse its name, or add --keep if it is the same device", added.Name)
-	case e.command.Format >= 2 && old != nil && !keeps(keep, old):
+	case e.command.Format >= formats.Inheritance && old != nil && !keeps(keep, old):
 		e.later(func() { e.forget(added.Name) })
 	case old == nil: // A history that was lost may have frozen another of this name.
 		e.later(func() { e.decide(&wire.Restriction{Device: added.Name, Kind: wire.Restriction_FREEZE}, false) })
 	}
-	if e.command.Format >= 2 {
+	if e.command.Format >= formats.Inheritance {
 		added = added.CloneVT()
 		added.AddedBy = e.command.Actor
 	}

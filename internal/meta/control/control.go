@@ -31,19 +31,13 @@ import (
 	"fmt"
 	"strings"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
 
-// Format is the version of the commands and of the keys. A command is applied
-// by the rules of its own format, so that an old log replays to the same state.
-// Format 2 changed what a device inherits with a name, and added mass changes, sightings, clearing, freezing
-// and the listing of administrators and authorities.
-// Format 3 lets groups gain replicas, draws folders' ids, keeps restrictions, and marks a recovery.
-const Format = 3
-
-func readable(format uint32) bool { return format >= 1 && format <= Format }
+func readable(format uint32) bool { return format >= 1 && format <= formats.Control }
 
 const (
 	stateTag          = 'S'
@@ -86,7 +80,7 @@ type Result struct {
 func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 	defer kv.Catch(&err)
 	if !readable(command.Format) {
-		return nil, fmt.Errorf("a control command has format %d, and this build reads formats 1 to %d", command.Format, Format)
+		return nil, fmt.Errorf("a control command has format %d, and this build reads formats 1 to %d", command.Format, formats.Control)
 	}
 	m := &machine{Result: &Result{}, tx: tx, command: command, state: loadState(tx)}
 	switch m.Refusal = m.checkCaller(); {
@@ -152,7 +146,7 @@ func loadState(r kv.Reader) *wire.ControlState {
 		return &wire.ControlState{Format: 1, Totals: &wire.Totals{}}
 	}
 	if !readable(state.Format) {
-		kv.Fail("the control group is stored in format %d, and this build reads formats 1 to %d", state.Format, Format)
+		kv.Fail("the control group is stored in format %d, and this build reads formats 1 to %d", state.Format, formats.Control)
 	}
 	return state
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -35,7 +36,7 @@ func newGroup(t *testing.T) *group {
 }
 
 func (g *group) apply(command *wire.ControlCommand) *Result {
-	command.Format, command.TimeNs, command.Actor = Format, g.now.UnixNano(), "root"
+	command.Format, command.TimeNs, command.Actor = formats.Control, g.now.UnixNano(), "root"
 	result, err := Apply(g, command)
 	require.NoError(g.t, err)
 	return result

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -40,17 +41,17 @@ func listFrozen(r kv.Reader, alarms *wire.Alarms) {
 }
 
 func (m *machine) note(note *wire.AuditNote) {
-	if key := kv.Table(replyTag).Raw(note.Id); m.command.Format >= UpkeepFormat && len(note.Id) != 0 {
+	if key := kv.Table(replyTag).Raw(note.Id); m.command.Format >= formats.Upkeep && len(note.Id) != 0 {
 		if kv.Get(m.tx, key) != nil {
 			return
 		}
 		m.tx.Set(key, []byte{byte(m.command.Format)})
 	}
 	var changed []string
-	if m.command.Format >= 2 && note.Device != "" {
+	if m.command.Format >= formats.Alarms && note.Device != "" {
 		changed = []string{note.Device}
 	}
-	if m.command.Format >= UpkeepFormat && note.GoingBack {
+	if m.command.Format >= formats.Upkeep && note.GoingBack {
 		m.goBack()
 	}
 	m.record(m.command.Actor, []string{note.Action}, changed)

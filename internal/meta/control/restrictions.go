@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -17,8 +18,6 @@ import (
 
 const (
 	ceilingTag = 'u'
-	// RestrictionsFormat is the first that keeps them.
-	RestrictionsFormat = 3
 	// restrictionMemory outlasts any backup that is worth restoring.
 	restrictionMemory = 90 * 24 * time.Hour
 	// A device is given the newest of each folder, up to these numbers.
@@ -70,7 +69,7 @@ func foldersOf(r kv.Reader, device string) (folders []uint64) {
 // decide stores a decision as it is written. One that is reimposed keeps its place in the order.
 func (e *edit) decide(r *wire.Restriction, restricts bool) {
 	last := lastDecision(e.tx, r)
-	if e.command.Format < RestrictionsFormat || !restricts && last == nil && e.state.Restored == 0 {
+	if e.command.Format < formats.Restrictions || !restricts && last == nil && e.state.Restored == 0 {
 		return
 	}
 	if r.Kind == wire.Restriction_FREEZE && !restricts {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -311,7 +312,7 @@ func (e *trustEdit) retire(number uint32) error {
 
 // attributed returns the entry to store for a server that an administrator puts on the map. Who added it, and its key, never change.
 func (e *edit) attributed(server *wire.Server) (*wire.Server, error) {
-	if e.command.Format < 2 {
+	if e.command.Format < formats.Trust {
 		return server, nil
 	}
 	server = server.CloneVT()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func subject(role, name string) *wire.Subject {
 }
 
 func (g *group) as(name string, command *wire.ControlCommand) error {
-	command.Format, command.TimeNs, command.Actor, command.Caller = Format, g.now.UnixNano(), name, subject("admin", name)
+	command.Format, command.TimeNs, command.Actor, command.Caller = formats.Control, g.now.UnixNano(), name, subject("admin", name)
 	result, err := Apply(g, command)
 	require.NoError(g.t, err)
 	return result.Refusal

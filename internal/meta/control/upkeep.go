@@ -10,9 +10,6 @@ import (
 	"vouch/internal/wire"
 )
 
-// UpkeepFormat is the first with the commands that a leader gives unasked, to mend the map.
-const UpkeepFormat = 3
-
 // A recovery skips more versions than the history that it gave up can have used. A restore skips more of the map's.
 const lostMaps, lostVersions = 1 << 14, 1 << 30
 

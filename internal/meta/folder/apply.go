@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"vouch/internal/brake"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -32,7 +33,7 @@ type Result struct {
 func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 	defer kv.Catch(&err)
 	if !readable(command.Format) {
-		return nil, fmt.Errorf("a shard command has format %d, and this build reads formats 1 to %d", command.Format, Format)
+		return nil, fmt.Errorf("a shard command has format %d, and this build reads formats 1 to %d", command.Format, formats.Shard)
 	}
 	s := shard{tx: tx, format: command.Format, Result: &Result{State: shardState(tx)}}
 	s.State.RunningNs = max(s.State.RunningNs, command.RunningNs)
@@ -181,14 +182,14 @@ func (w *writer) queueKey() kv.Key { return kv.Table(queueTag).Number(w.period).
 // every index into step. It returns the memo of an op that became this revision.
 func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	next.Seq, next.Parent, next.Fork = w.folder.Head.Seq+1, previous.GetId(), w.crossFork()
-	if w.format >= 4 && bytes.Equal(next.Id, w.op.Id) {
+	if w.format >= formats.OpDetails && bytes.Equal(next.Id, w.op.Id) {
 		next.Origin, next.Resumed = w.op.Origin, w.op.Resumed
 	}
 	next.Device, next.TimeNs = w.device, w.timeNs
 	if saved := max(w.savedNs, previous.SaveTimeNs()); saved < w.timeNs {
 		next.SavedNs = saved
 	}
-	if w.folder.Head = next.Cursor(); w.format < 5 {
+	if w.folder.Head = next.Cursor(); w.format < formats.TimedCursors {
 		w.folder.Head.TimeNs = 0
 	}
 	w.log(w.describe(&wire.LogEntry{Revision: next, Replaces: previous.GetSeq(), Period: w.period}, previous))
@@ -249,7 +250,7 @@ func (w *writer) log(entry *wire.LogEntry) {
 	if !joins {
 		w.parts, w.partBytes = append(w.parts, &wire.FolderCommit{Folder: w.id}), 0
 	}
-	entry.Continues, entry.VersionControl = w.opsLeft > 0, w.format >= forkFormat && w.op.GetVersionControl()
+	entry.Continues, entry.VersionControl = w.opsLeft > 0, w.format >= formats.Forks && w.op.GetVersionControl()
 	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
 	part := w.parts[len(w.parts)-1]
 	part.Revisions, part.VersionControl = append(part.Revisions, w.result.announce(entry.Revision, size)), part.VersionControl || w.op.GetVersionControl()

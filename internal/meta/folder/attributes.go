@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -25,7 +26,7 @@ func (w *writer) mergeAttributes(op *wire.Op, s subject) *wire.Attributes {
 	}
 	if sameXattrs(ours, base) {
 		merged.Xattrs = theirs.GetXattrs()
-	} else if byName := mergeXattrs(base, ours, theirs); w.format >= 5 && byName.XattrBytes() <= wire.MaxXattrBytes {
+	} else if byName := mergeXattrs(base, ours, theirs); w.format >= formats.AttributeMerge && byName.XattrBytes() <= wire.MaxXattrBytes {
 		merged.Xattrs = byName.Xattrs
 	}
 	return merged
@@ -33,7 +34,7 @@ func (w *writer) mergeAttributes(op *wire.Op, s subject) *wire.Attributes {
 
 // attributesHad returns the attributes that an op's author began with, unless they are the head's or are not known.
 func (w *writer) attributesHad(op *wire.Op, s subject) (_ *wire.Attributes, isBehind bool) {
-	if w.format >= 5 && op.SavedAfter != 0 && op.SavedAfter < w.folder.Head.Seq {
+	if w.format >= formats.AttributeMerge && op.SavedAfter != 0 && op.SavedAfter < w.folder.Head.Seq {
 		switch parent := w.memo(op.Parent); {
 		case bytes.Equal(op.Parent, s.head.Id) && parent.GetHad() == nil:
 		case parent == nil && op.Verb == wire.Op_WRITE: // It has expired. A save is seldom meant to change more than the time.
@@ -56,7 +57,7 @@ func (w *writer) attributesHad(op *wire.Op, s subject) (_ *wire.Attributes, isBe
 
 // noteHad has an op's memo keep its author's attributes, if the revision that it became has others.
 func (w *writer) noteHad(memo *wire.Memo, had, result *wire.Attributes) *wire.Memo {
-	if w.format >= 5 && !had.EqualVT(result) {
+	if w.format >= formats.AttributeMerge && !had.EqualVT(result) {
 		memo.Had = had
 	}
 	return memo

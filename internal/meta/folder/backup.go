@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
@@ -30,7 +31,7 @@ func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pag
 		key, stored, passed := kv.Table(shardTag), kv.NewMemory(), false
 		pass := func() bool {
 			state := shardState(stored)
-			state.Format, state.Epoch, passed = max(state.Format, forkFormat), RestoredEpoch(restore), true
+			state.Format, state.Epoch, passed = max(state.Format, formats.Forks), RestoredEpoch(restore), true
 			state.Era, state.Fork = 0, restore.Number // Its log is a new one.
 			kv.Save(stored, key, state)
 			return yield(pages.Entry{Key: key, Value: kv.Get(stored, key)})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/brake"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -24,7 +25,7 @@ func (v view) brake(device string) *wire.Brake {
 // applyBrake counts a commit before any of it is applied, since one that is stopped must leave
 // no trace. A commit that harms nothing reads only what applying it is about to.
 func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitReply) {
-	if w.noteRewind(commit.Ops); w.format < 4 || !slices.ContainsFunc(commit.Ops, func(op *wire.Op) bool { return !w.rewinds(op) }) {
+	if w.noteRewind(commit.Ops); w.format < formats.Brake || !slices.ContainsFunc(commit.Ops, func(op *wire.Op) bool { return !w.rewinds(op) }) {
 		return
 	}
 	var before, b *wire.Brake
@@ -68,7 +69,7 @@ func (w *writer) horizon(b *wire.Brake, commit *wire.ShardCommit) int64 {
 	for _, op := range commit.Ops {
 		latest = max(latest, op.GetSavedNs())
 	}
-	if w.format < 5 || latest > commit.SentNs {
+	if w.format < formats.WeighedHarm || latest > commit.SentNs {
 		return latest
 	}
 	return brake.Horizon(b, w.timeNs, commit.SentNs)
@@ -91,7 +92,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 			continue
 		}
 		file := op.File
-		if w.format >= 5 && op.Verb != wire.Op_CREATE {
+		if w.format >= formats.WeighedHarm && op.Verb != wire.Op_CREATE {
 			s := w.subject(op)
 			lost, follows := loses[string(op.Parent)]
 			lost = lost || !follows && s.alive() && s.stale() && !w.missedOnlyMerges(s) && !holds(s.head, op)
@@ -122,13 +123,13 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 				e.Harm = w.harm(op, brake.Accompany, e.File, after)
 			}
 		}
-		spared := e.Harm == brake.Destroyed && w.format >= 5 && w.installed(w.head(e.File))
+		spared := e.Harm == brake.Destroyed && w.format >= formats.WeighedHarm && w.installed(w.head(e.File))
 		if spared {
 			e.Harm = brake.None
 		}
 		e.Sweep, sweep = w.sweep(sweep, op, spared)
 		if (e.Harm != brake.None || e.Noise) && !w.rewinds(op) && w.memo(op.Id) == nil {
-			if e.SavedNs = w.saveTime(op); e.Deletes && w.format >= 5 && !dated {
+			if e.SavedNs = w.saveTime(op); e.Deletes && w.format >= formats.WeighedHarm && !dated {
 				e.SavedNs, dated = min(e.SavedNs, w.replacedAt(op, e.SavedNs, commit.Ops)), true
 			}
 			events = append(events, e)
@@ -142,7 +143,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (leading, after *wire.Sweep) {
 	empties := op.GetVerb() == wire.Op_WRITE && op.Content != nil && op.Content.Size == 0
 	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !op.GetVersionControl() && !w.rewinds(op)
-	if w.format < 5 || op == nil || before == nil && !removes {
+	if w.format < formats.WeighedHarm || op == nil || before == nil && !removes {
 		return nil, nil
 	}
 	savedNs := w.saveTime(op)
@@ -256,7 +257,7 @@ func sameStart(a, b *wire.Content) bool {
 // describe gives an entry its content's look and writer. Both outlast a move, a touch and a rewind.
 func (w *writer) describe(entry *wire.LogEntry, previous *wire.Revision) *wire.LogEntry {
 	next := entry.Revision
-	if w.format < 4 || next.Content == nil {
+	if w.format < formats.Brake || next.Content == nil {
 		return entry
 	}
 	var source *wire.LogEntry
@@ -295,7 +296,7 @@ func saveBrake(tx kv.Tx, state *wire.FolderState, before, b *wire.Brake) {
 func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	v := view{s.tx, request.Folder}
 	state, before := v.state(), v.brake(request.Device)
-	if s.format < 5 {
+	if s.format < formats.WeighedHarm {
 		request = &wire.BrakeRequest{Verb: request.Verb, Threshold: request.Threshold}
 	}
 	s.withdraw(v, request.Withdrawn)

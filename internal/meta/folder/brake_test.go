@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/brake"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -178,7 +179,7 @@ func editor(t testing.TB, look uint64, uncounted bool) (edit func(i int), tx *co
 	heads, index := make([]*wire.Revision, files), uint64(0)
 	apply := func(command *wire.ShardCommand) *Result {
 		index++
-		command.Format, command.TimeNs = Format, w.now.UnixNano()
+		command.Format, command.TimeNs = formats.Shard, w.now.UnixNano()
 		command.Scouting, _ = NewRunner().Scout(tx.Tx, index-1, command.Commits)
 		result, _ := runner.Apply(tx, index, command)
 		return result

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/brake"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -15,7 +16,7 @@ import (
 func (v view) damageKey(device string) kv.Key { return v.table(damageTag).Raw([]byte(device)) }
 
 func (w *writer) noteDamage(stop *wire.Brake) {
-	if _, grave := brake.Earlier(stop); w.format < 5 || brake.Through(stop) == 0 && !grave {
+	if _, grave := brake.Earlier(stop); w.format < formats.Damage || brake.Through(stop) == 0 && !grave {
 		return
 	}
 	kv.Save(w.tx, w.damageKey(w.device), w.damageOf(stop))
@@ -49,7 +50,7 @@ func (s shard) implicate(v view, b *wire.Brake, beganNs int64) {
 
 // noteRewind ends the damage of each device whose work a commit rewinds.
 func (w *writer) noteRewind(ops []*wire.Op) {
-	if w.format < 5 || !slices.ContainsFunc(ops, w.rewinds) {
+	if w.format < formats.Damage || !slices.ContainsFunc(ops, w.rewinds) {
 		return
 	}
 	var devices []string

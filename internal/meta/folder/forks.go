@@ -3,6 +3,7 @@ package folder
 import (
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -11,11 +12,9 @@ import (
 // which tells a device what it shares with the servers, whatever has expired since and whatever the clocks say.
 // A folder's head stays there until its next revision, so that revision is the one to record it.
 
-const forkFormat = 5
-
 // enterEra comes before all else in a command. Locks end as in a restore: see withoutLocks.
 func (s shard) enterEra(command *wire.ShardCommand) {
-	if s.format < forkFormat || command.Era <= s.State.Era {
+	if s.format < formats.Forks || command.Era <= s.State.Era {
 		return
 	}
 	s.State.Era, s.State.Fork = command.Era, command.Era

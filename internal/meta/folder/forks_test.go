@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func TestAFolderRecordsWhereEachRecoveryWentOn(t *testing.T) {
 	m.Format = 4
 	m.Fork(6)
 	require.Zero(t, commit().Fork, "replicas of the last release must store the same")
-	m.Format = Format
+	m.Format = formats.Shard
 	m.Fork(7)
 	require.Equal(t, [][2]uint64{{7, 1}}, forks())
 	require.EqualValues(t, 7, commit().Fork)

@@ -27,21 +27,12 @@
 package folder
 
 import (
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
 
-// Format is the version of the commands and of the keys. A command is applied
-// by the rules of its own format, so that an old log replays to the same state.
-// Format 2 changed only how equal content merges, and format 3 how directories do.
-// Format 4 lets a revision carry more of its op: when it was saved, its origin, and whether it was resumed.
-// It also keeps each folder's usage, applies the brake, and enforces locks.
-// Format 5 puts its revision's time in a cursor, and counts content that is put back as written, even over equal bytes.
-// It lets no deletion beat a move that it had not seen, merges extended attributes by name, and keeps a file from becoming a link.
-// It holds a rewind to its list, dates harm and approvals by the time of save, and weighs harm as docs/brake.md says.
-const Format = 5
-
-func readable(format uint32) bool { return format >= 1 && format <= Format }
+func readable(format uint32) bool { return format >= 1 && format <= formats.Shard }
 
 const (
 	shardTag    = 'S'
@@ -186,7 +177,7 @@ func shardState(r kv.Reader) *wire.ShardState {
 		return &wire.ShardState{Epoch: 1, Period: 1, DatedPeriod: 1}
 	}
 	if !readable(state.Format) {
-		kv.Fail("the shard is stored in format %d, and this build reads formats 1 to %d", state.Format, Format)
+		kv.Fail("the shard is stored in format %d, and this build reads formats 1 to %d", state.Format, formats.Shard)
 	}
 	return state
 }

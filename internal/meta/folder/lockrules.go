@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/meta/folder/undo"
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -120,7 +121,7 @@ func (w *writer) lockFor(previous, next *wire.Revision) *wire.Lock {
 		return lock
 	}
 	moves, madeNs := &w.folder.Locks.Moves, w.timeNs
-	if w.format >= 5 { // Changes that were made offline, far apart, are committed together.
+	if w.format >= formats.LockReleases { // Changes that were made offline, far apart, are committed together.
 		madeNs = w.savedNs
 	}
 	if brought != nil {

@@ -3,6 +3,7 @@ package folder
 import (
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -54,7 +55,7 @@ func (s shard) changeLocks(request *wire.LockRequest, timeNs int64) {
 	s.Lock = &wire.LockReply{}
 	switch request.Verb {
 	case wire.LockRequest_TAKE:
-		if s.Lock.Outdated = s.format >= releasesFormat && w.mayPrecedeRelease(request); s.Lock.Outdated {
+		if s.Lock.Outdated = s.format >= formats.LockReleases && w.mayPrecedeRelease(request); s.Lock.Outdated {
 			break
 		}
 		s.Lock.Lock, s.Lock.Seq, s.Refusal = w.take(request.File, request.Automatic)

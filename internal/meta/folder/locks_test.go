@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/meta/pages"
 	"vouch/internal/wire"
@@ -275,7 +276,7 @@ func TestAFolderWithoutLocksLooksForNone(t *testing.T) {
 	lookups := func() int {
 		tx := &lockLookups{Tx: w.keys.Clone()}
 		ops := []*wire.Op{w.write(w.at("b"), "new"), w.create(w.place("c"), "new"), w.move(w.at("d"), w.place("x"))}
-		_, err := Apply(tx, &wire.ShardCommand{Format: Format, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev2", Ops: ops, Epoch: 1}}})
+		_, err := Apply(tx, &wire.ShardCommand{Format: formats.Shard, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev2", Ops: ops, Epoch: 1}}})
 		require.NoError(t, err)
 		return tx.count
 	}

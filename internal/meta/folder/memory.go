@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -23,7 +24,9 @@ type Memory struct {
 }
 
 // NewMemory returns an empty shard on the real clock.
-func NewMemory() *Memory { return &Memory{Clock: time.Now, Format: Format, keys: kv.NewMemory()} }
+func NewMemory() *Memory {
+	return &Memory{Clock: time.Now, Format: formats.Shard, keys: kv.NewMemory()}
+}
 
 // Clone returns an independent copy, which can stand for a rolled-back shard.
 func (m *Memory) Clone() *Memory {
@@ -47,7 +50,7 @@ func (m *Memory) Apply(command *wire.ShardCommand) *Result {
 	if command.TimeNs == 0 {
 		command.TimeNs = m.Clock().UnixNano()
 	}
-	if m.Format >= RunningFormat && (command.Expire || command.DatePeriod != 0) {
+	if m.Format >= formats.RunningClock && (command.Expire || command.DatePeriod != 0) {
 		command.RunningNs = command.TimeNs // Its servers never stop.
 	}
 	result, err := Apply(m.keys, command)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -27,7 +28,7 @@ func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.
 	switch {
 	case !w.tracksContent(survivor), isDirectory(survivor) && !moved(), w.foreignLock(survivor.Place) != nil:
 		return w.merged(survivor)
-	case w.format == 1:
+	case w.format < formats.ContentParents:
 		if !survivor.WroteContent() {
 			w.noteCopy(survivor.File)
 		}
@@ -39,12 +40,14 @@ func (w *writer) mergeCopy(op *wire.Op, survivor *wire.Revision, way way) *wire.
 }
 
 // tracksContent reports whether it matters that an op's author had not seen a file's content id.
-func (w *writer) tracksContent(r *wire.Revision) bool { return !isDirectory(r) || w.format >= 3 }
+func (w *writer) tracksContent(r *wire.Revision) bool {
+	return !isDirectory(r) || w.format >= formats.DirectoryParents
+}
 
 // merge answers a save of what the survivor already holds, with a revision that
 // changes nothing but the content's id.
 func (w *writer) merge(op *wire.Op, survivor *wire.Revision) *wire.Memo {
-	if w.format == 1 {
+	if w.format < formats.ContentParents {
 		return w.merged(survivor)
 	}
 	_, before := w.node(survivor.File)
@@ -75,7 +78,7 @@ func (w *writer) missedOnlyMerges(s subject) bool {
 // missedOnlyACopy reports whether all that a stale op's author has missed is another's copy to the path by which they knew the file.
 func (w *writer) missedOnlyACopy(s subject) bool {
 	_, node := w.node(s.file)
-	if w.format < 5 || s.seq == 0 || w.entry(s.head.Seq).Replaces != s.seq || node.MergedBy != s.head.Device || node.MergedBy == w.device {
+	if w.format < formats.Replacements || s.seq == 0 || w.entry(s.head.Seq).Replaces != s.seq || node.MergedBy != s.head.Device || node.MergedBy == w.device {
 		return false
 	}
 	for above := node; above.Directory != wire.RootDirectory; {
@@ -122,6 +125,6 @@ func (w *writer) standsForCopy(s subject) bool {
 		return false
 	}
 	_, node := w.node(s.file)
-	guarded := node.MergedBy == w.device || node.MergedBy != "" && w.format > 1
+	guarded := node.MergedBy == w.device || node.MergedBy != "" && w.format >= formats.ContentParents
 	return guarded && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -140,7 +141,7 @@ func TestCopiesMergedInFormatOneAreGuarded(t *testing.T) {
 	w := newWorld(t)
 	w.Format = 1
 	files := twoNames["another device merges later"](w)
-	w.Format = Format
+	w.Format = formats.Shard
 	w.do("dev2", w.write(files[0].Revision, "edit"), wire.Outcome_CONFLICT_COPY)
 }
 

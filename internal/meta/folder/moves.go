@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -11,7 +12,7 @@ import (
 
 // movesAfter returns what a node says of its moves once a revision follows previous.
 func (w *writer) movesAfter(old *wire.Moves, previous, next *wire.Revision) *wire.Moves {
-	if w.format < 5 || next.Deleted || previous.Place.EqualVT(next.Place) {
+	if w.format < formats.UnseenMoves || next.Deleted || previous.Place.EqualVT(next.Place) {
 		return old
 	}
 	return &wire.Moves{Last: next.Seq, By: w.device, Others: lastMoveNotBy(old, w.device)}
@@ -29,7 +30,7 @@ func (w *writer) missedMove(op *wire.Op, s subject) bool {
 	if !isDirectory(s.head) && s.seq != 0 && s.head.Device != w.device && !w.entry(s.seq).Revision.Place.EqualVT(s.head.Place) {
 		return true // This needs neither a node of format 5 nor an op that says what its author had.
 	}
-	if w.format < 5 || op.SavedAfter == 0 || op.SavedAfter >= w.folder.Head.Seq {
+	if w.format < formats.UnseenMoves || op.SavedAfter == 0 || op.SavedAfter >= w.folder.Head.Seq {
 		return false
 	}
 	for file := s.file; file != wire.RootDirectory; {
@@ -59,7 +60,7 @@ func (v view) createdAt(s subject) uint64 {
 
 // undeleted returns the revision by which a move brings a deleted file back, but for its place, or nil if it cannot.
 func (w *writer) undeleted(op *wire.Op, s subject) *wire.Revision {
-	if w.format < 5 || op.Verb != wire.Op_MOVE || op.Origin != nil || s.head == nil || s.head.Device == w.device {
+	if w.format < formats.UnseenMoves || op.Verb != wire.Op_MOVE || op.Origin != nil || s.head == nil || s.head.Device == w.device {
 		return nil
 	}
 	next := successor(s.head)

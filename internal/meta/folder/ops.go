@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -58,7 +59,7 @@ func (w *writer) decide(op *wire.Op) *wire.Memo {
 	switch lock := w.barrier(op, s); {
 	case s.head != nil && isDirectory(s.head) != (op.Kind == wire.Kind_DIRECTORY):
 		err = errors.New("a file cannot become a directory, nor a directory a file")
-	case w.format >= 5 && op.Verb == wire.Op_WRITE && s.head != nil && s.head.Kind != op.Kind && (!s.alive() || !s.stale()):
+	case w.format >= formats.KeptKinds && op.Verb == wire.Op_WRITE && s.head != nil && s.head.Kind != op.Kind && (!s.alive() || !s.stale()):
 		err = errors.New("a file cannot become a link, nor a link a file")
 	case lock != nil:
 		memo = w.turnAway(op, s, lock)
@@ -100,12 +101,12 @@ func holds(r *wire.Revision, op *wire.Op) bool {
 
 // merges reports whether a save that lost to a revision is the same save.
 func (w *writer) merges(op *wire.Op, winner *wire.Revision) bool {
-	return holds(winner, op) && (w.format < 5 || !op.ShownAsCopy)
+	return holds(winner, op) && (w.format < formats.ShownCopies || !op.ShownAsCopy)
 }
 
 // isApart reports whether an op's device shows it as a new copy beside its file. Ops that follow take them for two files, so they must become two.
 func (w *writer) isApart(op *wire.Op, s subject) bool {
-	return w.format >= 5 && op.ShownAsCopy && s.head != nil && s.file == w.head(op.File).GetFile()
+	return w.format >= formats.ShownCopies && op.ShownAsCopy && s.head != nil && s.file == w.head(op.File).GetFile()
 }
 
 func written(op *wire.Op, file uint64) *wire.Revision {
@@ -128,7 +129,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	next := written(op, s.file)
 	next.Place, next.ConflictOf = s.head.Place, s.head.ConflictOf
 	next.Attributes = w.mergeAttributes(op, s)
-	if putsBack := w.format >= 5 && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
+	if putsBack := w.format >= formats.PutBack && op.Origin.GetContent() != 0; holds(s.head, op) && !putsBack {
 		next.ContentId = s.head.ContentId // A touch must not turn others' edits into conflicts.
 	}
 	return w.noteHad(w.add(s.head, next), op.Attributes, next.Attributes), nil

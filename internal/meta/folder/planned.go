@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"vouch/internal/meta/folder/undo"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -33,7 +34,9 @@ func surroundings(find func(file uint64) *wire.Revision, op *wire.Op) uint64 {
 	return kv.LastNumber(sum[:]) | 1
 }
 
-func (w *writer) planned(op *wire.Op) bool { return w.format >= 5 && op.Surroundings != 0 }
+func (w *writer) planned(op *wire.Op) bool {
+	return w.format >= formats.PlannedRewinds && op.Surroundings != 0
+}
 
 // overtaken answers a planned op that no longer holds, or returns nil.
 func (w *writer) overtaken(op *wire.Op, s subject) *wire.Memo {

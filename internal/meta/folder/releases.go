@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -11,14 +12,13 @@ import (
 // So each names the version that its device knew, and does nothing if its file's lock may have been released since.
 
 const (
-	releasesFormat = 5
 	// keptReleases is few, since every commit writes them. Forgetting one costs a device a round trip at most.
 	keptReleases = 8
 )
 
 // release ends a lock at somebody's word.
 func (w *writer) release(lock *wire.Lock) {
-	if w.endLock(lock); w.format < releasesFormat {
+	if w.endLock(lock); w.format < formats.LockReleases {
 		return
 	}
 	locks, file := w.folder.Locks, cmp.Or(w.occupant(lock.Place), lock.File)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -18,9 +19,6 @@ import (
 
 // A majority's clocks can be wrong together, so a period also has a date by the shard's running
 // clock, which no change of the time moves. Ninety days must have passed by both.
-
-// RunningFormat is the first with a running clock.
-const RunningFormat = 5
 
 // Retention is how long a revision is kept once it has been replaced.
 const Retention = 90 * 24 * time.Hour
@@ -35,7 +33,7 @@ func dateKey(timeNs int64) kv.Key { return kv.Table(dateTag).Number(uint64(max(t
 func (s shard) datePeriod(period uint64, timeNs int64) {
 	if period <= s.State.Period && period >= s.State.DatedPeriod {
 		s.State.DatedPeriod = period
-		if s.format >= RunningFormat && s.State.RunningNs != 0 {
+		if s.format >= formats.RunningClock && s.State.RunningNs != 0 {
 			s.tx.Set(dateKey(timeNs), kv.Key(number(uint64(s.State.RunningNs))).Number(period))
 		} else {
 			s.tx.Set(dateKey(timeNs), number(period))
@@ -49,7 +47,7 @@ func (s shard) ripeByRunning(key kv.Key, value []byte) bool {
 	if len(value) > 8 {
 		dated = binary.BigEndian.Uint64(value)
 	}
-	return s.format < RunningFormat || int64(dated) < s.State.RunningNs-int64(Retention)
+	return s.format < formats.RunningClock || int64(dated) < s.State.RunningNs-int64(Retention)
 }
 
 // Chores says which of a leader's retention commands would do something.
@@ -202,7 +200,7 @@ func (e *expiry) dropMemo(v view, old *wire.Revision) {
 	if id := old.Id; !e.early {
 		e.tx.Delete(v.memoKey(id))
 	} else if memo := kv.Load[wire.Memo](v, v.memoKey(id)); memo != nil {
-		if memo.Dropped = true; e.format >= 5 && memo.Had == nil {
+		if memo.Dropped = true; e.format >= formats.DroppedOps && memo.Had == nil {
 			memo.Had = old.Attributes
 		}
 		kv.Save(e.tx, v.memoKey(id), memo)

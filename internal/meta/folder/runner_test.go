@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -31,7 +32,7 @@ func TestCachesAndScoutingNeverChangeTheState(t *testing.T) {
 		past := []*kv.Memory{fast.Clone()}
 		for i := range 2 * len(s.sent) {
 			op := s.sent[max(0, i/2-i%2*s.random.IntN(4))]
-			command := &wire.ShardCommand{Format: Format, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev1", Ops: []*wire.Op{op}, Epoch: 1}}}
+			command := &wire.ShardCommand{Format: formats.Shard, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev1", Ops: []*wire.Op{op}, Epoch: 1}}}
 			_, err := Apply(plain, command)
 			require.NoError(t, err)
 
@@ -72,7 +73,7 @@ func TestAScoutedSaveOfAColdFileReadsOnlyTheShardsState(t *testing.T) {
 			Id: bytes.Repeat([]byte{id}, wire.IDSize), Verb: verb, Parent: parent, File: 7, Attributes: &wire.Attributes{Mode: 0o644},
 			Place: &wire.Place{Directory: wire.RootDirectory, Name: []byte("a.txt")}, Content: &wire.Content{Size: 1, Hashes: bytes.Repeat([]byte{id}, wire.HashSize)},
 		}
-		return &wire.ShardCommand{Format: Format, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev1", Ops: []*wire.Op{op}, Epoch: 1}}}
+		return &wire.ShardCommand{Format: formats.Shard, Commits: []*wire.ShardCommit{{Folder: testFolder, Device: "dev1", Ops: []*wire.Op{op}, Epoch: 1}}}
 	}
 	created, err := Apply(state, save(1, wire.Op_CREATE, nil))
 	require.NoError(t, err)

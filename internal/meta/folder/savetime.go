@@ -3,6 +3,7 @@ package folder
 import (
 	"time"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -21,11 +22,11 @@ const (
 // saveTime returns when an op was saved, by the shard's clock. In doubt that is now.
 func (w *writer) saveTime(op *wire.Op) int64 {
 	age := time.Unix(0, w.sentNs).Sub(time.Unix(0, op.SavedNs))
-	if w.format < 4 || w.sentNs == 0 || op.SavedNs == 0 || age < promptAge {
+	if w.format < formats.OpDetails || w.sentNs == 0 || op.SavedNs == 0 || age < promptAge {
 		return w.timeNs
 	}
 	had := op.SavedAfter
-	if w.format >= 5 && op.Crossed { // It was saved in another history, and its position only says which moves it has seen.
+	if w.format >= formats.Forks && op.Crossed { // It was saved in another history, and its position only says which moves it has seen.
 		had = 0
 	}
 	claimed, contact := w.timeNs-int64(age), max(op.ContactNs, w.earliestWith(had))

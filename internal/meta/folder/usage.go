@@ -3,6 +3,7 @@ package folder
 import (
 	"encoding/binary"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -14,12 +15,9 @@ import (
 // What earlier formats stored is counted afterwards, from the end of the log backwards, beside
 // new commits. Nothing of a folder expires until that is done.
 
-// UsageFormat is the first that keeps usage.
-const UsageFormat = 4
-
 // keepUsage starts a folder's usage. Once begun it is kept by commands of any format.
 func (s shard) keepUsage(state *wire.FolderState) *wire.FolderState {
-	if s.format >= UsageFormat {
+	if s.format >= formats.Usage {
 		state.Usage = usageIn(state)
 	}
 	return state

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -79,7 +80,7 @@ func TestUsageIsExactThroughAnUpgradeExpiryAndDroppedHistory(t *testing.T) {
 		s.sizedSteps(250)
 		require.Equal(t, uint64(len(s.log)), s.usage().Uncounted)
 
-		s.Format = Format
+		s.Format = formats.Shard
 		for s.sizedSteps(10); s.usage().Uncounted > 0; s.sizedSteps(20) {
 			if s.random.IntN(3) == 0 {
 				s.wait(50 * day)
@@ -205,6 +206,6 @@ func TestUsageAndQuotasReadNoKeyThatACommitDidNot(t *testing.T) {
 		require.Len(t, result.Replies[0].Outcomes, len(ops))
 		return tx.keys
 	}
-	require.Equal(t, read(3, 0), read(Format, 0))
-	require.Equal(t, read(3, 0), read(Format, 3*wire.BlockSize+11), "it just fits")
+	require.Equal(t, read(3, 0), read(formats.Shard, 0))
+	require.Equal(t, read(3, 0), read(formats.Shard, 3*wire.BlockSize+11), "it just fits")
 }

@@ -1,0 +1,52 @@
+// Package formats names the first format of each rule that the state machines have gained.
+//
+// A command is applied by the rules of its own format, so that an old log replays to the same
+// state, and a group takes up a format once all of its replicas know it. So no released number changes.
+package formats
+
+// The newest formats of a shard and of the control group.
+const (
+	Shard   = 6
+	Control = 4
+)
+
+// A shard's rules.
+const (
+	ContentParents   = 2 // Equal content merges by who has seen it.
+	DirectoryParents = 3 // So do directories.
+
+	OpDetails = 4 // A revision keeps its op's time of save and origin.
+	Usage     = 4
+	Brake     = 4
+	Locks     = 4
+
+	TimedCursors   = 5
+	PutBack        = 5 // Content that is put back counts as written, even over equal bytes.
+	Replacements   = 5 // An equal copy onto a file's path makes nobody stale.
+	ShownCopies    = 5 // A save that its device showed as a conflict copy stays one.
+	UnseenMoves    = 5 // No deletion beats a move that it had not seen.
+	AttributeMerge = 5 // Extended attributes merge by name.
+	KeptKinds      = 5 // A write turns no file into a link.
+	PlannedRewinds = 5 // A rewind is held to its list.
+	WeighedHarm    = 5 // Harm is weighed as docs/brake.md says, and dated by the time of save.
+	Damage         = 5 // What passed the brake is kept until it is undone.
+	Tickets        = 5
+	LockReleases   = 5
+	Forks          = 5
+	Reigns         = 5
+	Once           = 5 // An administrator's command that is repeated is applied once.
+	RunningClock   = 5
+	DroppedOps     = 5 // An op whose revision has expired remembers its attributes.
+)
+
+// The control group's rules.
+const (
+	Inheritance = 2 // What a device inherits with a name.
+	Alarms      = 2 // Mass changes, sightings, clearing and freezing.
+	Trust       = 2 // Administrators and authorities are listed.
+
+	Upkeep        = 3 // The commands that a leader gives unasked, to mend the map.
+	DrawnIDs      = 3
+	Restrictions  = 3
+	ControlReigns = 3
+)
