@@ -137,7 +137,7 @@ func (x BrakeRequest_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BrakeRequest_Verb.Descriptor instead.
 func (BrakeRequest_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{3, 0}
+	return file_brake_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Brake is what one device has lately destroyed in one folder, and what came of it.
@@ -158,15 +158,20 @@ type Brake struct {
 	NoiseNs       int64  `protobuf:"varint,12,opt,name=noise_ns,json=noiseNs,proto3" json:"noise_ns,omitempty"`
 	StateNs       int64  `protobuf:"varint,13,opt,name=state_ns,json=stateNs,proto3" json:"state_ns,omitempty"`                   // When it was stopped or decided on, or an approval was last used.
 	ForScrambling bool   `protobuf:"varint,14,opt,name=for_scrambling,json=forScrambling,proto3" json:"for_scrambling,omitempty"` // That is most of what stopped it.
-	Cleared       bool   `protobuf:"varint,15,opt,name=cleared,proto3" json:"cleared,omitempty"`                                  // An administrator has seen the stop, so it is no alarm.
+	Cleared       bool   `protobuf:"varint,15,opt,name=cleared,proto3" json:"cleared,omitempty"`                                  // An administrator has seen the stop, so it is no alarm while the device is away.
 	ApprovedNs    *int64 `protobuf:"fixed64,16,opt,name=approved_ns,json=approvedNs,proto3,oneof" json:"approved_ns,omitempty"`   // What the device had saved by then, on its own clock, does not count.
 	LatestNs      int64  `protobuf:"varint,18,opt,name=latest_ns,json=latestNs,proto3" json:"latest_ns,omitempty"`                // When the latest run's last harm was saved.
 	// What got through in the earlier runs that have not drained away.
-	EarlierDestroyed uint32 `protobuf:"varint,19,opt,name=earlier_destroyed,json=earlierDestroyed,proto3" json:"earlier_destroyed,omitempty"`
-	EarlierScrambled uint32 `protobuf:"varint,20,opt,name=earlier_scrambled,json=earlierScrambled,proto3" json:"earlier_scrambled,omitempty"`
-	FolderName       string `protobuf:"bytes,17,opt,name=folder_name,json=folderName,proto3" json:"folder_name,omitempty"` // Only in reports.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	EarlierDestroyed uint32     `protobuf:"varint,19,opt,name=earlier_destroyed,json=earlierDestroyed,proto3" json:"earlier_destroyed,omitempty"`
+	EarlierScrambled uint32     `protobuf:"varint,20,opt,name=earlier_scrambled,json=earlierScrambled,proto3" json:"earlier_scrambled,omitempty"`
+	ByAdministrator  bool       `protobuf:"varint,21,opt,name=by_administrator,json=byAdministrator,proto3" json:"by_administrator,omitempty"` // The approval is an administrator's.
+	Episodes         []*Episode `protobuf:"bytes,22,rep,name=episodes,proto3" json:"episodes,omitempty"`                                       // Only in a record of damage. Oldest first.
+	// Only in reports.
+	FolderName    string  `protobuf:"bytes,17,opt,name=folder_name,json=folderName,proto3" json:"folder_name,omitempty"`
+	Harmed        *Harmed `protobuf:"bytes,23,opt,name=harmed,proto3" json:"harmed,omitempty"`    // Unset by an older build.
+	Revoked       bool    `protobuf:"varint,24,opt,name=revoked,proto3" json:"revoked,omitempty"` // The device is.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brake) Reset() {
@@ -332,11 +337,161 @@ func (x *Brake) GetEarlierScrambled() uint32 {
 	return 0
 }
 
+func (x *Brake) GetByAdministrator() bool {
+	if x != nil {
+		return x.ByAdministrator
+	}
+	return false
+}
+
+func (x *Brake) GetEpisodes() []*Episode {
+	if x != nil {
+		return x.Episodes
+	}
+	return nil
+}
+
 func (x *Brake) GetFolderName() string {
 	if x != nil {
 		return x.FolderName
 	}
 	return ""
+}
+
+func (x *Brake) GetHarmed() *Harmed {
+	if x != nil {
+		return x.Harmed
+	}
+	return nil
+}
+
+func (x *Brake) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+// Episode is the time over which a device did the harm of one stop.
+type Episode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceNs       int64                  `protobuf:"varint,1,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // When the first was saved.
+	LastNs        int64                  `protobuf:"varint,2,opt,name=last_ns,json=lastNs,proto3" json:"last_ns,omitempty"`    // None was committed later.
+	EndedNs       int64                  `protobuf:"varint,3,opt,name=ended_ns,json=endedNs,proto3" json:"ended_ns,omitempty"` // When the stop was discarded, or the last harm that followed straight on was saved.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Episode) Reset() {
+	*x = Episode{}
+	mi := &file_brake_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Episode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Episode) ProtoMessage() {}
+
+func (x *Episode) ProtoReflect() protoreflect.Message {
+	mi := &file_brake_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Episode.ProtoReflect.Descriptor instead.
+func (*Episode) Descriptor() ([]byte, []int) {
+	return file_brake_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Episode) GetSinceNs() int64 {
+	if x != nil {
+		return x.SinceNs
+	}
+	return 0
+}
+
+func (x *Episode) GetLastNs() int64 {
+	if x != nil {
+		return x.LastNs
+	}
+	return 0
+}
+
+func (x *Episode) GetEndedNs() int64 {
+	if x != nil {
+		return x.EndedNs
+	}
+	return 0
+}
+
+// Harmed is how much of what got past the brake is still in the folder.
+type Harmed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         uint32                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`                      // The count stopped there.
+	SinceNs       int64                  `protobuf:"varint,3,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"` // A rewind to just before undoes it all.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Harmed) Reset() {
+	*x = Harmed{}
+	mi := &file_brake_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Harmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Harmed) ProtoMessage() {}
+
+func (x *Harmed) ProtoReflect() protoreflect.Message {
+	mi := &file_brake_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Harmed.ProtoReflect.Descriptor instead.
+func (*Harmed) Descriptor() ([]byte, []int) {
+	return file_brake_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Harmed) GetFiles() uint32 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Harmed) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *Harmed) GetSinceNs() int64 {
+	if x != nil {
+		return x.SinceNs
+	}
+	return 0
 }
 
 // FolderBrakes is what a shard knows of a folder's brakes without a lookup.
@@ -351,7 +506,7 @@ type FolderBrakes struct {
 
 func (x *FolderBrakes) Reset() {
 	*x = FolderBrakes{}
-	mi := &file_brake_proto_msgTypes[1]
+	mi := &file_brake_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +518,7 @@ func (x *FolderBrakes) String() string {
 func (*FolderBrakes) ProtoMessage() {}
 
 func (x *FolderBrakes) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[1]
+	mi := &file_brake_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +531,7 @@ func (x *FolderBrakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FolderBrakes.ProtoReflect.Descriptor instead.
 func (*FolderBrakes) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{1}
+	return file_brake_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FolderBrakes) GetThreshold() uint32 {
@@ -416,7 +571,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_brake_proto_msgTypes[2]
+	mi := &file_brake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +583,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[2]
+	mi := &file_brake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +596,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{2}
+	return file_brake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Sweep) GetDevice() string {
@@ -506,7 +661,7 @@ type BrakeRequest struct {
 
 func (x *BrakeRequest) Reset() {
 	*x = BrakeRequest{}
-	mi := &file_brake_proto_msgTypes[3]
+	mi := &file_brake_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +673,7 @@ func (x *BrakeRequest) String() string {
 func (*BrakeRequest) ProtoMessage() {}
 
 func (x *BrakeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[3]
+	mi := &file_brake_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +686,7 @@ func (x *BrakeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrakeRequest.ProtoReflect.Descriptor instead.
 func (*BrakeRequest) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{3}
+	return file_brake_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BrakeRequest) GetFolder() uint64 {
@@ -626,7 +781,7 @@ type BrakeReply struct {
 
 func (x *BrakeReply) Reset() {
 	*x = BrakeReply{}
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +793,7 @@ func (x *BrakeReply) String() string {
 func (*BrakeReply) ProtoMessage() {}
 
 func (x *BrakeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[4]
+	mi := &file_brake_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +806,7 @@ func (x *BrakeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrakeReply.ProtoReflect.Descriptor instead.
 func (*BrakeReply) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{4}
+	return file_brake_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BrakeReply) GetStop() *Brake {
@@ -706,7 +861,7 @@ type StopsRequest struct {
 
 func (x *StopsRequest) Reset() {
 	*x = StopsRequest{}
-	mi := &file_brake_proto_msgTypes[5]
+	mi := &file_brake_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +873,7 @@ func (x *StopsRequest) String() string {
 func (*StopsRequest) ProtoMessage() {}
 
 func (x *StopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[5]
+	mi := &file_brake_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +886,7 @@ func (x *StopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopsRequest.ProtoReflect.Descriptor instead.
 func (*StopsRequest) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{5}
+	return file_brake_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StopsRequest) GetShard() uint32 {
@@ -758,7 +913,7 @@ type Stops struct {
 
 func (x *Stops) Reset() {
 	*x = Stops{}
-	mi := &file_brake_proto_msgTypes[6]
+	mi := &file_brake_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +925,7 @@ func (x *Stops) String() string {
 func (*Stops) ProtoMessage() {}
 
 func (x *Stops) ProtoReflect() protoreflect.Message {
-	mi := &file_brake_proto_msgTypes[6]
+	mi := &file_brake_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +938,7 @@ func (x *Stops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stops.ProtoReflect.Descriptor instead.
 func (*Stops) Descriptor() ([]byte, []int) {
-	return file_brake_proto_rawDescGZIP(), []int{6}
+	return file_brake_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stops) GetStops() []*Brake {
@@ -797,7 +952,7 @@ var File_brake_proto protoreflect.FileDescriptor
 
 const file_brake_proto_rawDesc = "" +
 	"\n" +
-	"\vbrake.proto\x12\x05vouch\"\xc4\x05\n" +
+	"\vbrake.proto\x12\x05vouch\"\xdc\x06\n" +
 	"\x05Brake\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12(\n" +
@@ -819,9 +974,13 @@ const file_brake_proto_rawDesc = "" +
 	"approvedNs\x88\x01\x01\x12\x1b\n" +
 	"\tlatest_ns\x18\x12 \x01(\x03R\blatestNs\x12+\n" +
 	"\x11earlier_destroyed\x18\x13 \x01(\rR\x10earlierDestroyed\x12+\n" +
-	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12\x1f\n" +
+	"\x11earlier_scrambled\x18\x14 \x01(\rR\x10earlierScrambled\x12)\n" +
+	"\x10by_administrator\x18\x15 \x01(\bR\x0fbyAdministrator\x12*\n" +
+	"\bepisodes\x18\x16 \x03(\v2\x0e.vouch.EpisodeR\bepisodes\x12\x1f\n" +
 	"\vfolder_name\x18\x11 \x01(\tR\n" +
-	"folderName\"O\n" +
+	"folderName\x12%\n" +
+	"\x06harmed\x18\x17 \x01(\v2\r.vouch.HarmedR\x06harmed\x12\x18\n" +
+	"\arevoked\x18\x18 \x01(\bR\arevoked\"O\n" +
 	"\x05State\x12\f\n" +
 	"\bCOUNTING\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\f\n" +
@@ -829,7 +988,15 @@ const file_brake_proto_rawDesc = "" +
 	"\n" +
 	"DISCARDING\x10\x03\x12\r\n" +
 	"\tDISCARDED\x10\x04B\x0e\n" +
-	"\f_approved_ns\"l\n" +
+	"\f_approved_ns\"X\n" +
+	"\aEpisode\x12\x19\n" +
+	"\bsince_ns\x18\x01 \x01(\x03R\asinceNs\x12\x17\n" +
+	"\alast_ns\x18\x02 \x01(\x03R\x06lastNs\x12\x19\n" +
+	"\bended_ns\x18\x03 \x01(\x03R\aendedNs\"M\n" +
+	"\x06Harmed\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\rR\x05files\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x19\n" +
+	"\bsince_ns\x18\x03 \x01(\x03R\asinceNs\"l\n" +
 	"\fFolderBrakes\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12$\n" +
@@ -891,30 +1058,34 @@ func file_brake_proto_rawDescGZIP() []byte {
 }
 
 var file_brake_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_brake_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_brake_proto_goTypes = []any{
 	(Brake_State)(0),       // 0: vouch.Brake.State
 	(BrakeRequest_Verb)(0), // 1: vouch.BrakeRequest.Verb
 	(*Brake)(nil),          // 2: vouch.Brake
-	(*FolderBrakes)(nil),   // 3: vouch.FolderBrakes
-	(*Sweep)(nil),          // 4: vouch.Sweep
-	(*BrakeRequest)(nil),   // 5: vouch.BrakeRequest
-	(*BrakeReply)(nil),     // 6: vouch.BrakeReply
-	(*StopsRequest)(nil),   // 7: vouch.StopsRequest
-	(*Stops)(nil),          // 8: vouch.Stops
+	(*Episode)(nil),        // 3: vouch.Episode
+	(*Harmed)(nil),         // 4: vouch.Harmed
+	(*FolderBrakes)(nil),   // 5: vouch.FolderBrakes
+	(*Sweep)(nil),          // 6: vouch.Sweep
+	(*BrakeRequest)(nil),   // 7: vouch.BrakeRequest
+	(*BrakeReply)(nil),     // 8: vouch.BrakeReply
+	(*StopsRequest)(nil),   // 9: vouch.StopsRequest
+	(*Stops)(nil),          // 10: vouch.Stops
 }
 var file_brake_proto_depIdxs = []int32{
 	0, // 0: vouch.Brake.state:type_name -> vouch.Brake.State
-	4, // 1: vouch.FolderBrakes.sweeps:type_name -> vouch.Sweep
-	1, // 2: vouch.BrakeRequest.verb:type_name -> vouch.BrakeRequest.Verb
-	2, // 3: vouch.BrakeReply.stop:type_name -> vouch.Brake
-	2, // 4: vouch.BrakeReply.damage:type_name -> vouch.Brake
-	2, // 5: vouch.Stops.stops:type_name -> vouch.Brake
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 1: vouch.Brake.episodes:type_name -> vouch.Episode
+	4, // 2: vouch.Brake.harmed:type_name -> vouch.Harmed
+	6, // 3: vouch.FolderBrakes.sweeps:type_name -> vouch.Sweep
+	1, // 4: vouch.BrakeRequest.verb:type_name -> vouch.BrakeRequest.Verb
+	2, // 5: vouch.BrakeReply.stop:type_name -> vouch.Brake
+	2, // 6: vouch.BrakeReply.damage:type_name -> vouch.Brake
+	2, // 7: vouch.Stops.stops:type_name -> vouch.Brake
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_brake_proto_init() }
@@ -923,14 +1094,14 @@ func file_brake_proto_init() {
 		return
 	}
 	file_brake_proto_msgTypes[0].OneofWrappers = []any{}
-	file_brake_proto_msgTypes[3].OneofWrappers = []any{}
+	file_brake_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_brake_proto_rawDesc), len(file_brake_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2128,6 +2128,7 @@ type DeviceRecord struct {
 	Sighting      *Sighting              `protobuf:"bytes,1,opt,name=sighting,proto3" json:"sighting,omitempty"`
 	Health        *DeviceHealth          `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	MassChange    *MassChange            `protobuf:"bytes,3,opt,name=mass_change,json=massChange,proto3" json:"mass_change,omitempty"`
+	Held          *HeldFiles             `protobuf:"bytes,130,opt,name=held,proto3" json:"held,omitempty"` // Without the files.
 	Frozen        bool                   `protobuf:"varint,80,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2180,6 +2181,13 @@ func (x *DeviceRecord) GetHealth() *DeviceHealth {
 func (x *DeviceRecord) GetMassChange() *MassChange {
 	if x != nil {
 		return x.MassChange
+	}
+	return nil
+}
+
+func (x *DeviceRecord) GetHeld() *HeldFiles {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -2778,6 +2786,8 @@ type Alarms struct {
 	FrozenCount   uint64                 `protobuf:"varint,80,opt,name=frozen_count,json=frozenCount,proto3" json:"frozen_count,omitempty"`
 	Frozen        []string               `protobuf:"bytes,81,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	Rollback      *Rollback              `protobuf:"bytes,82,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Holding       *uint64                `protobuf:"varint,130,opt,name=holding,proto3,oneof" json:"holding,omitempty"` // Devices that hold files. Unset until every metadata server can store those.
+	Held          []*HeldFiles           `protobuf:"bytes,131,rep,name=held,proto3" json:"held,omitempty"`              // Longest first, each with its first file.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2864,6 +2874,20 @@ func (x *Alarms) GetFrozen() []string {
 func (x *Alarms) GetRollback() *Rollback {
 	if x != nil {
 		return x.Rollback
+	}
+	return nil
+}
+
+func (x *Alarms) GetHolding() uint64 {
+	if x != nil && x.Holding != nil {
+		return *x.Holding
+	}
+	return 0
+}
+
+func (x *Alarms) GetHeld() []*HeldFiles {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -3405,7 +3429,8 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x05vouch\x1a\fbackup.proto\x1a\vtrust.proto\"\x9b\x02\n" +
+	"\rcontrol.proto\x12\x05vouch\x1a\fbackup.proto\x1a\n" +
+	"held.proto\x1a\vtrust.proto\"\x9b\x02\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -3581,12 +3606,13 @@ const file_control_proto_rawDesc = "" +
 	"DeviceList\x12'\n" +
 	"\adevices\x18\x01 \x03(\v2\r.vouch.DeviceR\adevices\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12-\n" +
-	"\arecords\x18\x03 \x03(\v2\x13.vouch.DeviceRecordR\arecords\"\xb4\x01\n" +
+	"\arecords\x18\x03 \x03(\v2\x13.vouch.DeviceRecordR\arecords\"\xdb\x01\n" +
 	"\fDeviceRecord\x12+\n" +
 	"\bsighting\x18\x01 \x01(\v2\x0f.vouch.SightingR\bsighting\x12+\n" +
 	"\x06health\x18\x02 \x01(\v2\x13.vouch.DeviceHealthR\x06health\x122\n" +
 	"\vmass_change\x18\x03 \x01(\v2\x11.vouch.MassChangeR\n" +
-	"massChange\x12\x16\n" +
+	"massChange\x12%\n" +
+	"\x04held\x18\x82\x01 \x01(\v2\x10.vouch.HeldFilesR\x04held\x12\x16\n" +
 	"\x06frozen\x18P \x01(\bR\x06frozen\"R\n" +
 	"\n" +
 	"FolderList\x12'\n" +
@@ -3632,7 +3658,7 @@ const file_control_proto_rawDesc = "" +
 	"\brepaired\x18\x03 \x01(\x04R\brepaired\x12 \n" +
 	"\flast_time_ns\x18\x04 \x01(\x03R\n" +
 	"lastTimeNs\x12\x12\n" +
-	"\x04sick\x18\x05 \x01(\bR\x04sick\"\x9b\x02\n" +
+	"\x04sick\x18\x05 \x01(\bR\x04sick\"\xee\x02\n" +
 	"\x06Alarms\x12\x16\n" +
 	"\x06losing\x18\x01 \x01(\x04R\x06losing\x12'\n" +
 	"\x04lost\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\x04lost\x12\x1a\n" +
@@ -3641,7 +3667,11 @@ const file_control_proto_rawDesc = "" +
 	"\x06stored\x18\x05 \x01(\bR\x06stored\x12!\n" +
 	"\ffrozen_count\x18P \x01(\x04R\vfrozenCount\x12\x16\n" +
 	"\x06frozen\x18Q \x03(\tR\x06frozen\x12+\n" +
-	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\"n\n" +
+	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\x12\x1e\n" +
+	"\aholding\x18\x82\x01 \x01(\x04H\x00R\aholding\x88\x01\x01\x12%\n" +
+	"\x04held\x18\x83\x01 \x03(\v2\x10.vouch.HeldFilesR\x04heldB\n" +
+	"\n" +
+	"\b_holding\"n\n" +
 	"\bRollback\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x17\n" +
 	"\alost_ns\x18\x02 \x01(\x03R\x06lostNs\x12\x17\n" +
@@ -3764,6 +3794,7 @@ var file_control_proto_goTypes = []any{
 	nil,                        // 51: vouch.ActivityRequest.ClearedNsEntry
 	(*Trust)(nil),              // 52: vouch.Trust
 	(*Restore)(nil),            // 53: vouch.Restore
+	(*HeldFiles)(nil),          // 54: vouch.HeldFiles
 }
 var file_control_proto_depIdxs = []int32{
 	1,  // 0: vouch.Server.state:type_name -> vouch.Server.State
@@ -3797,26 +3828,28 @@ var file_control_proto_depIdxs = []int32{
 	46, // 28: vouch.DeviceRecord.sighting:type_name -> vouch.Sighting
 	41, // 29: vouch.DeviceRecord.health:type_name -> vouch.DeviceHealth
 	44, // 30: vouch.DeviceRecord.mass_change:type_name -> vouch.MassChange
-	7,  // 31: vouch.FolderList.folders:type_name -> vouch.Folder
-	10, // 32: vouch.MemberList.members:type_name -> vouch.Membership
-	24, // 33: vouch.IncidentList.incidents:type_name -> vouch.Incident
-	37, // 34: vouch.AuditList.entries:type_name -> vouch.AuditEntry
-	40, // 35: vouch.Overview.totals:type_name -> vouch.Totals
-	41, // 36: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
-	42, // 37: vouch.Overview.alarms:type_name -> vouch.Alarms
-	41, // 38: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
-	44, // 39: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
-	43, // 40: vouch.Alarms.rollback:type_name -> vouch.Rollback
-	50, // 41: vouch.MassChange.folders:type_name -> vouch.Activity
-	44, // 42: vouch.MassChanges.devices:type_name -> vouch.MassChange
-	46, // 43: vouch.Sightings.sightings:type_name -> vouch.Sighting
-	51, // 44: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
-	50, // 45: vouch.ActivityReply.devices:type_name -> vouch.Activity
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	54, // 31: vouch.DeviceRecord.held:type_name -> vouch.HeldFiles
+	7,  // 32: vouch.FolderList.folders:type_name -> vouch.Folder
+	10, // 33: vouch.MemberList.members:type_name -> vouch.Membership
+	24, // 34: vouch.IncidentList.incidents:type_name -> vouch.Incident
+	37, // 35: vouch.AuditList.entries:type_name -> vouch.AuditEntry
+	40, // 36: vouch.Overview.totals:type_name -> vouch.Totals
+	41, // 37: vouch.Overview.damaged:type_name -> vouch.DeviceHealth
+	42, // 38: vouch.Overview.alarms:type_name -> vouch.Alarms
+	41, // 39: vouch.Alarms.lost:type_name -> vouch.DeviceHealth
+	44, // 40: vouch.Alarms.mass_changes:type_name -> vouch.MassChange
+	43, // 41: vouch.Alarms.rollback:type_name -> vouch.Rollback
+	54, // 42: vouch.Alarms.held:type_name -> vouch.HeldFiles
+	50, // 43: vouch.MassChange.folders:type_name -> vouch.Activity
+	44, // 44: vouch.MassChanges.devices:type_name -> vouch.MassChange
+	46, // 45: vouch.Sightings.sightings:type_name -> vouch.Sighting
+	51, // 46: vouch.ActivityRequest.cleared_ns:type_name -> vouch.ActivityRequest.ClearedNsEntry
+	50, // 47: vouch.ActivityReply.devices:type_name -> vouch.Activity
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3825,7 +3858,9 @@ func file_control_proto_init() {
 		return
 	}
 	file_backup_proto_init()
+	file_held_proto_init()
 	file_trust_proto_init()
+	file_control_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

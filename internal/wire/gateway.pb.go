@@ -1661,6 +1661,7 @@ type GatewayStats struct {
 	BehindDevices    uint32                 `protobuf:"varint,2,opt,name=behind_devices,json=behindDevices,proto3" json:"behind_devices,omitempty"`
 	Behind           []*ConnectedDevice     `protobuf:"bytes,3,rep,name=behind,proto3" json:"behind,omitempty"` // Longest behind first.
 	Asked            []*ConnectedDevice     `protobuf:"bytes,5,rep,name=asked,proto3" json:"asked,omitempty"`
+	Sighted          []*Sighting            `protobuf:"bytes,130,rep,name=sighted,proto3" json:"sighted,omitempty"` // Of the devices asked about, those that the control group may have yet to hear of.
 	Commits          uint64                 `protobuf:"varint,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	Deliveries       uint64                 `protobuf:"varint,7,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// From a commit's arrival here until its acknowledgment.
@@ -1727,6 +1728,13 @@ func (x *GatewayStats) GetBehind() []*ConnectedDevice {
 func (x *GatewayStats) GetAsked() []*ConnectedDevice {
 	if x != nil {
 		return x.Asked
+	}
+	return nil
+}
+
+func (x *GatewayStats) GetSighted() []*Sighting {
+	if x != nil {
+		return x.Sighted
 	}
 	return nil
 }
@@ -2258,12 +2266,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x13GatewayStatsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x18\n" +
 	"\adevices\x18\x02 \x03(\tR\adevices\x12\x1e\n" +
-	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\xe4\x03\n" +
+	"\vtime_one_in\x18\x03 \x01(\rR\ttimeOneIn\"\x90\x04\n" +
 	"\fGatewayStats\x12+\n" +
 	"\x11connected_devices\x18\x01 \x01(\rR\x10connectedDevices\x12%\n" +
 	"\x0ebehind_devices\x18\x02 \x01(\rR\rbehindDevices\x12.\n" +
 	"\x06behind\x18\x03 \x03(\v2\x16.vouch.ConnectedDeviceR\x06behind\x12,\n" +
-	"\x05asked\x18\x05 \x03(\v2\x16.vouch.ConnectedDeviceR\x05asked\x12\x18\n" +
+	"\x05asked\x18\x05 \x03(\v2\x16.vouch.ConnectedDeviceR\x05asked\x12*\n" +
+	"\asighted\x18\x82\x01 \x03(\v2\x0f.vouch.SightingR\asighted\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\x04R\acommits\x12\x1e\n" +
 	"\n" +
 	"deliveries\x18\a \x01(\x04R\n" +
@@ -2355,6 +2364,7 @@ var file_gateway_proto_goTypes = []any{
 	(*LockNews)(nil),            // 38: vouch.LockNews
 	(*Op)(nil),                  // 39: vouch.Op
 	(*Outcome)(nil),             // 40: vouch.Outcome
+	(*Sighting)(nil),            // 41: vouch.Sighting
 }
 var file_gateway_proto_depIdxs = []int32{
 	31, // 0: vouch.Welcome.grants:type_name -> vouch.Grant
@@ -2377,13 +2387,14 @@ var file_gateway_proto_depIdxs = []int32{
 	37, // 17: vouch.Carry.blocks:type_name -> vouch.Block
 	27, // 18: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
 	27, // 19: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	29, // 20: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 21: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	41, // 20: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	29, // 21: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 22: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

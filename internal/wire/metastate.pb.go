@@ -386,6 +386,7 @@ type FolderState struct {
 	Locks         *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
 	Brakes        *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
 	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                              // Those that a revision has followed, oldest first.
+	PeakNs        int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`            // As in the head's LogEntry.
 	HasTickets    bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"` // Until some device's has been voided, all are zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -477,6 +478,13 @@ func (x *FolderState) GetForks() []*Fork {
 	return nil
 }
 
+func (x *FolderState) GetPeakNs() int64 {
+	if x != nil {
+		return x.PeakNs
+	}
+	return 0
+}
+
 func (x *FolderState) GetHasTickets() bool {
 	if x != nil {
 		return x.HasTickets
@@ -537,6 +545,8 @@ type LogEntry struct {
 	Continues      bool                   `protobuf:"varint,4,opt,name=continues,proto3" json:"continues,omitempty"`                                  // The next entry belongs to the same commit.
 	Look           uint64                 `protobuf:"fixed64,14,opt,name=look,proto3" json:"look,omitempty"`                                          // The content's brake.Look.
 	Writer         string                 `protobuf:"bytes,15,opt,name=writer,proto3" json:"writer,omitempty"`                                        // Who wrote the content, if not the revision's device.
+	Job            uint64                 `protobuf:"fixed64,130,opt,name=job,proto3" json:"job,omitempty"`                                           // As in its op.
+	PeakNs         int64                  `protobuf:"varint,131,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`                        // The latest time of any earlier revision, if that is after its own: a clock has gone back.
 	VersionControl bool                   `protobuf:"varint,16,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // As in its op, from format 5.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -612,6 +622,20 @@ func (x *LogEntry) GetWriter() string {
 		return x.Writer
 	}
 	return ""
+}
+
+func (x *LogEntry) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *LogEntry) GetPeakNs() int64 {
+	if x != nil {
+		return x.PeakNs
+	}
+	return 0
 }
 
 func (x *LogEntry) GetVersionControl() bool {
@@ -922,6 +946,8 @@ type ControlCommand struct {
 	Answered      []string               `protobuf:"bytes,21,rep,name=answered,proto3" json:"answered,omitempty"` // With replicate: servers that are no longer awaited.
 	Reimpose      *Restrictions          `protobuf:"bytes,90,opt,name=reimpose,proto3" json:"reimpose,omitempty"`
 	Rollback      *Rollback              `protobuf:"bytes,91,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Held          *HeldFiles             `protobuf:"bytes,130,opt,name=held,proto3" json:"held,omitempty"`
+	Accept        *AcceptOrder           `protobuf:"bytes,131,opt,name=accept,proto3" json:"accept,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
 	Caller        *Subject               `protobuf:"bytes,61,opt,name=caller,proto3" json:"caller,omitempty"` // Set for an administrator's commands, and for changes of trust.
 	unknownFields protoimpl.UnknownFields
@@ -1066,6 +1092,20 @@ func (x *ControlCommand) GetReimpose() *Restrictions {
 func (x *ControlCommand) GetRollback() *Rollback {
 	if x != nil {
 		return x.Rollback
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetHeld() *HeldFiles {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetAccept() *AcceptOrder {
+	if x != nil {
+		return x.Accept
 	}
 	return nil
 }
@@ -1277,7 +1317,8 @@ var File_metastate_proto protoreflect.FileDescriptor
 
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
+	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1321,7 +1362,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"running_ns\x18\t \x01(\x03R\trunningNs\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12\x12\n" +
-	"\x04fork\x18[ \x01(\x04R\x04fork\"\xd8\x02\n" +
+	"\x04fork\x18[ \x01(\x04R\x04fork\"\xf2\x02\n" +
 	"\vFolderState\x12!\n" +
 	"\x04head\x18\x01 \x01(\v2\r.vouch.CursorR\x04head\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\x04R\x06period\x12'\n" +
@@ -1330,18 +1371,21 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05usage\x18( \x01(\v2\f.vouch.UsageR\x05usage\x12(\n" +
 	"\x05locks\x18< \x01(\v2\x12.vouch.FolderLocksR\x05locks\x12+\n" +
 	"\x06brakes\x18P \x01(\v2\x13.vouch.FolderBrakesR\x06brakes\x12!\n" +
-	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12\x1f\n" +
+	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12\x18\n" +
+	"\apeak_ns\x18\x82\x01 \x01(\x03R\x06peakNs\x12\x1f\n" +
 	"\vhas_tickets\x18Q \x01(\bR\n" +
 	"hasTickets\" \n" +
 	"\x06Ticket\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\"\xde\x01\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"\x8b\x02\n" +
 	"\bLogEntry\x12+\n" +
 	"\brevision\x18\x01 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x1c\n" +
 	"\tcontinues\x18\x04 \x01(\bR\tcontinues\x12\x12\n" +
 	"\x04look\x18\x0e \x01(\x06R\x04look\x12\x16\n" +
-	"\x06writer\x18\x0f \x01(\tR\x06writer\x12'\n" +
+	"\x06writer\x18\x0f \x01(\tR\x06writer\x12\x11\n" +
+	"\x03job\x18\x82\x01 \x01(\x06R\x03job\x12\x18\n" +
+	"\apeak_ns\x18\x83\x01 \x01(\x03R\x06peakNs\x12'\n" +
 	"\x0fversion_control\x18\x10 \x01(\bR\x0eversionControl\"\xa7\x02\n" +
 	"\bTreeNode\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1c\n" +
@@ -1368,7 +1412,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\xcb\x05\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\x9f\x06\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1386,7 +1430,9 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12\x1a\n" +
 	"\banswered\x18\x15 \x03(\tR\banswered\x12/\n" +
 	"\breimpose\x18Z \x01(\v2\x13.vouch.RestrictionsR\breimpose\x12+\n" +
-	"\brollback\x18[ \x01(\v2\x0f.vouch.RollbackR\brollback\x12(\n" +
+	"\brollback\x18[ \x01(\v2\x0f.vouch.RollbackR\brollback\x12%\n" +
+	"\x04held\x18\x82\x01 \x01(\v2\x10.vouch.HeldFilesR\x04held\x12+\n" +
+	"\x06accept\x18\x83\x01 \x01(\v2\x12.vouch.AcceptOrderR\x06accept\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
 	"\x06caller\x18= \x01(\v2\x0e.vouch.SubjectR\x06caller\"A\n" +
 	"\bRecovery\x12\x10\n" +
@@ -1450,9 +1496,11 @@ var file_metastate_proto_goTypes = []any{
 	(*Sightings)(nil),          // 31: vouch.Sightings
 	(*Restrictions)(nil),       // 32: vouch.Restrictions
 	(*Rollback)(nil),           // 33: vouch.Rollback
-	(*TrustChange)(nil),        // 34: vouch.TrustChange
-	(*Subject)(nil),            // 35: vouch.Subject
-	(*Totals)(nil),             // 36: vouch.Totals
+	(*HeldFiles)(nil),          // 34: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 35: vouch.AcceptOrder
+	(*TrustChange)(nil),        // 36: vouch.TrustChange
+	(*Subject)(nil),            // 37: vouch.Subject
+	(*Totals)(nil),             // 38: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1481,15 +1529,17 @@ var file_metastate_proto_depIdxs = []int32{
 	10, // 23: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
 	32, // 24: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
 	33, // 25: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	34, // 26: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	35, // 27: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	25, // 28: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	36, // 29: vouch.ControlState.totals:type_name -> vouch.Totals
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	34, // 26: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	35, // 27: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	36, // 28: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	37, // 29: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	25, // 30: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	38, // 31: vouch.ControlState.totals:type_name -> vouch.Totals
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1499,6 +1549,7 @@ func file_metastate_proto_init() {
 	}
 	file_model_proto_init()
 	file_brake_proto_init()
+	file_held_proto_init()
 	file_locks_proto_init()
 	file_control_proto_init()
 	file_shard_proto_init()

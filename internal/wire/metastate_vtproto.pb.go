@@ -157,6 +157,7 @@ func (m *FolderState) CloneVT() *FolderState {
 	r.Usage = m.Usage.CloneVT()
 	r.Locks = m.Locks.CloneVT()
 	r.Brakes = m.Brakes.CloneVT()
+	r.PeakNs = m.PeakNs
 	r.HasTickets = m.HasTickets
 	if rhs := m.Forks; rhs != nil {
 		tmpContainer := make([]*Fork, len(rhs))
@@ -204,6 +205,8 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Continues = m.Continues
 	r.Look = m.Look
 	r.Writer = m.Writer
+	r.Job = m.Job
+	r.PeakNs = m.PeakNs
 	r.VersionControl = m.VersionControl
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -317,6 +320,8 @@ func (m *ControlCommand) CloneVT() *ControlCommand {
 	r.Reign = m.Reign
 	r.Reimpose = m.Reimpose.CloneVT()
 	r.Rollback = m.Rollback.CloneVT()
+	r.Held = m.Held.CloneVT()
+	r.Accept = m.Accept.CloneVT()
 	r.Trust = m.Trust.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	if rhs := m.Answered; rhs != nil {
@@ -614,6 +619,9 @@ func (this *FolderState) EqualVT(that *FolderState) bool {
 			}
 		}
 	}
+	if this.PeakNs != that.PeakNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -668,6 +676,12 @@ func (this *LogEntry) EqualVT(that *LogEntry) bool {
 		return false
 	}
 	if this.VersionControl != that.VersionControl {
+		return false
+	}
+	if this.Job != that.Job {
+		return false
+	}
+	if this.PeakNs != that.PeakNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -855,6 +869,12 @@ func (this *ControlCommand) EqualVT(that *ControlCommand) bool {
 		return false
 	}
 	if !this.Rollback.EqualVT(that.Rollback) {
+		return false
+	}
+	if !this.Held.EqualVT(that.Held) {
+		return false
+	}
+	if !this.Accept.EqualVT(that.Accept) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1330,6 +1350,13 @@ func (m *FolderState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeakNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakNs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Forks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1492,6 +1519,21 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakNs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Job != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Job))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.VersionControl {
 		i--
@@ -1826,6 +1868,30 @@ func (m *ControlCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Accept != nil {
+		size, err := m.Accept.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Held != nil {
+		size, err := m.Held.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Rollback != nil {
 		size, err := m.Rollback.MarshalToSizedBufferVT(dAtA[:i])
@@ -2330,6 +2396,9 @@ func (m *FolderState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PeakNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2375,6 +2444,12 @@ func (m *LogEntry) SizeVT() (n int) {
 	}
 	if m.VersionControl {
 		n += 3
+	}
+	if m.Job != 0 {
+		n += 10
+	}
+	if m.PeakNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeakNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2555,6 +2630,14 @@ func (m *ControlCommand) SizeVT() (n int) {
 	}
 	if m.Rollback != nil {
 		l = m.Rollback.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Held != nil {
+		l = m.Held.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Accept != nil {
+		l = m.Accept.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3877,6 +3960,25 @@ func (m *FolderState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakNs", wireType)
+			}
+			m.PeakNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4154,6 +4256,35 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VersionControl = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
+			}
+			m.Job = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Job = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakNs", wireType)
+			}
+			m.PeakNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5412,6 +5543,78 @@ func (m *ControlCommand) UnmarshalVT(dAtA []byte) error {
 				m.Rollback = &Rollback{}
 			}
 			if err := m.Rollback.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Held == nil {
+				m.Held = &HeldFiles{}
+			}
+			if err := m.Held.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accept", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Accept == nil {
+				m.Accept = &AcceptOrder{}
+			}
+			if err := m.Accept.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7036,6 +7239,25 @@ func (m *FolderState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakNs", wireType)
+			}
+			m.PeakNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7317,6 +7539,35 @@ func (m *LogEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.VersionControl = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
+			}
+			m.Job = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Job = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakNs", wireType)
+			}
+			m.PeakNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeakNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8586,6 +8837,78 @@ func (m *ControlCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Rollback = &Rollback{}
 			}
 			if err := m.Rollback.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Held == nil {
+				m.Held = &HeldFiles{}
+			}
+			if err := m.Held.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accept", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Accept == nil {
+				m.Accept = &AcceptOrder{}
+			}
+			if err := m.Accept.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
