@@ -38,6 +38,11 @@ groups:
         for: 30m
         annotations:
           summary: "About {{ $value }} copies have not been restored."
+      - alert: VouchZoneShared
+        expr: max(vouch_problems{kind="one_zone_groups"}) > 0 or max(vouch_problems{kind="one_zone_blocks"}) > 0
+        for: 30m
+        annotations:
+          summary: "The loss of one zone could lose saves. See vouch admin cluster status."
       - alert: VouchReserveInUse
         expr: max(vouch_problems{kind="reserve_servers"}) > 0
         for: 2m

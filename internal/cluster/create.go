@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"vouch/internal/health"
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
 	"vouch/internal/node"
@@ -54,15 +55,27 @@ func Create(dir string, plan Plan) error {
 
 // founding checks a plan, and that it would replace nothing in dir.
 func (p Plan) founding(dir string) (*wire.ClusterMap, error) {
-	var servers []*wire.Server
 	for _, server := range p.Servers {
 		if err := server.check(filepath.Join(dir, server.Name)); err != nil {
 			return nil, err
 		}
+	}
+	founding, err := p.clusterMap()
+	return founding, cmp.Or(err, checkVacant(filepath.Join(dir, AdminName)))
+}
+
+func (p Plan) clusterMap() (*wire.ClusterMap, error) {
+	var servers []*wire.Server
+	for _, server := range p.Servers {
 		servers = append(servers, server.entry())
 	}
-	founding, err := control.Found(servers, cmp.Or(p.Shards, control.DefaultShards))
-	return founding, cmp.Or(err, checkVacant(filepath.Join(dir, AdminName)))
+	return control.Found(servers, cmp.Or(p.Shards, control.DefaultShards))
+}
+
+// Warnings says why the planned cluster would not outlast the loss of a zone.
+func (p Plan) Warnings() []string {
+	m, _ := p.clusterMap() // Create reports a bad plan.
+	return health.ZoneWarnings(m)
 }
 
 // write gives everyone a key, which it lists in founding, and a directory.

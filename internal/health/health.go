@@ -48,7 +48,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {
@@ -61,6 +61,8 @@ type Problem struct {
 // Report is the answer. Nothing is wrong only if it has no Problems.
 type Report struct {
 	Problems []Problem `json:"findings"`
+	// Warnings say what the cluster is too small to outlast.
+	Warnings []string `json:"warnings"`
 	// Doubts say what cannot be known until an upgrade is finished.
 	Doubts  []string        `json:"doubts"`
 	Counts  map[Kind]Figure `json:"counts"`
@@ -74,13 +76,14 @@ type Report struct {
 
 // Judge makes the report.
 func Judge(f Facts) Report {
-	r := Report{Problems: []Problem{}, Doubts: []string{}, Counts: map[Kind]Figure{Unanswered: Exactly(0)}}
+	r := Report{Problems: []Problem{}, Warnings: []string{}, Doubts: []string{}, Counts: map[Kind]Figure{Unanswered: Exactly(0)}}
 	if f.Fleet == nil {
 		r.unanswered("the control group does not answer, so devices' alarms are unknown: %s", Cause(f.FleetErr))
 	}
 	r.judgeServers(f)
 	r.judgeGroups(f)
 	r.judgeBlocks(f)
+	r.judgeZones(f)
 	r.judgeRoom(f)
 	r.judgeBrakes(f)
 	r.judgeAlarms(f)

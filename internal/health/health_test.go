@@ -125,7 +125,7 @@ func TestJudge(t *testing.T) {
 		},
 		"nothing answers": {func(f *Facts) { *f = Facts{FleetErr: errDown} }, counts{
 			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", ThinGroups: "unknown", BlockServersLacking: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
-			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown",
+			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown", OneZoneGroups: "unknown", OneZoneBlocks: "unknown",
 			Rollbacks: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
 		}, []string{"connection refused"}, 0},
 		"a device of an older build": {func(f *Facts) { f.Answers[gateway].Gateway.LagKnownDevices = 1 }, counts{Behind: "unknown"}, nil, 1},

@@ -35,25 +35,29 @@ func (r Room) name(folder uint64) string {
 	return fmt.Sprintf("id/%x", folder) // No name has a slash.
 }
 
-// Stopped lists the folders that some block server's reserve turns away, and which too few others take.
-func Stopped(answers []Answer) (folders []uint64) {
-	takers, refusals := 0, map[uint64]int{}
+// takers lists the active block servers that answered, have room and are willing.
+func takers(answers []Answer, willing func(*wire.BlockStatusReply) bool) (servers []*wire.Server) {
 	for _, a := range answers {
-		if a.Block == nil || a.Block.Full || a.Server.State == wire.Server_DRAINING {
-			continue
-		}
-		takers++
-		for _, folder := range a.Block.StoppedFolders {
-			refusals[folder]++
+		if a.Block != nil && !a.Block.Full && a.Server.State == wire.Server_ACTIVE && willing(a.Block) {
+			servers = append(servers, a.Server)
 		}
 	}
-	for folder, refused := range refusals {
-		if takers-refused < placement.Quorum {
-			folders = append(folders, folder)
+	return servers
+}
+
+// Stopped lists the folders that some block server's reserve turns away, and which too few others take.
+func Stopped(answers []Answer) (folders []uint64) {
+	var cluster wire.ClusterMap
+	for _, a := range answers {
+		if cluster.Servers = append(cluster.Servers, a.Server); !a.Block.GetFull() && a.Server.State == wire.Server_ACTIVE {
+			folders = append(folders, a.Block.GetStoppedFolders()...)
 		}
 	}
 	slices.Sort(folders)
-	return folders
+	layout := placement.New(&cluster)
+	return slices.DeleteFunc(slices.Compact(folders), func(folder uint64) bool {
+		return layout.Safe(takers(answers, func(status *wire.BlockStatusReply) bool { return !slices.Contains(status.StoppedFolders, folder) }))
+	})
 }
 
 // Refused lists the folders that have a save which does not fit their quota.

@@ -147,6 +147,10 @@ func (r *Report) judgeBlocks(f Facts) {
 		r.add(LostBlocks, "", "blocks with no good copy on any server that answers: %v", lost)
 	}
 	if r.Counts[MissingCopies] = missing; missing.N > 0 {
-		r.add(MissingCopies, "", "copies of blocks still to be restored: about %d", missing.N)
+		message := fmt.Sprint("copies of blocks still to be restored: about ", missing.N)
+		if cramped := sum(f, "block", func(a Answer) Figure { return Figure{N: a.Block.GetCopiesWithoutRoom()} }); cramped.N > 0 {
+			message += fmt.Sprintf(". Repair makes only second copies, since about %d third ones do not fit outside the servers' reserves: add room, or bring servers back", cramped.N)
+		}
+		r.add(MissingCopies, "", "%s", message)
 	}
 }

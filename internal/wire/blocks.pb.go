@@ -31,7 +31,7 @@ const (
 	CopyState_ABSENT  CopyState = 0
 	CopyState_GOOD    CopyState = 1
 	CopyState_BAD     CopyState = 2
-	CopyState_NO_ROOM CopyState = 3 // Not stored: its folder has had its share of the server's reserve.
+	CopyState_NO_ROOM CopyState = 3 // Not stored: its folder has had its share of the server's reserve, or it is a spare copy.
 )
 
 // Enum value maps for CopyState.
@@ -364,8 +364,9 @@ type ProbeRequest struct {
 	Keys          []byte                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
 	Stamps        []uint64               `protobuf:"varint,2,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // None, or one for each key.
 	Depth         ProbeRequest_Depth     `protobuf:"varint,3,opt,name=depth,proto3,enum=vouch.ProbeRequest_Depth" json:"depth,omitempty"`
-	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"`   // Each copy's grace starts again.
-	Spare         bool                   `protobuf:"varint,11,opt,name=spare,proto3" json:"spare,omitempty"` // In a fetch: each block has two copies that stay, so the reserve may turn it away.
+	Keep          bool                   `protobuf:"varint,10,opt,name=keep,proto3" json:"keep,omitempty"`                   // Each copy's grace starts again.
+	Spare         bool                   `protobuf:"varint,11,opt,name=spare,proto3" json:"spare,omitempty"`                 // In a fetch: each block is safe without this copy, so it gets none of the reserve.
+	WaitNs        int64                  `protobuf:"varint,12,opt,name=wait_ns,json=waitNs,proto3" json:"wait_ns,omitempty"` // In a fetch: how long to wait for the limit on repair's bandwidth. Zero is as long as it takes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +436,13 @@ func (x *ProbeRequest) GetSpare() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetWaitNs() int64 {
+	if x != nil {
+		return x.WaitNs
+	}
+	return 0
+}
+
 type ProbeReply struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	States          []CopyState            `protobuf:"varint,1,rep,packed,name=states,proto3,enum=vouch.CopyState" json:"states,omitempty"`
@@ -442,6 +450,7 @@ type ProbeReply struct {
 	MapVersion      uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`                // The server will drop no copy under an older map.
 	TakesCompressed bool                   `protobuf:"varint,4,opt,name=takes_compressed,json=takesCompressed,proto3" json:"takes_compressed,omitempty"` // In the answer to a store.
 	Problem         string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`                                         // In the answer to a question about no block: why it cannot store any.
+	Unreached       uint32                 `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`                                    // In the answer to a fetch: so many of the last keys were not begun within wait_ns.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -509,6 +518,13 @@ func (x *ProbeReply) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *ProbeReply) GetUnreached() uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return 0
 }
 
 // StoreMark is a point in one server's life. A disk that no longer reaches it
@@ -953,13 +969,16 @@ type BlockStatusReply struct {
 	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
 	Settled     bool                   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"` // No repair or rebalancing is outstanding here.
 	// Estimates of this server's share, to be summed over the servers.
-	MissingCopies  uint64   `protobuf:"varint,11,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"` // Copies that repair has yet to make.
-	LostBlocks     uint64   `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
-	InReserve      bool     `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
-	StoppedFolders []uint64 `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"` // Those that have had their share of the reserve.
-	Problem        string   `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                             // Why its disk takes no writes.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	MissingCopies     uint64   `protobuf:"varint,11,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"` // Copies that repair has yet to make.
+	LostBlocks        uint64   `protobuf:"varint,12,opt,name=lost_blocks,json=lostBlocks,proto3" json:"lost_blocks,omitempty"`          // Blocks with no good copy on any server that answers.
+	InReserve         bool     `protobuf:"varint,13,opt,name=in_reserve,json=inReserve,proto3" json:"in_reserve,omitempty"`
+	StoppedFolders    []uint64 `protobuf:"varint,14,rep,packed,name=stopped_folders,json=stoppedFolders,proto3" json:"stopped_folders,omitempty"`     // Those that have had their share of the reserve.
+	Problem           string   `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`                                                 // Why its disk takes no writes.
+	KnowsZones        bool     `protobuf:"varint,16,opt,name=knows_zones,json=knowsZones,proto3" json:"knows_zones,omitempty"`                        // It gives these shares too:
+	OneZoneBlocks     uint64   `protobuf:"varint,17,opt,name=one_zone_blocks,json=oneZoneBlocks,proto3" json:"one_zone_blocks,omitempty"`             // Blocks with several copies, all in one zone of three or more.
+	CopiesWithoutRoom uint64   `protobuf:"varint,18,opt,name=copies_without_room,json=copiesWithoutRoom,proto3" json:"copies_without_room,omitempty"` // Those of missing_copies that would fit only in a reserve.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BlockStatusReply) Reset() {
@@ -1095,6 +1114,27 @@ func (x *BlockStatusReply) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *BlockStatusReply) GetKnowsZones() bool {
+	if x != nil {
+		return x.KnowsZones
+	}
+	return false
+}
+
+func (x *BlockStatusReply) GetOneZoneBlocks() uint64 {
+	if x != nil {
+		return x.OneZoneBlocks
+	}
+	return 0
+}
+
+func (x *BlockStatusReply) GetCopiesWithoutRoom() uint64 {
+	if x != nil {
+		return x.CopiesWithoutRoom
+	}
+	return 0
 }
 
 // RepairState is what a block server remembers of its repair work.
@@ -1234,20 +1274,21 @@ const file_blocks_proto_rawDesc = "" +
 	"\x05large\x18\x02 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x03 \x01(\bR\n" +
-	"compressed\"\xc1\x01\n" +
+	"compressed\"\xda\x01\n" +
 	"\fProbeRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\x12\x16\n" +
 	"\x06stamps\x18\x02 \x03(\x04R\x06stamps\x12/\n" +
 	"\x05depth\x18\x03 \x01(\x0e2\x19.vouch.ProbeRequest.DepthR\x05depth\x12\x12\n" +
 	"\x04keep\x18\n" +
 	" \x01(\bR\x04keep\x12\x14\n" +
-	"\x05spare\x18\v \x01(\bR\x05spare\"*\n" +
+	"\x05spare\x18\v \x01(\bR\x05spare\x12\x17\n" +
+	"\await_ns\x18\f \x01(\x03R\x06waitNs\"*\n" +
 	"\x05Depth\x12\t\n" +
 	"\x05INDEX\x10\x00\x12\n" +
 	"\n" +
 	"\x06REREAD\x10\x01\x12\n" +
 	"\n" +
-	"\x06MEDIUM\x10\x02\"\xc2\x01\n" +
+	"\x06MEDIUM\x10\x02\"\xe0\x01\n" +
 	"\n" +
 	"ProbeReply\x12(\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x10.vouch.CopyStateR\x06states\x12$\n" +
@@ -1255,7 +1296,8 @@ const file_blocks_proto_rawDesc = "" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12)\n" +
 	"\x10takes_compressed\x18\x04 \x01(\bR\x0ftakesCompressed\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\tR\aproblem\"K\n" +
+	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1c\n" +
+	"\tunreached\x18\x06 \x01(\rR\tunreached\"K\n" +
 	"\tStoreMark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05small\x18\x02 \x01(\x04R\x05small\x12\x14\n" +
@@ -1281,7 +1323,7 @@ const file_blocks_proto_rawDesc = "" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
-	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xe3\x03\n" +
+	"\x04seen\x18\x03 \x01(\v2\x10.vouch.StoreMarkR\x04seen\"\xdc\x04\n" +
 	"\x10BlockStatusReply\x12$\n" +
 	"\x04mark\x18\x01 \x01(\v2\x10.vouch.StoreMarkR\x04mark\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x1f\n" +
@@ -1304,7 +1346,11 @@ const file_blocks_proto_rawDesc = "" +
 	"\n" +
 	"in_reserve\x18\r \x01(\bR\tinReserve\x12'\n" +
 	"\x0fstopped_folders\x18\x0e \x03(\x04R\x0estoppedFolders\x12\x18\n" +
-	"\aproblem\x18\x0f \x01(\tR\aproblem\"\xaa\x01\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x1f\n" +
+	"\vknows_zones\x18\x10 \x01(\bR\n" +
+	"knowsZones\x12&\n" +
+	"\x0fone_zone_blocks\x18\x11 \x01(\x04R\roneZoneBlocks\x12.\n" +
+	"\x13copies_without_room\x18\x12 \x01(\x04R\x11copiesWithoutRoom\"\xaa\x01\n" +
 	"\vRepairState\x12-\n" +
 	"\x05peers\x18\x01 \x03(\v2\x17.vouch.RepairState.PeerR\x05peers\x12\x10\n" +
 	"\x03map\x18\x02 \x01(\fR\x03map\x12\x18\n" +

@@ -126,6 +126,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 	r.Depth = m.Depth
 	r.Keep = m.Keep
 	r.Spare = m.Spare
+	r.WaitNs = m.WaitNs
 	if rhs := m.Keys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -156,6 +157,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.MapVersion = m.MapVersion
 	r.TakesCompressed = m.TakesCompressed
 	r.Problem = m.Problem
+	r.Unreached = m.Unreached
 	if rhs := m.States; rhs != nil {
 		tmpContainer := make([]CopyState, len(rhs))
 		copy(tmpContainer, rhs)
@@ -348,6 +350,9 @@ func (m *BlockStatusReply) CloneVT() *BlockStatusReply {
 	r.LostBlocks = m.LostBlocks
 	r.InReserve = m.InReserve
 	r.Problem = m.Problem
+	r.KnowsZones = m.KnowsZones
+	r.OneZoneBlocks = m.OneZoneBlocks
+	r.CopiesWithoutRoom = m.CopiesWithoutRoom
 	if rhs := m.StoppedFolders; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -553,6 +558,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 	if this.Spare != that.Spare {
 		return false
 	}
+	if this.WaitNs != that.WaitNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -588,6 +596,9 @@ func (this *ProbeReply) EqualVT(that *ProbeReply) bool {
 		return false
 	}
 	if this.Problem != that.Problem {
+		return false
+	}
+	if this.Unreached != that.Unreached {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -834,6 +845,15 @@ func (this *BlockStatusReply) EqualVT(that *BlockStatusReply) bool {
 		}
 	}
 	if this.Problem != that.Problem {
+		return false
+	}
+	if this.KnowsZones != that.KnowsZones {
+		return false
+	}
+	if this.OneZoneBlocks != that.OneZoneBlocks {
+		return false
+	}
+	if this.CopiesWithoutRoom != that.CopiesWithoutRoom {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1164,6 +1184,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Spare {
 		i--
 		if m.Spare {
@@ -1248,6 +1273,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unreached != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unreached))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
@@ -1709,6 +1739,32 @@ func (m *BlockStatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiesWithoutRoom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesWithoutRoom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.OneZoneBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OneZoneBlocks))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.KnowsZones {
+		i--
+		if m.KnowsZones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Problem) > 0 {
 		i -= len(m.Problem)
 		copy(dAtA[i:], m.Problem)
@@ -2049,6 +2105,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	if m.Spare {
 		n += 2
 	}
+	if m.WaitNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2079,6 +2138,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	l = len(m.Problem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unreached != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unreached))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,6 +2339,15 @@ func (m *BlockStatusReply) SizeVT() (n int) {
 	l = len(m.Problem)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KnowsZones {
+		n += 3
+	}
+	if m.OneZoneBlocks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OneZoneBlocks))
+	}
+	if m.CopiesWithoutRoom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiesWithoutRoom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3015,6 +3086,25 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spare = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitNs", wireType)
+			}
+			m.WaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3242,6 +3332,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+			m.Unreached = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreached |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4476,6 +4585,64 @@ func (m *BlockStatusReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Problem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsZones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsZones = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneZoneBlocks", wireType)
+			}
+			m.OneZoneBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OneZoneBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesWithoutRoom", wireType)
+			}
+			m.CopiesWithoutRoom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesWithoutRoom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5446,6 +5613,25 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spare = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitNs", wireType)
+			}
+			m.WaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5677,6 +5863,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Problem = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+			m.Unreached = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreached |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6910,6 +7115,64 @@ func (m *BlockStatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Problem = stringValue
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsZones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsZones = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneZoneBlocks", wireType)
+			}
+			m.OneZoneBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OneZoneBlocks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesWithoutRoom", wireType)
+			}
+			m.CopiesWithoutRoom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiesWithoutRoom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,24 +45,27 @@ func (p Partition) First() (hash wire.Hash) {
 // Layout is the placement under one cluster map. It is safe for concurrent
 // use, and what it returns must not be modified.
 type Layout struct {
-	Map     *wire.ClusterMap
-	Servers []*wire.Server // The block servers, draining ones included.
-	active  int
-	orders  [Partitions]atomic.Pointer[[]*wire.Server]
+	Map                *wire.ClusterMap
+	Servers            []*wire.Server // The block servers, draining ones included.
+	active             int
+	zones, activeZones int
+	orders             [Partitions]atomic.Pointer[[]*wire.Server]
 }
 
 // New lays blocks out over a map's block servers. A nil map has none.
 func New(cluster *wire.ClusterMap) *Layout {
 	l := &Layout{Map: cluster}
+	var active []*wire.Server
 	for _, server := range cluster.GetServers() {
 		if server.Role != "block" {
 			continue
 		}
 		l.Servers = append(l.Servers, server)
 		if server.State == wire.Server_ACTIVE {
-			l.active++
+			active = append(active, server)
 		}
 	}
+	l.active, l.zones, l.activeZones = len(active), CountZones(l.Servers), CountZones(active)
 	return l
 }
 
@@ -96,7 +99,7 @@ func (l *Layout) WritableWhile(p Partition, usable func(*wire.Server) bool) []*w
 	}
 	var holders, preferred, rest []*wire.Server
 	for i, server := range order {
-		crowded := server.Zone != "" && slices.ContainsFunc(holders, func(s *wire.Server) bool { return s.Zone == server.Zone })
+		crowded := slices.ContainsFunc(holders, func(s *wire.Server) bool { return ZoneOf(s) == ZoneOf(server) })
 		if i >= len(homes) && crowded {
 			rest = append(rest, server)
 		} else if preferred = append(preferred, server); usable(server) {
@@ -125,13 +128,11 @@ func rank(servers []*wire.Server, p Partition) []*wire.Server {
 		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.round, b.round), cmp.Compare(a.score, b.score))
 	}
 	slices.SortFunc(ranking, byMerit)
-	taken := map[string]int{}
+	taken := map[Zone]int{}
 	for i := range ranking {
-		// A server that names no zone is a zone of its own.
-		if zone := ranking[i].Zone; zone != "" {
-			ranking[i].round = taken[zone]
-			taken[zone]++
-		}
+		zone := ZoneOf(ranking[i].Server)
+		ranking[i].round = taken[zone]
+		taken[zone]++
 	}
 	slices.SortFunc(ranking, byMerit)
 	order := make([]*wire.Server, len(ranking))

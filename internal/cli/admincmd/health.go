@@ -39,6 +39,9 @@ func printReport(cmd *cobra.Command, r health.Report) error {
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nDevices: %v enrolled, %v connected, %v behind, %v sick, %v with lost work, %v with a mass change, %v braked, %v frozen\n",
 		r.Devices.Enrolled, r.Devices.Connected, r.Counts[health.Behind], r.Counts[health.Sick], r.Counts[health.LostSaves], r.Counts[health.MassChanges],
 		r.Counts[health.Braked], r.Counts[health.Frozen])
+	for _, warning := range r.Warnings {
+		cmd.PrintErrln("Warning:", warning)
+	}
 	for _, doubt := range r.Doubts {
 		cmd.PrintErrln("Note:", doubt)
 	}

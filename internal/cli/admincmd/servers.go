@@ -34,6 +34,9 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			cmd.PrintErrf("Wrote %d server directories and %q in %s.\n", len(plan.Servers), cluster.AdminName, args[1])
+			for _, warning := range plan.Warnings() {
+				cmd.PrintErrln("Warning:", warning)
+			}
 			return nil
 		},
 	}

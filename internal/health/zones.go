@@ -1,0 +1,72 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/wire"
+)
+
+// The kinds of problem with zones. Only a cluster of three or more has them.
+const (
+	OneZoneGroups Kind = "one_zone_groups" // With a majority in one zone.
+	OneZoneBlocks Kind = "one_zone_blocks"
+)
+
+// ZoneWarnings says why a cluster would not outlast the loss of one of the zones that it names.
+func ZoneWarnings(m *wire.ClusterMap) []string {
+	_, warnings := huddledGroups(m)
+	layout := placement.New(m)
+	if zones := placement.CountZones(layout.Servers); !layout.Zoned() && zones < len(layout.Servers) {
+		warnings = append(warnings, fmt.Sprintf("zones that have block servers: %d. With fewer than %d, every copy of a save can be in one", zones, placement.ZonesToOutlast))
+	}
+	return warnings
+}
+
+// huddledGroups counts the groups that have two of their servers in one zone, and describes each such zone.
+func huddledGroups(m *wire.ClusterMap) (count uint64, messages []string) {
+	groups, servers := map[string][]uint32{}, map[string][]string{}
+	for _, group := range m.GetGroups() {
+		members := map[string][]string{}
+		for _, name := range group.Servers {
+			zone := m.Server(name).GetZone()
+			members[zone] = append(members[zone], name)
+		}
+		for zone, names := range members {
+			if zone != "" && len(names) > 1 {
+				count++
+				groups[zone], servers[zone] = append(groups[zone], group.Id), append(servers[zone], names...)
+			}
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(groups)) {
+		slices.Sort(servers[zone])
+		messages = append(messages, fmt.Sprintf("metadata servers %s share zone %q, so its loss would stop groups %s and could lose their saves: put metadata servers in %d zones",
+			strings.Join(slices.Compact(servers[zone]), ", "), zone, ranges(groups[zone]), placement.ZonesToOutlast))
+	}
+	return count, messages
+}
+
+func (r *Report) judgeZones(f Facts) {
+	layout := placement.New(f.Map)
+	if !layout.Zoned() {
+		r.Counts[OneZoneGroups], r.Counts[OneZoneBlocks] = Figure{Exact: f.Map != nil}, Figure{Exact: f.Map != nil}
+		r.Warnings = append(r.Warnings, ZoneWarnings(f.Map)...)
+		return
+	}
+	groups, messages := huddledGroups(f.Map)
+	r.Counts[OneZoneGroups] = Exactly(groups)
+	for _, message := range messages {
+		r.add(OneZoneGroups, "", "%s", message)
+	}
+	blocks := sum(f, "block", func(a Answer) Figure { return Figure{a.Block.GetOneZoneBlocks(), a.Block.GetKnowsZones()} })
+	if r.Counts[OneZoneBlocks] = blocks; blocks.N > 0 {
+		r.add(OneZoneBlocks, "", "blocks whose copies all share one zone, until a server in another can take them: about %d", blocks.N)
+	}
+	if writable := takers(f.Answers, func(status *wire.BlockStatusReply) bool { return status.Problem == "" }); layout.Huddled(writable) && r.Counts[FailingServers].N > 0 {
+		r.add(FailingServers, "", "only zone %q has block servers that take new content, and a save needs two zones", writable[0].Zone)
+	}
+}
