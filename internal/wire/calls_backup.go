@@ -21,5 +21,13 @@ var (
 	MetaReimpose       = rpc.NewCall[SignedRestrictions, Empty](331, "meta.reimpose", identity.Gateway).Bulk()
 )
 
+// The calls by which administrators copy the log of decisions out, and repeat what the cluster has lost of it.
+var (
+	MetaDecisions = rpc.NewCall[DecisionsRequest, Decisions](340, "meta.decisions", identity.Admin).Bulk()
+	MetaKeeping   = rpc.NewCall[Keeping, Keeping](341, "meta.keeping", identity.Admin)
+	MetaOrder     = rpc.NewCall[Order, Empty](342, "meta.order", identity.Admin)
+	MetaRestrict  = rpc.NewCall[Restrictions, Restrictions](343, "meta.restrict", identity.Admin).Bulk()
+)
+
 // GatewayTwin finds a copy of a state directory that runs beside the original.
 var GatewayTwin = rpc.NewCall[TwinRequest, TwinReply](332, "twin", identity.Gateway)

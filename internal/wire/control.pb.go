@@ -2786,8 +2786,9 @@ type Alarms struct {
 	FrozenCount   uint64                 `protobuf:"varint,80,opt,name=frozen_count,json=frozenCount,proto3" json:"frozen_count,omitempty"`
 	Frozen        []string               `protobuf:"bytes,81,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	Rollback      *Rollback              `protobuf:"bytes,82,opt,name=rollback,proto3" json:"rollback,omitempty"`
-	Holding       *uint64                `protobuf:"varint,130,opt,name=holding,proto3,oneof" json:"holding,omitempty"` // Devices that hold files. Unset until every metadata server can store those.
-	Held          []*HeldFiles           `protobuf:"bytes,131,rep,name=held,proto3" json:"held,omitempty"`              // Longest first, each with its first file.
+	UnkeptSinceNs int64                  `protobuf:"varint,150,opt,name=unkept_since_ns,json=unkeptSinceNs,proto3" json:"unkept_since_ns,omitempty"` // The time of the first decision that is overdue beside the backups, if any.
+	Holding       *uint64                `protobuf:"varint,130,opt,name=holding,proto3,oneof" json:"holding,omitempty"`                              // Devices that hold files. Unset until every metadata server can store those.
+	Held          []*HeldFiles           `protobuf:"bytes,131,rep,name=held,proto3" json:"held,omitempty"`                                           // Longest first, each with its first file.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2878,6 +2879,13 @@ func (x *Alarms) GetRollback() *Rollback {
 	return nil
 }
 
+func (x *Alarms) GetUnkeptSinceNs() int64 {
+	if x != nil {
+		return x.UnkeptSinceNs
+	}
+	return 0
+}
+
 func (x *Alarms) GetHolding() uint64 {
 	if x != nil && x.Holding != nil {
 		return *x.Holding
@@ -2899,6 +2907,7 @@ type Rollback struct {
 	LostNs        int64                  `protobuf:"varint,2,opt,name=lost_ns,json=lostNs,proto3" json:"lost_ns,omitempty"` // When the servers still had what it knows of.
 	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // When it told.
 	Cleared       bool                   `protobuf:"varint,4,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	ByServer      bool                   `protobuf:"varint,150,opt,name=by_server,json=byServer,proto3" json:"by_server,omitempty"` // The name is that of a metadata server, which found out by itself. It cannot say when the loss began.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2957,6 +2966,13 @@ func (x *Rollback) GetTimeNs() int64 {
 func (x *Rollback) GetCleared() bool {
 	if x != nil {
 		return x.Cleared
+	}
+	return false
+}
+
+func (x *Rollback) GetByServer() bool {
+	if x != nil {
+		return x.ByServer
 	}
 	return false
 }
@@ -3658,7 +3674,7 @@ const file_control_proto_rawDesc = "" +
 	"\brepaired\x18\x03 \x01(\x04R\brepaired\x12 \n" +
 	"\flast_time_ns\x18\x04 \x01(\x03R\n" +
 	"lastTimeNs\x12\x12\n" +
-	"\x04sick\x18\x05 \x01(\bR\x04sick\"\xee\x02\n" +
+	"\x04sick\x18\x05 \x01(\bR\x04sick\"\x97\x03\n" +
 	"\x06Alarms\x12\x16\n" +
 	"\x06losing\x18\x01 \x01(\x04R\x06losing\x12'\n" +
 	"\x04lost\x18\x02 \x03(\v2\x13.vouch.DeviceHealthR\x04lost\x12\x1a\n" +
@@ -3667,16 +3683,18 @@ const file_control_proto_rawDesc = "" +
 	"\x06stored\x18\x05 \x01(\bR\x06stored\x12!\n" +
 	"\ffrozen_count\x18P \x01(\x04R\vfrozenCount\x12\x16\n" +
 	"\x06frozen\x18Q \x03(\tR\x06frozen\x12+\n" +
-	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\x12\x1e\n" +
+	"\brollback\x18R \x01(\v2\x0f.vouch.RollbackR\brollback\x12'\n" +
+	"\x0funkept_since_ns\x18\x96\x01 \x01(\x03R\runkeptSinceNs\x12\x1e\n" +
 	"\aholding\x18\x82\x01 \x01(\x04H\x00R\aholding\x88\x01\x01\x12%\n" +
 	"\x04held\x18\x83\x01 \x03(\v2\x10.vouch.HeldFilesR\x04heldB\n" +
 	"\n" +
-	"\b_holding\"n\n" +
+	"\b_holding\"\x8c\x01\n" +
 	"\bRollback\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12\x17\n" +
 	"\alost_ns\x18\x02 \x01(\x03R\x06lostNs\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x18\n" +
-	"\acleared\x18\x04 \x01(\bR\acleared\"\x87\x01\n" +
+	"\acleared\x18\x04 \x01(\bR\acleared\x12\x1c\n" +
+	"\tby_server\x18\x96\x01 \x01(\bR\bbyServer\"\x87\x01\n" +
 	"\n" +
 	"MassChange\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12)\n" +

@@ -1024,6 +1024,7 @@ func (m *Alarms) CloneVT() *Alarms {
 	r.Stored = m.Stored
 	r.FrozenCount = m.FrozenCount
 	r.Rollback = m.Rollback.CloneVT()
+	r.UnkeptSinceNs = m.UnkeptSinceNs
 	if rhs := m.Lost; rhs != nil {
 		tmpContainer := make([]*DeviceHealth, len(rhs))
 		for k, v := range rhs {
@@ -1074,6 +1075,7 @@ func (m *Rollback) CloneVT() *Rollback {
 	r.LostNs = m.LostNs
 	r.TimeNs = m.TimeNs
 	r.Cleared = m.Cleared
+	r.ByServer = m.ByServer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2695,6 +2697,9 @@ func (this *Alarms) EqualVT(that *Alarms) bool {
 			}
 		}
 	}
+	if this.UnkeptSinceNs != that.UnkeptSinceNs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2721,6 +2726,9 @@ func (this *Rollback) EqualVT(that *Rollback) bool {
 		return false
 	}
 	if this.Cleared != that.Cleared {
+		return false
+	}
+	if this.ByServer != that.ByServer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5434,6 +5442,13 @@ func (m *Alarms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnkeptSinceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnkeptSinceNs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Held) > 0 {
 		for iNdEx := len(m.Held) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Held[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5561,6 +5576,18 @@ func (m *Rollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByServer {
+		i--
+		if m.ByServer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Cleared {
 		i--
@@ -7024,6 +7051,9 @@ func (m *Alarms) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.UnkeptSinceNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnkeptSinceNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7046,6 +7076,9 @@ func (m *Rollback) SizeVT() (n int) {
 	}
 	if m.Cleared {
 		n += 2
+	}
+	if m.ByServer {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13635,6 +13668,25 @@ func (m *Alarms) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnkeptSinceNs", wireType)
+			}
+			m.UnkeptSinceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnkeptSinceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13776,6 +13828,26 @@ func (m *Rollback) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByServer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByServer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21373,6 +21445,25 @@ func (m *Alarms) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnkeptSinceNs", wireType)
+			}
+			m.UnkeptSinceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnkeptSinceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21518,6 +21609,26 @@ func (m *Rollback) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cleared = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByServer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByServer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -428,7 +428,8 @@ type RewindRequest struct {
 	ToTimeNs      int64                  `protobuf:"varint,3,opt,name=to_time_ns,json=toTimeNs,proto3" json:"to_time_ns,omitempty"` // Zero: the moment before path was deleted.
 	Device        string                 `protobuf:"bytes,4,opt,name=device,proto3" json:"device,omitempty"`                        // If set, undo only what this device did.
 	Page          []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
-	Asker         string                 `protobuf:"bytes,60,opt,name=asker,proto3" json:"asker,omitempty"` // The device that will commit the plan. Files that others have locked are left.
+	Asker         string                 `protobuf:"bytes,60,opt,name=asker,proto3" json:"asker,omitempty"`       // The device that will commit the plan. Files that others have locked are left.
+	Through       uint64                 `protobuf:"varint,150,opt,name=through,proto3" json:"through,omitempty"` // If set, later revisions stay, unless an administrator's repeated order made them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *RewindRequest) GetAsker() string {
 		return x.Asker
 	}
 	return ""
+}
+
+func (x *RewindRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 type RewindReply struct {
@@ -800,7 +808,7 @@ const file_folder_proto_rawDesc = "" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x9b\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xb6\x01\n" +
 	"\rRewindRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1c\n" +
@@ -808,7 +816,8 @@ const file_folder_proto_rawDesc = "" +
 	"to_time_ns\x18\x03 \x01(\x03R\btoTimeNs\x12\x16\n" +
 	"\x06device\x18\x04 \x01(\tR\x06device\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
-	"\x05asker\x18< \x01(\tR\x05asker\"t\n" +
+	"\x05asker\x18< \x01(\tR\x05asker\x12\x19\n" +
+	"\athrough\x18\x96\x01 \x01(\x04R\athrough\"t\n" +
 	"\vRewindReply\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.vouch.RewindStepR\x05steps\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1f\n" +

@@ -214,6 +214,7 @@ func (m *RewindRequest) CloneVT() *RewindRequest {
 	r.ToTimeNs = m.ToTimeNs
 	r.Device = m.Device
 	r.Asker = m.Asker
+	r.Through = m.Through
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -624,6 +625,9 @@ func (this *RewindRequest) EqualVT(that *RewindRequest) bool {
 		return false
 	}
 	if this.Asker != that.Asker {
+		return false
+	}
+	if this.Through != that.Through {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1234,6 +1238,13 @@ func (m *RewindRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Through != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Asker) > 0 {
 		i -= len(m.Asker)
 		copy(dAtA[i:], m.Asker)
@@ -1718,6 +1729,9 @@ func (m *RewindRequest) SizeVT() (n int) {
 	l = len(m.Asker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Through != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3091,6 +3105,25 @@ func (m *RewindRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Asker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Through", wireType)
+			}
+			m.Through = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Through |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4992,6 +5025,25 @@ func (m *RewindRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Asker = stringValue
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Through", wireType)
+			}
+			m.Through = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Through |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -592,6 +592,7 @@ type CommitRequest struct {
 	Uploaded []uint32 `protobuf:"varint,8,rep,packed,name=uploaded,proto3" json:"uploaded,omitempty"`
 	// The last that a reply gave, or zero. A refusal for now voids it, so no copy that is still on its way is taken later.
 	Ticket        *uint64          `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
+	Cursor        *Cursor          `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                                                                                                   // The device's, if it has one. Servers whose log lacks it refuse the commit, as after a restore.
 	BrakeUsed     map[uint64]int64 `protobuf:"bytes,40,rep,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // What replies said of other folders, which other gateways may serve, less what has drained since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -695,6 +696,13 @@ func (x *CommitRequest) GetTicket() uint64 {
 		return *x.Ticket
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetBrakeUsed() map[uint64]int64 {
@@ -2174,7 +2182,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12#\n" +
 	"\x05after\x18\x05 \x01(\v2\r.vouch.CursorR\x05after\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12%\n" +
-	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xc5\x03\n" +
+	"\x05locks\x18< \x01(\v2\x0f.vouch.LockNewsR\x05locks\"\xed\x03\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x1b\n" +
 	"\x03ops\x18\x02 \x03(\v2\t.vouch.OpR\x03ops\x12$\n" +
@@ -2185,7 +2193,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\x06series\x18\x06 \x01(\x06R\x06series\x12\x16\n" +
 	"\x06number\x18\a \x01(\rR\x06number\x12\x1a\n" +
 	"\buploaded\x18\b \x03(\rR\buploaded\x12\x1b\n" +
-	"\x06ticket\x18) \x01(\x04H\x01R\x06ticket\x88\x01\x01\x12B\n" +
+	"\x06ticket\x18) \x01(\x04H\x01R\x06ticket\x88\x01\x01\x12&\n" +
+	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12B\n" +
 	"\n" +
 	"brake_used\x18( \x03(\v2#.vouch.CommitRequest.BrakeUsedEntryR\tbrakeUsed\x1a<\n" +
 	"\x0eBrakeUsedEntry\x12\x10\n" +
@@ -2379,22 +2388,23 @@ var file_gateway_proto_depIdxs = []int32{
 	38, // 9: vouch.Update.locks:type_name -> vouch.LockNews
 	39, // 10: vouch.CommitRequest.ops:type_name -> vouch.Op
 	37, // 11: vouch.CommitRequest.blocks:type_name -> vouch.Block
-	30, // 12: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
-	40, // 13: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
-	37, // 14: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
-	37, // 15: vouch.Relay.blocks:type_name -> vouch.Block
-	14, // 16: vouch.Relay.incoming:type_name -> vouch.Incoming
-	37, // 17: vouch.Carry.blocks:type_name -> vouch.Block
-	27, // 18: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
-	27, // 19: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
-	41, // 20: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
-	29, // 21: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
-	24, // 22: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	35, // 12: vouch.CommitRequest.cursor:type_name -> vouch.Cursor
+	30, // 13: vouch.CommitRequest.brake_used:type_name -> vouch.CommitRequest.BrakeUsedEntry
+	40, // 14: vouch.CommitReply.outcomes:type_name -> vouch.Outcome
+	37, // 15: vouch.PutBlockRequest.blocks:type_name -> vouch.Block
+	37, // 16: vouch.Relay.blocks:type_name -> vouch.Block
+	14, // 17: vouch.Relay.incoming:type_name -> vouch.Incoming
+	37, // 18: vouch.Carry.blocks:type_name -> vouch.Block
+	27, // 19: vouch.GatewayStats.behind:type_name -> vouch.ConnectedDevice
+	27, // 20: vouch.GatewayStats.asked:type_name -> vouch.ConnectedDevice
+	41, // 21: vouch.GatewayStats.sighted:type_name -> vouch.Sighting
+	29, // 22: vouch.GatewayStats.commit_latency:type_name -> vouch.Histogram
+	24, // 23: vouch.GatewayStats.timed:type_name -> vouch.TimedSave
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

@@ -946,6 +946,8 @@ type ControlCommand struct {
 	Answered      []string               `protobuf:"bytes,21,rep,name=answered,proto3" json:"answered,omitempty"` // With replicate: servers that are no longer awaited.
 	Reimpose      *Restrictions          `protobuf:"bytes,90,opt,name=reimpose,proto3" json:"reimpose,omitempty"`
 	Rollback      *Rollback              `protobuf:"bytes,91,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Order         *Order                 `protobuf:"bytes,150,opt,name=order,proto3" json:"order,omitempty"`
+	Kept          *Keeping               `protobuf:"bytes,151,opt,name=kept,proto3" json:"kept,omitempty"`
 	Held          *HeldFiles             `protobuf:"bytes,130,opt,name=held,proto3" json:"held,omitempty"`
 	Accept        *AcceptOrder           `protobuf:"bytes,131,opt,name=accept,proto3" json:"accept,omitempty"`
 	Trust         *TrustChange           `protobuf:"bytes,60,opt,name=trust,proto3" json:"trust,omitempty"`
@@ -1092,6 +1094,20 @@ func (x *ControlCommand) GetReimpose() *Restrictions {
 func (x *ControlCommand) GetRollback() *Rollback {
 	if x != nil {
 		return x.Rollback
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *ControlCommand) GetKept() *Keeping {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -1318,7 +1334,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1412,7 +1428,7 @@ const file_metastate_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\fR\brevision\x12\x14\n" +
 	"\x05basis\x18\x06 \x01(\fR\x05basis\x12#\n" +
 	"\x03had\x18\a \x01(\v2\x11.vouch.AttributesR\x03had\x12\x18\n" +
-	"\adropped\x18( \x01(\bR\adropped\"\x9f\x06\n" +
+	"\adropped\x18( \x01(\bR\adropped\"\xe9\x06\n" +
 	"\x0eControlCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x14\n" +
@@ -1430,7 +1446,9 @@ const file_metastate_proto_rawDesc = "" +
 	"\x05reign\x18\x14 \x01(\x06R\x05reign\x12\x1a\n" +
 	"\banswered\x18\x15 \x03(\tR\banswered\x12/\n" +
 	"\breimpose\x18Z \x01(\v2\x13.vouch.RestrictionsR\breimpose\x12+\n" +
-	"\brollback\x18[ \x01(\v2\x0f.vouch.RollbackR\brollback\x12%\n" +
+	"\brollback\x18[ \x01(\v2\x0f.vouch.RollbackR\brollback\x12#\n" +
+	"\x05order\x18\x96\x01 \x01(\v2\f.vouch.OrderR\x05order\x12#\n" +
+	"\x04kept\x18\x97\x01 \x01(\v2\x0e.vouch.KeepingR\x04kept\x12%\n" +
 	"\x04held\x18\x82\x01 \x01(\v2\x10.vouch.HeldFilesR\x04held\x12+\n" +
 	"\x06accept\x18\x83\x01 \x01(\v2\x12.vouch.AcceptOrderR\x06accept\x12(\n" +
 	"\x05trust\x18< \x01(\v2\x12.vouch.TrustChangeR\x05trust\x12&\n" +
@@ -1496,11 +1514,13 @@ var file_metastate_proto_goTypes = []any{
 	(*Sightings)(nil),          // 31: vouch.Sightings
 	(*Restrictions)(nil),       // 32: vouch.Restrictions
 	(*Rollback)(nil),           // 33: vouch.Rollback
-	(*HeldFiles)(nil),          // 34: vouch.HeldFiles
-	(*AcceptOrder)(nil),        // 35: vouch.AcceptOrder
-	(*TrustChange)(nil),        // 36: vouch.TrustChange
-	(*Subject)(nil),            // 37: vouch.Subject
-	(*Totals)(nil),             // 38: vouch.Totals
+	(*Order)(nil),              // 34: vouch.Order
+	(*Keeping)(nil),            // 35: vouch.Keeping
+	(*HeldFiles)(nil),          // 36: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 37: vouch.AcceptOrder
+	(*TrustChange)(nil),        // 38: vouch.TrustChange
+	(*Subject)(nil),            // 39: vouch.Subject
+	(*Totals)(nil),             // 40: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1529,17 +1549,19 @@ var file_metastate_proto_depIdxs = []int32{
 	10, // 23: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
 	32, // 24: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
 	33, // 25: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	34, // 26: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
-	35, // 27: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
-	36, // 28: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	37, // 29: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	25, // 30: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	38, // 31: vouch.ControlState.totals:type_name -> vouch.Totals
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 26: vouch.ControlCommand.order:type_name -> vouch.Order
+	35, // 27: vouch.ControlCommand.kept:type_name -> vouch.Keeping
+	36, // 28: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	37, // 29: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	38, // 30: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	39, // 31: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	25, // 32: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	40, // 33: vouch.ControlState.totals:type_name -> vouch.Totals
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1552,6 +1574,7 @@ func file_metastate_proto_init() {
 	file_held_proto_init()
 	file_locks_proto_init()
 	file_control_proto_init()
+	file_decisions_proto_init()
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()

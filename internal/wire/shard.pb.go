@@ -35,6 +35,7 @@ type ShardCommit struct {
 	Looks         []uint64               `protobuf:"fixed64,14,rep,packed,name=looks,proto3" json:"looks,omitempty"`                  // A brake.Look for each op, or none.
 	BrakeUsed     int64                  `protobuf:"varint,15,opt,name=brake_used,json=brakeUsed,proto3" json:"brake_used,omitempty"` // What the device has used of its thresholds in other folders, as in Brake.
 	Ticket        *uint64                `protobuf:"varint,41,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`                  // As in CommitRequest.
+	Cursor        *Cursor                `protobuf:"bytes,150,opt,name=cursor,proto3" json:"cursor,omitempty"`                        // As in CommitRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +133,13 @@ func (x *ShardCommit) GetTicket() uint64 {
 	return 0
 }
 
+func (x *ShardCommit) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type ShardCommitReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -143,6 +151,7 @@ type ShardCommitReply struct {
 	Unlimited     bool      `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"` // The folder has no quota.
 	Brake         *Brake    `protobuf:"bytes,15,opt,name=brake,proto3" json:"brake,omitempty"`         // Set if the commit counted against the device.
 	Ticket        uint64    `protobuf:"varint,41,opt,name=ticket,proto3" json:"ticket,omitempty"`      // As in CommitReply. Nothing was committed or remembered.
+	Diverged      bool      `protobuf:"varint,150,opt,name=diverged,proto3" json:"diverged,omitempty"` // The log lacks the cursor. Nothing was committed or remembered.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +233,13 @@ func (x *ShardCommitReply) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *ShardCommitReply) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
 }
 
 // Deferral refuses a device's work for now. The device keeps it, and asks again.
@@ -1254,7 +1270,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\"\x84\x02\n" +
+	"\vshard.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\rhistory.proto\x1a\vlocks.proto\"\xac\x02\n" +
 	"\vShardCommit\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\tR\x06device\x12\x1b\n" +
@@ -1265,8 +1281,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x05looks\x18\x0e \x03(\x06R\x05looks\x12\x1d\n" +
 	"\n" +
 	"brake_used\x18\x0f \x01(\x03R\tbrakeUsed\x12\x1b\n" +
-	"\x06ticket\x18) \x01(\x04H\x00R\x06ticket\x88\x01\x01B\t\n" +
-	"\a_ticket\"\xf9\x01\n" +
+	"\x06ticket\x18) \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12&\n" +
+	"\x06cursor\x18\x96\x01 \x01(\v2\r.vouch.CursorR\x06cursorB\t\n" +
+	"\a_ticket\"\x96\x02\n" +
 	"\x10ShardCommitReply\x12*\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x0e.vouch.OutcomeR\boutcomes\x12\x1c\n" +
 	"\treconfirm\x18\x02 \x01(\bR\treconfirm\x12\x14\n" +
@@ -1274,7 +1291,8 @@ const file_shard_proto_rawDesc = "" +
 	"\bdeferral\x18\x04 \x01(\v2\x0f.vouch.DeferralR\bdeferral\x12\x1c\n" +
 	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x12\"\n" +
 	"\x05brake\x18\x0f \x01(\v2\f.vouch.BrakeR\x05brake\x12\x16\n" +
-	"\x06ticket\x18) \x01(\x04R\x06ticket\"<\n" +
+	"\x06ticket\x18) \x01(\x04R\x06ticket\x12\x1b\n" +
+	"\bdiverged\x18\x96\x01 \x01(\bR\bdiverged\"<\n" +
 	"\bDeferral\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"I\n" +
@@ -1382,32 +1400,33 @@ var file_shard_proto_goTypes = []any{
 	(*MetaStatus)(nil),       // 17: vouch.MetaStatus
 	(*GroupStatus)(nil),      // 18: vouch.GroupStatus
 	(*Op)(nil),               // 19: vouch.Op
-	(*Outcome)(nil),          // 20: vouch.Outcome
-	(*Brake)(nil),            // 21: vouch.Brake
-	(*Cursor)(nil),           // 22: vouch.Cursor
+	(*Cursor)(nil),           // 20: vouch.Cursor
+	(*Outcome)(nil),          // 21: vouch.Outcome
+	(*Brake)(nil),            // 22: vouch.Brake
 	(*Revision)(nil),         // 23: vouch.Revision
 	(*LockNews)(nil),         // 24: vouch.LockNews
 	(*HistoryMark)(nil),      // 25: vouch.HistoryMark
 }
 var file_shard_proto_depIdxs = []int32{
 	19, // 0: vouch.ShardCommit.ops:type_name -> vouch.Op
-	20, // 1: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
-	2,  // 2: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
-	21, // 3: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
-	22, // 4: vouch.LogRequest.after:type_name -> vouch.Cursor
-	23, // 5: vouch.LogReply.revisions:type_name -> vouch.Revision
-	8,  // 6: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
-	23, // 7: vouch.FolderCommit.revisions:type_name -> vouch.Revision
-	24, // 8: vouch.FolderCommit.locks:type_name -> vouch.LockNews
-	0,  // 9: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
-	1,  // 10: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
-	25, // 11: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
-	18, // 12: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	20, // 1: vouch.ShardCommit.cursor:type_name -> vouch.Cursor
+	21, // 2: vouch.ShardCommitReply.outcomes:type_name -> vouch.Outcome
+	2,  // 3: vouch.ShardCommitReply.deferral:type_name -> vouch.Deferral
+	22, // 4: vouch.ShardCommitReply.brake:type_name -> vouch.Brake
+	20, // 5: vouch.LogRequest.after:type_name -> vouch.Cursor
+	23, // 6: vouch.LogReply.revisions:type_name -> vouch.Revision
+	8,  // 7: vouch.ShardEvent.commits:type_name -> vouch.FolderCommit
+	23, // 8: vouch.FolderCommit.revisions:type_name -> vouch.Revision
+	24, // 9: vouch.FolderCommit.locks:type_name -> vouch.LockNews
+	0,  // 10: vouch.CommitBatch.commits:type_name -> vouch.ShardCommit
+	1,  // 11: vouch.CommitBatchReply.replies:type_name -> vouch.ShardCommitReply
+	25, // 12: vouch.CommitBatchReply.mark:type_name -> vouch.HistoryMark
+	18, // 13: vouch.MetaStatus.groups:type_name -> vouch.GroupStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

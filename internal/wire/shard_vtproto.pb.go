@@ -31,6 +31,7 @@ func (m *ShardCommit) CloneVT() *ShardCommit {
 	r.Epoch = m.Epoch
 	r.SentNs = m.SentNs
 	r.BrakeUsed = m.BrakeUsed
+	r.Cursor = m.Cursor.CloneVT()
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*Op, len(rhs))
 		for k, v := range rhs {
@@ -74,6 +75,7 @@ func (m *ShardCommitReply) CloneVT() *ShardCommitReply {
 	r.Unlimited = m.Unlimited
 	r.Brake = m.Brake.CloneVT()
 	r.Ticket = m.Ticket
+	r.Diverged = m.Diverged
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*Outcome, len(rhs))
 		for k, v := range rhs {
@@ -531,6 +533,9 @@ func (this *ShardCommit) EqualVT(that *ShardCommit) bool {
 	if p, q := this.Ticket, that.Ticket; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Cursor.EqualVT(that.Cursor) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -580,6 +585,9 @@ func (this *ShardCommitReply) EqualVT(that *ShardCommitReply) bool {
 		return false
 	}
 	if this.Ticket != that.Ticket {
+		return false
+	}
+	if this.Diverged != that.Diverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1158,6 +1166,18 @@ func (m *ShardCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cursor != nil {
+		size, err := m.Cursor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Ticket != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Ticket))
 		i--
@@ -1253,6 +1273,18 @@ func (m *ShardCommitReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Ticket != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticket))
@@ -2297,6 +2329,10 @@ func (m *ShardCommit) SizeVT() (n int) {
 	if m.Ticket != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Ticket))
 	}
+	if m.Cursor != nil {
+		l = m.Cursor.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2332,6 +2368,9 @@ func (m *ShardCommitReply) SizeVT() (n int) {
 	}
 	if m.Ticket != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ticket))
+	}
+	if m.Diverged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2960,6 +2999,42 @@ func (m *ShardCommit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cursor == nil {
+				m.Cursor = &Cursor{}
+			}
+			if err := m.Cursor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3195,6 +3270,26 @@ func (m *ShardCommitReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5683,6 +5778,42 @@ func (m *ShardCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ticket = &v
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cursor == nil {
+				m.Cursor = &Cursor{}
+			}
+			if err := m.Cursor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5918,6 +6049,26 @@ func (m *ShardCommitReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

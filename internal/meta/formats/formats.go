@@ -37,6 +37,9 @@ const (
 	Once           = 5 // An administrator's command that is repeated is applied once.
 	RunningClock   = 5
 	DroppedOps     = 5 // An op whose revision has expired remembers its attributes.
+
+	CommitCursors = 6 // A commit is refused if the log lacks its device's cursor.
+	SameDirectory = 6 // A directory that is made twice under one id is one, wherever each would put it.
 )
 
 // The control group's rules.
@@ -49,4 +52,7 @@ const (
 	DrawnIDs      = 3
 	Restrictions  = 3
 	ControlReigns = 3
+
+	Decisions    = 4 // Administrators' decisions are logged, for copies that outlast the cluster.
+	OwnRollbacks = 4 // A group that finds itself rolled back raises the alarm.
 )
