@@ -55,6 +55,9 @@ func (op *Op) Check() error {
 	return errors.Join(checkFile(op.File, op.Kind, op.Place), op.Attributes.check(), op.Content.check(op.Kind, writes))
 }
 
+// MaxReasonBytes is the longest reason that a mark of doubt keeps.
+const MaxReasonBytes = 512
+
 // Check reports why a revision from the network must not touch a disk.
 func (r *Revision) Check() error {
 	if len(r.GetId()) != IDSize {

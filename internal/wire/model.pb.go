@@ -137,7 +137,7 @@ func (x Op_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Verb.Descriptor instead.
 func (Op_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{7, 0}
+	return file_model_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Outcome_Result int32
@@ -192,7 +192,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{8, 0}
+	return file_model_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Content is a file's bytes, cut at multiples of BlockSize, or a link's target.
@@ -443,6 +443,7 @@ type Revision struct {
 	Origin        *Origin                `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`                             // Set if a rewind made it.
 	Resumed       bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                          // As in its op.
 	Fork          uint64                 `protobuf:"varint,90,opt,name=fork,proto3" json:"fork,omitempty"`                                // Set on the folder's first revision after a Fork, to its id.
+	Doubt         *Doubt                 `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +597,90 @@ func (x *Revision) GetFork() uint64 {
 	return 0
 }
 
+func (x *Revision) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+// Doubt marks content that may be wrong. A device gives the first two fields, and the shard adds the rest.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`     // What may be wrong with the content itself, in a person's words.
+	Unread        bool                   `protobuf:"varint,2,opt,name=unread,proto3" json:"unread,omitempty"`    // It replaced another device's content, which its program was not seen to read.
+	Author        string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`     // The device that saved it.
+	Replaced      string                 `protobuf:"bytes,4,opt,name=replaced,proto3" json:"replaced,omitempty"` // The last other device to have saved the file, if that is among its latest revisions.
+	Before        []byte                 `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`     // The revision to restore so as to undo it. Empty if there is none.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_model_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_model_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_model_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Doubt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Doubt) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
+func (x *Doubt) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Doubt) GetReplaced() string {
+	if x != nil {
+		return x.Replaced
+	}
+	return ""
+}
+
+func (x *Doubt) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // Fork is where a restore or a recovery went on with a folder's log. Any history that it gave up shares no more than that.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +692,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_model_proto_msgTypes[5]
+	mi := &file_model_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +704,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[5]
+	mi := &file_model_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +717,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{5}
+	return file_model_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fork) GetId() uint64 {
@@ -664,7 +749,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +761,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +774,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{6}
+	return file_model_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Origin) GetContent() uint64 {
@@ -734,22 +819,24 @@ func (x *Origin) GetXattrs() uint64 {
 // conflict copy follows it there. `file`, `kind` and `place` always say what
 // the device sees, and serve when the parent is no longer remembered.
 type Op struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // 16 random bytes, stored before the op is first sent.
-	Verb           Op_Verb                `protobuf:"varint,2,opt,name=verb,proto3,enum=vouch.Op_Verb" json:"verb,omitempty"`
-	File           uint64                 `protobuf:"fixed64,3,opt,name=file,proto3" json:"file,omitempty"`
-	Parent         []byte                 `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
-	Kind           Kind                   `protobuf:"varint,5,opt,name=kind,proto3,enum=vouch.Kind" json:"kind,omitempty"`
-	Place          *Place                 `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"` // Deleted ancestors of a place come back.
-	Attributes     *Attributes            `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Content        *Content               `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
-	SavedNs        int64                  `protobuf:"fixed64,20,opt,name=saved_ns,json=savedNs,proto3" json:"saved_ns,omitempty"`                     // By the device's clock. Only its distance from the commit's sent_ns counts.
-	SavedAfter     uint64                 `protobuf:"varint,21,opt,name=saved_after,json=savedAfter,proto3" json:"saved_after,omitempty"`             // How much of the folder's log the device showed of the file by then.
-	Origin         *Origin                `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`                                        // Set by a rewind.
-	ContactNs      int64                  `protobuf:"fixed64,23,opt,name=contact_ns,json=contactNs,proto3" json:"contact_ns,omitempty"`               // When the device had last been connected, by a gateway's clock, if it knew.
-	Resumed        bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                                     // The content is an unfinished write that another program appended to.
-	Sum            uint32                 `protobuf:"fixed32,70,opt,name=sum,proto3" json:"sum,omitempty"`                                            // Op.Checksum when it was queued, or zero. A gateway refuses a commit in which one is wrong.
-	VersionControl bool                   `protobuf:"varint,15,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // Made by a program such as git, which keeps what it replaces.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // 16 random bytes, stored before the op is first sent.
+	Verb       Op_Verb                `protobuf:"varint,2,opt,name=verb,proto3,enum=vouch.Op_Verb" json:"verb,omitempty"`
+	File       uint64                 `protobuf:"fixed64,3,opt,name=file,proto3" json:"file,omitempty"`
+	Parent     []byte                 `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	Kind       Kind                   `protobuf:"varint,5,opt,name=kind,proto3,enum=vouch.Kind" json:"kind,omitempty"`
+	Place      *Place                 `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"` // Deleted ancestors of a place come back.
+	Attributes *Attributes            `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Content    *Content               `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
+	SavedNs    int64                  `protobuf:"fixed64,20,opt,name=saved_ns,json=savedNs,proto3" json:"saved_ns,omitempty"`         // By the device's clock. Only its distance from the commit's sent_ns counts.
+	SavedAfter uint64                 `protobuf:"varint,21,opt,name=saved_after,json=savedAfter,proto3" json:"saved_after,omitempty"` // How much of the folder's log the device showed of the file by then.
+	Origin     *Origin                `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`                            // Set by a rewind.
+	ContactNs  int64                  `protobuf:"fixed64,23,opt,name=contact_ns,json=contactNs,proto3" json:"contact_ns,omitempty"`   // When the device had last been connected, by a gateway's clock, if it knew.
+	Resumed    bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                         // The content is an unfinished write that another program appended to.
+	// A write's mark. SET_ATTRIBUTES puts it on the content that its author had, if that still stands. An empty one settles a mark.
+	Doubt          *Doubt `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Sum            uint32 `protobuf:"fixed32,70,opt,name=sum,proto3" json:"sum,omitempty"`                                            // Op.Checksum when it was queued, or zero. A gateway refuses a commit in which one is wrong.
+	VersionControl bool   `protobuf:"varint,15,opt,name=version_control,json=versionControl,proto3" json:"version_control,omitempty"` // Made by a program such as git, which keeps what it replaces.
 	// Set by a rewind's plan: a sum of the paths of the file's directory and of `place`'s. The op is
 	// dropped unless those are still so, and `parent` is still the file's newest revision.
 	Surroundings  uint64 `protobuf:"fixed64,24,opt,name=surroundings,proto3" json:"surroundings,omitempty"`
@@ -762,7 +849,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +861,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +874,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{7}
+	return file_model_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Op) GetId() []byte {
@@ -881,6 +968,13 @@ func (x *Op) GetResumed() bool {
 	return false
 }
 
+func (x *Op) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 func (x *Op) GetSum() uint32 {
 	if x != nil {
 		return x.Sum
@@ -938,7 +1032,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1044,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1057,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{8}
+	return file_model_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetOp() []byte {
@@ -1021,7 +1115,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1127,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1140,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{9}
+	return file_model_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1084,7 +1178,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1190,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1203,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{10}
+	return file_model_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Block) GetHash() []byte {
@@ -1153,7 +1247,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1259,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1272,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{11}
+	return file_model_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Patch) GetBase() []byte {
@@ -1212,7 +1306,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1318,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1331,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{12}
+	return file_model_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Range) GetOffset() uint32 {
@@ -1262,7 +1356,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_model_proto_msgTypes[13]
+	mi := &file_model_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1368,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[13]
+	mi := &file_model_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1381,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{13}
+	return file_model_proto_rawDescGZIP(), []int{14}
 }
 
 var File_model_proto protoreflect.FileDescriptor
@@ -1310,7 +1404,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"9\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xf5\x03\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x99\x04\n" +
 	"\bRevision\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1333,7 +1427,14 @@ const file_model_proto_rawDesc = "" +
 	"\bsaved_ns\x18\x14 \x01(\x10R\asavedNs\x12%\n" +
 	"\x06origin\x18\x15 \x01(\v2\r.vouch.OriginR\x06origin\x12\x18\n" +
 	"\aresumed\x182 \x01(\bR\aresumed\x12\x12\n" +
-	"\x04fork\x18Z \x01(\x04R\x04fork\"(\n" +
+	"\x04fork\x18Z \x01(\x04R\x04fork\x12\"\n" +
+	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\"\x83\x01\n" +
+	"\x05Doubt\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06unread\x18\x02 \x01(\bR\x06unread\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x12\x1a\n" +
+	"\breplaced\x18\x04 \x01(\tR\breplaced\x12\x16\n" +
+	"\x06before\x18\x05 \x01(\fR\x06before\"(\n" +
 	"\x04Fork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"z\n" +
@@ -1342,7 +1443,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xa0\x05\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xc4\x05\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1360,7 +1461,8 @@ const file_model_proto_rawDesc = "" +
 	"\x06origin\x18\x16 \x01(\v2\r.vouch.OriginR\x06origin\x12\x1d\n" +
 	"\n" +
 	"contact_ns\x18\x17 \x01(\x10R\tcontactNs\x12\x18\n" +
-	"\aresumed\x182 \x01(\bR\aresumed\x12\x10\n" +
+	"\aresumed\x182 \x01(\bR\aresumed\x12\"\n" +
+	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\x10\n" +
 	"\x03sum\x18F \x01(\aR\x03sum\x12'\n" +
 	"\x0fversion_control\x18\x0f \x01(\bR\x0eversionControl\x12\"\n" +
 	"\fsurroundings\x18\x18 \x01(\x06R\fsurroundings\x12\x18\n" +
@@ -1426,7 +1528,7 @@ func file_model_proto_rawDescGZIP() []byte {
 }
 
 var file_model_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_model_proto_goTypes = []any{
 	(Kind)(0),           // 0: vouch.Kind
 	(Op_Verb)(0),        // 1: vouch.Op.Verb
@@ -1436,15 +1538,16 @@ var file_model_proto_goTypes = []any{
 	(*Xattr)(nil),       // 5: vouch.Xattr
 	(*Place)(nil),       // 6: vouch.Place
 	(*Revision)(nil),    // 7: vouch.Revision
-	(*Fork)(nil),        // 8: vouch.Fork
-	(*Origin)(nil),      // 9: vouch.Origin
-	(*Op)(nil),          // 10: vouch.Op
-	(*Outcome)(nil),     // 11: vouch.Outcome
-	(*Cursor)(nil),      // 12: vouch.Cursor
-	(*Block)(nil),       // 13: vouch.Block
-	(*Patch)(nil),       // 14: vouch.Patch
-	(*Range)(nil),       // 15: vouch.Range
-	(*Empty)(nil),       // 16: vouch.Empty
+	(*Doubt)(nil),       // 8: vouch.Doubt
+	(*Fork)(nil),        // 9: vouch.Fork
+	(*Origin)(nil),      // 10: vouch.Origin
+	(*Op)(nil),          // 11: vouch.Op
+	(*Outcome)(nil),     // 12: vouch.Outcome
+	(*Cursor)(nil),      // 13: vouch.Cursor
+	(*Block)(nil),       // 14: vouch.Block
+	(*Patch)(nil),       // 15: vouch.Patch
+	(*Range)(nil),       // 16: vouch.Range
+	(*Empty)(nil),       // 17: vouch.Empty
 }
 var file_model_proto_depIdxs = []int32{
 	5,  // 0: vouch.Attributes.xattrs:type_name -> vouch.Xattr
@@ -1452,21 +1555,23 @@ var file_model_proto_depIdxs = []int32{
 	6,  // 2: vouch.Revision.place:type_name -> vouch.Place
 	4,  // 3: vouch.Revision.attributes:type_name -> vouch.Attributes
 	3,  // 4: vouch.Revision.content:type_name -> vouch.Content
-	9,  // 5: vouch.Revision.origin:type_name -> vouch.Origin
-	1,  // 6: vouch.Op.verb:type_name -> vouch.Op.Verb
-	0,  // 7: vouch.Op.kind:type_name -> vouch.Kind
-	6,  // 8: vouch.Op.place:type_name -> vouch.Place
-	4,  // 9: vouch.Op.attributes:type_name -> vouch.Attributes
-	3,  // 10: vouch.Op.content:type_name -> vouch.Content
-	9,  // 11: vouch.Op.origin:type_name -> vouch.Origin
-	2,  // 12: vouch.Outcome.result:type_name -> vouch.Outcome.Result
-	14, // 13: vouch.Block.patch:type_name -> vouch.Patch
-	15, // 14: vouch.Patch.ranges:type_name -> vouch.Range
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 5: vouch.Revision.origin:type_name -> vouch.Origin
+	8,  // 6: vouch.Revision.doubt:type_name -> vouch.Doubt
+	1,  // 7: vouch.Op.verb:type_name -> vouch.Op.Verb
+	0,  // 8: vouch.Op.kind:type_name -> vouch.Kind
+	6,  // 9: vouch.Op.place:type_name -> vouch.Place
+	4,  // 10: vouch.Op.attributes:type_name -> vouch.Attributes
+	3,  // 11: vouch.Op.content:type_name -> vouch.Content
+	10, // 12: vouch.Op.origin:type_name -> vouch.Origin
+	8,  // 13: vouch.Op.doubt:type_name -> vouch.Doubt
+	2,  // 14: vouch.Outcome.result:type_name -> vouch.Outcome.Result
+	15, // 15: vouch.Block.patch:type_name -> vouch.Patch
+	16, // 16: vouch.Patch.ranges:type_name -> vouch.Range
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_model_proto_init() }
@@ -1480,7 +1585,7 @@ func file_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_model_proto_rawDesc), len(file_model_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,8 +117,8 @@ func (e *Entry) Outline() *Entry {
 func (e *Entry) Encode() []byte {
 	if e.InAgreement() {
 		agreed, remote := e.Agreed, e.Remote
-		e.Settled, e.Agreed, e.Remote = remote.Id, nil, nil
-		defer func() { e.Settled, e.Agreed, e.Remote = nil, agreed, remote }()
+		e.Settled, e.SettledDoubt, e.Agreed, e.Remote = remote.Id, remote.Doubt, nil, nil
+		defer func() { e.Settled, e.SettledDoubt, e.Agreed, e.Remote = nil, nil, agreed, remote }()
 	}
 	copies := e.Copies()
 	for i, s := range copies[:max(0, len(copies)-1)] { // A burst of saves would otherwise store them for each save, at each save.
@@ -145,8 +145,8 @@ func Decode(data []byte) (*Entry, error) {
 	}
 	if e.Settled != nil {
 		e.Agreed = &Agreed{Parent: e.Settled, Place: e.Place}
-		e.Remote = &wire.Revision{Id: e.Settled, Kind: e.Kind, Place: e.Place, Attributes: e.Saved.Attributes, Content: e.Saved.Content}
-		e.Settled = nil
+		e.Remote = &wire.Revision{Id: e.Settled, Kind: e.Kind, Place: e.Place, Attributes: e.Saved.Attributes, Content: e.Saved.Content, Doubt: e.SettledDoubt}
+		e.Settled, e.SettledDoubt = nil, nil
 	}
 	return e, nil
 }

@@ -216,6 +216,7 @@ type Entry struct {
 	Turn             uint64                 `protobuf:"varint,70,opt,name=turn,proto3" json:"turn,omitempty"`                                                   // While a change waits to become an op: the position that it keeps in the queue.
 	OpenedNs         int64                  `protobuf:"fixed64,71,opt,name=opened_ns,json=openedNs,proto3" json:"opened_ns,omitempty"`                          // While saved is coming: arrived_ns of the newest revision opened here, if that is newer than the last whole one.
 	ByVersionControl bool                   `protobuf:"varint,80,opt,name=by_version_control,json=byVersionControl,proto3" json:"by_version_control,omitempty"` // Such a program made the change that no op carries yet.
+	SettledDoubt     *wire.Doubt            `protobuf:"bytes,51,opt,name=settled_doubt,json=settledDoubt,proto3" json:"settled_doubt,omitempty"`                // On disk only, with settled: that of remote.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -453,6 +454,13 @@ func (x *Entry) GetByVersionControl() bool {
 	return false
 }
 
+func (x *Entry) GetSettledDoubt() *wire.Doubt {
+	if x != nil {
+		return x.SettledDoubt
+	}
+	return nil
+}
+
 // Stored is finished content and where its bytes are.
 type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -467,6 +475,7 @@ type Stored struct {
 	Parent        []byte                 `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`                                     // On earlier ones: Agreed.parent in their time.
 	NeedsJournal  bool                   `protobuf:"varint,50,opt,name=needs_journal,json=needsJournal,proto3" json:"needs_journal,omitempty"`   // It was copied in with a hot journal, so it is never sent as it is.
 	Resumed       bool                   `protobuf:"varint,51,opt,name=resumed,proto3" json:"resumed,omitempty"`                                 // As in Op.
+	Doubt         *wire.Doubt            `protobuf:"bytes,53,opt,name=doubt,proto3" json:"doubt,omitempty"`                                      // As in Op, until the servers have answered every op of the file.
 	Beginning     bool                   `protobuf:"varint,52,opt,name=beginning,proto3" json:"beginning,omitempty"`                             // It came to this name only as the start of the draft on top of it, so it is never sent.
 	XattrsOfNext  bool                   `protobuf:"varint,80,opt,name=xattrs_of_next,json=xattrsOfNext,proto3" json:"xattrs_of_next,omitempty"` // On disk only, on earlier ones: it has those of the copy that follows it.
 	Foreign       bool                   `protobuf:"varint,20,opt,name=foreign,proto3" json:"foreign,omitempty"`                                 // It came with another device's revision.
@@ -583,6 +592,13 @@ func (x *Stored) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *Stored) GetDoubt() *wire.Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
 }
 
 func (x *Stored) GetBeginning() bool {
@@ -1148,7 +1164,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xe4\a\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\x97\b\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -1184,7 +1200,8 @@ const file_entry_proto_rawDesc = "" +
 	"\asharing\x18- \x01(\x0e2\x14.vouch.entry.SharingR\asharing\x12\x12\n" +
 	"\x04turn\x18F \x01(\x04R\x04turn\x12\x1b\n" +
 	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12,\n" +
-	"\x12by_version_control\x18P \x01(\bR\x10byVersionControlJ\x04\b\x14\x10\x15\"\x9c\x04\n" +
+	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
+	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtJ\x04\b\x14\x10\x15\"\xc0\x04\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1198,7 +1215,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bctime_ns\x18\b \x01(\x10R\actimeNs\x12\x16\n" +
 	"\x06parent\x18\t \x01(\fR\x06parent\x12#\n" +
 	"\rneeds_journal\x182 \x01(\bR\fneedsJournal\x12\x18\n" +
-	"\aresumed\x183 \x01(\bR\aresumed\x12\x1c\n" +
+	"\aresumed\x183 \x01(\bR\aresumed\x12\"\n" +
+	"\x05doubt\x185 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\x1c\n" +
 	"\tbeginning\x184 \x01(\bR\tbeginning\x12$\n" +
 	"\x0exattrs_of_next\x18P \x01(\bR\fxattrsOfNext\x12\x18\n" +
 	"\aforeign\x18\x14 \x01(\bR\aforeign\x12\x19\n" +
@@ -1301,11 +1319,12 @@ var file_entry_proto_goTypes = []any{
 	(wire.Kind)(0),          // 11: vouch.Kind
 	(*wire.Place)(nil),      // 12: vouch.Place
 	(*wire.Revision)(nil),   // 13: vouch.Revision
-	(*wire.Attributes)(nil), // 14: vouch.Attributes
-	(*wire.Content)(nil),    // 15: vouch.Content
-	(*wire.Op)(nil),         // 16: vouch.Op
-	(*wire.Cursor)(nil),     // 17: vouch.Cursor
-	(*wire.Fork)(nil),       // 18: vouch.Fork
+	(*wire.Doubt)(nil),      // 14: vouch.Doubt
+	(*wire.Attributes)(nil), // 15: vouch.Attributes
+	(*wire.Content)(nil),    // 16: vouch.Content
+	(*wire.Op)(nil),         // 17: vouch.Op
+	(*wire.Cursor)(nil),     // 18: vouch.Cursor
+	(*wire.Fork)(nil),       // 19: vouch.Fork
 }
 var file_entry_proto_depIdxs = []int32{
 	11, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
@@ -1319,23 +1338,25 @@ var file_entry_proto_depIdxs = []int32{
 	0,  // 8: vouch.entry.Entry.keep:type_name -> vouch.entry.Keep
 	12, // 9: vouch.entry.Entry.intended:type_name -> vouch.Place
 	1,  // 10: vouch.entry.Entry.sharing:type_name -> vouch.entry.Sharing
-	14, // 11: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
-	15, // 12: vouch.entry.Stored.content:type_name -> vouch.Content
-	12, // 13: vouch.entry.Agreed.place:type_name -> vouch.Place
-	14, // 14: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
-	2,  // 15: vouch.entry.Draft.recovery:type_name -> vouch.entry.Recovery
-	16, // 16: vouch.entry.Queued.op:type_name -> vouch.Op
-	12, // 17: vouch.entry.Queued.from:type_name -> vouch.Place
-	4,  // 18: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
-	17, // 19: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
-	17, // 20: vouch.entry.Folder.taking:type_name -> vouch.Cursor
-	18, // 21: vouch.entry.Folder.forks:type_name -> vouch.Fork
-	4,  // 22: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 11: vouch.entry.Entry.settled_doubt:type_name -> vouch.Doubt
+	15, // 12: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
+	16, // 13: vouch.entry.Stored.content:type_name -> vouch.Content
+	14, // 14: vouch.entry.Stored.doubt:type_name -> vouch.Doubt
+	12, // 15: vouch.entry.Agreed.place:type_name -> vouch.Place
+	15, // 16: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
+	2,  // 17: vouch.entry.Draft.recovery:type_name -> vouch.entry.Recovery
+	17, // 18: vouch.entry.Queued.op:type_name -> vouch.Op
+	12, // 19: vouch.entry.Queued.from:type_name -> vouch.Place
+	4,  // 20: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
+	18, // 21: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
+	18, // 22: vouch.entry.Folder.taking:type_name -> vouch.Cursor
+	19, // 23: vouch.entry.Folder.forks:type_name -> vouch.Fork
+	4,  // 24: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }

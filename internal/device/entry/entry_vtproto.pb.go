@@ -83,6 +83,13 @@ func (m *Entry) CloneVT() *Entry {
 			r.Intended = proto.Clone(rhs).(*model.Place)
 		}
 	}
+	if rhs := m.SettledDoubt; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Doubt }); ok {
+			r.SettledDoubt = vtpb.CloneVT()
+		} else {
+			r.SettledDoubt = proto.Clone(rhs).(*model.Doubt)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -136,6 +143,13 @@ func (m *Stored) CloneVT() *Stored {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Parent = tmpBytes
+	}
+	if rhs := m.Doubt; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Doubt }); ok {
+			r.Doubt = vtpb.CloneVT()
+		} else {
+			r.Doubt = proto.Clone(rhs).(*model.Doubt)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -468,6 +482,13 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.JournalOf != that.JournalOf {
 		return false
 	}
+	if equal, ok := interface{}(this.SettledDoubt).(interface{ EqualVT(*model.Doubt) bool }); ok {
+		if !equal.EqualVT(that.SettledDoubt) {
+			return false
+		}
+	} else if !proto.Equal(this.SettledDoubt, that.SettledDoubt) {
+		return false
+	}
 	if this.Turn != that.Turn {
 		return false
 	}
@@ -544,6 +565,13 @@ func (this *Stored) EqualVT(that *Stored) bool {
 		return false
 	}
 	if this.Beginning != that.Beginning {
+		return false
+	}
+	if equal, ok := interface{}(this.Doubt).(interface{ EqualVT(*model.Doubt) bool }); ok {
+		if !equal.EqualVT(that.Doubt) {
+			return false
+		}
+	} else if !proto.Equal(this.Doubt, that.Doubt) {
 		return false
 	}
 	if this.Coming != that.Coming {
@@ -880,6 +908,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.SettledDoubt != nil {
+		if vtmsg, ok := interface{}(m.SettledDoubt).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SettledDoubt)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.JournalOf != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.JournalOf))
@@ -1205,6 +1257,30 @@ func (m *Stored) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.Doubt != nil {
+		if vtmsg, ok := interface{}(m.Doubt).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Doubt)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Beginning {
 		i--
@@ -2113,6 +2189,16 @@ func (m *Entry) SizeVT() (n int) {
 	if m.JournalOf != 0 {
 		n += 10
 	}
+	if m.SettledDoubt != nil {
+		if size, ok := interface{}(m.SettledDoubt).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SettledDoubt)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Turn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
 	}
@@ -2192,6 +2278,16 @@ func (m *Stored) SizeVT() (n int) {
 	}
 	if m.Beginning {
 		n += 3
+	}
+	if m.Doubt != nil {
+		if size, ok := interface{}(m.Doubt).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Doubt)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Coming {
 		n += 3
@@ -3085,6 +3181,50 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.JournalOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledDoubt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SettledDoubt == nil {
+				m.SettledDoubt = &model.Doubt{}
+			}
+			if unmarshal, ok := interface{}(m.SettledDoubt).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SettledDoubt); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
@@ -3511,6 +3651,50 @@ func (m *Stored) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Beginning = bool(v != 0)
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Doubt == nil {
+				m.Doubt = &model.Doubt{}
+			}
+			if unmarshal, ok := interface{}(m.Doubt).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Doubt); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Coming", wireType)

@@ -4,6 +4,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/device/seen"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -71,6 +72,7 @@ func (c *Core) transfer(from, to *file, judged placing) {
 		if from.Unsent != nil || from.Agreed == nil {
 			known = to.Saved.GetContent()
 		}
+		from.Saved.Doubt = doubt.OfContent(from.Doubt())
 		copies := from.Copies()
 		to.Earlier = append(to.Earlier, to.keepForFallback()...)
 		for _, earlier := range copies[:len(copies)-1] {

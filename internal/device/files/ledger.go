@@ -26,6 +26,7 @@ type file struct {
 	claimed   *wire.Place  // Its place in the claims map.
 	recorded  *entry.Entry // Its outline as of the last transaction, if known.
 	unsettled bool         // Its flag in the unsettled table, if recorded is set.
+	doubted   bool         // Its flag in the marked table.
 	justFreed bool         // A rename has brought it into sync, and it has no op yet.
 	dirty     bool
 	onList    bool // It is on the ledger's todo list.
@@ -93,7 +94,7 @@ func (c *Core) get(k key) *file {
 	if stored == nil {
 		return nil
 	}
-	e := &file{Entry: stored, key: k, listed: stored.Place, claimed: entry.ClaimOf(stored)}
+	e := &file{Entry: stored, key: k, listed: stored.Place, claimed: entry.ClaimOf(stored), doubted: stored.Remote.GetDoubt() != nil}
 	if e.Vacated() {
 		e.vacated = e.Agreed.Place
 	}
@@ -131,6 +132,7 @@ func (c *Core) save(e *file) {
 		e.claimed = claimed
 	}
 	order.Review(e.Entry)
+	e.ForgetSentDoubt()
 	c.noteStaleSave(e)
 	if applied := e.Applied(); e.Saved == nil || applied == e.Saved {
 		e.Earlier = nil
@@ -240,6 +242,10 @@ func (c *Core) record(e *file) {
 	e.recorded, e.dirty = e.Outline(), false
 	if is := entry.IsConflict(e.Entry); is != entry.IsConflict(old) {
 		c.setFlag(conflictTable.in(e.folder, e.id), is)
+	}
+	if is := e.Alive() && e.Remote.Doubt != nil; is != e.doubted {
+		e.doubted = is
+		c.setFlag(markedTable.in(e.folder, e.id), is)
 	}
 	if old.Link != e.Link {
 		c.index.Delete(linkTable.in(e.folder, old.Link, e.id))

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -135,7 +136,7 @@ func (c *Core) amend(e *file) bool {
 		return false
 	}
 	c.changeOp(o, func() {
-		o.Op.Attributes, e.AttributesUnsent = e.Saved.GetAttributes(), false
+		o.Op.Attributes, o.Op.Doubt, e.AttributesUnsent = e.Saved.GetAttributes(), cmp.Or(e.Saved.GetDoubt(), o.Op.Doubt), false
 		c.stampOp(o)
 	})
 	c.save(e)
@@ -164,10 +165,10 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 	case wire.Op_MOVE:
 		queued.From = e.Agreed.Place
 	case wire.Op_SET_ATTRIBUTES:
-		request.Attributes, e.AttributesUnsent = e.Saved.GetAttributes(), false
+		request.Attributes, request.Doubt, e.AttributesUnsent = e.Saved.GetAttributes(), e.Saved.GetDoubt(), false
 	case wire.Op_CREATE, wire.Op_WRITE:
 		request.Id, request.Attributes, request.Content = e.Unsent.Op, e.Saved.Attributes, e.Saved.Content
-		request.Resumed = e.Saved.Resumed
+		request.Resumed, request.Doubt = e.Saved.Resumed, e.Saved.Doubt
 		if e.Unsent.Parent != nil {
 			request.Parent = e.Unsent.Parent
 		}

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/device/held"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/verdict"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -124,6 +125,9 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if c.noteSaveBy(w.author, e, stored.CloneVT(), op, parent, e.Saved.GetContent()); parent == nil && !w.author.IsVersionControl() {
 			c.seen.Credit(entry.SumOf(stored.Content), changed, w.makers)
 		}
+		if w.Appended {
+			c.markDoubt(e, doubt.Resumed)
+		}
 		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
 			c.noteStep(e, w.author, settle.Evidence{Step: settle.Clear})
 		}
@@ -140,6 +144,7 @@ func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, kn
 	})
 	if judged == verdict.Touch {
 		e.AttributesUnsent = e.AttributesUnsent || !entry.SameAttributes(e.Saved.GetAttributes(), saved.Attributes)
+		saved.Doubt = e.Saved.GetDoubt()
 	} else {
 		if !published && known == e.Saved.GetContent() {
 			known = nil

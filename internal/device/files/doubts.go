@@ -1,0 +1,41 @@
+package files
+
+import (
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/doubt"
+	"vouch/internal/wire"
+)
+
+// markDoubt marks a file's last save, whether or not that has left.
+func (c *Core) markDoubt(e *file, reason string) {
+	if mark := doubt.With(e.Doubt(), reason); mark.Reason != e.Doubt().GetReason() {
+		c.sendDoubt(e, mark)
+	}
+}
+
+// sendDoubt has a mark leave with the save, or else as a change of attributes.
+func (c *Core) sendDoubt(e *file, mark *wire.Doubt) {
+	if e.Saved != nil && e.Kind == wire.Kind_FILE {
+		e.Saved.Doubt, e.AttributesUnsent = mark, e.AttributesUnsent || e.Unsent == nil
+		c.save(e)
+	}
+}
+
+// doubter returns what marks a node's last save in a later transaction. That follows renames, and does nothing once other content has replaced the save.
+//
+//nolint:unused // The rules for late evidence call it.
+func (c *Core) doubter(n *node) func(reason string) {
+	saved, known := c.savedOf(n).GetContent(), append([]uint64(nil), n.names...)
+	return func(reason string) {
+		for _, id := range append(known, n.names...) {
+			e := c.get(key{n.folder, id})
+			if !e.exists() || e.inode() != n.inode {
+				continue
+			}
+			if now := e.Saved.GetContent(); entry.SameContent(now, saved) || content.Unhashed(saved) && now.GetSize() == saved.GetSize() {
+				c.markDoubt(e, reason)
+			}
+		}
+	}
+}
