@@ -224,7 +224,7 @@ func Horizon(b *wire.Brake, nowNs, sentNs int64) int64 {
 func Resume(b *wire.Brake, nowNs, latestNs, oldestNs int64) *wire.Brake {
 	switch {
 	case b.State == wire.Brake_APPROVED:
-		return &wire.Brake{Folder: b.Folder, Device: b.Device, StateNs: nowNs, ApprovedNs: &latestNs}
+		return &wire.Brake{Folder: b.Folder, Device: b.Device, StateNs: nowNs, ApprovedNs: &latestNs, ByAdministrator: b.ByAdministrator}
 	case b.State == wire.Brake_DISCARDING && oldestNs > b.StateNs+int64(runPause):
 		// This is not the work that was meant, which has gone some other way.
 		return Decide(b, wire.BrakeRequest_DISCARDED, nowNs)

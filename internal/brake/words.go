@@ -24,7 +24,9 @@ func Earlier(b *wire.Brake) (through uint32, grave bool) {
 
 // Damage returns how many changes a record of damage covers, and when the first that is to be undone was saved.
 func Damage(b *wire.Brake) (through uint32, sinceNs int64) {
-	if earlier, grave := Earlier(b); grave {
+	if b.Harmed != nil {
+		return b.Harmed.Files, b.Harmed.SinceNs
+	} else if earlier, grave := Earlier(b); grave {
 		return Through(b) + earlier, b.FirstNs
 	}
 	return Through(b), b.BeganNs

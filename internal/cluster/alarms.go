@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"vouch/internal/brake"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -17,7 +19,8 @@ func (a *Admin) ClearAlarms(ctx context.Context, devices []string) error {
 	return a.ClearShown(ctx, nil, devices, stops)
 }
 
-// ClearShown is ClearAlarms for just the stops that someone has seen. Their devices stay stopped.
+// ClearShown is ClearAlarms for just the stops that someone has seen. Their devices stay stopped,
+// so it fails for one that is connected, once the other alarms have ended.
 // A change with the same id, unless that is empty, is made only once.
 func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, stops []*wire.Brake) error {
 	if err := a.needsUpgrade(ctx, "alarms cannot be cleared"); err != nil {
@@ -26,12 +29,16 @@ func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, sto
 	if err := a.Change(ctx, &wire.Change{Id: id, ClearDevices: devices}); err != nil {
 		return err
 	}
+	var left error
+	connected := a.Survey.Connected(ctx, devices)
 	for _, stop := range stops {
-		if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: wire.BrakeRequest_CLEAR, StopNs: stop.LastNs}); err != nil {
+		if brake.Stopped(stop) && !stop.Revoked && connected[stop.Device] != nil {
+			left = errors.Join(left, rpc.Errorf(rpc.Invalid, "%s is connected and still stopped in %q, so that alarm stays: approve or discard its changes", stop.Device, stop.FolderName))
+		} else if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: wire.BrakeRequest_CLEAR, StopNs: stop.LastNs}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return left
 }
 
 // needsUpgrade refuses a change that an older leader would accept, and do nothing about.

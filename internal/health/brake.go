@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"vouch/internal/brake"
 	"vouch/internal/wire"
 )
@@ -20,8 +22,12 @@ func (s Stops) Of(device string) []*wire.Brake {
 	return filter(s.List, func(b *wire.Brake) bool { return b.Device == device })
 }
 
+// alarming leaves out the stop of a revoked device once its harm is undone, since nothing waits there.
 func alarming(stops []*wire.Brake) []*wire.Brake {
-	return filter(stops, func(b *wire.Brake) bool { return !b.Cleared })
+	return filter(stops, func(b *wire.Brake) bool {
+		standing, _ := brake.Damage(b)
+		return !b.Cleared && (!b.Revoked || standing > 0)
+	})
 }
 
 type frozenDevice string
@@ -42,7 +48,7 @@ func (r *Report) judgeBrakes(f Facts) {
 		return text
 	}, "are stopped by the brake, or have done harm that is not undone")
 	if f.Stops.Missing > 0 && r.Counts[StoppedGroups] == Exactly(0) {
-		r.Doubts = append(r.Doubts, fmt.Sprintf("shards that did not say whom the brake has stopped, as before their servers are upgraded: %d", f.Stops.Missing))
+		r.unanswered("shards that did not say whom the brake has stopped: %d", f.Stops.Missing)
 	}
 
 	var frozen []frozenDevice
@@ -54,10 +60,18 @@ func (r *Report) judgeBrakes(f Facts) {
 	}, "are frozen")
 }
 
+// Standing says how many of the changes that got past the brake have not been undone.
+func Standing(b *wire.Brake) string {
+	standing, _ := brake.Damage(b)
+	if b.Harmed.GetMore() {
+		return fmt.Sprint("more than ", standing, " changes")
+	}
+	return english.Plural(int(standing), "change", "")
+}
+
 func describeStop(b *wire.Brake) string {
-	if earlier, _ := brake.Earlier(b); b.State == wire.Brake_DISCARDED {
-		return fmt.Sprintf("has discarded what the brake stopped, but in %q the %d changes that got through have not been undone. Rewind them, or clear the alarm",
-			cmp.Or(b.FolderName, "a folder"), brake.Through(b)+earlier)
+	if b.Revoked || b.State == wire.Brake_DISCARDED {
+		return fmt.Sprintf("has left damage: in %q the %s that got through have not been undone. Rewind them, or clear the alarm", cmp.Or(b.FolderName, "a folder"), Standing(b))
 	}
 	text := fmt.Sprintf("is stopped by the brake in %q for %s. That began at %s, and %d got through",
 		cmp.Or(b.FolderName, "a folder"), brake.Deed(b), date(b.BeganNs), brake.Through(b))

@@ -147,6 +147,7 @@ type DeviceFacts struct {
 	Device    *wire.Device
 	Record    *wire.DeviceRecord
 	Connected *wire.ConnectedDevice // Nil unless a gateway has it.
+	Sighted   *wire.Sighting        // From a gateway, which may know of a later one than the record.
 	AllAsked  bool                  // Every gateway answered.
 	Stops     []*wire.Brake
 	At        time.Time
@@ -154,8 +155,12 @@ type DeviceFacts struct {
 
 // JudgeDevice is Judge for one row of a list.
 func JudgeDevice(f DeviceFacts) Device {
-	d := Device{Name: f.Device.Name, State: "enrolled", Connection: "offline", Version: f.Record.GetSighting().GetBuild(), Problems: []string{}}
-	if seen := f.Record.GetSighting(); seen != nil {
+	seen := f.Record.GetSighting()
+	if f.Sighted.GetTimeNs() > seen.GetTimeNs() && len(f.Device.PublicKey) > 0 {
+		seen = f.Sighted
+	}
+	d := Device{Name: f.Device.Name, State: "enrolled", Connection: "offline", Version: seen.GetBuild(), Problems: []string{}}
+	if seen != nil {
 		d.LastSeen = new(time.Unix(0, seen.TimeNs).UTC().Truncate(time.Second))
 	}
 	switch {

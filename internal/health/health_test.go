@@ -73,7 +73,13 @@ func TestJudge(t *testing.T) {
 		"a device is braked in two folders, and another's stop was cleared": {func(f *Facts) {
 			f.Stops.List = []*wire.Brake{{Device: "a", FolderName: "art", BeganNs: began, Scrambled: 70, ForScrambling: true}, {Device: "a"}, {Device: "b", Cleared: true}}
 		}, counts{Braked: "1"}, []string{`scrambled content. That began at 2027-01-05 09:00:00 UTC, and 70 got through. Other folders in which it is stopped: 1`}, 0},
-		"a shard does not say whom it has stopped": {func(f *Facts) { f.Stops.Missing = 1 }, counts{Braked: "unknown"}, nil, 1},
+		"a shard does not say whom it has stopped": {func(f *Facts) { f.Stops.Missing = 1 }, counts{Braked: "unknown", Unanswered: "1"}, []string{"did not say whom"}, 0},
+		"two stopped devices are revoked, and the harm of one is undone": {func(f *Facts) {
+			f.Stops.List = []*wire.Brake{
+				{Device: "a", State: wire.Brake_DISCARDING, Revoked: true, Destroyed: 9, Harmed: &wire.Harmed{Files: 4}},
+				{Device: "b", State: wire.Brake_STOPPED, Revoked: true, Destroyed: 9, Harmed: &wire.Harmed{}},
+			}
+		}, counts{Braked: "1"}, []string{"the 4 changes that got through have not been undone"}, 0},
 		"a device is frozen": {func(f *Facts) {
 			f.Fleet.Alarms.FrozenCount, f.Fleet.Alarms.Frozen = 1, []string{"a"}
 		}, counts{Frozen: "1"}, []string{"a is frozen"}, 0},

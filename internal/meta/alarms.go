@@ -32,6 +32,8 @@ type recentActivity struct {
 	sinceNs int64 // When it began to count.
 	// unrecalled is how far each folder's log went then, if it had news that still counts.
 	unrecalled map[uint64]uint64
+
+	harms folder.Harms // Needs no lock.
 }
 
 // withActivity counts the commits applied so far, and then lends the tally.
@@ -42,10 +44,44 @@ func (m *shardMachine) withActivity(use func(_ *activity.Tally, leading bool)) {
 	commits, leading := m.uncounted, m.resign != nil
 	m.uncounted = nil
 	m.mu.Unlock()
-	for _, commit := range commits {
-		m.recent.Count(commit)
-	}
+	m.count(&m.recent.Tally, commits...)
 	use(&m.recent.Tally, leading)
+}
+
+// count takes a commit whole if the log cannot say more of it.
+func (m *shardMachine) count(tally *activity.Tally, commits ...*wire.FolderCommit) {
+	if len(commits) == 0 {
+		return
+	}
+	_, _ = view(m.server, m.id, func(r kv.Reader) (none struct{}, _ error) {
+		for i, commit := range commits {
+			if rest, err := folder.WithoutFinishing(r, commit); err == nil {
+				commits[i] = rest
+			}
+		}
+		return none, nil
+	})
+	for _, commit := range commits {
+		tally.Count(commit)
+	}
+}
+
+// busiest first forgets what administrators have approved, which is no news to them.
+func (m *shardMachine) busiest(tally *activity.Tally, device string, limit int) []*wire.Activity {
+	found := tally.Busiest(m.server.now(), device, limit)
+	forgot, _ := view(m.server, m.id, func(r kv.Reader) (forgot bool, _ error) {
+		for _, a := range found {
+			if until, _ := folder.ApprovedUntil(r, a.Folder, a.Device); until >= a.FirstTimeNs { // If that is unknown, they count.
+				tally.ForgetIn(a.Folder, a.Device, until)
+				forgot = true
+			}
+		}
+		return forgot, nil
+	})
+	if forgot {
+		return tally.Busiest(m.server.now(), device, limit)
+	}
+	return found
 }
 
 func (s *Server) hostedShards() []*shardMachine {
@@ -99,7 +135,7 @@ func (m *shardMachine) recall(ctx context.Context, id, head uint64) (*activity.T
 				commit.Revisions, commit.VersionControl = append(commit.Revisions, entry.Revision), commit.VersionControl || entry.VersionControl
 			}
 			if !entry.Continues {
-				tally.Count(commit)
+				m.count(&tally, commit)
 				commit = &wire.FolderCommit{Folder: id}
 			}
 		}
@@ -115,7 +151,7 @@ func (s *Server) activity(_ context.Context, _ *rpc.Conn, request *wire.Activity
 	for _, m := range s.hostedShards() {
 		m.withActivity(func(tally *activity.Tally, leading bool) {
 			if tally.Forget(request.ClearedNs); leading {
-				report.Devices = append(report.Devices, tally.Busiest(s.now(), request.Device, int(limit))...)
+				report.Devices = append(report.Devices, m.busiest(tally, request.Device, int(limit))...)
 				if len(m.recent.unrecalled) > 0 {
 					report.SinceNs = max(report.SinceNs, m.recent.sinceNs)
 				}

@@ -107,6 +107,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return every(ctx, countInterval, s.countActivity) })
 	tasks.Go(func() error { return every(ctx, countInterval, s.recallActivity) })
 	tasks.Go(func() error { return every(ctx, alarmInterval, s.storeMassChanges) })
+	tasks.Go(func() error { return every(ctx, mendedInterval, s.forgetMended) })
 	tasks.Go(func() error { return every(ctx, keyInterval, s.followKey) })
 	tasks.Go(func() error { return every(ctx, clockInterval, s.checkClock) })
 	tasks.Go(func() error { return every(ctx, recountInterval, s.countEarlierFormats()) })

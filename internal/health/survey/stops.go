@@ -6,12 +6,14 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"vouch/internal/health"
 	"vouch/internal/meta/metaclient"
 	"vouch/internal/wire"
 )
 
-// Stops asks every shard whom the brake has stopped.
+// Stops asks every shard whom the brake has stopped. No stop counts as cleared while its device is connected.
 func (s *Surveyor) Stops(ctx context.Context) (stops health.Stops) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
@@ -31,7 +33,30 @@ func (s *Surveyor) Stops(ctx context.Context) (stops health.Stops) {
 		}
 	}
 	slices.SortStableFunc(stops.List, func(a, b *wire.Brake) int { return cmp.Compare(a.BeganNs, b.BeganNs) })
+	s.describeDevices(ctx, stops.List)
 	return stops
+}
+
+func (s *Surveyor) describeDevices(ctx context.Context, stops []*wire.Brake) {
+	const parallel = 16
+	var asking errgroup.Group
+	asking.SetLimit(parallel)
+	var cleared []string
+	for _, stop := range stops {
+		if stop.Cleared {
+			cleared = append(cleared, stop.Device)
+		}
+		asking.Go(func() error {
+			access, err := s.meta.Access(ctx, &wire.AccessRequest{Device: stop.Device})
+			stop.Revoked = access.GetDevice().GetRevoked()
+			return err
+		})
+	}
+	connected := s.Connected(ctx, cleared)
+	_ = asking.Wait() // A device is in good standing unless it is known not to be.
+	for _, stop := range stops {
+		stop.Cleared = stop.Cleared && connected[stop.Device] == nil
+	}
 }
 
 // nameFolders takes stops in order of folder.

@@ -3,6 +3,7 @@
 package activity
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -35,10 +36,19 @@ type writer struct {
 type counts struct {
 	wire.Activity
 	// files makes a file that is saved again and again count once. Past an alarm's worth, it stops growing.
-	files          map[uint32]struct{}
+	files          map[uint32]change
 	run            int
 	runFrom, runTo int64
 }
+
+// change is how a file was counted.
+type change struct {
+	savedNs int64
+	seq     uint64
+	deleted bool
+}
+
+func markOf(r *wire.Revision) uint32 { return uint32(r.File ^ r.File>>32) }
 
 func (t *Tally) turnTo(timeNs int64) {
 	window := timeNs / int64(Window)
@@ -47,18 +57,18 @@ func (t *Tally) turnTo(timeNs int64) {
 		return
 	case window == t.window+1:
 		t.previous = t.current
-		for _, c := range t.previous {
-			c.files = nil
-		}
 	default:
 		t.previous = nil
 	}
 	t.window, t.current = window, map[writer]*counts{}
 }
 
-// Count takes in a commit. A rewind's revisions undo harm and a checkout's lose nothing, so neither counts.
+// Count takes in a commit. A checkout's revisions lose nothing, so they do not count, and a rewind's take back what they undo.
 func (t *Tally) Count(commit *wire.FolderCommit) {
-	if len(commit.Revisions) == 0 || commit.VersionControl || slices.ContainsFunc(commit.Revisions, func(r *wire.Revision) bool { return r.Origin != nil }) {
+	if len(commit.Revisions) == 0 || commit.VersionControl {
+		return
+	} else if slices.ContainsFunc(commit.Revisions, func(r *wire.Revision) bool { return r.Origin != nil }) {
+		t.undo(commit)
 		return
 	}
 	first := commit.Revisions[0]
@@ -85,15 +95,15 @@ func (t *Tally) Count(commit *wire.FolderCommit) {
 
 // destroy reports whether the revision is of a file that has not been counted.
 func (c *counts) destroy(r *wire.Revision) bool {
-	file, saved := uint32(r.File^r.File>>32), r.SaveTimeNs()
+	file, saved := markOf(r), r.SaveTimeNs()
 	if _, again := c.files[file]; again {
 		return false
 	}
 	if c.files == nil {
-		c.files = map[uint32]struct{}{}
+		c.files = map[uint32]change{}
 	}
 	if len(c.files) < health.MassFiles {
-		c.files[file] = struct{}{}
+		c.files[file] = change{saved, r.Seq, r.Deleted}
 	}
 	if saved-c.runTo > runPause {
 		c.run, c.runFrom = 0, saved
@@ -106,6 +116,43 @@ func (c *counts) destroy(r *wire.Revision) bool {
 		c.BeganNs = c.runFrom
 	}
 	return true
+}
+
+func (t *Tally) undo(rewind *wire.FolderCommit) {
+	for _, window := range []map[writer]*counts{t.current, t.previous} {
+		for w, c := range window {
+			if w.folder == rewind.Folder {
+				c.undo(rewind.Revisions)
+			}
+		}
+	}
+}
+
+// undo takes out the files that go back to before they were counted, so that no later alarm reaches back to them.
+func (c *counts) undo(rewound []*wire.Revision) {
+	if c.Destroyed() != uint64(len(c.files)) { // It does not know them all.
+		return
+	}
+	for _, r := range rewound {
+		was, counted := c.files[markOf(r)]
+		if !counted || r.Origin == nil || max(r.Origin.Content, r.Origin.Place, r.Origin.Mode) >= was.seq {
+			continue
+		}
+		if delete(c.files, markOf(r)); was.deleted {
+			c.Deleted--
+		} else {
+			c.Changed--
+		}
+	}
+	c.FirstChangeNs = 0
+	for _, left := range c.files {
+		c.FirstChangeNs = min(cmp.Or(c.FirstChangeNs, left.savedNs), left.savedNs)
+	}
+	if c.runFrom = max(c.runFrom, c.FirstChangeNs); len(c.files) < runFiles {
+		c.BeganNs, c.runTo = 0, 0
+	} else if c.BeganNs != 0 {
+		c.BeganNs = max(c.BeganNs, c.FirstChangeNs)
+	}
 }
 
 // Absorb takes in, and uses up, the counts of earlier commits.
@@ -132,6 +179,15 @@ func (t *Tally) Forget(clearedNs map[string]int64) {
 	}
 	for _, window := range []map[writer]*counts{t.current, t.previous} {
 		maps.DeleteFunc(window, func(w writer, c *counts) bool { return c.FirstTimeNs <= clearedNs[w.device] })
+	}
+}
+
+// ForgetIn is Forget for one device in one folder.
+func (t *Tally) ForgetIn(folder uint64, device string, timeNs int64) {
+	for _, window := range []map[writer]*counts{t.current, t.previous} {
+		if w := (writer{device, folder}); window[w] != nil && window[w].FirstTimeNs <= timeNs {
+			delete(window, w)
+		}
 	}
 }
 

@@ -87,3 +87,20 @@ func BenchmarkBusiestOfAWholeFleet(b *testing.B) {
 		tally.Busiest(start, "", wire.MaxActivity)
 	}
 }
+
+func TestWhatARewindUndidIsNoPartOfALaterMassChange(t *testing.T) {
+	var tally Tally
+	files := func(seq uint64, origin *wire.Origin) func(int, *wire.Revision) {
+		return func(i int, r *wire.Revision) {
+			r.File, r.Seq, r.Origin, r.Deleted = uint64(i), seq, origin, origin == nil
+		}
+	}
+	tally.saves("a", 9*time.Minute, time.Millisecond, 400, files(5, nil))
+	tally.saves("b", 11*time.Minute, time.Millisecond, 400, files(6, &wire.Origin{Content: 4}))
+	tally.saves("a", 12*time.Minute, time.Millisecond, 700, files(7, nil))
+	tally.saves("b", 13*time.Minute, time.Millisecond, 50, files(9, &wire.Origin{Content: 7}))
+	a := tally.Busiest(start.Add(13*time.Minute), "a", 1)[0]
+	require.EqualValues(t, 700, a.Deleted)
+	require.Equal(t, start.Add(12*time.Minute).UnixNano(), a.Began())
+	require.Equal(t, a.Began(), a.FirstChangeNs)
+}

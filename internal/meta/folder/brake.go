@@ -36,6 +36,9 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 			oldest = w.saveTime(first)
 		}
 		b = brake.Resume(before, w.timeNs, w.horizon(before, commit), oldest)
+		if w.format >= formats.Episodes && brake.Stopped(before) && !brake.Stopped(b) {
+			recordDamage(w.tx, before, before.StateNs)
+		}
 	}
 	if !brake.Stopped(b) {
 		swept := brake.SweepOf(w.folder.Brakes, w.device)
@@ -50,6 +53,7 @@ func (w *writer) applyBrake(commit *wire.ShardCommit, reply *wire.ShardCommitRep
 			b = brake.Count(cmp.Or(b, before), brake.Commit{
 				Events: events, NowNs: w.timeNs, Threshold: brake.Threshold(w.folder.Brakes.GetThreshold()), Elsewhere: commit.BrakeUsed, Format: w.format, Sweep: swept,
 			})
+			w.prolongDamage(b, events)
 		}
 	}
 	if b != before {
@@ -301,7 +305,7 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 	}
 	s.withdraw(v, request.Withdrawn)
 	s.Brake = brakeReply(state, before, request)
-	s.dismissDamage(v, request)
+	s.decideDamage(v, request, timeNs)
 	switch {
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD && s.isRepeat(v, request.Id):
 	case request.Verb == wire.BrakeRequest_SET_THRESHOLD:
@@ -309,14 +313,15 @@ func (s shard) decideBrake(request *wire.BrakeRequest, timeNs int64) {
 		kv.Save(s.tx, v.table(folderTag), state)
 		s.Brake.Threshold = brake.Threshold(request.Threshold)
 	case request.Verb == wire.BrakeRequest_IMPLICATE:
-		s.implicate(v, before, request.BeganNs)
+		s.implicate(v, before, request.BeganNs, timeNs)
 	case request.Forget:
 		saveBrake(s.tx, state, before, &wire.Brake{Folder: v.id, Device: before.Device})
 		s.tx.Delete(v.brakeKey(before.Device))
 	case s.Brake.Stop != nil:
 		decided := brake.Decide(before, request.Verb, timeNs)
 		if decided.State == wire.Brake_APPROVED {
-			decided.ApprovedNs = request.ApprovedNs
+			decided.ApprovedNs = request.ApprovedNs // Only a device can say.
+			decided.ByAdministrator = s.format >= formats.Episodes && request.ApprovedNs == nil
 		}
 		saveBrake(s.tx, state, before, decided)
 	}
@@ -353,7 +358,7 @@ func Brake(r kv.Reader, request *wire.BrakeRequest) (_ *wire.BrakeReply, err err
 	return reply, nil
 }
 
-// Stops lists the devices that are stopped in a shard's folders, or else all the brakes of the named ones.
+// Stops lists the stops and the records of damage in a shard's folders, or else all the brakes of the named ones.
 func Stops(r kv.Reader, request *wire.StopsRequest) (_ *wire.Stops, err error) {
 	defer kv.Catch(&err)
 	var keys []kv.Key

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -137,7 +138,9 @@ func TestWhatGotThroughIsListedUntilItIsDealtWith(t *testing.T) {
 		listed := func() (states []wire.Brake_State) {
 			stops, err := Stops(w.View(), nil)
 			require.NoError(t, err)
-			for _, stop := range stops.Stops {
+			weighed, err := new(Harms).Weigh(w.View(), stops.Stops)
+			require.NoError(t, err)
+			for _, stop := range slices.DeleteFunc(weighed, Mended) {
 				states = append(states, stop.State)
 			}
 			return states

@@ -40,6 +40,9 @@ const (
 
 	CommitCursors = 6 // A commit is refused if the log lacks its device's cursor.
 	SameDirectory = 6 // A directory that is made twice under one id is one, wherever each would put it.
+	Episodes      = 6 // Damage is kept by when it was done, and lasts while any of it stands.
+	Jobs          = 6 // A deletion names the job that made it.
+	Peaks         = 6 // The log notes where a clock has gone back.
 )
 
 // The control group's rules.
@@ -55,4 +58,5 @@ const (
 
 	Decisions    = 4 // Administrators' decisions are logged, for copies that outlast the cluster.
 	OwnRollbacks = 4 // A group that finds itself rolled back raises the alarm.
+	HeldFiles    = 4
 )

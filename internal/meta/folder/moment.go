@@ -1,0 +1,19 @@
+package folder
+
+import (
+	"sort"
+
+	"vouch/internal/wire"
+)
+
+// Times of commit grow along a log, unless the servers' clocks have gone back. A clock has then shown some moments twice.
+
+// peakOf is the latest time of any revision up to an entry, and so does grow.
+func peakOf(entry *wire.LogEntry) int64 { return max(entry.PeakNs, entry.Revision.TimeNs) }
+
+// lastBy returns the position before the first revision that is dated after a time.
+func (v view) lastBy(timeNs int64) uint64 {
+	state := v.state()
+	first := state.Expired.Seq
+	return first + uint64(sort.Search(int(state.Head.Seq-first), func(i int) bool { return peakOf(v.entry(first+uint64(i)+1)) > timeNs }))
+}

@@ -1,0 +1,48 @@
+package folder
+
+import (
+	"bytes"
+	"time"
+
+	"vouch/internal/brake"
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// finishingTime is how long after making an entry a copier may still be giving it its mode and times.
+const finishingTime = time.Hour
+
+// WithoutFinishing returns a commit without the revisions that only finish new entries, and so are no part of a mass change.
+func WithoutFinishing(r kv.Reader, commit *wire.FolderCommit) (_ *wire.FolderCommit, err error) {
+	defer kv.Catch(&err)
+	v, rest := view{r, commit.Folder}, &wire.FolderCommit{Folder: commit.Folder, VersionControl: commit.VersionControl}
+	for _, revision := range commit.Revisions {
+		if !v.finishes(revision) {
+			rest.Revisions = append(rest.Revisions, revision)
+		}
+	}
+	return rest, nil
+}
+
+// finishes reports a change only to the attributes of what its device has just saved, or only to a directory's time.
+func (v view) finishes(r *wire.Revision) bool {
+	if len(r.Parent) == 0 || r.Deleted || r.Origin != nil || bytes.Equal(r.ContentId, r.Id) {
+		return false
+	}
+	entry := v.entry(r.Seq) // The news may be abridged.
+	before := v.replacedBy(entry)
+	if before == nil || before.Deleted || !before.Place.EqualVT(r.Place) {
+		return false
+	}
+	retimed := &wire.Attributes{Mode: before.Attributes.GetMode(), Xattrs: before.Attributes.GetXattrs(), MtimeNs: entry.Revision.Attributes.GetMtimeNs()}
+	return before.Device == r.Device && time.Duration(r.TimeNs-before.TimeNs) <= finishingTime || isDirectory(r) && retimed.EqualVT(entry.Revision.Attributes)
+}
+
+// ApprovedUntil returns when a device last sent changes that an administrator had approved, or zero.
+func ApprovedUntil(r kv.Reader, folder uint64, device string) (timeNs int64, err error) {
+	defer kv.Catch(&err)
+	if b := (view{r, folder}).brake(device); b.ByAdministrator && !brake.Stopped(b) {
+		timeNs = b.StateNs
+	}
+	return timeNs, nil
+}

@@ -1,0 +1,47 @@
+package folder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func TestFinishingANewEntryIsNoChange(t *testing.T) {
+	touch := func(w *world, r *wire.Revision) *wire.Op {
+		op := w.on(r, wire.Op_SET_ATTRIBUTES)
+		op.Attributes = &wire.Attributes{Mode: r.Attributes.GetMode(), MtimeNs: 77}
+		return op
+	}
+	chmod := func(w *world, r *wire.Revision) *wire.Op {
+		op := touch(w, r)
+		op.Attributes.Mode = 0o500
+		return op
+	}
+	for name, c := range map[string]struct {
+		path, device string
+		after        time.Duration
+		op           func(*world, *wire.Revision) *wire.Op
+		counts       bool
+	}{
+		"its own new directory's mode":   {"d", "dev1", time.Minute, chmod, false},
+		"its own new file's time":        {"f", "dev1", time.Minute, touch, false},
+		"a colleague's directory's time": {"d", "dev2", day, touch, false},
+		"its own old file's mode":        {"f", "dev1", day, chmod, true},
+		"a colleague's new file's time":  {"f", "dev2", time.Minute, touch, true},
+		"a colleague's directory's mode": {"d", "dev2", time.Minute, chmod, true},
+		"a move":                         {"d", "dev1", time.Minute, func(w *world, r *wire.Revision) *wire.Op { return w.move(r, w.place("e")) }, true},
+		"a save":                         {"f", "dev1", time.Minute, func(w *world, r *wire.Revision) *wire.Op { return w.write(r, "2") }, true},
+		"a deletion":                     {"f", "dev1", time.Minute, func(w *world, r *wire.Revision) *wire.Op { return w.on(r, wire.Op_DELETE) }, true},
+	} {
+		w := newWorld(t)
+		w.commit("dev1", w.create(w.place("d")), w.create(w.place("f"), "1"))
+		w.now = w.now.Add(c.after)
+		w.do(c.device, c.op(w, w.at(c.path)), wire.Outcome_APPLIED)
+		rest, err := WithoutFinishing(w.View(), &wire.FolderCommit{Folder: testFolder, Revisions: w.log})
+		require.NoError(t, err)
+		require.Equal(t, c.counts, len(rest.Revisions) == 3, name)
+	}
+}
