@@ -128,7 +128,7 @@ func (d *Device) Restore(ctx context.Context, path, id string) error {
 	attributes.MtimeNs = d.clock().UnixNano()
 	op := &wire.Op{
 		Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: newest.File, Parent: newest.Id, Kind: revision.Kind,
-		Place: newest.Place, Attributes: attributes, Content: revision.Content,
+		Place: newest.Place, Attributes: attributes, Content: revision.Content, Doubt: new(wire.Doubt),
 	}
 	ops := []*wire.Op{op}
 	if rand.Read(op.Id); newest.Id == nil || newest.Kind != revision.Kind { // A file cannot become a link, so a new one takes the name.

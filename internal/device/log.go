@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/report"
+	"vouch/internal/doubt"
 	"vouch/internal/link"
 	"vouch/internal/wire"
 )
@@ -27,6 +28,7 @@ type Version struct {
 	Deleted   bool      `json:"deleted"`
 	Coming    bool      `json:"coming"`  // Saved elsewhere, and not shown here yet.
 	Resumed   bool      `json:"resumed"` // An unfinished write that its program came back and appended to.
+	Doubt     string    `json:"doubt"`   // Why its content may be wrong, if it is marked.
 }
 
 // LogRequest asks for the revisions of a file, or of everything in a directory.
@@ -121,7 +123,7 @@ func (b *logBuilder) add(page *wire.HistoryReply) {
 		b.versions = append(b.versions, Version{
 			Revision: hex.EncodeToString(r.Id), Parent: hex.EncodeToString(r.Parent), Device: r.Device,
 			Size: r.Content.GetSize(), Time: time.Unix(0, r.SaveTimeNs()), Committed: time.Unix(0, r.TimeNs), Path: b.at.pathOf(path),
-			Change: changeOf(b.latest[r.File], r), Deleted: r.Deleted, Resumed: r.Resumed,
+			Change: changeOf(b.latest[r.File], r), Deleted: r.Deleted, Resumed: r.Resumed, Doubt: doubt.Of(r),
 			Coming: b.info.Coming != nil && r.File == b.info.File && (b.pastShown || r.Seq >= b.info.Coming.Seq),
 		})
 		b.latest[r.File], b.pastShown = standingOf(r), b.pastShown || bytes.Equal(r.Id, b.info.Shown.GetId())

@@ -11,7 +11,7 @@ import (
 )
 
 // Resumed is the reason for a held file that its own program has released.
-const Resumed = "it was resumed after an unfinished write, and may be wrong where the two parts meet"
+const Resumed = "it was unfinished, and was resumed when its program came back and appended to it"
 
 // With adds a reason to a mark that is yet to be sent, which may be nil. A reason is a clause about "it", the file.
 func With(mark *wire.Doubt, reason string) *wire.Doubt {
@@ -38,6 +38,14 @@ func Words(mark *wire.Doubt) string {
 		return mark.GetReason()
 	}
 	return strings.TrimPrefix(mark.Reason+"; it replaced a save by "+mark.Replaced+" that its program was not seen to read", "; ")
+}
+
+// Of is Words for a revision. One from before there were marks says only whether it was resumed.
+func Of(r *wire.Revision) string {
+	if r.Resumed && r.Doubt == nil {
+		return Resumed
+	}
+	return Words(r.Doubt)
 }
 
 // Concerns reports whether a device's person is told of a mark. Replacing a file

@@ -17,6 +17,7 @@ func acceptCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "accept PATH...",
 		Short:   "Publish a held, still-open or once-ignored file as it stands, or all in a directory",
+		Long:    "Publish a held, still-open or once-ignored file as it stands, or settle the doubt on one. For a directory, do so for all in it that `vouch status` lists.",
 		Example: "  vouch accept render.mov",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    eachPath(calling(device.CallAccept)),

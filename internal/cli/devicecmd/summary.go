@@ -12,8 +12,8 @@ import (
 // examples is how many problems of one kind stand for the rest.
 const examples = 3
 
-// particulars are quarantine ids and numbers. Messages that differ only in those are of one kind.
-var particulars = regexp.MustCompile(`\b[0-9a-f]{12}\b|[0-9]+`)
+// particulars are ids, numbers and the paths in commands. Messages that differ only in those are of one kind.
+var particulars = regexp.MustCompile(`vouch (restore|accept) .*|\b[0-9a-f]{12}\b|[0-9]+`)
 
 // summarise keeps a few problems of each kind, so that hundreds of repairs do not bury one lost save.
 func summarise(problems []report.Problem) (summary []report.Problem) {

@@ -107,6 +107,8 @@ func changeAsText(c watch.Change) string {
 	line := string(c.Verb) + "\t" + cliutil.Text(c.Device) + "\t" + cliutil.Text(c.Path)
 	if c.From != "" {
 		line += "\t" + cliutil.Text(c.From)
+	} else if c.Doubt != "" {
+		line += "\tdoubt: " + cliutil.Text(c.Doubt)
 	}
 	return line
 }
@@ -128,5 +130,6 @@ func changeAsJSON(c watch.Change) any {
 		From      string     `json:"from,omitempty"`
 		PathBytes []byte     `json:"path_base64,omitempty"`
 		FromBytes []byte     `json:"from_base64,omitempty"`
-	}{c.Path, c.Verb, c.Device, strings.ToLower(c.Kind.String()), c.From, exactBytes(c.Path), exactBytes(c.From)}
+		Doubt     string     `json:"doubt,omitempty"`
+	}{c.Path, c.Verb, c.Device, strings.ToLower(c.Kind.String()), c.From, exactBytes(c.Path), exactBytes(c.From), c.Doubt}
 }

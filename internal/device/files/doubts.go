@@ -3,6 +3,7 @@ package files
 import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/report"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
@@ -35,6 +36,25 @@ func (c *Core) doubter(n *node) func(reason string) {
 			}
 			if now := e.Saved.GetContent(); entry.SameContent(now, saved) || content.Unhashed(saved) && now.GetSize() == saved.GetSize() {
 				c.markDoubt(e, reason)
+			}
+		}
+	}
+}
+
+// concerningDoubt returns a file's mark if this device's person is to be told of it, and otherwise nil.
+func (c *Core) concerningDoubt(e *file) *wire.Doubt {
+	if e.exists() && !doubt.Settles(e.Doubt()) && e.Doubt() != nil && doubt.Concerns(e.Remote.GetDoubt(), c.cfg.Device) {
+		return e.Remote.Doubt
+	}
+	return nil
+}
+
+func (c *Core) reportDoubts(s *report.Status, f *folder) {
+	for _, id := range c.lastParts(markedTable.in(f)) {
+		e := c.get(key{f, id})
+		if mark := c.concerningDoubt(e); mark != nil && f.Member {
+			if s.Doubted++; s.Doubted <= maxProblems {
+				s.Add(c.path(e), "%s", doubt.Advice(mark, c.path(e)))
 			}
 		}
 	}

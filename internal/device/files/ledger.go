@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type file struct {
 	claimed   *wire.Place  // Its place in the claims map.
 	recorded  *entry.Entry // Its outline as of the last transaction, if known.
 	unsettled bool         // Its flag in the unsettled table, if recorded is set.
-	doubted   bool         // Its flag in the marked table.
+	doubted   bool         // It may be in the marked table.
 	justFreed bool         // A rename has brought it into sync, and it has no op yet.
 	dirty     bool
 	onList    bool // It is on the ledger's todo list.
@@ -243,7 +244,7 @@ func (c *Core) record(e *file) {
 	if is := entry.IsConflict(e.Entry); is != entry.IsConflict(old) {
 		c.setFlag(conflictTable.in(e.folder, e.id), is)
 	}
-	if is := e.Alive() && e.Remote.Doubt != nil; is != e.doubted {
+	if is := e.Alive() && doubt.Concerns(e.Remote.Doubt, c.cfg.Device); is || e.doubted {
 		e.doubted = is
 		c.setFlag(markedTable.in(e.folder, e.id), is)
 	}

@@ -113,6 +113,7 @@ func (c *Core) reportFolder(s *report.Status, f *folder) {
 	if f.full() {
 		s.Add(f.Name, "it has reached the limit of %d files. Delete some, or move them to another folder, to make new ones", MaxNames)
 	}
+	c.reportDoubts(s, f)
 	c.reportRules(s, f)
 	c.reportUnshared(s, f)
 	odd := c.lastParts(oddNameTable.in(f))

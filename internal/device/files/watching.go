@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/device/watch"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -102,7 +103,9 @@ func (c *Core) tellContents(directory *file, path string) {
 }
 
 func (c *Core) tell(e *file, change watch.Change) {
-	change.Device = watch.Author(e.Entry, change.Verb)
+	if change.Device = watch.Author(e.Entry, change.Verb); change.Verb != watch.Delete {
+		change.Doubt = doubt.Words(e.Doubt())
+	}
 	if len(c.queued[e.key]) > 0 { // An entry with ops does not follow the servers.
 		change.Device = c.cfg.Device
 		// The kernel may have yet to finish the program's call. A notice waits for that, and lines wait for notices.

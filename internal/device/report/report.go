@@ -16,6 +16,7 @@ type Status struct {
 	Pending     int       `json:"pending"`
 	Held        int       `json:"held"`
 	Braked      int       `json:"braked"`
+	Doubted     int       `json:"doubted"`
 	Conflicts   int       `json:"conflicts"`
 	Quarantined int       `json:"quarantined"`
 	Repaired    int       `json:"repaired"`

@@ -6,6 +6,7 @@ import (
 	"cmp"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type Change struct {
 	Path, From string
 	Kind       wire.Kind
 	Device     string // Empty if it is not known.
+	Doubt      string // Why the file's content may be wrong, if it is marked.
 }
 
 // State is an entry as it is both shown here and known to the servers, or about to be. So the steps of a
@@ -41,6 +43,8 @@ type State struct {
 	attributes               *wire.Attributes
 	unsent, attributesUnsent bool
 	here                     *wire.Place
+	doubt                    string
+	isCurrent                bool // It has the content of the newest known revision.
 }
 
 // Whereabouts is the place through which the paths beneath a directory run.
@@ -52,6 +56,7 @@ func StateOf(e *entry.Entry) State {
 		Place: e.GetAgreed().GetPlace(), parent: e.GetAgreed().GetParent(),
 		content: e.GetSaved().GetContent(), attributes: e.GetSaved().GetAttributes(),
 		unsent: e.GetUnsent() != nil, attributesUnsent: e.GetAttributesUnsent(), here: e.GetPlace(),
+		doubt: doubt.Words(e.Doubt()), isCurrent: !e.GetRemote().GetDeleted() && entry.SameContent(e.GetSaved().GetContent(), e.GetRemote().GetContent()),
 	}
 }
 
@@ -82,7 +87,7 @@ func Between(before, after State, kind wire.Kind) (verbs []Verb) {
 	case after.unsent || after.attributesUnsent:
 	case kind != wire.Kind_DIRECTORY && (before.unsent && sent || !entry.SameContent(before.content, after.content)):
 		verbs = append(verbs, Write)
-	case before.attributesUnsent && sent || !entry.SameAttributes(before.attributes, after.attributes):
+	case before.attributesUnsent && sent || !entry.SameAttributes(before.attributes, after.attributes) || after.isCurrent && before.doubt != after.doubt:
 		verbs = append(verbs, Attributes)
 	}
 	return verbs

@@ -1,0 +1,31 @@
+package doubt
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"vouch/internal/wire"
+)
+
+// shownIDBytes is as much of an id as a log's table shows.
+const shownIDBytes = 6
+
+// Advice says what is doubted of the file at a path, and gives the commands that settle it.
+func Advice(mark *wire.Doubt, path string) string {
+	undo := "There is no earlier revision to go back to: save it again, or delete it"
+	if len(mark.Before) == wire.IDSize {
+		undo = fmt.Sprintf("To undo that, run `vouch restore %s --revision %x`", forShell(path), mark.Before[:shownIDBytes])
+	}
+	return fmt.Sprintf("%s's save is doubted, because %s. %s. To keep it, run `vouch accept %s`", mark.Author, Words(mark), undo, forShell(path))
+}
+
+var plainWord = regexp.MustCompile(`^[\w./-]+$`)
+
+// forShell keeps a colleague's choice of name from becoming a command.
+func forShell(word string) string {
+	if plainWord.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
