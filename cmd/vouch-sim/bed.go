@@ -23,6 +23,7 @@ func bedFlags(cmd *cobra.Command) (change func(*workload.Bed)) {
 	flags.IntVar(&given.Block, "block", 0, "block servers (default 4)")
 	flags.IntVar(&given.Gateway, "gateway", 0, "gateways (default: one for every 5,000 devices, and at least two)")
 	flags.DurationVar(&given.RoundTrip.Duration, "bed-round-trip", 0, "a round trip between devices and servers that TCP sees (needs root)")
+	flags.DurationVar(&given.ZoneRoundTrip.Duration, "zone-round-trip", 0, "the same between servers in different zones")
 	flags.IntVar(&given.PacketBytes, "packet-bytes", 0, "the largest packet; 1500 on a bed unless given (needs root)")
 	flags.Var(mbitIn, "mbit-in", "cap what a host receives, as in gateway1=60; 0 lifts the workload's cap (needs root)")
 	flags.Var(mbitOut, "mbit-out", "the same for what it sends")
@@ -32,6 +33,9 @@ func bedFlags(cmd *cobra.Command) (change func(*workload.Bed)) {
 		bed.PacketBytes = cmp.Or(given.PacketBytes, bed.PacketBytes)
 		if flags.Changed("bed-round-trip") {
 			bed.RoundTrip = given.RoundTrip
+		}
+		if flags.Changed("zone-round-trip") {
+			bed.ZoneRoundTrip = given.ZoneRoundTrip
 		}
 		bed.MbitIn, bed.MbitOut, bed.Cores = mbitIn.over(bed.MbitIn), mbitOut.over(bed.MbitOut), cores.over(bed.Cores)
 	}
@@ -70,11 +74,11 @@ func layOut(w workload.Workload, softwareDelay time.Duration) (fleet.Layout, err
 	if err := w.Check(); err != nil {
 		return fleet.Layout{}, cliutil.Usagef("%v", err)
 	}
-	metas, blocks, gateways := cmp.Or(w.Bed.Meta, 3), cmp.Or(w.Bed.Block, 4), cmp.Or(w.Bed.Gateway, max(fleet.ProcessesFor(w.Devices), 2))
+	metas, blocks, gateways := cmp.Or(w.Bed.Meta, max(3, w.Zones)), cmp.Or(w.Bed.Block, max(4, w.Zones)), cmp.Or(w.Bed.Gateway, max(fleet.ProcessesFor(w.Devices), 2, w.Zones))
 	switch {
 	case blocks < 2:
 		return fleet.Layout{}, cliutil.Usagef("a cluster needs at least two block servers")
-	case !w.Bed.NeedsHosts():
+	case !w.NeedsHosts():
 		return fleet.OnOneMachine(w, metas, blocks, gateways)
 	case softwareDelay > 0:
 		return fleet.Layout{}, cliutil.Usagef("--round-trip would hide the bed's network from devices: use --bed-round-trip")

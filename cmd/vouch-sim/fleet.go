@@ -76,6 +76,9 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := layout.Check(); err != nil { // Before an earlier run is replaced.
+			return err
+		}
 		layout.RoundTrip.Duration, layout.FullYield = flags.roundTrip, flags.fullYield
 		kit := filepath.Join(*dir, "kit")
 		if err := fleet.Claim(*dir); err != nil {
@@ -129,8 +132,8 @@ func prepareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if w.Bed.NeedsHosts() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "The workload's [bed] is for a run on one machine. These hosts keep their own network and processors.")
+		if w.NeedsHosts() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "The workload's [bed], and the rates in its [sites], are for a run on one machine. These hosts keep their own network and processors.")
 		}
 		layout := fleet.OnHosts(w, hosts, *port)
 		layout.OwnServers, layout.Cluster.Shards, layout.RoundTrip.Duration = *own, *shards, flags.roundTrip

@@ -26,9 +26,14 @@ const (
 	Retention
 	RealWork
 	CauseBeforeEffect
+	// MembersOnly is not among the seven, and has no number.
+	MembersOnly
 )
 
 func (p Promise) String() string {
+	if p == MembersOnly {
+		return "only members get content"
+	}
 	names := [...]string{"saved means saved", "one chain", "no poison", "in order, within 10 s", "90 days", "real work is never thrown away", "cause before effect"}
 	return fmt.Sprintf("promise %d (%s)", int(p), names[p-1])
 }
@@ -44,8 +49,9 @@ type Result struct {
 	Broken   map[Promise]int
 	Examples map[Promise][]string
 	Counts
-	Timings []Timing
-	Races   map[int32]*Race
+	Timings    []Timing
+	LargeFiles []LargeFile
+	Races      map[int32]*Race
 }
 
 // Counts adds up over folders.
@@ -89,6 +95,14 @@ type Timing struct {
 	Queued bool
 	Full   bool // A full device made it.
 	Racing bool
+}
+
+// FromCommit is the part of ToLast that came after the acknowledgment, for a save that was not Queued.
+func (t *Timing) FromCommit() time.Duration {
+	if t.ToLast == Infinite {
+		return Infinite
+	}
+	return t.ToLast - t.Committed.Sub(t.Due)
 }
 
 // Race is how one round of racers on one file ended.
@@ -136,6 +150,7 @@ func (r *Result) add(other *Result) {
 	r.Late.Large += other.Late.Large
 	r.Late.Excused += other.Late.Excused
 	r.Timings = append(r.Timings, other.Timings...)
+	r.LargeFiles = append(r.LargeFiles, other.LargeFiles...)
 	maps.Copy(r.Races, other.Races)
 }
 
@@ -182,10 +197,11 @@ type circumstances struct {
 type inquiry struct {
 	*circumstances
 	*Result
-	folder  *Folder
-	number  int
-	entries []entry // Parallel to the log.
-	landed  []int   // By save: its index in the log, or unmatched or unneeded.
+	folder   *Folder
+	number   int
+	entries  []entry // Parallel to the log.
+	landed   []int   // By save: its index in the log, or unmatched or unneeded.
+	removals map[int32]Removal
 }
 
 // entry is what has been worked out about one revision.
@@ -196,6 +212,7 @@ type entry struct {
 	committed              Time // The earliest moment at which anyone knew of it.
 	last                   Time // When the last connected member could read it.
 	lastLearned            Time // When that member heard of it.
+	lastOfAll, lastSound   Time // As for LargeFile.
 	lastMember, deliveries int32
 }
 
@@ -205,7 +222,10 @@ func (e *entry) wrote() bool {
 }
 
 func checkFolder(shared *circumstances, number int) *Result {
-	q := &inquiry{circumstances: shared, Result: newResult(), folder: shared.Folders[number], number: number}
+	q := &inquiry{circumstances: shared, Result: newResult(), folder: shared.Folders[number], number: number, removals: map[int32]Removal{}}
+	for _, removal := range q.folder.Removals {
+		q.removals[removal.Device] = removal
+	}
 	slices.SortStableFunc(q.folder.Saves, func(a, b Save) int { return cmp.Compare(a.Started, b.Started) })
 	if !q.linkChains() {
 		return q.Result
@@ -219,7 +239,9 @@ func checkFolder(shared *circumstances, number int) *Result {
 	q.checkOrderOfCommits()
 	q.checkCauses()
 	q.checkTrees()
+	q.checkRemovals()
 	q.timeSaves()
+	q.timeLargeFiles()
 	return q.Result
 }
 

@@ -101,6 +101,7 @@ func (q *inquiry) checkMember(device int32, reached []progress) {
 	}
 	slices.SortFunc(excuses, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	var news, small, large lateness
+	removal, removed := q.removals[device]
 	missed, limit := 0, Deadline+2*q.ClockError
 	for i := range slices.Backward(q.entries) {
 		e, p := &q.entries[i], &reached[i]
@@ -113,6 +114,8 @@ func (q *inquiry) checkMember(device int32, reached []progress) {
 		switch {
 		case e.Device == Keeper:
 			continue
+		case removed && p.whole > removal.Asked && min(p.seen, removal.Asked).Sub(excused(e.committed, excuses)) <= limit:
+			continue // It was not yet late when it was removed.
 		case p.learned == Never || p.whole == Never && e.Device != device:
 			e.last = Never
 			missed++
@@ -132,7 +135,8 @@ func (q *inquiry) checkMember(device int32, reached []progress) {
 			continue
 		}
 		e.deliveries++
-		if p.whole >= e.last && !slices.ContainsFunc(outages, func(o Outage) bool { return o.overlaps(e.committed, p.whole) }) {
+		away := slices.ContainsFunc(outages, func(o Outage) bool { return o.overlaps(e.committed, p.whole) })
+		if q.noteWhole(e, device, p.whole, away); p.whole >= e.last && !away {
 			e.last, e.lastLearned, e.lastMember = p.whole, p.learned, device
 		}
 	}

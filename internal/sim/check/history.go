@@ -44,9 +44,11 @@ const TempSuffix = ".tmp"
 type History struct {
 	Folders map[int]*Folder
 	Outages []Outage
-	// Partitions are the times when updates may be delayed: several servers were down or cut off.
+	// Partitions are the times when updates may be delayed: servers of several zones were down or cut off.
 	Partitions []Span
-	Kept       []Kept
+	// Slowed is, by device, when its link was. That excuses nothing. It comes from the plan, and is not merged.
+	Slowed map[int32][]Span
+	Kept   []Kept
 	// MissingBlocks is how many retained blocks had no good copy at the end.
 	MissingBlocks int
 	Collected     bool // A collection ran.
@@ -62,6 +64,8 @@ type Folder struct {
 	Reads     []Read
 	Probes    []Probe
 	Trees     []Tree
+	Removals  []Removal
+	Fetches   []Fetch
 	Log       []Revision // As the servers told it after the run.
 	// Unreadable lists the positions in Log whose content did not come back whole.
 	Unreadable []uint32
@@ -213,6 +217,8 @@ func (h *History) Merge(other *History) {
 		to.Reads = append(to.Reads, from.Reads...)
 		to.Probes = append(to.Probes, from.Probes...)
 		to.Trees = append(to.Trees, from.Trees...)
+		to.Removals = append(to.Removals, from.Removals...)
+		to.Fetches = append(to.Fetches, from.Fetches...)
 		to.Log = append(to.Log, from.Log...)
 		to.Unreadable = append(to.Unreadable, from.Unreadable...)
 	}

@@ -114,14 +114,10 @@ func OnHosts(w workload.Workload, hosts Hosts, firstPort int) Layout {
 
 // Prepare writes a kit: the layout, and a new cluster's settings and keys.
 func (l Layout) Prepare(kit string) error {
-	if l.OwnServers && slices.ContainsFunc(l.Workload.Events, func(e workload.Event) bool { return e.Kind.HitsServers() }) {
-		return errors.New("a workload cannot harm servers that the run did not start")
+	if err := l.Check(); err != nil {
+		return err
 	}
-	for i, e := range l.Workload.Events {
-		if e.Kind == workload.Wipe && e.Role == identity.Meta && (e.Count > 1 || len(l.servers(e.Role)) < 3) {
-			return fmt.Errorf("event %d would wipe most copies of a shard, which only a restore from backup can mend: wipe one metadata server of three or more", i+1)
-		}
-	}
+	l.Cluster.Servers = l.zoned()
 	if err := cluster.Create(kit, l.Cluster); err != nil {
 		return err
 	}
@@ -159,9 +155,9 @@ func OpenKit(dir string) (*Kit, error) {
 // loadOf returns the load process that holds a device.
 func (k *Kit) loadOf(device int) int {
 	if k.FullLoads > 0 && k.Plan.IsFull(device) {
-		return k.lightLoads() + device%k.FullLoads
+		return k.lightLoads() + k.Workload.Sites.Deal(device, k.FullLoads)
 	}
-	return device % k.lightLoads()
+	return k.Workload.Sites.Deal(device, k.lightLoads())
 }
 
 func (l Layout) lightLoads() int { return len(l.Loads) - l.FullLoads }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -46,6 +47,7 @@ type simulated interface {
 	Save(save workload.Save, due check.Time)
 	Suffer(workload.EventKind)
 	Recover(workload.EventKind)
+	Leave(folder int)
 	Flush(context.Context) error
 	Sync(context.Context) error
 	Inspect(context.Context) error
@@ -55,20 +57,22 @@ type simulated interface {
 // load is one process's share of the fleet: every nth device, and every nth folder to keep.
 type load struct {
 	part
-	index    int
-	dir      string
-	folders  []*light.Folder
-	blocks   light.Blocks
-	gauge    light.Gauge
-	devices  map[int]simulated
-	keeper   light.Keeper
-	received atomic.Int64 // Bytes that its devices have had from gateways.
+	index   int
+	dir     string
+	folders []*light.Folder
+	blocks  light.Blocks
+	gauge   light.Gauge
+	devices map[int]simulated
+	keeper  light.Keeper
+	traffic []distance.Counter // Between its devices and gateways, by site.
 }
 
 // RunLoad is a load process. Its full devices live in dir.
 func RunLoad(ctx context.Context, kit *Kit, index int, dir string) error {
 	debug.SetGCPercent(loadGCPercent)
+	debug.SetMaxThreads(10 * devicesPerProcess) // Each dial on a device's own network holds one.
 	l := &load{part: part{Kit: kit, meter: newMeter()}, index: index, dir: dir, devices: map[int]simulated{}}
+	l.traffic = make([]distance.Counter, kit.Plan.Sites.Count+1)
 	l.meter.watch("light devices", loadParty(index), os.Getpid())
 	return l.takePart(ctx, loadParty(index), l.run)
 }
@@ -86,7 +90,7 @@ func (l *load) run(ctx context.Context) error {
 		return err
 	}
 	l.sleepUntil(ctx, 0)
-	l.received.Store(0)
+	l.takeTraffic(new(report.Record))
 	l.play(ctx)
 	for _, step := range []struct {
 		wait  func(simulated, context.Context) error
@@ -98,7 +102,7 @@ func (l *load) run(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	l.note(func(r *report.Record) { r.Traffic.DevicesReceived = l.received.Load() })
+	l.note(l.takeTraffic)
 	patient, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	l.tryEveryDevice(patient, simulated.Inspect)
@@ -110,6 +114,16 @@ func (l *load) run(ctx context.Context) error {
 		return fmt.Errorf("read the logs back: %w", err)
 	}
 	return l.reach(ctx, phaseAudited)
+}
+
+// takeTraffic records what its devices' sockets have carried since the last call. A bed counts for the sites itself.
+func (l *load) takeTraffic(r *report.Record) {
+	for site := range l.traffic {
+		received, sent := l.traffic[site].Take()
+		if r.Traffic.DevicesReceived += received; site != workload.Outside && !l.OnBed {
+			r.Sites = append(r.Sites, report.Site{Name: workload.SiteName(site), BytesIn: received, BytesOut: sent})
+		}
+	}
 }
 
 func (l *load) setUp(run, fleetCtx context.Context) error {
@@ -243,7 +257,7 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 		if err != nil {
 			return err
 		}
-		cfg.Number, cfg.Dialer.Network = number, distance.Network(roundTrip, &l.received)
+		cfg.Number = number
 		l.devices[number] = l.newDevice(fleetCtx, cfg, roundTrip)
 	}
 	keeper, err := issue(fmt.Sprint("keeper", l.index), l.keptFolders())
@@ -267,7 +281,14 @@ func (l *load) enrol(ctx, keeperCtx, fleetCtx context.Context) error {
 }
 
 func (l *load) newDevice(ctx context.Context, cfg light.Config, roundTrip time.Duration) simulated {
+	site, _ := l.Plan.Sites.Seat(cfg.Number)
+	traffic, entrance := &l.traffic[site], l.entrance(cfg.Number)
 	if !l.Plan.IsFull(cfg.Number) {
+		dial := distance.Network(roundTrip, traffic)
+		cfg.Dialer.Network = func(ctx context.Context, address string) (conn net.Conn, _ error) {
+			err := entrance.Within(func() (err error) { conn, err = dial(ctx, address); return err })
+			return conn, err
+		}
 		return light.New(ctx, cfg)
 	}
 	name, numbers := deviceName(cfg.Number), map[uint64]int{}
@@ -279,7 +300,7 @@ func (l *load) newDevice(ctx context.Context, cfg light.Config, roundTrip time.D
 			Number: cfg.Number, Seed: uint64(l.Plan.Seed), Dir: filepath.Join(l.dir, name),
 			Gateways: cfg.Gateways, Folders: numbers, Offset: l.recorder.Offset, RoundTrip: roundTrip,
 		},
-		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, Received: &l.received, OnCrash: l.crashed,
+		Credentials: cfg.Dialer.Credentials, Recorder: &l.recorder, Traffic: traffic, Entrance: entrance, OnCrash: l.crashed,
 		OnStart: func(pid int) { l.meter.watch("full devices", name, pid) },
 	})
 }

@@ -173,7 +173,7 @@ func (m *machine) startServers() error {
 				continue
 			}
 			s := &server{ServerPlan: plan, machine: m, home: filepath.Join(m.dir, plan.Name), events: map[workload.EventKind]int{}}
-			s.hits = slices.DeleteFunc(slices.Clone(m.Plan.Hits), func(h workload.Hit) bool { return h.Role != role || !slices.Contains(h.Victims, number) })
+			s.hits = slices.DeleteFunc(slices.Clone(m.Plan.Hits), func(h workload.Hit) bool { return !m.Plan.Strikes(h, role, number) })
 			if err := os.CopyFS(s.home, os.DirFS(filepath.Join(m.Dir, plan.Name))); err != nil {
 				return err
 			}
@@ -205,6 +205,7 @@ func (m *machine) play(ctx context.Context) error {
 	group.Go(func() error { m.beat(ctx, m.nameOf(m.host), new(odometer).advance); return nil })
 	group.Go(func() error { m.countWork(ctx); return nil })
 	group.Go(func() error { m.collect(ctx); return nil })
+	group.Go(func() error { return m.removeMembers(ctx) })
 	for _, s := range m.servers {
 		group.Go(func() error { return s.suffer(ctx) })
 	}

@@ -9,9 +9,11 @@ import (
 	"io"
 	"maps"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,10 +74,14 @@ func (l Layout) nameOf(host string) string {
 }
 
 func (l Layout) bedMachines() (machines []bed.Machine) {
+	zones := map[string]string{}
+	for _, server := range l.Cluster.Servers {
+		zones[hostOf(server.Address)] = server.Zone
+	}
 	for _, host := range l.Machines() {
 		name, limits := l.nameOf(host), l.Workload.Bed
 		machines = append(machines, bed.Machine{
-			Name: name, Address: netip.MustParseAddr(host), Far: slices.Contains(l.Loads, host),
+			Name: name, Address: netip.MustParseAddr(host), Far: slices.Contains(l.Loads, host), Zone: zones[host],
 			MbitIn: limits.MbitIn[name], MbitOut: limits.MbitOut[name], Cores: limits.Cores[name],
 		})
 	}
@@ -84,18 +90,25 @@ func (l Layout) bedMachines() (machines []bed.Machine) {
 
 // RunBed plays a whole run that OnBed laid out. When it returns, dir holds the records.
 func RunBed(ctx context.Context, kit *Kit, dir string, progress io.Writer) (err error) {
-	b, err := bed.New(kit.bedMachines(), kit.Workload.Bed.RoundTrip.Duration, cmp.Or(kit.Workload.Bed.PacketBytes, bedPacketBytes))
+	sites, devices := kit.bedSites()
+	plan := kit.Workload.Bed
+	b, err := bed.New(append(kit.bedMachines(), devices...), bed.Network{
+		RoundTrip: plan.RoundTrip.Duration, ZoneRoundTrip: plan.ZoneRoundTrip.Duration, PacketBytes: cmp.Or(plan.PacketBytes, bedPacketBytes), Sites: sites,
+	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.Close()) }()
+	defer func() { err = errors.Join(err, b.Close(), os.RemoveAll(filepath.Join(kit.Dir, entrancesDir))) }()
+	if err := kit.offerEntrances(b); err != nil {
+		return err
+	}
 	record := &report.Record{History: &check.History{}}
 	var limitErr error
 	hosts, running := errgroup.WithContext(ctx)
-	for _, host := range b.Hosts {
+	for _, host := range b.Hosts[:len(b.Hosts)-len(devices)] {
 		var read func(io.Reader)
 		if kit.Leads(host.Address.String()) {
-			read = func(lead io.Reader) { record.Hosts, limitErr = limitDuringRun(b, io.TeeReader(lead, progress)) }
+			read = func(lead io.Reader) { limitErr = kit.limitDuringRun(running, b, io.TeeReader(lead, progress), record) }
 		}
 		hosts.Go(func() error { return runHost(running, host, kit, dir, read) })
 	}
@@ -107,15 +120,21 @@ func RunBed(ctx context.Context, kit *Kit, dir string, progress io.Writer) (err 
 
 // limitDuringRun follows the lead's progress. Limits hold from before the first save until
 // the last is delivered, so that they slow neither the setting up nor the checks.
-func limitDuringRun(b *bed.Bed, progress io.Reader) (hosts []report.Host, err error) {
+func (k *Kit) limitDuringRun(ctx context.Context, b *bed.Bed, progress io.Reader, record *report.Record) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	var harming errgroup.Group
 	for lines := bufio.NewScanner(progress); lines.Scan() && err == nil; {
 		if strings.HasSuffix(lines.Text(), inWords(phaseConnected)) {
+			start := time.Now().Add(headStart)
 			err = b.Begin()
+			harming.Go(func() error { return k.harmBed(ctx, b, start) })
 		} else if strings.HasSuffix(lines.Text(), inWords(phaseDrained)) {
-			hosts, err = b.End()
+			_ = harming.Wait() // No late event may set a limit again. Its error is returned below.
+			record.Hosts, record.Sites, err = b.End()
 		}
 	}
-	return hosts, err
+	stop()
+	return errors.Join(err, harming.Wait())
 }
 
 func runHost(ctx context.Context, host *bed.Host, kit *Kit, dir string, read func(io.Reader)) error {

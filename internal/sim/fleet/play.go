@@ -73,9 +73,15 @@ func (l *load) harm(ctx context.Context, victim int, steps []step) {
 		}
 		if !s.ends {
 			l.injected()
-			device.Suffer(s.Kind)
-		} else {
+		}
+		switch {
+		case s.Kind.HitsLinks(), s.Kind == workload.RemoveMembers && s.ends:
+		case s.Kind == workload.RemoveMembers:
+			device.Leave(s.Folder)
+		case s.ends:
 			device.Recover(s.Kind)
+		default:
+			device.Suffer(s.Kind)
 		}
 		switch {
 		case !s.Kind.Disconnects():

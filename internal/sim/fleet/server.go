@@ -24,6 +24,9 @@ const (
 	rotBits = 8
 	// restartPause is how long a server that ended by itself stays down, as under a service manager.
 	restartPause = time.Second
+	// A slow server runs for slowTurn at a time, and for one part in slowdown of all time.
+	slowTurn = 2 * time.Millisecond
+	slowdown = 5
 )
 
 // server keeps one server's process running, except when the workload says otherwise.
@@ -37,6 +40,7 @@ type server struct {
 	process *child.Process // Nil while it is meant to be down.
 	events  map[workload.EventKind]int
 	rotten  bool
+	resting bool // It is slow, and between its turns.
 }
 
 func (s *server) data() string { return filepath.Join(s.home, "data") }
@@ -101,18 +105,44 @@ func (s *server) apply() error {
 		}
 	}
 	_, _ = s.process.In.Write([]byte{byte(min(s.events[workload.Partition], 1))}) // revive sees to a dead one.
-	if s.events[workload.Pause] > 0 {
+	s.signal()
+	return nil
+}
+
+func (s *server) signal() {
+	switch {
+	case s.process == nil:
+	case s.resting || s.events[workload.Pause] > 0:
 		s.process.Signal(syscall.SIGSTOP)
-	} else {
+	default:
 		s.process.Signal(syscall.SIGCONT)
 	}
-	return nil
+}
+
+// limpUntil is sleepUntil, while which a slow server takes its turns. Each rest is measured
+// from the turn before it, so that late timers do not give the server more than its share.
+func (s *server) limpUntil(ctx context.Context, at time.Duration) bool {
+	rest := func(resting bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.resting = resting
+		s.signal()
+	}
+	left := func() time.Duration { return s.machine.start.Add(at).Sub(s.machine.recorder.Now()) }
+	for s.events[workload.Slow] > 0 && left() > 0 && ctx.Err() == nil { // Only this goroutine changes events.
+		began := time.Now()
+		time.Sleep(slowTurn)
+		rest(true)
+		time.Sleep(min((slowdown-1)*time.Since(began), left()))
+		rest(false)
+	}
+	return s.machine.sleepUntil(ctx, at)
 }
 
 // suffer plays the server's events.
 func (s *server) suffer(ctx context.Context) error {
 	for _, step := range timeline(s.hits) {
-		if !s.machine.sleepUntil(ctx, step.at) {
+		if !s.limpUntil(ctx, step.at) {
 			break
 		}
 		if err := s.take(step); err != nil {

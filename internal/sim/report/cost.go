@@ -62,6 +62,11 @@ type Link struct {
 	Overdue int64 `json:"overdue,omitzero"`
 }
 
+// Add counts another link's packets too.
+func (l *Link) Add(other Link) {
+	*l = Link{l.Packets + other.Packets, l.Bytes + other.Bytes, max(l.LargestPacket, other.LargestPacket), l.Dropped + other.Dropped, l.Overdue + other.Overdue}
+}
+
 // addCost needs the roles and the counters.
 func (r *Report) addCost(records []*Record, timings []check.Timing) {
 	c, deliveries := &r.Cost, 0.0

@@ -24,7 +24,8 @@ type Record struct {
 	Machine *Machine
 	Pulses  []Pulse
 	Traffic Traffic
-	Hosts   []Host // Only in a bed's own record, which has nothing else.
+	Hosts   []Host // Only in a bed's own record.
+	Sites   []Site
 	// Counters says how far the servers' own counters rose during the run.
 	Counters         map[string]float64
 	Faults           int

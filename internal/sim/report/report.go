@@ -30,6 +30,8 @@ type Report struct {
 
 	SaveToLast   Latency      `json:"save_to_last_ms"`
 	SmallToLast  Latency      `json:"small_files_ms"`
+	Acknowledged Latency      `json:"small_files_from_acknowledgment_ms"`
+	LargeFiles   []LargeFile  `json:"large_files"`
 	ByFolderSize []Group      `json:"by_folder_size"`
 	ByFileSize   []Group      `json:"by_file_size"`
 	SmallFiles   []Group      `json:"small_files_by_folder_size"`
@@ -64,6 +66,7 @@ type Report struct {
 	Roles          []Role                        `json:"roles"`
 	Cost           Cost                          `json:"cost"`
 	Hosts          []Host                        `json:"hosts,omitempty"`
+	Sites          []Site                        `json:"sites"`
 	Machines       []Machines                    `json:"machines"`
 	Counters       map[string]float64            `json:"server_counters"`
 	CountersByHost map[string]map[string]float64 `json:"server_counters_by_host"`
@@ -157,7 +160,7 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool, layout Layo
 	for _, record := range records {
 		start = max(start, record.Start) // All that have one agree.
 	}
-	history := &check.History{Partitions: partitions(plan, start)}
+	history := planned(plan, start)
 	if lateAllowed {
 		history.Partitions = append(history.Partitions, check.Span{From: start, To: start.Add(plan.Duration.Duration)})
 	}
@@ -200,24 +203,28 @@ func Build(plan *workload.Plan, records []*Record, lateAllowed bool, layout Layo
 	for _, hit := range plan.Hits {
 		r.Events = append(r.Events, describe(hit, start, live, rates, history.Outages))
 	}
+	r.addLargeFiles(result.LargeFiles)
+	r.addSites(records, plan.Sites.Count)
 	r.addUsage(records)
 	r.addCost(records, result.Timings)
 	return r
 }
 
-// partitions lists when promise 4 allows delay: while more than one server
-// is out of action. Losing just one is no excuse, whether it is dead or cut off.
-func partitions(plan *workload.Plan, start check.Time) (spans []check.Span) {
-	disables := func(h workload.Hit) bool { return h.Kind.HitsServers() && h.Kind != workload.Rot }
+// planned returns the part of a history that follows from the plan.
+func planned(plan *workload.Plan, start check.Time) *check.History {
+	history := &check.History{Slowed: map[int32][]check.Span{}}
+	span := func(hit workload.Hit) check.Span { return check.Span{From: start.Add(hit.From), To: start.Add(hit.To)} }
+	for _, hit := range plan.Partitions() {
+		history.Partitions = append(history.Partitions, span(hit))
+	}
 	for _, hit := range plan.Hits {
-		overlaps := func(other workload.Hit) bool {
-			return other.Number != hit.Number && disables(other) && other.From <= hit.To && hit.From <= other.To
-		}
-		if disables(hit) && (len(hit.Victims) > 1 || slices.ContainsFunc(plan.Hits, overlaps)) {
-			spans = append(spans, check.Span{From: start.Add(hit.From), To: start.Add(hit.To)})
+		if hit.Kind == workload.SlowSources {
+			for _, device := range hit.Victims {
+				history.Slowed[int32(device)] = append(history.Slowed[int32(device)], span(hit))
+			}
 		}
 	}
-	return spans
+	return history
 }
 
 // addRates divides by the time that the commits took, if that was longer than the run.
@@ -254,10 +261,14 @@ func (r *Report) addLatencies(timings []check.Timing) {
 	r.ByKind = groupBy(timings, func(t *check.Timing) string { return string(t.Kind) }, same)
 	r.ByAuthor = groupBy(timings, func(t *check.Timing) string { return map[bool]string{true: "from full", false: "from light"}[t.Full] }, same)
 	lags := make([]time.Duration, len(timings))
+	var acknowledged []time.Duration
 	for i := range timings {
-		lags[i] = timings[i].Lag
+		t := &timings[i]
+		if lags[i] = t.Lag; isSmall(t) && t.Committed != check.Never {
+			acknowledged = append(acknowledged, t.FromCommit())
+		}
 	}
-	r.Lag = Summarize(lags)
+	r.Lag, r.Acknowledged = Summarize(lags), Summarize(acknowledged)
 }
 
 func (r *Report) addTimeline(timings []check.Timing, start check.Time) {
@@ -296,6 +307,12 @@ func describe(hit workload.Hit, start check.Time, timings []check.Timing, rates 
 	switch {
 	case hit.Kind == workload.Burst:
 		event.Name += fmt.Sprintf(" ×%g", hit.Factor)
+	case hit.Zone != "":
+		event.Name += " " + hit.Zone
+	case hit.Kind == workload.SiteCut:
+		for _, site := range hit.Sites {
+			event.Name += " " + workload.SiteName(site)
+		}
 	case hit.Role != "":
 		event.Name += fmt.Sprintf(" %d %s", len(hit.Victims), hit.Role)
 	case len(hit.Victims) > 0:

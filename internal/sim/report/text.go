@@ -36,6 +36,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		row("  "+group.Name, group.Latency)
 	}
 	row("up to 1 MiB", r.SmallToLast)
+	row("  of which, after the acknowledgment", r.Acknowledged)
 	for _, group := range slices.Concat(r.SmallFiles, r.ByFolderRate, r.ByDistance) {
 		row("up to 1 MiB, "+group.Name, group.Latency)
 	}
@@ -59,6 +60,13 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	row("of which, starting late", r.Lag)
 
+	if len(r.LargeFiles) > 0 {
+		line("\nLarge file, ms from its first byte\tlast member\tlast with a sound link")
+	}
+	for _, file := range r.LargeFiles {
+		line("%s\t%s\t%s", humanize.IBytes(uint64(file.Bytes)), file.Last, file.LastSound)
+	}
+
 	line("\nSmall saves, mean ms\tsaves\tstarting\twriting\tcommitting\tpushing\tfetching")
 	for _, s := range r.Stages {
 		line("%s\t%d\t%s\t%s\t%s\t%s\t%s", s.Name, s.Count, s.Starting, s.Writing, s.Committing, s.Pushing, s.Fetching)
@@ -79,6 +87,12 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, h := range r.Hosts {
 		line("%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d of %d", h.Name, size(h.In.Bytes), size(h.Out.Bytes), h.In.Packets+h.Out.Packets,
 			max(h.In.LargestPacket, h.Out.LargestPacket), h.In.Dropped+h.Out.Dropped, h.In.Overdue, h.Throttled, h.Periods)
+	}
+	if len(r.Sites) > 0 {
+		line("\nSite\tin\tout\tpackets dropped")
+	}
+	for _, s := range r.Sites {
+		line("%s\t%s\t%s\t%d", s.Name, size(s.BytesIn), size(s.BytesOut), s.Dropped)
 	}
 	if share := overdueShare(r.Hosts); share > mostOverdue {
 		line("The bed passed %.0f%% of packets on late. It was short of processor time, so these figures are partly its own.", 100*share)

@@ -14,8 +14,10 @@ type Bed struct {
 	Block   int `toml:"block"`
 	Gateway int `toml:"gateway"`
 	// RoundTrip is between devices and servers. TCP sees it.
-	RoundTrip   config.Duration `toml:"round_trip"`
-	PacketBytes int             `toml:"packet_bytes"`
+	RoundTrip config.Duration `toml:"round_trip"`
+	// ZoneRoundTrip is between servers in different zones.
+	ZoneRoundTrip config.Duration `toml:"zone_round_trip"`
+	PacketBytes   int             `toml:"packet_bytes"`
 	// These are by host: a server's name, or light1, full1 and so on for the machines of devices.
 	MbitIn  map[string]float64 `toml:"mbit_in"`
 	MbitOut map[string]float64 `toml:"mbit_out"`
@@ -23,15 +25,18 @@ type Bed struct {
 }
 
 // NeedsHosts reports whether each part of the run must have a machine of its own.
-func (b Bed) NeedsHosts() bool {
-	return b.RoundTrip.Duration != 0 || b.PacketBytes != 0 || len(b.MbitIn)+len(b.MbitOut)+len(b.Cores) > 0
+func (w Workload) NeedsHosts() bool {
+	b := w.Bed
+	return w.Sites.Count > 0 || b.ZoneRoundTrip.Duration != 0 || b.RoundTrip.Duration != 0 || b.PacketBytes != 0 || len(b.MbitIn)+len(b.MbitOut)+len(b.Cores) > 0
 }
 
 func (b Bed) check() (p problems) {
 	for key, count := range map[string]int{"meta": b.Meta, "block": b.Block, "gateway": b.Gateway} {
 		p.unless(count >= 0, "bed.%s is %d, but cannot be negative", key, count)
 	}
-	p.unless(b.RoundTrip.Duration >= 0 && b.RoundTrip.Duration <= time.Second, "bed.round_trip is %s, but must be from 0 to 1s", b.RoundTrip)
+	for key, trip := range map[string]config.Duration{"round_trip": b.RoundTrip, "zone_round_trip": b.ZoneRoundTrip} {
+		p.unless(trip.Duration >= 0 && trip.Duration <= time.Second, "bed.%s is %s, but must be from 0 to 1s", key, trip)
+	}
 	if b.PacketBytes != 0 {
 		p.between("bed.packet_bytes", float64(b.PacketBytes), 576, 65535)
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,10 @@ type Event struct {
 	Lasts  *config.Duration `toml:"lasts"`
 	Factor float64          `toml:"factor"`
 	Role   identity.Role    `toml:"role"`
-	Bytes  int64            `toml:"bytes"`
+	Zone   string           `toml:"zone"`
+	// Folders, if set, is how many of the busiest get all of a burst's excess.
+	Folders int   `toml:"folders"`
+	Bytes   int64 `toml:"bytes"`
 }
 
 // EventKind says what an event does.
@@ -39,12 +43,17 @@ const (
 	Wipe       EventKind = "wipe"
 	Rot        EventKind = "rot"
 	GC         EventKind = "gc"
+
+	Slow          EventKind = "slow"
+	SiteCut       EventKind = "site_cut"
+	SlowSources   EventKind = "slow_sources"
+	RemoveMembers EventKind = "remove_members"
 )
 
 var (
-	deviceEvents = []EventKind{PowerCut, BitFlip, RewindTime, StaleIndex, Offline, Race}
-	serverEvents = []EventKind{Kill, Pause, Partition, Wipe, Rot}
-	eventKinds   = slices.Concat(deviceEvents, []EventKind{Burst, LargeFile}, serverEvents, []EventKind{GC})
+	deviceEvents = []EventKind{PowerCut, BitFlip, RewindTime, StaleIndex, Offline, Race, SlowSources, RemoveMembers}
+	serverEvents = []EventKind{Kill, Pause, Partition, Wipe, Slow, Rot}
+	eventKinds   = slices.Concat(deviceEvents, []EventKind{Burst, LargeFile, SiteCut}, serverEvents, []EventKind{GC})
 
 	// Roles lists the kinds of server.
 	Roles = []identity.Role{identity.Meta, identity.Block, identity.Gateway}
@@ -52,20 +61,27 @@ var (
 	defaultLasts = map[EventKind]time.Duration{
 		PowerCut: time.Second, Offline: 5 * time.Second, Burst: 10 * time.Second,
 		Kill: 5 * time.Second, Pause: 5 * time.Second, Partition: 5 * time.Second,
+		Slow: 10 * time.Second, SlowSources: 10 * time.Second, SiteCut: 5 * time.Second,
 	}
 )
 
-func (k EventKind) hitsDevices() bool { return slices.Contains(deviceEvents, k) }
-func (k EventKind) needsDisk() bool   { return k == BitFlip || k == RewindTime || k == StaleIndex }
+func (k EventKind) needsDisk() bool { return k == BitFlip || k == RewindTime || k == StaleIndex }
 
-// HitsServers reports whether events of this kind have a role.
+// HitsServers reports whether events of this kind have a role or a zone.
 func (k EventKind) HitsServers() bool { return slices.Contains(serverEvents, k) }
 
 // HarmsDevices reports whether an event's victims are devices that it harms.
-func (k EventKind) HarmsDevices() bool { return k.hitsDevices() && k != Race }
+func (k EventKind) HarmsDevices() bool {
+	return slices.Contains(deviceEvents, k) && k != Race || k == SiteCut
+}
+
+// HitsLinks reports whether an event is played by the network, and not by its victims.
+func (k EventKind) HitsLinks() bool { return k == SiteCut || k == SlowSources }
 
 // Disconnects reports whether a device that is hit is away while it lasts.
-func (k EventKind) Disconnects() bool { return k == PowerCut || k == StaleIndex || k == Offline }
+func (k EventKind) Disconnects() bool {
+	return k == PowerCut || k == StaleIndex || k == Offline || k == SiteCut
+}
 
 // count is how many the event hits.
 func (e Event) count() int {
@@ -84,20 +100,34 @@ func (w Workload) until(e Event) time.Duration {
 	return e.At.Duration + min(lasts, w.Duration.Duration-e.At.Duration)
 }
 
-func (e Event) check(duration time.Duration) (p problems) {
+func (e Event) check(w Workload) (p problems) {
+	if e.Kind == "bad_sources" {
+		return problems{errors.New("bad_sources cannot be played, since devices do not fetch from their neighbours")}
+	}
+	duration := w.Duration.Duration
 	p.unless(slices.Contains(eventKinds, e.Kind), "the kind %q is unknown: choose from %v", e.Kind, eventKinds)
 	p.unless(e.At.Duration >= 0 && e.At.Duration <= duration, "at is %s, outside the run of %s", e.At, duration)
 	p.unless(e.Lasts == nil || e.Lasts.Duration >= 0, "lasts is negative")
 	p.between("count", float64(e.Count), 0, maxDevices)
-	if e.Kind.HitsServers() {
-		p.unless(slices.Contains(Roles, e.Role), "%s needs a role, one of %v", e.Kind, Roles)
-	} else {
+	switch {
+	case !e.Kind.HitsServers():
 		p.unless(e.Role == "", "%s takes no role", e.Kind)
+		p.unless(e.Zone == "", "%s takes no zone", e.Kind)
+	case e.Zone == "":
+		p.unless(slices.Contains(Roles, e.Role), "%s needs a role, one of %v, or a zone", e.Kind, Roles)
+	default:
+		p.unless(w.hasZone(e.Zone), "there is no zone %q: zones is %d, and they are named z1, z2 and so on", e.Zone, w.Zones)
+		p.unless(e.Role == "" && e.Count <= 1, "%s hits every server of its zone, so it takes no role or count", e.Kind)
 	}
+	p.unless(e.Kind != SiteCut || e.count() <= w.Sites.Count, "site_cut hits %d sites, but sites.count is %d", e.count(), w.Sites.Count)
+	p.unless(e.Kind != SlowSources || w.Sites.DeviceMbit > 0, "slow_sources needs sites.device_mbit, of which it leaves a tenth")
 	if e.Kind == Burst {
 		p.unless(e.Factor > 0 && e.Factor <= 1000, "burst needs a factor above 0, up to 1000")
+		p.between("folders", float64(e.Folders), 0, maxDevices)
+		p.unless(e.Folders == 0 || e.Factor > 1, "a burst in some folders needs a factor above 1")
 	} else {
 		p.unless(e.Factor == 0, "%s takes no factor", e.Kind)
+		p.unless(e.Folders == 0, "%s takes no folders", e.Kind)
 	}
 	if e.Kind == LargeFile {
 		p.between("bytes", float64(e.Bytes), 1, wire.MaxFileSize)

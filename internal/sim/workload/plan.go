@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"vouch/internal/identity"
@@ -29,6 +30,8 @@ type Plan struct {
 	PreloadCap int64
 
 	dark map[int][]Hit // By device: the times when it cannot save.
+	// leaving holds those that an event ends. They make no saves, which a removal would strand.
+	leaving map[membership]bool
 }
 
 // Share is one folder.
@@ -43,13 +46,14 @@ type Hit struct {
 	Number   int
 	From, To time.Duration
 	Victims  []int
-	Folder   int // Of a race or a large file.
+	Folder   int   // Of an event whose victims are members.
+	Sites    []int // Those that are cut off. Their devices are the victims.
 }
 
 // NewPlan makes the choices for a workload whose Full is settled, on a cluster
 // with this many servers of each role.
 func NewPlan(w Workload, servers map[identity.Role]int) *Plan {
-	p := &Plan{Workload: w, dark: map[int][]Hit{}}
+	p := &Plan{Workload: w, dark: map[int][]Hit{}, leaving: map[membership]bool{}}
 	p.dealFolders()
 	files := 1
 	for _, share := range p.Shares {
@@ -66,6 +70,11 @@ func NewPlan(w Workload, servers map[identity.Role]int) *Plan {
 		}
 	}
 	slices.SortStableFunc(p.Hits, func(a, b Hit) int { return cmp.Compare(a.From, b.From) })
+	for i, hit := range p.Hits {
+		if hit.Kind == SlowSources || hit.Kind == RemoveMembers {
+			p.aimAtReaders(&p.Hits[i])
+		}
+	}
 	return p
 }
 
@@ -122,6 +131,11 @@ func (p *Plan) aim(number int, event Event, servers int) Hit {
 		}
 	case kind == Offline:
 		hit.Victims = sample(rng, p.Devices, count)
+	case kind == SiteCut:
+		for _, site := range sample(rng, p.Sites.Count, count) {
+			hit.Sites = append(hit.Sites, site+1)
+		}
+		hit.Victims = p.devicesIn(hit.Sites)
 	case kind == Race || kind == LargeFile:
 		hit.Folder = p.largestFolder(rng)
 		members := p.Shares[hit.Folder].Members
@@ -159,6 +173,9 @@ func (p *Plan) Preload(folder int) []Save {
 func fileName(file int) string { return fmt.Sprintf("file%d.dat", file) }
 
 func (h Hit) fileName() string { return fmt.Sprintf("%s%d.dat", h.Kind, h.Number+1) }
+
+// IsLargeFile reports whether a large_file event made the file with this name.
+func IsLargeFile(name string) bool { return strings.Contains(name, string(LargeFile)) }
 
 func (p *Plan) drawContent(rng *rand.Rand, sizes lottery) Content {
 	return Content{Size: p.Saves.Sizes[sizes.draw(rng)].Bytes, Seed: rng.Uint64(), Text: rng.Float64() < p.Saves.Compressible}

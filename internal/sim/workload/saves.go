@@ -141,9 +141,19 @@ func (p *Plan) rateAt(now time.Duration) (rate float64, changes time.Duration) {
 	return rate, changes
 }
 
+// folder draws where a save lands. The excess of a burst in some folders is spread evenly over those.
+func (t *traffic) folder(due time.Duration) int {
+	for i := range t.Hits {
+		if hit := &t.Hits[i]; hit.Folders > 0 && hit.From <= due && due < hit.To && t.rng.Float64()*hit.Factor > 1 {
+			return t.rng.IntN(min(hit.Folders, t.Folders.Count))
+		}
+	}
+	return t.folders.draw(t.rng, t.Folders.Count)
+}
+
 // draw makes one save, unless every member of the folder drawn is switched off.
 func (t *traffic) draw(due time.Duration) (Save, bool) {
-	folder := t.folders.draw(t.rng, t.Folders.Count)
+	folder := t.folder(due)
 	device, ok := t.author(folder, due)
 	if !ok {
 		return Save{}, false
@@ -189,7 +199,7 @@ func (t *traffic) author(folder int, due time.Duration) (int, bool) {
 	members := t.Shares[folder].Members
 	first := t.rng.IntN(len(members))
 	for i := range members {
-		if device := members[(first+i)%len(members)]; !t.isDark(device, due) {
+		if device := members[(first+i)%len(members)]; !t.isDark(device, due) && !t.leaving[membership{folder, device}] {
 			return device, true
 		}
 	}

@@ -29,6 +29,8 @@ type Workload struct {
 	Devices  int             `toml:"devices"`
 	// Full is how many of the devices run the whole client. See ChooseFull.
 	Full    *int    `toml:"full"`
+	Zones   int     `toml:"zones"`
+	Sites   Sites   `toml:"sites"`
 	Folders Folders `toml:"folders"`
 	Saves   Saves   `toml:"saves"`
 	Events  []Event `toml:"events"`
@@ -162,11 +164,13 @@ func (w Workload) Check() error {
 		p.unless(slices.Contains(Kinds, kind), "saves.kinds has the unknown kind %q: choose from %v", kind, Kinds)
 	}
 	for i, event := range w.Events {
-		for _, problem := range event.check(w.Duration.Duration) {
+		for _, problem := range event.check(w) {
 			p = append(p, fmt.Errorf("event %d: %w", i+1, problem))
 		}
 	}
-	return errors.Join(append(p, w.Bed.check()...)...)
+	p.between("zones", float64(w.Zones), 0, maxZones)
+	p.unless(w.Bed.ZoneRoundTrip.Duration == 0 || w.Zones > 1, "bed.zone_round_trip needs zones = 2 or more")
+	return errors.Join(slices.Concat(p, w.Sites.check(), w.Bed.check())...)
 }
 
 func (f Folders) weights() []float64 {
@@ -188,7 +192,7 @@ func (w Workload) Scale(factor float64) Workload {
 	}
 	w.Events = slices.Clone(w.Events)
 	for i, event := range w.Events {
-		if event.Kind.hitsDevices() {
+		if slices.Contains(deviceEvents, event.Kind) {
 			w.Events[i].Count = scale(event.Count)
 		}
 		if event.Kind == Race {

@@ -21,13 +21,18 @@ import (
 
 func start(t *testing.T, roundTrip time.Duration, packetBytes int, machines ...Machine) *Bed {
 	t.Helper()
+	return startOn(t, Network{RoundTrip: roundTrip, PacketBytes: packetBytes}, machines...)
+}
+
+func startOn(t *testing.T, network Network, machines ...Machine) *Bed {
+	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
 	for i := range machines {
 		machines[i].Address = netip.AddrFrom4([4]byte{198, 18, byte(i), 1})
 	}
-	b, err := New(machines, roundTrip, packetBytes)
+	b, err := New(machines, network)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, b.Close()) })
 	require.NoError(t, b.Begin())
@@ -36,7 +41,7 @@ func start(t *testing.T, roundTrip time.Duration, packetBytes int, machines ...M
 
 func end(t *testing.T, b *Bed) []report.Host {
 	t.Helper()
-	hosts, err := b.End()
+	hosts, _, err := b.End()
 	require.NoError(t, err)
 	return hosts
 }
@@ -162,7 +167,7 @@ func TestClosingLeavesNoGroupAndNoCard(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
-	b, err := New([]Machine{{Name: "slow", Address: netip.MustParseAddr("198.18.0.1"), Cores: 1}}, 0, 1500)
+	b, err := New([]Machine{{Name: "slow", Address: netip.MustParseAddr("198.18.0.1"), Cores: 1}}, Network{PacketBytes: 1500})
 	require.NoError(t, err)
 	require.DirExists(t, b.Hosts[0].group.dir)
 	_, err = net.InterfaceByName(cardName)

@@ -2,6 +2,7 @@ package bed
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/sim/report"
@@ -10,8 +11,11 @@ import (
 // buffer is the longest that a packet waits for a capped link. One that would wait longer is dropped.
 const buffer = 50 * time.Millisecond
 
-// link is one direction of a host's card: first come, first served, at a fixed rate.
+// link is one direction of a host's card, or of a site's way out: first come, first served, at a fixed rate.
 type link struct {
+	cut  atomic.Bool
+	line line // What it has taken, and has yet to send.
+
 	mu     sync.Mutex
 	mbit   float64   // Zero is no cap.
 	free   time.Time // When it will have sent all that it took.
@@ -23,7 +27,7 @@ func (l *link) take(offered time.Time, bytes int) (crossed time.Time, taken bool
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wait := max(l.free.Sub(offered), 0)
-	if wait > buffer {
+	if wait > buffer || l.cut.Load() {
 		l.counts.Dropped++
 		return offered, false
 	}
@@ -41,6 +45,12 @@ func (l *link) noteOverdue() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.counts.Overdue++
+}
+
+func (l *link) limit(mbit float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mbit = mbit
 }
 
 // reset sets the cap, and returns the counts since the last call.

@@ -35,7 +35,7 @@ func within(namespace *os.File, do func() error) error {
 	})
 }
 
-// newNamespace returns a new network, and the far end of its card. The card reaches the /16 of its address.
+// newNamespace returns a new network, and the far end of its card. The card reaches the /15 of its address.
 func newNamespace(address netip.Addr, packetBytes int) (namespace, card *os.File, err error) {
 	err = onOwnThread(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
@@ -77,7 +77,7 @@ func configure(address netip.Addr, packetBytes int) error {
 	}
 	return errors.Join(
 		control(socket, cardName, unix.SIOCSIFADDR, inet4(address.As4())),
-		control(socket, cardName, unix.SIOCSIFNETMASK, inet4([4]byte{255, 255})),
+		control(socket, cardName, unix.SIOCSIFNETMASK, inet4([4]byte{255, 254})),
 		control(socket, cardName, unix.SIOCSIFMTU, func(r *unix.Ifreq) { r.SetUint32(uint32(packetBytes)) }),
 		control(socket, cardName, unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(cardPackets) }),
 		control(socket, cardName, unix.SIOCSIFFLAGS, up),

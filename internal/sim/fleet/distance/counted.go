@@ -17,21 +17,39 @@ type socket interface {
 	WriteAtOnce([]byte) int
 }
 
+// Counter adds up the bytes of many sockets.
+type Counter struct{ Received, Sent atomic.Int64 }
+
+// Take returns the counts since the last call.
+func (c *Counter) Take() (received, sent int64) { return c.Received.Swap(0), c.Sent.Swap(0) }
+
 type countedSocket struct {
 	socket
-	received *atomic.Int64
+	counter *Counter
 }
 
 func (c countedSocket) Read(b []byte) (int, error) {
 	n, err := c.socket.Read(b)
-	c.received.Add(int64(n))
+	c.counter.Received.Add(int64(n))
 	return n, err
 }
 
-func dialCounted(ctx context.Context, address string, received *atomic.Int64) (net.Conn, error) {
+func (c countedSocket) Write(b []byte) (int, error) {
+	n, err := c.socket.Write(b)
+	c.counter.Sent.Add(int64(n))
+	return n, err
+}
+
+func (c countedSocket) WriteAtOnce(b []byte) int {
+	n := c.socket.WriteAtOnce(b)
+	c.counter.Sent.Add(int64(n))
+	return n
+}
+
+func dialCounted(ctx context.Context, address string, counter *Counter) (net.Conn, error) {
 	conn, err := rpc.DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return countedSocket{conn.(socket), received}, nil
+	return countedSocket{conn.(socket), counter}, nil
 }

@@ -1,5 +1,5 @@
 // Package distance is a simulated device's way to its gateways. It counts what the device
-// receives, and can add a delay without the root that a bed needs.
+// receives and sends, and can add a delay without the root that a bed needs.
 package distance
 
 import (
@@ -7,17 +7,16 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// Network returns a network for rpc.Dialer that adds the bytes read from it to received, and
+// Network returns a network for rpc.Dialer that counts its bytes in counter, and
 // on which every exchange takes roundTrip longer. All of the delay is on the way up, which
 // costs a save the same as half each way. TCP itself does not see it.
-func Network(roundTrip time.Duration, received *atomic.Int64) func(context.Context, string) (net.Conn, error) {
+func Network(roundTrip time.Duration, counter *Counter) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		time.Sleep(roundTrip)
-		conn, err := dialCounted(ctx, address, received)
+		conn, err := dialCounted(ctx, address, counter)
 		if err != nil || roundTrip <= 0 {
 			return conn, err
 		}

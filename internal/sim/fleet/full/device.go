@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"vouch/internal/disk"
 	"vouch/internal/identity"
 	"vouch/internal/sim/check"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/sim/fleet/bed"
 	"vouch/internal/sim/fleet/child"
+	"vouch/internal/sim/fleet/distance"
 	"vouch/internal/sim/workload"
 )
 
@@ -29,14 +30,15 @@ type Config struct {
 	Setup
 	Credentials *identity.Credentials
 	Recorder    *check.Recorder
-	Received    *atomic.Int64 // Counts bytes from gateways.
+	Traffic     *distance.Counter
+	Entrance    bed.Entrance // To the network that its process runs on.
 	// OnStart hears of each process, and OnCrash of one that ended unbidden.
 	OnStart func(pid int)
 	OnCrash func(error)
 }
 
-// Device runs a full device's process, through all its lives. Suffer and
-// Recover must not overlap each other; everything else may.
+// Device runs a full device's process, through all its lives. Suffer, Recover
+// and Leave must not overlap each other; everything else may.
 type Device struct {
 	Config
 	oldIndex *faultdisk.Snapshot
@@ -72,7 +74,11 @@ func (d *Device) Start(context.Context) error {
 }
 
 func (d *Device) spawn() error {
-	process, err := child.Start(filepath.Join(d.Dir, "log"), d.listen, Command)
+	var process *child.Process
+	err := d.Entrance.Within(func() (err error) {
+		process, err = child.Start(filepath.Join(d.Dir, "log"), d.listen, Command)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -97,7 +103,8 @@ func (d *Device) spawn() error {
 func (d *Device) listen(out io.Reader) {
 	decoder := gob.NewDecoder(out)
 	for n := (note{}); decoder.Decode(&n) == nil; n = (note{}) {
-		d.Received.Add(n.Received)
+		d.Traffic.Received.Add(n.Received)
+		d.Traffic.Sent.Add(n.Sent)
 		if n.History != nil {
 			d.Recorder.Record(func(h *check.History) { h.Merge(n.History) })
 		}
@@ -177,6 +184,12 @@ func (d *Device) Suffer(kind workload.EventKind) {
 		}
 	}
 	d.give(order{Suffer: kind})
+}
+
+// Leave says that the device is about to be removed from a folder, so Sync and Inspect no longer need that.
+func (d *Device) Leave(folder int) {
+	d.Leaving = append(d.Leaving, folder)
+	d.give(order{Leaving: d.Leaving})
 }
 
 // Recover ends an event.

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,6 +50,7 @@ type Setup struct {
 	Dir       string
 	Gateways  []string
 	Folders   map[uint64]int // Numbers by id.
+	Leaving   []int          // The folders that it may have been removed from.
 	Offset    time.Duration  // As for check.Recorder.
 	RoundTrip time.Duration
 }
@@ -59,6 +61,7 @@ type order struct {
 	Due     check.Time
 	Suffer  workload.EventKind
 	Resume  bool
+	Leaving []int
 	Ask     question
 	Receipt int // Sent back once the question is answered.
 }
@@ -72,9 +75,9 @@ const (
 
 // note is what the process sends back.
 type note struct {
-	History  *check.History
-	Receipt  int
-	Received int64 // Bytes from gateways since the last note.
+	History        *check.History
+	Receipt        int
+	Received, Sent int64 // Bytes from and to gateways since the last note.
 }
 
 // process is one life of a device.
@@ -87,7 +90,7 @@ type process struct {
 	recorder  check.Recorder
 	processes processes
 	skew      atomic.Int64
-	received  atomic.Int64
+	traffic   distance.Counter
 	arrivals  chan arrival
 	unread    sync.Map // The places of arrivals that wait for their turn to be read.
 	unshown   unshown
@@ -174,7 +177,7 @@ func (p *process) boot() error {
 	p.disk.SyncDelay = SyncDelay
 	p.client, err = device.Open(device.Config{
 		Disk: p.disk.Boot(), Credentials: credentials, Gateways: p.Gateways, Processes: &p.processes, Observer: p,
-		Network: distance.Network(p.RoundTrip, &p.received),
+		Network: distance.Network(p.RoundTrip, &p.traffic),
 		Clock:   func() time.Time { return time.Now().Add(time.Duration(p.skew.Load())) },
 	})
 	return err
@@ -184,7 +187,8 @@ func (p *process) send(receipt int) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	if history := p.recorder.Take(); receipt != 0 || len(history.Folders)+len(history.Kept) > 0 {
-		_ = p.notes.Encode(note{history, receipt, p.received.Swap(0)}) // Without a parent, the input ends too.
+		received, sent := p.traffic.Take()
+		_ = p.notes.Encode(note{history, receipt, received, sent}) // Without a parent, the input ends too.
 	}
 }
 
@@ -237,10 +241,12 @@ func (p *process) obey(o order) (over bool, err error) {
 	}
 	switch p.desk.clear(); {
 	case o.Ask == askSync:
-		go p.sync(o.Receipt)
+		go p.sync(o.Receipt, len(p.Folders)-len(p.Leaving))
 	case o.Ask == askInspect:
 		defer p.send(o.Receipt)
 		return false, p.inspect()
+	case o.Leaving != nil:
+		p.Leaving = o.Leaving
 	case o.Resume:
 		p.client.Resume()
 	default:
@@ -306,10 +312,10 @@ func (p *process) spotCheck(at arrival) {
 }
 
 // sync answers once every earlier save is acknowledged and every earlier revision is here.
-func (p *process) sync(receipt int) {
+func (p *process) sync(receipt, folders int) {
 	core := p.client.Core()
 	for ; p.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if len(core.Subscriptions()) < len(p.Folders) || p.client.Wait(p.ctx) != nil {
+		if len(core.Subscriptions()) < folders || p.client.Wait(p.ctx) != nil {
 			continue
 		}
 		// What was learned before a wait is applied after it.
@@ -326,6 +332,9 @@ func (p *process) sync(receipt int) {
 // inspect reads every file, and all that is in quarantine.
 func (p *process) inspect() error {
 	for _, folder := range p.Folders {
+		if slices.Contains(p.Leaving, folder) {
+			continue
+		}
 		a, err := p.launch(folder)
 		if err != nil {
 			return err

@@ -139,14 +139,15 @@ func (d *Device) Flush(ctx context.Context) error {
 
 // Sync returns once every revision acknowledged before the call is readable here.
 func (d *Device) Sync(ctx context.Context) error {
-	request := &wire.HeadsRequest{}
-	for _, m := range d.members {
-		request.Folders = append(request.Folders, m.ID)
-	}
 	return d.syncer.Wait(ctx, func(ctx context.Context) error {
+		members := slices.DeleteFunc(slices.Clone(d.members), func(m *membership) bool { return m.leaving.Load() })
+		request := &wire.HeadsRequest{}
+		for _, m := range members {
+			request.Folders = append(request.Folders, m.ID)
+		}
 		reply, err := d.syncer.Heads(ctx, request)
-		for i := 0; err == nil && i < len(d.members); i++ {
-			err = d.await(ctx, func() bool { return d.members[i].shows(reply.Heads[i].GetSeq()) })
+		for i := 0; err == nil && i < len(members); i++ {
+			err = d.await(ctx, func() bool { return members[i].shows(reply.Heads[i].GetSeq()) })
 		}
 		return err
 	})

@@ -45,6 +45,8 @@ func (d *Device) download(l *local, inline fetch.Inline) {
 	err := d.obtain(m.Folder, have.held(), want, inline)
 	d.locked(func() {
 		switch {
+		case err != nil && m.removed():
+			return
 		case errors.Is(err, errNotInline), err != nil && !d.connected:
 		case err != nil:
 			d.complain("fetch", err)
@@ -126,7 +128,7 @@ func (d *Device) fetchBlock(ctx context.Context, request *wire.GetBlockRequest, 
 	if request.Size > wire.MaxInlineBlockBytes {
 		defer takeLargeTurn()()
 	}
-	data, err := fetch.Block(ctx, d.syncer.Block, request, base)
+	data, err := fetch.Block(ctx, d.getBlock, request, base)
 	if err == nil && wire.Sum(data) != wire.Hash(request.Hash) {
 		return nil, fmt.Errorf("%w: what arrived for %x is something else", blockcodec.ErrCorrupt, request.Hash)
 	}

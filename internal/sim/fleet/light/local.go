@@ -1,6 +1,8 @@
 package light
 
 import (
+	"sync/atomic"
+
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
 	"vouch/internal/wire"
@@ -10,6 +12,7 @@ import (
 // except for its locals. Device.mu guards it.
 type membership struct {
 	*Folder
+	leaving      atomic.Bool // See Device.Leave.
 	state        *entry.Folder
 	queue        *outbox.Queue[*op]
 	settling     []*op
