@@ -43,6 +43,14 @@ func TestEachEventOfAZoneHitsAllOfItsServers(t *testing.T) {
 	require.Equal(t, map[string]string{"z1": "meta1 block1 block4 gateway1 ", "z2": "meta2 block2 gateway2 ", "z3": "meta3 block3 gateway3 "}, zones)
 }
 
+func TestACommitCrossesTheDistanceBetweenZones(t *testing.T) {
+	needRoot(t)
+	r, code := run(t, build(t), "run", write(t, t.TempDir(), "w.toml", creating(0, 100, "zones = 3")), "--dir", t.TempDir(), "--zone-round-trip", "60ms")
+	require.Zero(t, code, r.Violations)
+	require.GreaterOrEqual(t, r.SaveToLast.P50, r.Acknowledged.P50+60)
+	require.Equal(t, r.Saves, r.Acknowledged.Count)
+}
+
 // offices has one folder and no saves but its events'. Each of two sites has a full device and a light one.
 func offices(rates, events string) string {
 	return fmt.Sprintf(`
@@ -76,11 +84,13 @@ func requireEveryCopyCrossed(t *testing.T, r report.Report) {
 func TestASitesLinkCarriesAllThatItsDevicesGetFromServers(t *testing.T) {
 	needRoot(t)
 	dir := t.TempDir()
-	r, code := run(t, build(t), "run", write(t, t.TempDir(), "w.toml", offices(", mbit = 100", fourLargeFiles+`, { kind = "site_cut", lasts = "3s" }`)), "--dir", dir, "--packet-bytes", "9000")
+	r, code := run(t, build(t), "run", write(t, t.TempDir(), "w.toml", offices("", fourLargeFiles+`, { kind = "site_cut", lasts = "3s" }`)), "--dir", dir, "--packet-bytes", "9000")
 	require.Zero(t, code, r.Violations)
 	requireEveryCopyCrossed(t, r)
 	require.Equal(t, 2, r.Events[0].Recovery.Count)
-	require.LessOrEqual(t, r.Timeline[0].Committed+r.Timeline[1].Committed, 2, "two of the authors were cut off")
+	for _, site := range r.Sites {
+		require.Equal(t, r.Events[0].Name == "site_cut "+site.Name, site.Dropped > 0)
+	}
 
 	text, err := os.ReadFile(filepath.Join(dir, "report.json"))
 	require.NoError(t, err)

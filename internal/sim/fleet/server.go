@@ -119,7 +119,7 @@ func (s *server) signal() {
 	}
 }
 
-// limpUntil is sleepUntil, while which a slow server takes its turns. Each rest is measured
+// limpUntil is sleepUntil, during which a slow server takes its turns. Each rest is measured
 // from the turn before it, so that late timers do not give the server more than its share.
 func (s *server) limpUntil(ctx context.Context, at time.Duration) bool {
 	rest := func(resting bool) {
@@ -129,11 +129,11 @@ func (s *server) limpUntil(ctx context.Context, at time.Duration) bool {
 		s.signal()
 	}
 	left := func() time.Duration { return s.machine.start.Add(at).Sub(s.machine.recorder.Now()) }
-	for s.events[workload.Slow] > 0 && left() > 0 && ctx.Err() == nil { // Only this goroutine changes events.
-		began := time.Now()
+	for began := time.Now(); s.events[workload.Slow] > 0 && left() > 0 && ctx.Err() == nil; { // Only this goroutine changes events.
 		time.Sleep(slowTurn)
 		rest(true)
 		time.Sleep(min((slowdown-1)*time.Since(began), left()))
+		began = time.Now()
 		rest(false)
 	}
 	return s.machine.sleepUntil(ctx, at)
