@@ -28,7 +28,7 @@ func connect(t *testing.T, packetBytes int, mbit float64, mux *rpc.Mux) (gateway
 	b, err := bed.New([]bed.Machine{
 		{Name: "gateway", Address: netip.MustParseAddr("198.18.0.1")},
 		{Name: "device", Address: netip.MustParseAddr("198.18.1.1"), Far: true, MbitIn: mbit},
-	}, roundTrip, packetBytes)
+	}, bed.Network{RoundTrip: roundTrip, PacketBytes: packetBytes})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, b.Close()) })
 
