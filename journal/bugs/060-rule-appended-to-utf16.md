@@ -13,3 +13,8 @@
 **Cost.** UTF-8 that is followed by more UTF-16 is noticed only if its length is odd.
 
 **Tests.** `TestRulesAppendedToUTF16Apply`.
+
+## A byte order mark in mid-file
+
+`cat a b > .vouchignore`, of files that each begin with a mark, made the second's first rule match nothing. Any later mark now ends a line, which also covers a first file with no last newline.
+UTF-16 of both byte orders is refused. `TestJoinedFilesKeepEveryRule`.

@@ -35,3 +35,16 @@
 **Fix.** Those at the open decide, unless the file has been moved since. It costs nothing.
 
 **Test.** `TestAShellsNewFileStaysThoughItsRuleGoesWhileItIsOpen`.
+
+## The queue was judged again only when a rules file changed
+
+**How it showed.** With `/app/settings` as a rule, `mv new app` during a pause let `settings` leave. So did a colleague's rule in a `.vouchignore` or a directory that this device had also changed while away.
+
+**Cause.** A move changed which rules reach a file, and nothing looked. The colleague's file could be shown only after this device's own op for it was answered, and that left in one commit with the secret.
+
+**Fix.** A move already worked out the rules that a directory loses. The same subtraction the other way gives those that it gains, and only then is the queue read. At the end of a catch-up, rules files that are
+known but not shown are fetched and applied to the queue.
+
+**Not chosen.** Judging each creation as it leaves. A large file's blocks go before its op, and conflict copies and resent work would need a stored exemption.
+
+**Tests.** `TestAQueuedFileStaysWhenItsDirectoryIsMovedIntoARulesReach`, `TestAColleaguesRuleAppliesThoughThisDevicesChangesKeepItFromArriving`.

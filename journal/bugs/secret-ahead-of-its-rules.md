@@ -50,3 +50,8 @@ It would need to know who made the file's directory, which the client is not tol
 A likely secret waited up to a minute for its copier, and stayed if that was killed or failed. A model testing this showed both to be worse than what they ended. One `.env.example` in a long `rsync` stopped
 every save of the folder for 59 s, and `vouch wait` failed. After Ctrl-C and a second, whole run, or a `git am` that met a conflict, ordinary files stayed for good as "once ignored".
 Letting the file wait without its turn would have a marker pass it. `TestALikelySecretOfALongOrFailingCopyHoldsUpNothing` keeps both from coming back.
+
+## How it ended
+
+[Likely secrets now stay by default](../secrets.md), whoever writes them, and a plainly named file is named by `status` once its rule comes. The rule for a client that stops in mid-copy is gone, and the tests of what was open
+became `TestALikelySecretStaysAndAPlainOneIsNamedWhenItsRulesAreLate`.

@@ -19,6 +19,7 @@ func ignoredCommand() *cobra.Command {
 A directory stands for all that is in it. The reasons are:
 
   rule      .vouchignore or a built-in rule matches it
+  secret    its name is a likely secret's; vouch accept publishes it
   unshared  it was once ignored; vouch accept publishes it
   journal   it belongs to an SQLite database
   waiting   the folder's rules have yet to arrive or settle`,

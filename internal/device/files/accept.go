@@ -23,13 +23,15 @@ type subject struct {
 }
 
 // Accept publishes a held, still-open or once-ignored file as it stands, or all such files in a directory.
+// Whoever accepts a directory is not thinking of each thing in it, so a likely secret has to be named.
 func (c *Core) Accept(path string) error {
 	var top key
+	var namesSecret bool
 	var err error
 	c.locked(func() {
 		var e *file
 		if e, err = c.findKnown(path); err == nil {
-			top, err = e.key, c.acceptable(e)
+			top, namesSecret, err = e.key, c.looksSecret(e), c.acceptable(e)
 		}
 	})
 	if err != nil {
@@ -37,6 +39,10 @@ func (c *Core) Accept(path string) error {
 	}
 	var subjects []subject
 	c.eachBeneath(top, func(e *file) {
+		if c.acceptLate(e); e.Agreed == nil && !namesSecret && c.looksSecret(e) {
+			c.revisit(e)
+			return
+		}
 		if !c.isCompanion(e) && !c.isIgnoredNow(e) {
 			c.share(e)
 		} else if e.key != top {
@@ -88,7 +94,7 @@ func (c *Core) acceptable(e *file) error {
 	switch {
 	case !e.folder.Writer:
 		return syscall.EROFS
-	case e.Draft != nil, c.isHeldDatabase(e):
+	case e.Draft != nil, c.isHeldDatabase(e), c.isLate(e):
 	case c.isIgnoredNow(e):
 		return errors.New("it is ignored: change .vouchignore first")
 	case !e.isDir() && e.Refused == "" && (!e.Ignored || c.isCompanion(e)):

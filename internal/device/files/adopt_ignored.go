@@ -197,7 +197,7 @@ func (r *rebuilder) fetchPastRules(directory string) {
 
 // wasIgnored reports whether any rules, or what is left of the index, say that a path stayed here.
 func (r *rebuilder) wasIgnored(within string, isDir bool) bool {
-	if r.folder.rules.Match(within, isDir) != sharing.None {
+	if r.folder.rules.Match(within, isDir) != sharing.None || sharing.LooksSecret(within, isDir) {
 		return true
 	}
 	for _, directory := range directoriesAbove(within) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/device/content"
+	"vouch/internal/device/ignore"
 	"vouch/internal/wire"
 )
 
@@ -94,6 +96,35 @@ func (c *Core) hearRules(ctx context.Context, f *folder) {
 				seq, paged = learned, c.lastProgress
 				return done || moved
 			})
+		})
+	}
+	if err == nil {
+		c.heedUnshownRules(ctx, f)
+	}
+}
+
+// heedUnshownRules applies to the queue those rules that can arrive only after it, since it changes their file or their directory.
+func (c *Core) heedUnshownRules(ctx context.Context, f *folder) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	defer cancel()
+	var unshown []*wire.Revision
+	c.locked(func() {
+		for k := range c.incoming {
+			if k.folder != f {
+				continue
+			}
+			if r := c.peek(k).GetRemote(); isRulesFile(r.GetPlace()) && r.Content.GetSize() > 0 && r.Content.Size <= ignore.MaxBytes && r.Device != c.cfg.Device {
+				unshown = append(unshown, r)
+			}
+		}
+	})
+	for _, r := range unshown {
+		text, err := c.fetch(ctx, content.Name{Folder: f.Id, File: r.File}, r.Content.BlockHash(0), int(r.Content.Size))
+		rules, parseErr := ignore.ParseNested(text)
+		c.locked(func() {
+			if directory := c.get(key{f, r.Place.Directory}); err == nil && parseErr == nil && directory != nil {
+				c.unqueue(f, func(o *op) bool { return c.reaches(rules, directory, o) && !c.isRuledOut(o) })
+			}
 		})
 	}
 }

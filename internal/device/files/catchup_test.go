@@ -58,3 +58,34 @@ func TestAQueueLeavesInOrderThoughNewRulesCannotBeFetched(t *testing.T) {
 		require.Equal(t, "1", b.read("marker"))
 	})
 }
+
+func TestAColleaguesRuleAppliesThoughThisDevicesChangesKeepItFromArriving(t *testing.T) {
+	for way, change := range map[string]func(a, b *member){
+		"both edit the rules": func(a, b *member) {
+			b.write(rulesName, rulesText+"payroll\n")
+			a.write(rulesName, rulesText+"*.o\n")
+			a.mkdir("new")
+		},
+		"both make the directory": func(a, b *member) {
+			b.mkdir("new")
+			b.write("new/"+rulesName, "payroll\n")
+			a.mkdir("new")
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withSecrets(s)
+				a.disconnect()
+				change(a, b)
+				b.wait()
+				a.write("new/payroll", "secret")
+				a.write("new/code", "work")
+				time.Sleep(time.Minute)
+				a.connect()
+				requireNoLeak(a, b)
+				require.Equal(t, "work", b.read("new/code"))
+				require.Equal(t, "secret", a.read("new/payroll"))
+			})
+		})
+	}
+}

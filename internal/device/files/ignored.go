@@ -48,6 +48,8 @@ func (c *Core) whyIgnored(e *file) string {
 		return "journal"
 	case c.match(e, e.Place) == sharing.Current:
 		return "rule"
+	case c.looksSecret(e):
+		return "secret"
 	case e.Sharing == entry.Sharing_POSTPONED:
 		return "waiting"
 	}

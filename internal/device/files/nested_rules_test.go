@@ -223,7 +223,7 @@ func TestANewRuleStopsWhatIsQueuedAndHasNeverLeft(t *testing.T) {
 			requireNoLeak(a, b)
 			require.Equal(t, tree{rulesName: "*.pem\nprivate/\n", "index": "work", "renamed": "public", "synced.pem": "2"}, b.tree())
 			require.Equal(t, "secret", a.read("private/deep/pay"))
-			require.Empty(t, a.Status().Problems)
+			require.Equal(t, []string{"synced.pem"}, a.problemPaths(), "it left before its rule")
 		})
 	}
 }

@@ -98,10 +98,10 @@ func (c *Core) editsPrivately(n *node, p Process) bool {
 }
 
 // rewritesPrivate reports whether a new file has the path of an ignored one that its writer has read, or is named as its working copy.
-// A likely secret counts wherever it was read, since whoever copies a project is not thinking of each thing in it.
+// One that sounds private counts wherever it was read, since whoever copies a project is not thinking of each thing in it.
 func (c *Core) rewritesPrivate(program *seen.Program, e *file) bool {
 	name := string(e.Place.Name)
-	if c.sources.HasOpened(program, name) && c.looksSecret(e) {
+	if c.sources.HasOpened(program, name) && e.Kind == wire.Kind_FILE && !isRulesFile(e.Place) && sharing.SoundsPrivate(string(c.parent(e).GetPlace().GetName()), name) {
 		return true
 	}
 	for _, name := range []string{name, cmp.Or(sharing.Original(name), sharing.Stem(name))} {

@@ -263,6 +263,7 @@ func TestAMatchingFileThatAnotherProgramMakesAfterADeletionStays(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, b := s.join("a"), s.join("b")
 				a.write(".env", "template")
+				require.NoError(t, a.Accept("shared/.env"))
 				a.wait()
 				a.write(rulesName, ".env\n")
 				editor := a.as(newEditor())
@@ -347,6 +348,6 @@ func TestAMatchingFileThatIsEditedThroughABackupGoesOnSyncing(t *testing.T) {
 		a.remove("f.csv.bak")
 		settle(a, b)
 		require.Equal(t, "12", b.read("f.csv"))
-		require.Empty(t, a.Status().Problems)
+		require.Equal(t, []string{"f.csv"}, a.problemPaths(), "it left before its rule")
 	})
 }

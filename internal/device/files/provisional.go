@@ -9,7 +9,6 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
-	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
 )
 
@@ -83,30 +82,4 @@ func (c *Core) rulesAreBeingWritten(e *file) bool {
 		}
 	}
 	return false
-}
-
-// stopWaiting runs as the client stops. That cuts off whatever job might have brought the rules.
-func (c *Core) stopWaiting() {
-	for k := range c.due {
-		if e := c.get(k); e != nil && c.provisional.Contains(e.inode()) {
-			c.keepIfSecret(e)
-		}
-	}
-	c.copiers.Purge()
-}
-
-// keepIfSecret ends the wait of a new file whose job was cut off. Keeping them all would leave a person to accept every interrupted copy.
-func (c *Core) keepIfSecret(e *file) {
-	if c.isNewSecret(e) {
-		e.Ignored = true
-		c.save(e)
-	}
-}
-
-func (c *Core) isNewSecret(e *file) bool {
-	return e.exists() && e.Agreed == nil && e.Sharing == entry.Sharing_BY_RULES && c.looksSecret(e)
-}
-
-func (c *Core) looksSecret(e *file) bool {
-	return e.Kind == wire.Kind_FILE && !isRulesFile(e.Place) && sharing.LooksSecret(string(c.parent(e).GetPlace().GetName()), string(e.Place.Name))
 }

@@ -38,6 +38,7 @@ func TestAShellContinuesAMatchingFileOnlyIfItsCommandReadsThat(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
 				a, b := s.join("a"), s.join("b")
 				a.write(".env", "template")
+				require.NoError(t, a.Accept("shared/.env"))
 				a.wait()
 				a.write(rulesName, ".env\n")
 				shell := a.shell()
@@ -65,6 +66,7 @@ func TestAShellsNewFileStaysThoughItsRuleGoesWhileItIsOpen(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.write(".env", "template")
+		require.NoError(t, a.Accept("shared/.env"))
 		a.wait()
 		a.write(rulesName, ".env\n")
 		settle(a, b)
@@ -131,33 +133,6 @@ func TestAFileThatIsUnpackedInTwoStepsWaitsForItsRules(t *testing.T) {
 		tar.exit()
 		requireNoLeak(a, b)
 	})
-}
-
-func TestASecretThatIsUnpackedAsTheClientEndsStays(t *testing.T) {
-	for name, end := range map[string]func(*member){"killed": (*member).crash, "stopped": (*member).startAgain} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T, s *servers) {
-				a, b := s.join("a"), s.join("b")
-				a.write("public.key", "work")
-				tar := a.tool("tar")
-				tar.mkdir("keys")
-				tar.write("key", "secret")
-				tar.write("keys/server", "secret")
-				tar.write("code", "work")
-				time.Sleep(time.Second)
-				end(a) // Its rules never come.
-				requireNoLeak(a, b)
-				require.ElementsMatch(t, []string{"public.key", "keys", "code"}, b.names(""))
-				require.ElementsMatch(t, []string{"key", "keys/server"}, a.problemPaths())
-
-				a.write(rulesName, "keys/*\n")
-				require.NoError(t, a.Accept("shared/key"))
-				settle(a, b)
-				require.Equal(t, "secret", b.read("key"))
-				require.Empty(t, a.Status().Problems)
-			})
-		})
-	}
 }
 
 func TestEachSaveOfACopierIsARevisionAndLeavesAsItEnds(t *testing.T) {

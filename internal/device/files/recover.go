@@ -12,7 +12,6 @@ import (
 	"vouch/internal/device/index"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/patient"
-	"vouch/internal/device/settle"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -252,8 +251,6 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 	}
 	if r.stale {
 		c.abandonUnsent(e)
-	} else if e.Turn != 0 {
-		c.keepIfSecret(e)
 	}
 	var kept []*entry.Stored
 	for _, stored := range e.Copies() {
@@ -401,9 +398,6 @@ func (c *Core) claimDraft(r *recovery, e *file) {
 func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 	finished := false
 	c.locked(func() {
-		if w := n.work; w != nil && settle.BringsTrees(string(w.Writer)) && (found.Version != nil || found.Marked && !w.Unmarked) {
-			c.keepIfSecret(c.entryOf(n))
-		}
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.
 		case found.Version != nil:

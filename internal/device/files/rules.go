@@ -300,9 +300,12 @@ func (c *Core) loadRules(r *rulesFile) {
 			return
 		}
 		if c.index.Put(r.keyIn(rulesTable), text); rules.Text() != r.rules.Current.Text() {
-			before := c.queuedAndMatched(f)
+			before := c.newEntries(f, c.isRuledOut)
 			c.changeRules(r, r.rules.Then(rules, c.cfg.Stopwatch()))
-			c.unqueueMatched(f, before)
+			c.unqueue(f, func(o *op) bool { return !before[o.Entry] && c.isRuledOut(o) })
+			if saved := c.savedRules(r); saved != nil {
+				c.reviewLate(r.directory, !saved.Saved.Foreign)
+			}
 		}
 		c.retryUndecided()
 	})

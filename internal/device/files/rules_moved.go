@@ -3,6 +3,7 @@ package files
 import (
 	"strings"
 
+	"vouch/internal/device/ignore"
 	"vouch/internal/device/order"
 	"vouch/internal/device/sharing"
 	"vouch/internal/wire"
@@ -30,6 +31,17 @@ func (c *Core) carryRules(e *file, from *wire.Place) {
 		r := c.addRules(e.key)
 		r.rules.Carried = carried
 		c.setRules(r, r.rules)
+	}
+	if gained := sharing.Lost(after, before); gained != nil && c.match(e, e.Place) != sharing.Current {
+		c.afterwards(func() { c.locked(func() { c.gainRules(e.key, gained) }) })
+	}
+}
+
+// gainRules runs once a move has brought a directory within the reach of more rules.
+func (c *Core) gainRules(k key, gained *ignore.Rules) {
+	if directory := c.get(k); directory.exists() {
+		c.unqueue(k.folder, func(o *op) bool { return c.reaches(gained, directory, o) && c.isRuledOut(o) })
+		c.reviewLate(k, false)
 	}
 }
 

@@ -2,8 +2,10 @@ package files
 
 import (
 	"slices"
+	"strings"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/ignore"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
@@ -12,20 +14,30 @@ import (
 
 // A file that is queued but has never left does not sync yet, so a new rule still stops it, and so does a move to an ignored place.
 
-// queuedAndMatched returns the entries that are yet to be created, and that the rules match by some name that they would have.
-func (c *Core) queuedAndMatched(f *folder) map[uint64]bool {
+func (c *Core) isRuledOut(o *op) bool {
+	return c.matchAt(o.folder, o.Op.Place, o.Op.Kind == wire.Kind_DIRECTORY) == sharing.Current
+}
+
+// reaches reports whether a directory's rules match the name that an op gives.
+func (c *Core) reaches(rules *ignore.Rules, directory *file, o *op) bool {
+	path, isWithin := strings.CutPrefix(c.pathAt(o.folder, o.Op.Place), c.path(directory)+"/")
+	return isWithin && rules.Match(path, o.Op.Kind == wire.Kind_DIRECTORY)
+}
+
+// newEntries returns those that are yet to be created, and of which some op matches.
+func (c *Core) newEntries(f *folder, matches func(*op) bool) map[uint64]bool {
 	matched := map[uint64]bool{}
 	for _, o := range f.queue.Ops {
-		if ops := c.queued[o.key()]; o.State != outbox.Gone && ops[0].Op.Verb == wire.Op_CREATE && c.matchAt(f, o.Op.Place, o.Op.Kind == wire.Kind_DIRECTORY) == sharing.Current {
+		if o.State != outbox.Gone && c.queued[o.key()][0].Op.Verb == wire.Op_CREATE && matches(o) {
 			matched[o.Entry] = true
 		}
 	}
 	return matched
 }
 
-// unqueueMatched takes back those that the rules did not match before. If the servers turn out to have one, rejoin deals with it.
-func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
-	matched := c.queuedAndMatched(f)
+// unqueue takes those back, and keeps them here. If the servers turn out to have one, rejoin deals with it.
+func (c *Core) unqueue(f *folder, matches func(*op) bool) {
+	matched := c.newEntries(f, matches)
 	if len(matched) == 0 || f.Rebuilding {
 		return
 	}
@@ -40,7 +52,7 @@ func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
 	}
 	for _, kinds := range [][]wire.Kind{{wire.Kind_FILE, wire.Kind_SYMLINK}, {wire.Kind_DIRECTORY}} {
 		for _, first := range slices.Backward(f.queue.Ops) {
-			if !matched[first.Entry] || before[first.Entry] || !slices.Contains(kinds, first.Op.Kind) || named[first.Entry] > 0 {
+			if !matched[first.Entry] || !slices.Contains(kinds, first.Op.Kind) || named[first.Entry] > 0 {
 				continue
 			}
 			ops, e := slices.Clone(c.queued[first.key()]), c.get(first.key())
@@ -52,7 +64,10 @@ func (c *Core) unqueueMatched(f *folder, before map[uint64]bool) {
 				c.drop(o)
 			}
 			if e != nil {
+				last := ops[len(ops)-1]
+				e.Ignored = last.Op.Place.EqualVT(e.Place) && matches(last)
 				c.makeNew(e)
+				c.watchNames(e)
 			}
 		}
 	}

@@ -1,14 +1,10 @@
 package files_test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"vouch/internal/testbed/known"
 )
 
 func TestAQueuedFileThatIsMovedToAnIgnoredPlaceStaysThoughItsNameIsFilled(t *testing.T) {
@@ -32,20 +28,20 @@ func TestAQueuedFileThatIsMovedToAnIgnoredPlaceStaysThoughItsNameIsFilled(t *tes
 }
 
 func TestAQueuedFileStaysWhenItsDirectoryIsMovedIntoARulesReach(t *testing.T) {
-	var fault error
-	inBubble(t, func(_ *testing.T, s *servers) {
-		a := s.join("a")
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
 		a.write(rulesName, "/app/settings\n")
 		a.disconnect()
 		a.mkdir("new")
 		a.write("new/settings", "secret")
+		a.write("new/code", "work")
 		time.Sleep(time.Minute)
 		a.rename("new", "app")
 		time.Sleep(time.Minute)
 		a.connect()
-		if a.wait(); strings.Contains(strings.Join(s.story(), " "), "secret") {
-			fault = errors.New("it was published")
-		}
+		requireNoLeak(a, b)
+		require.Equal(t, "work", b.read("app/code"))
+		require.Equal(t, "secret", a.read("app/settings"))
+		require.Empty(t, a.Status().Problems)
 	})
-	known.Fails(t, "it was published", fault)
 }

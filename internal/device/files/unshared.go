@@ -32,14 +32,18 @@ func (c *Core) match(e *file, place *wire.Place) sharing.Match {
 	return c.matchAt(e.folder, place, e.isDir())
 }
 
-// matchAt lets a subdirectory's rules add to those above it, but bring nothing back.
+// matchAt lets a subdirectory's rules add to those above it, but bring nothing back. A likely secret counts as one whose rule is missing.
 func (c *Core) matchAt(f *folder, place *wire.Place, isDir bool) (match sharing.Match) {
 	for r, path := range c.rulesAbove(f, place) {
-		if match = max(match, r.rules.At(c.cfg.Stopwatch()).Match(path, isDir)); r.rivals.match(path, isDir) && c.hasReadRivals(r) {
+		if match = max(match, r.rules.At(c.cfg.Stopwatch()).Match(path, isDir)); r.rivals.match(path, isDir) && c.hasReadRivals(r) || r.isTop() && sharing.LooksSecret(path, isDir) {
 			match = max(match, sharing.Missing)
 		}
 	}
 	return match
+}
+
+func (c *Core) looksSecret(e *file) bool {
+	return sharing.LooksSecret(c.pathWithin(e.folder, e.Place, whereabouts), e.isDir())
 }
 
 func (c *Core) matchAllIn(directory *file) sharing.Match {
@@ -223,6 +227,7 @@ const maxUnshared = 50
 
 func (c *Core) reportUnshared(s *report.Status, f *folder) {
 	c.reportOwed(s, f)
+	c.reportLate(s, f)
 	var tops []*file
 	count, prefix := 0, unsharedTable.in(f)
 	for k, value := range c.index.From(prefix, prefix) {
@@ -252,9 +257,12 @@ func (c *Core) reportUnshared(s *report.Status, f *folder) {
 		listed = tops
 	}
 	for _, e := range listed {
-		if e.isDir() {
+		switch {
+		case c.looksSecret(e):
+			s.AddUnsynced(c.path(e), "its name is a likely secret's, so it stays on this device. Run `vouch accept` on it to publish it, or add it to .vouchignore")
+		case e.isDir():
 			s.AddUnsynced(c.path(e), "it was once ignored, so it stays on this device with all that is in it. Run `vouch accept` to publish them")
-		} else {
+		default:
 			s.AddUnsynced(c.path(e), "it was once ignored, so it stays on this device. Run `vouch accept` to publish it")
 		}
 	}

@@ -78,10 +78,14 @@ func Decode(name string, data []byte) (string, error) {
 	if strings.ContainsRune(text, 0) {
 		return "", errors.New(name + " holds zero bytes, as UTF-16 without a byte order mark does: save it as UTF-8")
 	}
+	if strings.ContainsRune(text, '\uFFFE') {
+		return "", errors.New(name + " joins UTF-16 of both byte orders: save it as UTF-8")
+	}
 	if appended != "" && !strings.HasSuffix(text, "\n") {
 		text += "\n"
 	}
-	return text + appended, nil
+	// A later mark is where another file was joined on, whose first rule begins there.
+	return strings.ReplaceAll(text+appended, "\uFEFF", "\n"), nil
 }
 
 var littleEndian, bigEndian = []byte{0xff, 0xfe}, []byte{0xfe, 0xff}

@@ -1,15 +1,52 @@
 package sharing
 
-import "regexp"
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	secretDirectories = []string{".ssh", ".aws", ".gnupg"}
+	secretName        = regexp.MustCompile(`(?i)^([.]env([.][\w.-]+)?|id_(rsa|dsa|ecdsa|ed25519)([_-][\w-]+)?|[.](netrc|pgpass|pypirc|git-credentials))$`)
+	// Projects share these on purpose: patterns to fill in, source code, and what is encrypted.
+	publicName = regexp.MustCompile(`(?i)[._-](examples?|samples?|templates?|tm?pl|dist|defaults?|schema|public)([._-]|$)|[._-](pub|[cm]?[jt]s|py|go|md|enc|gpg|age|vault)$`)
+)
+
+// LooksSecret reports whether a path within a folder is a likely secret, which stays on its device until it is accepted.
+// The list is narrow, since each wrong guess holds up ordinary work.
+func LooksSecret(path string, isDir bool) bool {
+	if !strings.HasPrefix(path, ".") && !strings.Contains(path, "/.") && !strings.Contains(path, "id_") {
+		return false
+	}
+	names := strings.Split(path, "/")
+	if last := len(names) - 1; !isDir {
+		if isSecretName(names[last]) {
+			return true
+		}
+		names = names[:last]
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(secretDirectories, name) })
+}
+
+// isSecretName takes a backup or a working copy for its original. Some programs put a dot before those.
+func isSecretName(name string) bool {
+	if publicName.MatchString(name) {
+		return false
+	}
+	original := cmp.Or(Original(name), Stem(name))
+	return secretName.MatchString(name) || original != "" && (isSecretName(original) || original[0] == '.' && secretName.MatchString(original[1:]))
+}
 
 // Source code is often named for such things, as keys.js and token.go are, so the ending counts.
 var (
-	secretFile = regexp.MustCompile(`(?i)^[.]env([._-]|rc$)|^id_(rsa|ecdsa|ed25519)$|[.](pem|p12|pfx|jks|keystore|netrc|npmrc|pypirc|pgpass|tfvars|tfstate)$|` +
+	privateFile = regexp.MustCompile(`(?i)^[.]env([._-]|rc$)|[.](pem|p12|pfx|jks|keystore|netrc|npmrc|pypirc|pgpass|tfvars|tfstate)$|` +
 		`(^|[^a-z])(env|(api)?keys?|secrets?|credentials?|passw(or)?ds?|tokens?)([.](json|ya?ml|toml|ini|conf|txt))?$`)
-	secretDirectory = regexp.MustCompile(`(?i)^[.]?(keys|secrets?|credentials)$|^[.](ssh|aws|gnupg)$`)
+	privateDirectory = regexp.MustCompile(`(?i)^[.]?(keys|secrets?|credentials)$`)
 )
 
-// LooksSecret reports names that projects give to what their rules keep back. It is a guess, for when those rules may not have come yet.
-func LooksSecret(directory, name string) bool {
-	return secretFile.MatchString(name) || secretDirectory.MatchString(directory)
+// SoundsPrivate reports names that projects give to what their rules keep back. That is too wide a guess to go by alone, but enough to keep a copy of an ignored file.
+func SoundsPrivate(directory, name string) bool {
+	return privateFile.MatchString(name) || privateDirectory.MatchString(directory)
 }

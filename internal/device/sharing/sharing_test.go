@@ -139,12 +139,29 @@ func TestWhichEndingsLookDrawnAtRandom(t *testing.T) {
 	}
 }
 
-func TestWhichNamesLookSecret(t *testing.T) {
-	for _, name := range []string{".env", ".env.local", "id_rsa", "tls.key", "Credentials.json", "db_password"} {
-		require.True(t, LooksSecret("app", name), name)
+func TestWhichNamesSoundPrivate(t *testing.T) {
+	for _, name := range []string{".env", ".env.local", "tls.key", "Credentials.json", "db_password"} {
+		require.True(t, SoundsPrivate("app", name), name)
 	}
 	for _, name := range []string{"envelope.pdf", "keyframes.json", "monkey", "secretary.txt", "token.go", "keys.js"} {
-		require.False(t, LooksSecret("app", name), name)
+		require.False(t, SoundsPrivate("app", name), name)
 	}
-	require.True(t, LooksSecret("secrets", "db"))
+	require.True(t, SoundsPrivate("secrets", "db"))
+}
+
+func TestWhichPathsLookSecret(t *testing.T) {
+	for _, path := range []string{
+		".env", "app/.env.local", ".env.production", ".ENV", "id_rsa", "a/id_ed25519_sk", ".netrc", ".ssh/config", "home/.gnupg/keys/a", ".aws/credentials",
+		".env~", "id_rsa.bak", "..env.a8Kq2z", ".id_rsa.a8Kq2z",
+	} {
+		require.True(t, LooksSecret(path, false), path)
+	}
+	for _, path := range []string{
+		".env.example", ".env.local.sample", ".env.example.a8Kq2z", ".env.example~", ".env.d.ts", ".envrc", ".env/bin/python", "env", "prod.env", "id_rsa.pub", "id_rsa_test.go",
+		"grid_rsa", ".ssh", "ssh/config", "talk.key", "cacert.pem", "keys/index.js", "secrets/manager.go", "credentials.py",
+	} {
+		require.False(t, LooksSecret(path, false), path)
+	}
+	require.True(t, LooksSecret("home/.ssh", true))
+	require.False(t, LooksSecret(".env", true), "Python's environments have that name")
 }

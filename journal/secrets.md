@@ -1,0 +1,28 @@
+# Likely secrets stay by default
+
+**Problem.** A project's `.env` lands before its `.vouchignore`. Waiting for the copier covered `tar` for 8 s, and each other route was a new bug: a slow pipe, a script, a file manager, a killed copier, a stopped client.
+"Rules will come" and "there are none" look the same until they come, so no wait can decide.
+
+| Option | Result |
+|---|---|
+| Wait longer for likely names | Tried earlier. One `.env.example` stopped a folder for 59 s ([the bug](bugs/secret-ahead-of-its-rules.md)) |
+| Keep back the wide list (`*.key`, `*.pem`, `secrets/`, `token`) | It matches 347 of 194,058 files in `/usr` and Go's module cache. In a studio, `*.key` is Keynote |
+| Keep back a narrow list | 4 of the same files, all fixtures that are a `.env` or a `.netrc`. **Chosen** |
+| Add the names to the built-in ignore rules | Silent, and `accept` could not publish one |
+| Let `!.env` publish them | Rules are anyone's, so a colleague's `!*` would send this person's secret |
+
+A likely secret counts as a file whose rule is missing. That state already had all that was needed: it is listed, accepted, followed through backups and links, and survives a lost index.
+So the change is one clause where rules are matched, and it deletes the special case for a client that stops in mid-copy, with its three callers.
+The wide list remains for one use, a copy of an ignored file under the same name.
+
+`vouch accept DIR` is also how held files are published, so it skips likely secrets. Otherwise the advice for one problem would cause the other.
+
+**What it gives up.** `key` or `keys/server`, unpacked just as the client stops, used to stay. It now leaves, and is named once its rule comes.
+
+## A rule that comes late
+
+A plainly named file, or one whose commit was in flight when its rule came, cannot be kept. It is marked instead: `status` names it with the purge command, and the index keeps that across restarts.
+A window of time ("sent in the last day") was dropped, since an old leak is no smaller. Only the authors of the file and of the rule are told, because 500 members cannot all act.
+Each change of a folder's top rules skims all of its entries in the background, and decodes those that match.
+
+**The limit.** A private `notes` whose rule never comes, and an ordinary `notes`: the same calls, by the same programs, with nothing later to part them.
