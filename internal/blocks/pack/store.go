@@ -17,7 +17,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"vouch/internal/blockcodec"
@@ -274,12 +273,7 @@ func (s *Store) open(number uint32) (disk.File, packID, error) {
 
 // isDamage tells a fault of the medium from one of the moment, such as running out of descriptors.
 func isDamage(err error) bool {
-	for _, damage := range [...]error{errMismatch, io.EOF, fs.ErrNotExist, syscall.EIO, syscall.EBADMSG} {
-		if errors.Is(err, damage) {
-			return true
-		}
-	}
-	return false
+	return errors.Is(err, errMismatch) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err)
 }
 
 // judge records what a read found, unless the block has moved since.

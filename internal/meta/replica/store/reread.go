@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"vouch/internal/clock"
+	"vouch/internal/disk"
 )
 
 // A file is damaged once it has failed so many reads, this far apart.
@@ -31,10 +31,10 @@ func (d *Disk) Reread(ctx context.Context) error {
 	return err
 }
 
-// insist minds only EIO. The next Open reports anything else.
+// insist minds only what is unreadable. The next Open reports anything else.
 func (d *Disk) insist(ctx context.Context, read func() error) error {
 	for tries := 1; ctx.Err() == nil; tries++ {
-		if err := read(); !errors.Is(err, syscall.EIO) {
+		if err := read(); !disk.IsUnreadable(err) {
 			return nil
 		} else if failure := d.tryWrite(); failure != nil {
 			return failure

@@ -18,12 +18,15 @@ func TestOnlyAFileThatStaysUnreadableOnAWorkingDiskIsDamage(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		fails   func(errorfs.Op) bool
+		with    syscall.Errno
 		lasts   time.Duration
 		damaged bool
 	}{
-		"a bad sector":    {badSector, time.Hour, true},
-		"a passing error": {badSector, 10 * time.Second, false},
-		"a long outage":   {func(errorfs.Op) bool { return true }, time.Hour, false},
+		"a bad sector":          {badSector, syscall.EIO, time.Hour, true},
+		"a passing error":       {badSector, syscall.EIO, 10 * time.Second, false},
+		"a long outage":         {func(errorfs.Op) bool { return true }, syscall.EIO, time.Hour, false},
+		"a corrupt file system": {badSector, syscall.EBADMSG, time.Hour, true},
+		"a lack of memory":      {badSector, syscall.ENOMEM, time.Hour, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -36,7 +39,7 @@ func TestOnlyAFileThatStaysUnreadableOnAWorkingDiskIsDamage(t *testing.T) {
 				require.NoError(t, table.Close())
 				d.fs = errorfs.Wrap(d.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if c.fails(op) && time.Since(began) < c.lasts {
-						return syscall.EIO
+						return c.with
 					}
 					return nil
 				}))
@@ -48,4 +51,9 @@ func TestOnlyAFileThatStaysUnreadableOnAWorkingDiskIsDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACorruptFileSystemIsNoPassingTrouble(t *testing.T) {
+	require.ErrorIs(t, classify(syscall.EBADMSG), ErrUnreadable)
+	require.Equal(t, syscall.EMFILE, classify(syscall.EMFILE))
 }

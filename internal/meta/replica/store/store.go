@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"vouch/internal/disk"
 	"vouch/internal/meta/replica/consensus"
 	"vouch/internal/wire"
 )
@@ -131,11 +132,11 @@ func (s *Store) open() (err error) {
 // classify tells damage from trouble that passes. When Pebble cannot make sense
 // of its files, it does not always call that corruption.
 func classify(err error) error {
-	errno, fromSystem := errors.AsType[syscall.Errno](err)
+	_, fromSystem := errors.AsType[syscall.Errno](err)
 	switch {
 	case errors.Is(err, ErrDamaged), errors.Is(err, ErrUnreadable), errors.Is(err, ErrForeign):
 		return err
-	case errno == syscall.EIO:
+	case disk.IsUnreadable(err):
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	case fromSystem && !errors.Is(err, fs.ErrNotExist):
 		return err
