@@ -31,6 +31,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"vouch/internal/config"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -76,6 +77,9 @@ func Open(dir string) (*Archive, error) { return open(dir, false) }
 
 // Create is Open, but begins an archive if dir is absent or empty.
 func Create(dir string) (*Archive, error) {
+	if err := config.CheckDirectory("the backup", dir); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"vouch/internal/config"
 	"vouch/internal/health"
 	"vouch/internal/identity"
 	"vouch/internal/meta/control"
@@ -124,8 +125,9 @@ func (s ServerPlan) check(home string) error {
 	case !s.Role.IsServer():
 		wrong = fmt.Errorf("role = %q must be meta, block or gateway", s.Role)
 	default:
-		wrong = cmp.Or(identity.CheckName(s.Name), node.CheckAddress("address", s.Address),
-			node.CheckAddress("listen", s.settings(nil).Listen), node.CheckAddress("http", s.settings(nil).HTTP), checkVacant(home))
+		wrong = cmp.Or(identity.CheckName(s.Name), config.CheckAddress("address", s.Address),
+			config.CheckAddress("listen", s.settings(nil).Listen), config.CheckAddress("http", s.settings(nil).HTTP),
+			config.CheckDirectory("data", s.Data), checkVacant(home))
 	}
 	if wrong != nil {
 		return fmt.Errorf("server %q: %w", s.Name, wrong)

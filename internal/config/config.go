@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -61,39 +59,4 @@ func Save(path string, settings any) error {
 		return err
 	}
 	return disk.WritePrivateFile(path, text)
-}
-
-// Duration is a setting written like "90s".
-type Duration struct{ time.Duration }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
-
-// Size is a setting written like "20 GiB".
-type Size struct{ Bytes uint64 }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Size) UnmarshalText(text []byte) (err error) {
-	if bytes.ContainsRune(text, ',') {
-		return fmt.Errorf("the comma in the size %q is ambiguous: write 1.5 GiB or 1500 MiB", text)
-	}
-	if s.Bytes, err = humanize.ParseBytes(string(text)); err != nil {
-		return fmt.Errorf("%q is not a size such as \"20 GiB\"", text)
-	}
-	return nil
-}
-
-// MarshalText implements encoding.TextMarshaler. It never rounds.
-func (s Size) MarshalText() ([]byte, error) {
-	short := humanize.IBytes(s.Bytes)
-	if exact, _ := humanize.ParseBytes(short); exact == s.Bytes {
-		return []byte(short), nil
-	}
-	return fmt.Appendf(nil, "%d B", s.Bytes), nil
 }

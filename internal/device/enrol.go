@@ -26,7 +26,7 @@ func Enrol(ctx context.Context, token, stateDir, mountDir string, diskBudget int
 	}
 	state, stateErr := filepath.Abs(stateDir)
 	mount, mountErr := filepath.Abs(mountDir)
-	if err := errors.Join(stateErr, mountErr); err != nil {
+	if err := errors.Join(stateErr, mountErr, config.CheckDirectory("the state", stateDir), config.CheckDirectory("the mount", mountDir)); err != nil {
 		return err
 	}
 	var oldKey ed25519.PublicKey

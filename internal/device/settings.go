@@ -67,6 +67,11 @@ func (s Settings) check(state string) error {
 	case tooSlow(s.UploadLimit) || tooSlow(s.DownloadLimit):
 		return errors.New("a limit must be zero or at least 1 KiB a second: give a unit, as in 2MiB")
 	}
+	for _, address := range s.Gateways {
+		if err := config.CheckAddress("gateways", address); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 
 	"vouch/internal/config"
@@ -71,23 +70,11 @@ func (s Settings) check() error {
 	case s.Block.Grace.Duration < 0 || s.Block.ReplaceAfter.Duration < 0:
 		return errors.New("block.grace and block.replace_after cannot be negative")
 	}
-	problems := []error{CheckAddress("listen", s.Listen), CheckAddress("http", s.HTTP)}
+	problems := []error{config.CheckDirectory("data", s.Data), config.CheckAddress("listen", s.Listen), config.CheckAddress("http", s.HTTP)}
 	for _, address := range s.Meta {
-		problems = append(problems, CheckAddress("meta", address))
+		problems = append(problems, config.CheckAddress("meta", address))
 	}
 	return errors.Join(problems...)
-}
-
-// CheckAddress reports why the setting called key is not a host and a port.
-func CheckAddress(key, address string) error {
-	_, port, err := net.SplitHostPort(address)
-	if err == nil {
-		_, err = net.LookupPort("tcp", port)
-	}
-	if err != nil || port == "" {
-		return fmt.Errorf("%s = %q is not an address such as \"host:7400\"", key, address)
-	}
-	return nil
 }
 
 // Save writes the settings into dir.

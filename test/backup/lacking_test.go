@@ -31,7 +31,7 @@ func TestNoDeviceEvictsWhatARestoreLacks(t *testing.T) {
 		return status.Counts["lost_blocks"] > 0
 	}, testbed.Patience, 100*time.Millisecond)
 
-	ana.Run("limit", "--disk", "1").OK()
+	ana.Run("limit", "--disk", "1B").OK()
 	require.Eventually(t, func() bool { _, err := os.Stat(ana.Stored("sound")); return err != nil }, testbed.Patience, 10*time.Millisecond)
 	ana.Run("evict", ana.Path("rotten")).Fails(1, "the servers lack")
 	bed.RunAdmin("fsck", "--repair")

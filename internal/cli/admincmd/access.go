@@ -106,7 +106,7 @@ func addDeviceCommand() *cobra.Command {
 	}
 	write := cmd.Flags().StringArray("write", nil, "a `folder` that they may write to (repeatable)")
 	read := cmd.Flags().StringArray("read", nil, "a `folder` that they may only read (repeatable)")
-	valid := cmd.Flags().Duration("valid", 7*24*time.Hour, "how long the tokens work")
+	valid := cliutil.DurationFlag(cmd, "valid", 7*24*time.Hour, "how long the tokens work")
 	keep := cmd.Flags().Bool("keep", false, "they are the same devices as before, and keep their folders and incidents")
 	asJSON := cliutil.JSONFlag(cmd)
 	return quick(cmd, func(ctx context.Context, admin *cluster.Admin, names []string) error {

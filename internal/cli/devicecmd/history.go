@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/cliutil"
+	"vouch/internal/config"
 	"vouch/internal/device"
 	"vouch/internal/rewind"
 )
@@ -282,12 +282,7 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	age := strings.ReplaceAll(strings.TrimSuffix(text, "ago"), " ", "")
-	if digits, inDays := strings.CutSuffix(age, "d"); inDays {
-		if days, err := strconv.ParseUint(digits, 10, 16); err == nil {
-			return now.AddDate(0, 0, -int(days)), nil
-		}
-	}
-	if d, err := time.ParseDuration(age); err == nil {
+	if d, err := config.ParseDuration(age); err == nil {
 		return now.Add(-d.Abs()), nil
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time such as \"2027-01-05 14:30\", or an age such as 90m or 3d", text)

@@ -214,7 +214,7 @@ If finished saves cannot leave until a person acts, this names them and exits 1.
 		Example: "  cp report.pdf ~/Vouch/shared/ && vouch wait\n  vouch wait --timeout 10m",
 		Args:    cobra.NoArgs,
 	}
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "give up, with exit status 1, after this long")
+	timeout := cliutil.DurationFlag(cmd, "timeout", 30*time.Second, "give up, with exit status 1, after this long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *timeout <= 0 {
 			return cliutil.Usagef("--timeout must be above zero")
