@@ -794,7 +794,9 @@ func (x *ListBlocksReply) GetKeys() []byte {
 // ReclaimRequest asks for one step of rewriting packs.
 type ReclaimRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastPack      uint32                 `protobuf:"varint,1,opt,name=last_pack,json=lastPack,proto3" json:"last_pack,omitempty"`
+	LastPack      uint32                 `protobuf:"varint,1,opt,name=last_pack,json=lastPack,proto3" json:"last_pack,omitempty"` // Zero at first, then the reply's.
+	Erase         uint64                 `protobuf:"varint,2,opt,name=erase,proto3" json:"erase,omitempty"`                       // A folder, of whose deleted blocks no byte may stay.
+	Erased        uint32                 `protobuf:"varint,3,opt,name=erased,proto3" json:"erased,omitempty"`                     // Zero at first, then the reply's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,11 +838,26 @@ func (x *ReclaimRequest) GetLastPack() uint32 {
 	return 0
 }
 
+func (x *ReclaimRequest) GetErase() uint64 {
+	if x != nil {
+		return x.Erase
+	}
+	return 0
+}
+
+func (x *ReclaimRequest) GetErased() uint32 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
+}
+
 type ReclaimReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FreedBytes    uint64                 `protobuf:"varint,1,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	LastPack      uint32                 `protobuf:"varint,3,opt,name=last_pack,json=lastPack,proto3" json:"last_pack,omitempty"` // Later packs are left alone, so the work has an end.
+	Erased        *uint32                `protobuf:"varint,4,opt,name=erased,proto3,oneof" json:"erased,omitempty"`               // The pack that an erasure has got to. Unset by a server that cannot erase.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +909,13 @@ func (x *ReclaimReply) GetMore() bool {
 func (x *ReclaimReply) GetLastPack() uint32 {
 	if x != nil {
 		return x.LastPack
+	}
+	return 0
+}
+
+func (x *ReclaimReply) GetErased() uint32 {
+	if x != nil && x.Erased != nil {
+		return *x.Erased
 	}
 	return 0
 }
@@ -1312,14 +1336,18 @@ const file_blocks_proto_rawDesc = "" +
 	"\x11ListBlocksRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\"%\n" +
 	"\x0fListBlocksReply\x12\x12\n" +
-	"\x04keys\x18\x01 \x01(\fR\x04keys\"-\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\"[\n" +
 	"\x0eReclaimRequest\x12\x1b\n" +
-	"\tlast_pack\x18\x01 \x01(\rR\blastPack\"`\n" +
+	"\tlast_pack\x18\x01 \x01(\rR\blastPack\x12\x14\n" +
+	"\x05erase\x18\x02 \x01(\x04R\x05erase\x12\x16\n" +
+	"\x06erased\x18\x03 \x01(\rR\x06erased\"\x88\x01\n" +
 	"\fReclaimReply\x12\x1f\n" +
 	"\vfreed_bytes\x18\x01 \x01(\x04R\n" +
 	"freedBytes\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1b\n" +
-	"\tlast_pack\x18\x03 \x01(\rR\blastPack\"k\n" +
+	"\tlast_pack\x18\x03 \x01(\rR\blastPack\x12\x1b\n" +
+	"\x06erased\x18\x04 \x01(\rH\x00R\x06erased\x88\x01\x01B\t\n" +
+	"\a_erased\"k\n" +
 	"\x12BlockStatusRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1b\n" +
 	"\tpeer_boot\x18\x02 \x01(\x06R\bpeerBoot\x12$\n" +
@@ -1424,6 +1452,7 @@ func file_blocks_proto_init() {
 		return
 	}
 	file_history_proto_init()
+	file_blocks_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -282,6 +282,8 @@ func (m *ReclaimRequest) CloneVT() *ReclaimRequest {
 	}
 	r := new(ReclaimRequest)
 	r.LastPack = m.LastPack
+	r.Erase = m.Erase
+	r.Erased = m.Erased
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,6 +303,10 @@ func (m *ReclaimReply) CloneVT() *ReclaimReply {
 	r.FreedBytes = m.FreedBytes
 	r.More = m.More
 	r.LastPack = m.LastPack
+	if rhs := m.Erased; rhs != nil {
+		tmpVal := *rhs
+		r.Erased = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +736,12 @@ func (this *ReclaimRequest) EqualVT(that *ReclaimRequest) bool {
 	if this.LastPack != that.LastPack {
 		return false
 	}
+	if this.Erase != that.Erase {
+		return false
+	}
+	if this.Erased != that.Erased {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -753,6 +765,9 @@ func (this *ReclaimReply) EqualVT(that *ReclaimReply) bool {
 		return false
 	}
 	if this.LastPack != that.LastPack {
+		return false
+	}
+	if p, q := this.Erased, that.Erased; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1592,6 +1607,16 @@ func (m *ReclaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Erased != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Erase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erase))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.LastPack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPack))
 		i--
@@ -1629,6 +1654,11 @@ func (m *ReclaimReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Erased != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Erased))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LastPack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPack))
@@ -2239,6 +2269,12 @@ func (m *ReclaimRequest) SizeVT() (n int) {
 	if m.LastPack != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPack))
 	}
+	if m.Erase != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erase))
+	}
+	if m.Erased != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2257,6 +2293,9 @@ func (m *ReclaimReply) SizeVT() (n int) {
 	}
 	if m.LastPack != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPack))
+	}
+	if m.Erased != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Erased))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3919,6 +3958,44 @@ func (m *ReclaimRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erase", wireType)
+			}
+			m.Erase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,6 +4105,26 @@ func (m *ReclaimReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6441,6 +6538,44 @@ func (m *ReclaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erase", wireType)
+			}
+			m.Erase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6550,6 +6685,26 @@ func (m *ReclaimReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

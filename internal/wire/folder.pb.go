@@ -197,6 +197,7 @@ type SnapshotReply struct {
 	NextPage      []byte                 `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // Empty on the last page.
 	Expired       *Cursor                `protobuf:"bytes,4,opt,name=expired,proto3" json:"expired,omitempty"`                   // The log is whole after this position.
 	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                      // Oldest first.
+	Purges        []*Purge               `protobuf:"bytes,110,rep,name=purges,proto3" json:"purges,omitempty"`                   // On the first page: all of the folder's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +263,13 @@ func (x *SnapshotReply) GetExpired() *Cursor {
 func (x *SnapshotReply) GetForks() []*Fork {
 	if x != nil {
 		return x.Forks
+	}
+	return nil
+}
+
+func (x *SnapshotReply) GetPurges() []*Purge {
+	if x != nil {
+		return x.Purges
 	}
 	return nil
 }
@@ -790,13 +798,14 @@ const file_folder_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.vouch.LockSummaryR\x05value:\x028\x01\"=\n" +
 	"\x0fSnapshotRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\xce\x01\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xf4\x01\n" +
 	"\rSnapshotReply\x12%\n" +
 	"\x06cursor\x18\x01 \x01(\v2\r.vouch.CursorR\x06cursor\x12-\n" +
 	"\trevisions\x18\x02 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12'\n" +
 	"\aexpired\x18\x04 \x01(\v2\r.vouch.CursorR\aexpired\x12!\n" +
-	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\"\xe9\x01\n" +
+	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12$\n" +
+	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\"\xe9\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -868,8 +877,9 @@ var file_folder_proto_goTypes = []any{
 	(*Cursor)(nil),          // 12: vouch.Cursor
 	(*Revision)(nil),        // 13: vouch.Revision
 	(*Fork)(nil),            // 14: vouch.Fork
-	(*Op)(nil),              // 15: vouch.Op
-	(*LockSummary)(nil),     // 16: vouch.LockSummary
+	(*Purge)(nil),           // 15: vouch.Purge
+	(*Op)(nil),              // 16: vouch.Op
+	(*LockSummary)(nil),     // 17: vouch.LockSummary
 }
 var file_folder_proto_depIdxs = []int32{
 	12, // 0: vouch.HeadsReply.heads:type_name -> vouch.Cursor
@@ -878,16 +888,17 @@ var file_folder_proto_depIdxs = []int32{
 	13, // 3: vouch.SnapshotReply.revisions:type_name -> vouch.Revision
 	12, // 4: vouch.SnapshotReply.expired:type_name -> vouch.Cursor
 	14, // 5: vouch.SnapshotReply.forks:type_name -> vouch.Fork
-	13, // 6: vouch.HistoryReply.revisions:type_name -> vouch.Revision
-	8,  // 7: vouch.RewindReply.steps:type_name -> vouch.RewindStep
-	15, // 8: vouch.RewindStep.ops:type_name -> vouch.Op
-	13, // 9: vouch.FindReply.revisions:type_name -> vouch.Revision
-	16, // 10: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 6: vouch.SnapshotReply.purges:type_name -> vouch.Purge
+	13, // 7: vouch.HistoryReply.revisions:type_name -> vouch.Revision
+	8,  // 8: vouch.RewindReply.steps:type_name -> vouch.RewindStep
+	16, // 9: vouch.RewindStep.ops:type_name -> vouch.Op
+	13, // 10: vouch.FindReply.revisions:type_name -> vouch.Revision
+	17, // 11: vouch.HeadsReply.LocksEntry.value:type_name -> vouch.LockSummary
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_folder_proto_init() }

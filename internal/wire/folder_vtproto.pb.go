@@ -130,6 +130,13 @@ func (m *SnapshotReply) CloneVT() *SnapshotReply {
 		}
 		r.Forks = tmpContainer
 	}
+	if rhs := m.Purges; rhs != nil {
+		tmpContainer := make([]*Purge, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Purges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -505,6 +512,23 @@ func (this *SnapshotReply) EqualVT(that *SnapshotReply) bool {
 			}
 			if q == nil {
 				q = &Fork{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Purges) != len(that.Purges) {
+		return false
+	}
+	for i, vx := range this.Purges {
+		vy := that.Purges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Purge{}
+			}
+			if q == nil {
+				q = &Purge{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1004,6 +1028,20 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Purges) > 0 {
+		for iNdEx := len(m.Purges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Purges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1636,6 +1674,12 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	}
 	if len(m.Forks) > 0 {
 		for _, e := range m.Forks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Purges) > 0 {
+		for _, e := range m.Purges {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2537,6 +2581,40 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Forks = append(m.Forks, &Fork{})
 			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Purges = append(m.Purges, &Purge{})
+			if err := m.Purges[len(m.Purges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4462,6 +4540,40 @@ func (m *SnapshotReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Forks = append(m.Forks, &Fork{})
 			if err := m.Forks[len(m.Forks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Purges = append(m.Purges, &Purge{})
+			if err := m.Purges[len(m.Purges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -43,6 +43,7 @@ type ShardCommand struct {
 	Brake          *BrakeRequest          `protobuf:"bytes,80,opt,name=brake,proto3" json:"brake,omitempty"`
 	Era            uint64                 `protobuf:"varint,90,opt,name=era,proto3" json:"era,omitempty"`                                         // That of the group's log. Each recovery begins a later one.
 	EraEndsLocks   bool                   `protobuf:"varint,91,opt,name=era_ends_locks,json=eraEndsLocks,proto3" json:"era_ends_locks,omitempty"` // Set with every era, but for the first logs of format 5.
+	Purge          *PurgeCommand          `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -187,6 +188,13 @@ func (x *ShardCommand) GetEraEndsLocks() bool {
 		return x.EraEndsLocks
 	}
 	return false
+}
+
+func (x *ShardCommand) GetPurge() *PurgeCommand {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
 }
 
 // Scouting saves replicas lookups that the leader has already made. It never
@@ -1334,7 +1342,7 @@ var File_metastate_proto protoreflect.FileDescriptor
 const file_metastate_proto_rawDesc = "" +
 	"\n" +
 	"\x0fmetastate.proto\x12\x05vouch\x1a\vmodel.proto\x1a\vbrake.proto\x1a\n" +
-	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xa7\x04\n" +
+	"held.proto\x1a\vlocks.proto\x1a\rcontrol.proto\x1a\x0fdecisions.proto\x1a\vpurge.proto\x1a\vshard.proto\x1a\vtrust.proto\x1a\vusage.proto\"\xd2\x04\n" +
 	"\fShardCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12,\n" +
@@ -1356,7 +1364,8 @@ const file_metastate_proto_rawDesc = "" +
 	"\x04lock\x18< \x01(\v2\x12.vouch.LockRequestR\x04lock\x12)\n" +
 	"\x05brake\x18P \x01(\v2\x13.vouch.BrakeRequestR\x05brake\x12\x10\n" +
 	"\x03era\x18Z \x01(\x04R\x03era\x12$\n" +
-	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\"\xa5\x01\n" +
+	"\x0eera_ends_locks\x18[ \x01(\bR\feraEndsLocks\x12)\n" +
+	"\x05purge\x18n \x01(\v2\x13.vouch.PurgeCommandR\x05purge\"\xa5\x01\n" +
 	"\bScouting\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\fR\x06absent\x12+\n" +
@@ -1497,30 +1506,31 @@ var file_metastate_proto_goTypes = []any{
 	(*UsageCommand)(nil),       // 14: vouch.UsageCommand
 	(*LockRequest)(nil),        // 15: vouch.LockRequest
 	(*BrakeRequest)(nil),       // 16: vouch.BrakeRequest
-	(*Cursor)(nil),             // 17: vouch.Cursor
-	(*Usage)(nil),              // 18: vouch.Usage
-	(*FolderLocks)(nil),        // 19: vouch.FolderLocks
-	(*FolderBrakes)(nil),       // 20: vouch.FolderBrakes
-	(*Fork)(nil),               // 21: vouch.Fork
-	(*Revision)(nil),           // 22: vouch.Revision
-	(Outcome_Result)(0),        // 23: vouch.Outcome.Result
-	(*Attributes)(nil),         // 24: vouch.Attributes
-	(*ClusterMap)(nil),         // 25: vouch.ClusterMap
-	(*Change)(nil),             // 26: vouch.Change
-	(*CertificateRequest)(nil), // 27: vouch.CertificateRequest
-	(*IncidentReport)(nil),     // 28: vouch.IncidentReport
-	(*AuditNote)(nil),          // 29: vouch.AuditNote
-	(*MassChanges)(nil),        // 30: vouch.MassChanges
-	(*Sightings)(nil),          // 31: vouch.Sightings
-	(*Restrictions)(nil),       // 32: vouch.Restrictions
-	(*Rollback)(nil),           // 33: vouch.Rollback
-	(*Order)(nil),              // 34: vouch.Order
-	(*Keeping)(nil),            // 35: vouch.Keeping
-	(*HeldFiles)(nil),          // 36: vouch.HeldFiles
-	(*AcceptOrder)(nil),        // 37: vouch.AcceptOrder
-	(*TrustChange)(nil),        // 38: vouch.TrustChange
-	(*Subject)(nil),            // 39: vouch.Subject
-	(*Totals)(nil),             // 40: vouch.Totals
+	(*PurgeCommand)(nil),       // 17: vouch.PurgeCommand
+	(*Cursor)(nil),             // 18: vouch.Cursor
+	(*Usage)(nil),              // 19: vouch.Usage
+	(*FolderLocks)(nil),        // 20: vouch.FolderLocks
+	(*FolderBrakes)(nil),       // 21: vouch.FolderBrakes
+	(*Fork)(nil),               // 22: vouch.Fork
+	(*Revision)(nil),           // 23: vouch.Revision
+	(Outcome_Result)(0),        // 24: vouch.Outcome.Result
+	(*Attributes)(nil),         // 25: vouch.Attributes
+	(*ClusterMap)(nil),         // 26: vouch.ClusterMap
+	(*Change)(nil),             // 27: vouch.Change
+	(*CertificateRequest)(nil), // 28: vouch.CertificateRequest
+	(*IncidentReport)(nil),     // 29: vouch.IncidentReport
+	(*AuditNote)(nil),          // 30: vouch.AuditNote
+	(*MassChanges)(nil),        // 31: vouch.MassChanges
+	(*Sightings)(nil),          // 32: vouch.Sightings
+	(*Restrictions)(nil),       // 33: vouch.Restrictions
+	(*Rollback)(nil),           // 34: vouch.Rollback
+	(*Order)(nil),              // 35: vouch.Order
+	(*Keeping)(nil),            // 36: vouch.Keeping
+	(*HeldFiles)(nil),          // 37: vouch.HeldFiles
+	(*AcceptOrder)(nil),        // 38: vouch.AcceptOrder
+	(*TrustChange)(nil),        // 39: vouch.TrustChange
+	(*Subject)(nil),            // 40: vouch.Subject
+	(*Totals)(nil),             // 41: vouch.Totals
 }
 var file_metastate_proto_depIdxs = []int32{
 	13, // 0: vouch.ShardCommand.commits:type_name -> vouch.ShardCommit
@@ -1528,40 +1538,41 @@ var file_metastate_proto_depIdxs = []int32{
 	14, // 2: vouch.ShardCommand.usage:type_name -> vouch.UsageCommand
 	15, // 3: vouch.ShardCommand.lock:type_name -> vouch.LockRequest
 	16, // 4: vouch.ShardCommand.brake:type_name -> vouch.BrakeRequest
-	12, // 5: vouch.Scouting.found:type_name -> vouch.Scouting.Found
-	17, // 6: vouch.FolderState.head:type_name -> vouch.Cursor
-	17, // 7: vouch.FolderState.expired:type_name -> vouch.Cursor
-	18, // 8: vouch.FolderState.usage:type_name -> vouch.Usage
-	19, // 9: vouch.FolderState.locks:type_name -> vouch.FolderLocks
-	20, // 10: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
-	21, // 11: vouch.FolderState.forks:type_name -> vouch.Fork
-	22, // 12: vouch.LogEntry.revision:type_name -> vouch.Revision
-	7,  // 13: vouch.TreeNode.moves:type_name -> vouch.Moves
-	23, // 14: vouch.Memo.result:type_name -> vouch.Outcome.Result
-	24, // 15: vouch.Memo.had:type_name -> vouch.Attributes
-	25, // 16: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
-	26, // 17: vouch.ControlCommand.change:type_name -> vouch.Change
-	27, // 18: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
-	28, // 19: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
-	29, // 20: vouch.ControlCommand.note:type_name -> vouch.AuditNote
-	30, // 21: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
-	31, // 22: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
-	10, // 23: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
-	32, // 24: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
-	33, // 25: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
-	34, // 26: vouch.ControlCommand.order:type_name -> vouch.Order
-	35, // 27: vouch.ControlCommand.kept:type_name -> vouch.Keeping
-	36, // 28: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
-	37, // 29: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
-	38, // 30: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
-	39, // 31: vouch.ControlCommand.caller:type_name -> vouch.Subject
-	25, // 32: vouch.Recovery.map:type_name -> vouch.ClusterMap
-	40, // 33: vouch.ControlState.totals:type_name -> vouch.Totals
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 5: vouch.ShardCommand.purge:type_name -> vouch.PurgeCommand
+	12, // 6: vouch.Scouting.found:type_name -> vouch.Scouting.Found
+	18, // 7: vouch.FolderState.head:type_name -> vouch.Cursor
+	18, // 8: vouch.FolderState.expired:type_name -> vouch.Cursor
+	19, // 9: vouch.FolderState.usage:type_name -> vouch.Usage
+	20, // 10: vouch.FolderState.locks:type_name -> vouch.FolderLocks
+	21, // 11: vouch.FolderState.brakes:type_name -> vouch.FolderBrakes
+	22, // 12: vouch.FolderState.forks:type_name -> vouch.Fork
+	23, // 13: vouch.LogEntry.revision:type_name -> vouch.Revision
+	7,  // 14: vouch.TreeNode.moves:type_name -> vouch.Moves
+	24, // 15: vouch.Memo.result:type_name -> vouch.Outcome.Result
+	25, // 16: vouch.Memo.had:type_name -> vouch.Attributes
+	26, // 17: vouch.ControlCommand.found:type_name -> vouch.ClusterMap
+	27, // 18: vouch.ControlCommand.change:type_name -> vouch.Change
+	28, // 19: vouch.ControlCommand.certify:type_name -> vouch.CertificateRequest
+	29, // 20: vouch.ControlCommand.incidents:type_name -> vouch.IncidentReport
+	30, // 21: vouch.ControlCommand.note:type_name -> vouch.AuditNote
+	31, // 22: vouch.ControlCommand.mass_changes:type_name -> vouch.MassChanges
+	32, // 23: vouch.ControlCommand.sightings:type_name -> vouch.Sightings
+	10, // 24: vouch.ControlCommand.recovery:type_name -> vouch.Recovery
+	33, // 25: vouch.ControlCommand.reimpose:type_name -> vouch.Restrictions
+	34, // 26: vouch.ControlCommand.rollback:type_name -> vouch.Rollback
+	35, // 27: vouch.ControlCommand.order:type_name -> vouch.Order
+	36, // 28: vouch.ControlCommand.kept:type_name -> vouch.Keeping
+	37, // 29: vouch.ControlCommand.held:type_name -> vouch.HeldFiles
+	38, // 30: vouch.ControlCommand.accept:type_name -> vouch.AcceptOrder
+	39, // 31: vouch.ControlCommand.trust:type_name -> vouch.TrustChange
+	40, // 32: vouch.ControlCommand.caller:type_name -> vouch.Subject
+	26, // 33: vouch.Recovery.map:type_name -> vouch.ClusterMap
+	41, // 34: vouch.ControlState.totals:type_name -> vouch.Totals
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_metastate_proto_init() }
@@ -1575,6 +1586,7 @@ func file_metastate_proto_init() {
 	file_locks_proto_init()
 	file_control_proto_init()
 	file_decisions_proto_init()
+	file_purge_proto_init()
 	file_shard_proto_init()
 	file_trust_proto_init()
 	file_usage_proto_init()

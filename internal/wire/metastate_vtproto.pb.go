@@ -41,6 +41,7 @@ func (m *ShardCommand) CloneVT() *ShardCommand {
 	r.Brake = m.Brake.CloneVT()
 	r.Era = m.Era
 	r.EraEndsLocks = m.EraEndsLocks
+	r.Purge = m.Purge.CloneVT()
 	if rhs := m.Commits; rhs != nil {
 		tmpContainer := make([]*ShardCommit, len(rhs))
 		for k, v := range rhs {
@@ -452,6 +453,9 @@ func (this *ShardCommand) EqualVT(that *ShardCommand) bool {
 		return false
 	}
 	if this.EraEndsLocks != that.EraEndsLocks {
+		return false
+	}
+	if !this.Purge.EqualVT(that.Purge) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -986,6 +990,18 @@ func (m *ShardCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Purge != nil {
+		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.EraEndsLocks {
 		i--
@@ -2298,6 +2314,10 @@ func (m *ShardCommand) SizeVT() (n int) {
 	if m.EraEndsLocks {
 		n += 3
 	}
+	if m.Purge != nil {
+		l = m.Purge.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3145,6 +3165,42 @@ func (m *ShardCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EraEndsLocks = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Purge == nil {
+				m.Purge = &PurgeCommand{}
+			}
+			if err := m.Purge.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6508,6 +6564,42 @@ func (m *ShardCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EraEndsLocks = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purge", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Purge == nil {
+				m.Purge = &PurgeCommand{}
+			}
+			if err := m.Purge.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

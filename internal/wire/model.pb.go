@@ -137,7 +137,7 @@ func (x Op_Verb) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Verb.Descriptor instead.
 func (Op_Verb) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{8, 0}
+	return file_model_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Outcome_Result int32
@@ -192,7 +192,7 @@ func (x Outcome_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Result.Descriptor instead.
 func (Outcome_Result) EnumDescriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{9, 0}
+	return file_model_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Content is a file's bytes, cut at multiples of BlockSize, or a link's target.
@@ -444,6 +444,7 @@ type Revision struct {
 	Resumed       bool                   `protobuf:"varint,50,opt,name=resumed,proto3" json:"resumed,omitempty"`                          // As in its op.
 	Fork          uint64                 `protobuf:"varint,90,opt,name=fork,proto3" json:"fork,omitempty"`                                // Set on the folder's first revision after a Fork, to its id.
 	Doubt         *Doubt                 `protobuf:"bytes,51,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Purge         *Purge                 `protobuf:"bytes,110,opt,name=purge,proto3" json:"purge,omitempty"` // Set on all that is left of a purged file, which is deletions. Only the last has more than its id.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +605,13 @@ func (x *Revision) GetDoubt() *Doubt {
 	return nil
 }
 
+func (x *Revision) GetPurge() *Purge {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
 // Doubt marks content that may be wrong. A device gives the first two fields, and the shard adds the rest.
 type Doubt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -681,6 +689,67 @@ func (x *Doubt) GetBefore() []byte {
 	return nil
 }
 
+// Purge is an administrator's order to keep nothing of a file.
+type Purge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"fixed64,1,opt,name=file,proto3" json:"file,omitempty"`
+	Paths         [][]byte               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // Those that it has had in its folder, by which a quarantine knows it.
+	TimeNs        int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Purge) Reset() {
+	*x = Purge{}
+	mi := &file_model_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Purge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Purge) ProtoMessage() {}
+
+func (x *Purge) ProtoReflect() protoreflect.Message {
+	mi := &file_model_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Purge.ProtoReflect.Descriptor instead.
+func (*Purge) Descriptor() ([]byte, []int) {
+	return file_model_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Purge) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Purge) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Purge) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
 // Fork is where a restore or a recovery went on with a folder's log. Any history that it gave up shares no more than that.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -692,7 +761,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +773,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[6]
+	mi := &file_model_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +786,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{6}
+	return file_model_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fork) GetId() uint64 {
@@ -749,7 +818,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +830,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[7]
+	mi := &file_model_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +843,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{7}
+	return file_model_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Origin) GetContent() uint64 {
@@ -843,13 +912,14 @@ type Op struct {
 	Crossed       bool   `protobuf:"varint,90,opt,name=crossed,proto3" json:"crossed,omitempty"`                              // A deletion from a history that was lost. Its saved_after says which moves it has seen, and not when it was saved.
 	ShownAsCopy   bool   `protobuf:"varint,25,opt,name=shown_as_copy,json=shownAsCopy,proto3" json:"shown_as_copy,omitempty"` // Its device shows it under another name, so it does not merge with equal content.
 	Remade        uint64 `protobuf:"fixed64,26,opt,name=remade,proto3" json:"remade,omitempty"`                               // A directory above a deletion that its author has made anew. Moves from above that do not drop the deletion.
+	Moved         bool   `protobuf:"varint,110,opt,name=moved,proto3" json:"moved,omitempty"`                                 // A deletion of what the device has just saved in another folder.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +931,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[8]
+	mi := &file_model_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +944,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{8}
+	return file_model_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Op) GetId() []byte {
@@ -1017,6 +1087,13 @@ func (x *Op) GetRemade() uint64 {
 	return 0
 }
 
+func (x *Op) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
 // Outcome is what became of an op. A replay gets the original outcome.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1032,7 +1109,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1121,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[9]
+	mi := &file_model_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1134,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{9}
+	return file_model_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetOp() []byte {
@@ -1115,7 +1192,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1204,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[10]
+	mi := &file_model_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1217,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{10}
+	return file_model_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetSeq() uint64 {
@@ -1178,7 +1255,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1267,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[11]
+	mi := &file_model_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1280,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{11}
+	return file_model_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Block) GetHash() []byte {
@@ -1247,7 +1324,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1336,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[12]
+	mi := &file_model_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1349,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{12}
+	return file_model_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Patch) GetBase() []byte {
@@ -1306,7 +1383,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_model_proto_msgTypes[13]
+	mi := &file_model_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1395,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[13]
+	mi := &file_model_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1408,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{13}
+	return file_model_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Range) GetOffset() uint32 {
@@ -1356,7 +1433,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_model_proto_msgTypes[14]
+	mi := &file_model_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1445,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_model_proto_msgTypes[14]
+	mi := &file_model_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1458,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_model_proto_rawDescGZIP(), []int{14}
+	return file_model_proto_rawDescGZIP(), []int{15}
 }
 
 var File_model_proto protoreflect.FileDescriptor
@@ -1404,7 +1481,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"9\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x99\x04\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xbd\x04\n" +
 	"\bRevision\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -1428,13 +1505,18 @@ const file_model_proto_rawDesc = "" +
 	"\x06origin\x18\x15 \x01(\v2\r.vouch.OriginR\x06origin\x12\x18\n" +
 	"\aresumed\x182 \x01(\bR\aresumed\x12\x12\n" +
 	"\x04fork\x18Z \x01(\x04R\x04fork\x12\"\n" +
-	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\"\x83\x01\n" +
+	"\x05doubt\x183 \x01(\v2\f.vouch.DoubtR\x05doubt\x12\"\n" +
+	"\x05purge\x18n \x01(\v2\f.vouch.PurgeR\x05purge\"\x83\x01\n" +
 	"\x05Doubt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\bR\x06unread\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\tR\x06author\x12\x1a\n" +
 	"\breplaced\x18\x04 \x01(\tR\breplaced\x12\x16\n" +
-	"\x06before\x18\x05 \x01(\fR\x06before\"(\n" +
+	"\x06before\x18\x05 \x01(\fR\x06before\"J\n" +
+	"\x05Purge\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x17\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"(\n" +
 	"\x04Fork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"z\n" +
@@ -1443,7 +1525,7 @@ const file_model_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\x04R\x04mode\x12\x14\n" +
 	"\x05mtime\x18\x04 \x01(\x04R\x05mtime\x12\x16\n" +
-	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xc4\x05\n" +
+	"\x06xattrs\x18\x05 \x01(\x04R\x06xattrs\"\xda\x05\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\"\n" +
 	"\x04verb\x18\x02 \x01(\x0e2\x0e.vouch.Op.VerbR\x04verb\x12\x12\n" +
@@ -1468,7 +1550,8 @@ const file_model_proto_rawDesc = "" +
 	"\fsurroundings\x18\x18 \x01(\x06R\fsurroundings\x12\x18\n" +
 	"\acrossed\x18Z \x01(\bR\acrossed\x12\"\n" +
 	"\rshown_as_copy\x18\x19 \x01(\bR\vshownAsCopy\x12\x16\n" +
-	"\x06remade\x18\x1a \x01(\x06R\x06remade\"G\n" +
+	"\x06remade\x18\x1a \x01(\x06R\x06remade\x12\x14\n" +
+	"\x05moved\x18n \x01(\bR\x05moved\"G\n" +
 	"\x04Verb\x12\n" +
 	"\n" +
 	"\x06CREATE\x10\x00\x12\t\n" +
@@ -1528,7 +1611,7 @@ func file_model_proto_rawDescGZIP() []byte {
 }
 
 var file_model_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_model_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_model_proto_goTypes = []any{
 	(Kind)(0),           // 0: vouch.Kind
 	(Op_Verb)(0),        // 1: vouch.Op.Verb
@@ -1539,15 +1622,16 @@ var file_model_proto_goTypes = []any{
 	(*Place)(nil),       // 6: vouch.Place
 	(*Revision)(nil),    // 7: vouch.Revision
 	(*Doubt)(nil),       // 8: vouch.Doubt
-	(*Fork)(nil),        // 9: vouch.Fork
-	(*Origin)(nil),      // 10: vouch.Origin
-	(*Op)(nil),          // 11: vouch.Op
-	(*Outcome)(nil),     // 12: vouch.Outcome
-	(*Cursor)(nil),      // 13: vouch.Cursor
-	(*Block)(nil),       // 14: vouch.Block
-	(*Patch)(nil),       // 15: vouch.Patch
-	(*Range)(nil),       // 16: vouch.Range
-	(*Empty)(nil),       // 17: vouch.Empty
+	(*Purge)(nil),       // 9: vouch.Purge
+	(*Fork)(nil),        // 10: vouch.Fork
+	(*Origin)(nil),      // 11: vouch.Origin
+	(*Op)(nil),          // 12: vouch.Op
+	(*Outcome)(nil),     // 13: vouch.Outcome
+	(*Cursor)(nil),      // 14: vouch.Cursor
+	(*Block)(nil),       // 15: vouch.Block
+	(*Patch)(nil),       // 16: vouch.Patch
+	(*Range)(nil),       // 17: vouch.Range
+	(*Empty)(nil),       // 18: vouch.Empty
 }
 var file_model_proto_depIdxs = []int32{
 	5,  // 0: vouch.Attributes.xattrs:type_name -> vouch.Xattr
@@ -1555,23 +1639,24 @@ var file_model_proto_depIdxs = []int32{
 	6,  // 2: vouch.Revision.place:type_name -> vouch.Place
 	4,  // 3: vouch.Revision.attributes:type_name -> vouch.Attributes
 	3,  // 4: vouch.Revision.content:type_name -> vouch.Content
-	10, // 5: vouch.Revision.origin:type_name -> vouch.Origin
+	11, // 5: vouch.Revision.origin:type_name -> vouch.Origin
 	8,  // 6: vouch.Revision.doubt:type_name -> vouch.Doubt
-	1,  // 7: vouch.Op.verb:type_name -> vouch.Op.Verb
-	0,  // 8: vouch.Op.kind:type_name -> vouch.Kind
-	6,  // 9: vouch.Op.place:type_name -> vouch.Place
-	4,  // 10: vouch.Op.attributes:type_name -> vouch.Attributes
-	3,  // 11: vouch.Op.content:type_name -> vouch.Content
-	10, // 12: vouch.Op.origin:type_name -> vouch.Origin
-	8,  // 13: vouch.Op.doubt:type_name -> vouch.Doubt
-	2,  // 14: vouch.Outcome.result:type_name -> vouch.Outcome.Result
-	15, // 15: vouch.Block.patch:type_name -> vouch.Patch
-	16, // 16: vouch.Patch.ranges:type_name -> vouch.Range
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 7: vouch.Revision.purge:type_name -> vouch.Purge
+	1,  // 8: vouch.Op.verb:type_name -> vouch.Op.Verb
+	0,  // 9: vouch.Op.kind:type_name -> vouch.Kind
+	6,  // 10: vouch.Op.place:type_name -> vouch.Place
+	4,  // 11: vouch.Op.attributes:type_name -> vouch.Attributes
+	3,  // 12: vouch.Op.content:type_name -> vouch.Content
+	11, // 13: vouch.Op.origin:type_name -> vouch.Origin
+	8,  // 14: vouch.Op.doubt:type_name -> vouch.Doubt
+	2,  // 15: vouch.Outcome.result:type_name -> vouch.Outcome.Result
+	16, // 16: vouch.Block.patch:type_name -> vouch.Patch
+	17, // 17: vouch.Patch.ranges:type_name -> vouch.Range
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_model_proto_init() }
@@ -1585,7 +1670,7 @@ func file_model_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_model_proto_rawDesc), len(file_model_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,8 @@ type Usage struct {
 	UploadBytes   uint64                 `protobuf:"varint,4,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"` // Blocks that await a commit. Counted only under a quota.
 	Quota         uint64                 `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`                                // Zero is none.
 	Uncounted     uint64                 `protobuf:"varint,6,opt,name=uncounted,proto3" json:"uncounted,omitempty"`                        // The log up to here is from an earlier format, and not yet in these figures.
+	Purges        uint64                 `protobuf:"varint,7,opt,name=purges,proto3" json:"purges,omitempty"`                              // Grows with each step of a purge.
+	Erased        uint64                 `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`                              // What `purges` was before the last collection that erased their bytes on every server.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,20 @@ func (x *Usage) GetUncounted() uint64 {
 	return 0
 }
 
+func (x *Usage) GetPurges() uint64 {
+	if x != nil {
+		return x.Purges
+	}
+	return 0
+}
+
+func (x *Usage) GetErased() uint64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
+}
+
 // Upload is a block that a folder with a quota has been allowed to store ahead of a commit.
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -173,6 +189,7 @@ type UsageCommand struct {
 	DropThrough          uint64                 `protobuf:"varint,6,opt,name=drop_through,json=dropThrough,proto3" json:"drop_through,omitempty"`                                      // Expire what was replaced up to this position in the log, however lately.
 	ForgetUploadsAfterNs *int64                 `protobuf:"varint,7,opt,name=forget_uploads_after_ns,json=forgetUploadsAfterNs,proto3,oneof" json:"forget_uploads_after_ns,omitempty"` // Forget the uploads that are this old.
 	Id                   []byte                 `protobuf:"bytes,20,opt,name=id,proto3" json:"id,omitempty"`                                                                           // With a quota: random, so that a late copy does not undo a later one.
+	Erased               uint64                 `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`                                                                   // As in Usage.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -261,6 +278,13 @@ func (x *UsageCommand) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *UsageCommand) GetErased() uint64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
 }
 
 type AdmitReply struct {
@@ -492,7 +516,7 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05vouch\"\xb6\x01\n" +
+	"\vusage.proto\x12\x05vouch\"\xe6\x01\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x1d\n" +
 	"\n" +
@@ -500,10 +524,12 @@ const file_usage_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytes\x12!\n" +
 	"\fupload_bytes\x18\x04 \x01(\x04R\vuploadBytes\x12\x14\n" +
 	"\x05quota\x18\x05 \x01(\x04R\x05quota\x12\x1c\n" +
-	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\"9\n" +
+	"\tuncounted\x18\x06 \x01(\x04R\tuncounted\x12\x16\n" +
+	"\x06purges\x18\a \x01(\x04R\x06purges\x12\x16\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erased\"9\n" +
 	"\x06Upload\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\x9e\x02\n" +
+	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\"\xb6\x02\n" +
 	"\fUsageCommand\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x19\n" +
 	"\x05quota\x18\x02 \x01(\x04H\x00R\x05quota\x88\x01\x01\x12\x14\n" +
@@ -512,7 +538,8 @@ const file_usage_proto_rawDesc = "" +
 	"\alengths\x18\x05 \x03(\rR\alengths\x12!\n" +
 	"\fdrop_through\x18\x06 \x01(\x04R\vdropThrough\x12:\n" +
 	"\x17forget_uploads_after_ns\x18\a \x01(\x03H\x01R\x14forgetUploadsAfterNs\x88\x01\x01\x12\x0e\n" +
-	"\x02id\x18\x14 \x01(\fR\x02idB\b\n" +
+	"\x02id\x18\x14 \x01(\fR\x02id\x12\x16\n" +
+	"\x06erased\x18\b \x01(\x04R\x06erasedB\b\n" +
 	"\x06_quotaB\x1a\n" +
 	"\x18_forget_uploads_after_ns\"*\n" +
 	"\n" +

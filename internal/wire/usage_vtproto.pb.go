@@ -30,6 +30,8 @@ func (m *Usage) CloneVT() *Usage {
 	r.UploadBytes = m.UploadBytes
 	r.Quota = m.Quota
 	r.Uncounted = m.Uncounted
+	r.Purges = m.Purges
+	r.Erased = m.Erased
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -67,6 +69,7 @@ func (m *UsageCommand) CloneVT() *UsageCommand {
 	r.Folder = m.Folder
 	r.Count = m.Count
 	r.DropThrough = m.DropThrough
+	r.Erased = m.Erased
 	if rhs := m.Quota; rhs != nil {
 		tmpVal := *rhs
 		r.Quota = &tmpVal
@@ -209,6 +212,12 @@ func (this *Usage) EqualVT(that *Usage) bool {
 	if this.Uncounted != that.Uncounted {
 		return false
 	}
+	if this.Purges != that.Purges {
+		return false
+	}
+	if this.Erased != that.Erased {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -272,6 +281,9 @@ func (this *UsageCommand) EqualVT(that *UsageCommand) bool {
 		return false
 	}
 	if p, q := this.ForgetUploadsAfterNs, that.ForgetUploadsAfterNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Erased != that.Erased {
 		return false
 	}
 	if string(this.Id) != string(that.Id) {
@@ -431,6 +443,16 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Erased != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Purges != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purges))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Uncounted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uncounted))
 		i--
@@ -545,6 +567,11 @@ func (m *UsageCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Erased != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Erased))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ForgetUploadsAfterNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForgetUploadsAfterNs))
@@ -849,6 +876,12 @@ func (m *Usage) SizeVT() (n int) {
 	if m.Uncounted != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uncounted))
 	}
+	if m.Purges != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Purges))
+	}
+	if m.Erased != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -900,6 +933,9 @@ func (m *UsageCommand) SizeVT() (n int) {
 	}
 	if m.ForgetUploadsAfterNs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ForgetUploadsAfterNs))
+	}
+	if m.Erased != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Erased))
 	}
 	l = len(m.Id)
 	if l > 0 {
@@ -1126,6 +1162,44 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Uncounted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purges", wireType)
+			}
+			m.Purges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Purges |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1478,6 +1552,25 @@ func (m *UsageCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForgetUploadsAfterNs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
@@ -2162,6 +2255,44 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purges", wireType)
+			}
+			m.Purges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Purges |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2507,6 +2638,25 @@ func (m *UsageCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ForgetUploadsAfterNs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			m.Erased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Erased |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
