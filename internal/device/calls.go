@@ -20,6 +20,7 @@ type RevisionRequest struct{ Path, Revision string }
 const (
 	CallWait        local.Call[local.None, local.None]        = "wait"
 	CallStatus      local.Call[local.None, Status]            = "status"
+	CallState       local.Call[string, report.State]          = "state"
 	CallPause       local.Call[bool, local.None]              = "pause"
 	CallStayPaused  local.Call[local.None, local.None]        = "stay paused"
 	CallUsage       local.Call[string, files.Usage]           = "usage"
@@ -56,6 +57,9 @@ func (d *Device) calls() local.Mux {
 		status := d.Status()
 		_ = d.settleMount(ctx)
 		return status, nil
+	})
+	query(d, mux, CallState, func(_ context.Context, path string, _ *local.Stream) (report.State, error) {
+		return d.core.StateOf(path)
 	})
 	query(d, mux, CallConflicts, func(context.Context, local.None, *local.Stream) ([]report.Conflict, error) {
 		return d.core.Conflicts(), nil

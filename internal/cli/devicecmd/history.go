@@ -36,8 +36,8 @@ func logCommand() *cobra.Command {
 		yieldTerminal(cmd)
 		headings := []string{"REVISION", "TIME", "DEVICE", "SIZE", "CHANGE", "PATH"}
 		list := cliutil.NewList(cmd.OutOrStdout(), *asJSON, headings, func(v device.Version) []string {
-			if v.Resumed {
-				v.Change += " (resumed after an unfinished write)"
+			if v.Doubt != "" {
+				v.Change += " (doubt: " + v.Doubt + ")"
 			}
 			if v.Coming {
 				v.Change += " (coming)"

@@ -39,6 +39,7 @@ func (c *Core) Accept(path string) error {
 	}
 	var subjects []subject
 	c.eachBeneath(top, func(e *file) {
+		c.acceptDoubt(e, e.key == top)
 		if c.acceptLate(e); e.Agreed == nil && !namesSecret && c.looksSecret(e) {
 			c.revisit(e)
 			return
@@ -94,6 +95,7 @@ func (c *Core) acceptable(e *file) error {
 	switch {
 	case !e.folder.Writer:
 		return syscall.EROFS
+	case e.Agreed != nil && e.Doubt() != nil:
 	case e.Draft != nil, c.isHeldDatabase(e), c.isLate(e):
 	case c.isIgnoredNow(e):
 		return errors.New("it is ignored: change .vouchignore first")

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/report"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -139,6 +140,8 @@ func (c *Core) GetXattr(number Node, name string) ([]byte, error) {
 	// Told this, ls stops asking each file for its ACL and its security label.
 	if !strings.HasPrefix(name, "user.") {
 		return nil, syscall.ENOTSUP
+	} else if name == report.StateAttribute {
+		return c.stateAttribute(number)
 	}
 	xattrs, err := c.xattrs(number)
 	if err != nil {
@@ -164,6 +167,8 @@ func (c *Core) ListXattr(number Node) ([]string, error) {
 func (c *Core) SetXattr(number Node, name string, value []byte, mode XattrMode) error {
 	if !strings.HasPrefix(name, "user.") || strings.ContainsRune(name, 0) {
 		return syscall.EOPNOTSUPP
+	} else if name == report.StateAttribute {
+		return syscall.EPERM
 	}
 	return c.changeAttributes(number, false, func(attributes *wire.Attributes) error {
 		xattr := &wire.Xattr{Name: []byte(name), Value: bytes.Clone(value)}

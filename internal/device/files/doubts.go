@@ -59,3 +59,10 @@ func (c *Core) reportDoubts(s *report.Status, f *folder) {
 		}
 	}
 }
+
+// acceptDoubt settles the mark on a file that a person has named, or that their status lists in a directory that they have.
+func (c *Core) acceptDoubt(e *file, isNamed bool) {
+	if e.Draft == nil && e.Doubt() != nil && (isNamed || c.concerningDoubt(e) != nil) {
+		c.sendDoubt(e, new(wire.Doubt))
+	}
+}

@@ -43,6 +43,7 @@ const (
 	Episodes      = 6 // Damage is kept by when it was done, and lasts while any of it stands.
 	Jobs          = 6 // A deletion names the job that made it.
 	Peaks         = 6 // The log notes where a clock has gone back.
+	Doubts        = 6 // Revisions carry marks of doubt.
 )
 
 // The control group's rules.
