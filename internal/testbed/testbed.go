@@ -16,7 +16,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -28,6 +27,7 @@ import (
 	"vouch/internal/demo"
 	"vouch/internal/device/mount"
 	"vouch/internal/node"
+	"vouch/internal/testbed/apart"
 )
 
 // Patience bounds every wait. It is generous, because speed is not tested here.
@@ -36,14 +36,12 @@ const Patience = 4 * time.Minute
 // Program is the vouch executable that Main built.
 var Program string
 
-// slots keeps parallel tests from starting more clusters than the machine can run.
-var slots = make(chan struct{}, max(1, runtime.NumCPU()/6))
-
-// Main builds vouch and runs the tests. Setting VOUCH_TEST_RACE builds it with
-// the race detector, whose reports then fail the test.
+// Main builds vouch and runs each test in a process of its own. Setting
+// VOUCH_TEST_RACE builds it with the race detector, whose reports then fail the test.
 func Main(m *testing.M) {
+	shareSlots()
 	if Program = os.Getenv(builtVariable); Program != "" {
-		os.Exit(m.Run())
+		os.Exit(apart.Run(m))
 	}
 	dir, err := os.MkdirTemp("", "vouch-test-")
 	if err == nil {
@@ -57,7 +55,8 @@ func Main(m *testing.M) {
 	case *asUser && os.Geteuid() == 0:
 		code = rerunAsUser(dir)
 	default:
-		code = m.Run()
+		os.Setenv(builtVariable, Program)
+		code = apart.Run(m)
 	}
 	os.RemoveAll(dir)
 	os.Exit(code)
@@ -81,11 +80,10 @@ func Start(t testing.TB, devices int) *Bed { return StartIn(t, t.TempDir(), devi
 func StartIn(t testing.TB, dir string, devices int) *Bed { return start(t, Program, dir, devices) }
 
 func start(t testing.TB, program, dir string, devices int) *Bed {
-	slots <- struct{}{}
+	TakeSlot(t)
 	b := &Bed{Dir: dir, t: t, program: program}
 	t.Cleanup(func() {
 		b.Stop()
-		<-slots
 		b.reviewLogs()
 	})
 	b.Resume(devices)

@@ -10,8 +10,10 @@ import (
 
 var asUser = flag.Bool("as-user", false, "when root, run the tests as an ordinary user, and the client with fewer rights than they have")
 
-// builtVariable names the program in the run that rerunAsUser starts, which may be unable to read its source.
-const builtVariable = "VOUCH_TEST_BUILT"
+const (
+	builtVariable = "VOUCH_TEST_BUILT"   // Names Program, once it has been built.
+	userVariable  = "VOUCH_TEST_AS_USER" // Set by user.sh.
+)
 
 //go:embed user.sh
 var userScript string
@@ -28,4 +30,4 @@ func rerunAsUser(dir string) int {
 }
 
 // AsUser reports whether -as-user is in effect.
-func AsUser() bool { return os.Getenv(builtVariable) != "" }
+func AsUser() bool { return os.Getenv(userVariable) != "" }

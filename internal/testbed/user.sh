@@ -38,4 +38,5 @@ cd "$dir/package"
 install "$tests" "$dir/own/tests"
 exec setpriv --reuid "$id" --regid "$id" --clear-groups --inh-caps +wake_alarm --ambient-caps +wake_alarm \
 	env -i "HOME=$dir/home" "TMPDIR=$dir/home" "PATH=$(go env GOROOT)/bin:/usr/sbin:/usr/bin" "CI=${CI-}" "GORACE=${GORACE-}" \
-	"LD_PRELOAD=$dir/own/undumpable.so" "VOUCH_TEST_BUILT=$dir/own/vouch" "$dir/own/tests" "$@"
+	"LD_PRELOAD=$dir/own/undumpable.so" "VOUCH_TEST_BUILT=$dir/own/vouch" VOUCH_TEST_AS_USER=1 "VOUCH_TEST_SLOTS=$VOUCH_TEST_SLOTS" \
+	"$dir/own/tests" "$@"
