@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/record"
 	"vouch/internal/wire"
 )
@@ -28,15 +29,25 @@ type body struct {
 	// evictions changes under mu. A check that it changes beneath has not seen the file whole.
 	evictions atomic.Uint64
 
-	mu       sync.RWMutex
-	current  *wire.Content          // What the file should hold. Nil if not known yet.
-	kept     map[wire.Hash]struct{} // Blocks copied out for older versions.
-	hollow   bool                   // The file was missing, so its holes are not rot.
+	mending  clock.Mutex // One repair at a time. Taken before mu.
 	incident *incident
+
+	// The core takes mu under its own lock, so a repair frees it while it copies to quarantine or syncs.
+	mu      sync.RWMutex
+	current *wire.Content          // What the file should hold. Nil if not known yet.
+	kept    map[wire.Hash]struct{} // Blocks copied out for older versions.
+	hollow  bool                   // The file was missing, so its holes are not rot.
 
 	// Under the store's lock.
 	versions map[*Version]struct{}
 	opens    int
+}
+
+// unlocked frees b.mu for slow work. What that guards may have changed by the end.
+func (b *body) unlocked(work func()) {
+	b.mu.Unlock()
+	defer b.mu.Lock()
+	work()
 }
 
 func (b *body) release() {

@@ -214,27 +214,33 @@ var errEvicted = errors.New("it was evicted meanwhile")
 // finishCheck sets the size of a body whose every block was found good.
 func (v *Version) finishCheck(name Name, evictions uint64) (item string, err error) {
 	b, want := v.body, int64(v.content.Size)
+	b.mending.Lock()
+	defer b.mending.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.current.EqualVT(v.content) {
-		return "", nil
-	} else if b.evictions.Load() != evictions {
-		return "", errEvicted
+	stands := func() bool { // The check still speaks for the body.
+		if err != nil || !b.current.EqualVT(v.content) {
+			return false
+		} else if b.evictions.Load() != evictions {
+			err = errEvicted
+		}
+		return err == nil
+	}
+	if !stands() {
+		return "", err
 	}
 	file, size, err := b.openToMend()
 	if err == nil && size > want {
-		item, err = v.store.keepEvidence(name, b, size, want, size)
+		b.unlocked(func() { item, err = v.store.keepEvidence(name, b, size, want, size) })
 	}
-	if err == nil && size != want {
+	if size != want && stands() {
 		err = file.Truncate(want)
 	}
-	if err == nil && (size != want || b.partial.Load()) {
-		err = file.Sync()
+	// Filling it made its name, which a link under files/ must not outlive.
+	if filled := b.partial.Load(); err == nil && (size != want || filled) {
+		b.unlocked(func() { err = v.store.syncBody(file, filled) })
 	}
-	if err == nil && b.partial.Load() { // Filling it made its name, which a link under files/ must not outlive.
-		err = v.store.cfg.Disk.SyncDir(bodiesDir)
-	}
-	if err == nil {
+	if stands() {
 		b.hollow, b.incident = false, nil
 		b.partial.Store(false)
 	}

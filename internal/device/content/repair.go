@@ -191,6 +191,8 @@ func (v *Version) rebuildEdit(ctx context.Context, name Name, block int) ([]byte
 // mend puts a good block in place, once whatever it replaces is in quarantine.
 func (v *Version) mend(name Name, block int, good []byte) (item string, damaged bool, err error) {
 	s, b, hash := v.store, v.body, v.content.BlockHash(block)
+	b.mending.Lock()
+	defer b.mending.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !hasBlock(b.current, block, hash) {
@@ -211,7 +213,10 @@ func (v *Version) mend(name Name, block int, good []byte) (item string, damaged 
 	}
 	rotten := unreadable == nil && (!partial && !b.hollow || !merelyAbsent(bad, good))
 	if rotten {
-		item, err = s.keepEvidence(name, b, size, blockStart(block), blockStart(block)+int64(n))
+		b.unlocked(func() { item, err = s.keepEvidence(name, b, size, blockStart(block), blockStart(block)+int64(n)) })
+		if err == nil && !hasBlock(b.current, block, hash) {
+			return item, true, s.keep(b, hash, good, true)
+		}
 	}
 	if err == nil && isZero(good) && unreadable == nil && n == len(good) {
 		err = file.PunchHole(blockStart(block), int64(len(good)))
@@ -219,12 +224,16 @@ func (v *Version) mend(name Name, block int, good []byte) (item string, damaged 
 		_, err = file.WriteAt(good, blockStart(block))
 	}
 	if err == nil && !partial {
-		err = file.Sync()
-	}
-	if err == nil && !partial && size == 0 {
-		err = s.cfg.Disk.SyncDir(bodiesDir)
+		b.unlocked(func() { err = s.syncBody(file, size == 0) })
 	}
 	return item, rotten || !partial, err
+}
+
+func (s *Store) syncBody(file disk.File, andName bool) error {
+	if err := file.Sync(); err != nil || !andName {
+		return err
+	}
+	return s.cfg.Disk.SyncDir(bodiesDir)
 }
 
 func (b *body) openToMend() (disk.File, int64, error) {
