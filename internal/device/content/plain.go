@@ -2,17 +2,15 @@ package content
 
 import (
 	"io/fs"
-	"syscall"
 
+	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
 // StatOf returns the inode of a plain file, and how many names it has.
 func StatOf(info fs.FileInfo) (inode, links uint64) {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return stat.Ino, uint64(stat.Nlink) //nolint:unconvert // Its width differs by system.
-	}
-	return 0, 1
+	stat := disk.StatOf(info)
+	return stat.Inode, stat.Links
 }
 
 // HolesIn counts the bytes in whole blocks of zeros.

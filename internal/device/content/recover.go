@@ -280,6 +280,5 @@ func (s *Store) wasFinished(draft *record.Replayed) (bool, error) {
 	if info == nil {
 		return false, err
 	}
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	return ok && stat.Nlink > 1, nil
+	return disk.StatOf(info).Links > 1, nil
 }

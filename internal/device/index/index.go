@@ -16,7 +16,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"vouch/internal/disk"
 )
@@ -161,13 +160,6 @@ func newCopyFile(file disk.File, name string, info fs.FileInfo, tableBytes int64
 	return c
 }
 
-func inodeOf(info fs.FileInfo) uint64 {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return stat.Ino
-	}
-	return 0
-}
-
 // Pack gathers the map in memory if changes have scattered it. It is for a lull.
 func (x *Index) Pack() {
 	x.guard.Lock()
@@ -265,3 +257,5 @@ func (c *copyFile) append(frames []byte) error {
 	c.size += int64(len(frames))
 	return err
 }
+
+func inodeOf(info fs.FileInfo) uint64 { return disk.StatOf(info).Inode }

@@ -122,7 +122,7 @@ func (s *Store) Move(filePath, reason, source string) (Item, error) {
 	if err != nil {
 		return Item{}, err
 	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok && info.Mode().IsRegular() && stat.Nlink > 1 {
+	if info.Mode().IsRegular() && disk.StatOf(info).Links > 1 {
 		item, err := s.Keep(filePath, reason, func(to disk.File) error { return patient.Copy(to, s.disk, source) })
 		if err == nil {
 			return item, errors.Join(s.disk.Remove(source), s.disk.SyncDir(path.Dir(source)))
