@@ -10,14 +10,15 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// folder is one shared folder. Its slot and Id never change.
+// folder is one shared folder. Its Id never changes.
 type folder struct {
 	*entry.Folder
 	names uint64 // How many files, directories and links it has here.
-	slot  uint64 // Stands for it in the index's keys.
+	view  tree.Folder
 	// vacated holds the names that files have left, by directory, until an op says so.
 	vacated map[uint64]map[string]uint64
 
@@ -39,7 +40,8 @@ type folder struct {
 }
 
 type folders struct {
-	all []*folder // Only ever appended to.
+	all   []*folder      // Only ever appended to.
+	views []*tree.Folder // The same, as the parts see them.
 	// gate holds the ids of folders that are rebuilding, for use without the core's lock.
 	gate *sync.Map
 	// undecided holds the new files that wait for rules to be read, which it names, or to stand.
@@ -47,6 +49,13 @@ type folders struct {
 }
 
 func newFolders() folders { return folders{gate: new(sync.Map), undecided: map[key]*rulesFile{}} }
+
+func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
+	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
+	f.view = tree.Folder{Folder: stored, Slot: slot, Owner: f}
+	c.all, c.views = append(c.all, f), append(c.views, f.shared())
+	return f
+}
 
 func (f *folder) root() key { return key{f, wire.RootDirectory} }
 
@@ -107,15 +116,14 @@ func (c *Core) saveFolder(f *folder) {
 
 func (c *Core) loadFolders() {
 	for key, value := range c.index.From(folderTable.key(), folderTable.key()) {
-		f := &folder{Folder: new(entry.Folder), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
-		f.slot, _ = binary.Uvarint(key[1:])
+		slot, _ := binary.Uvarint(key[1:])
+		f := c.newFolder(new(entry.Folder), slot)
 		_ = f.UnmarshalVT(value) // It passed the index's checksum.
 		c.recallRules(f)
 		c.recallLocks(f)
 		f.names = decodeCount(c.index.Get(countTable.in(f)))
 		f.queue = c.outbox.AddFolder(f.Folder)
 		c.recallDeferral(f)
-		c.all = append(c.all, f)
 	}
 }
 
@@ -159,7 +167,7 @@ func (c *Core) SetFolders(grants []*wire.Grant) {
 
 // removedName is what a folder is called once another has taken its name.
 func (f *folder) removedName(name string) string {
-	return plan.Suffixed(name, fmt.Sprint("removed ", f.slot))
+	return plan.Suffixed(name, fmt.Sprint("removed ", f.view.Slot))
 }
 
 func (c *Core) freeFolderName(name string) {
@@ -182,10 +190,10 @@ func (c *Core) addFolder(id uint64, name string) {
 	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, name))
 	found := err == nil && c.folderNamed(name) == nil
 	c.freeFolderName(name)
-	f := &folder{Folder: &entry.Folder{Id: id, Name: name, AddedNs: c.now()}, slot: uint64(len(c.all)), vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
+	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now()}, uint64(len(c.all)))
 	f.Rebuilding, f.queue = found || c.inDoubt(), c.outbox.AddFolder(f.Folder)
 	c.recallRules(f)
-	if c.all = append(c.all, f); found {
+	if found {
 		c.index.Put(doubtTable.key(), present)
 	}
 	root := c.add(f.root(), wire.Kind_DIRECTORY)

@@ -1,15 +1,15 @@
 package files
 
 import (
-	"encoding/binary"
+	"iter"
 	"slices"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/tree"
 )
 
-// table is the first byte of a key in the index. A folder is a varint; every
-// other part is eight bytes, big-endian.
-type table byte
+// table is a tree.Table. Those of the core's parts are listed here too, so that no two collide.
+type table tree.Table
 
 const (
 	folderTable    table = 'f' // folder → entry.Folder
@@ -57,41 +57,28 @@ const (
 	doubtTable     table = 'd' // Set from the loss of an index until every folder is rebuilt; folder: it has caught up
 )
 
-var present = []byte{1}
+var present = tree.Present
 
-func (t table) key(parts ...uint64) []byte {
-	return appendParts(append(make([]byte, 0, 9), byte(t)), parts)
-}
+func (t table) key(parts ...uint64) []byte           { return tree.Table(t).Key(parts...) }
+func (t table) in(f *folder, parts ...uint64) []byte { return tree.Table(t).In(f.shared(), parts...) }
 
-func (t table) in(f *folder, parts ...uint64) []byte {
-	return appendParts(binary.AppendUvarint(append(make([]byte, 0, 32), byte(t)), f.slot), parts)
-}
-
-func appendParts(key []byte, parts []uint64) []byte {
-	for _, part := range parts {
-		key = binary.BigEndian.AppendUint64(key, part)
-	}
-	return key
-}
-
-func lastPart(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
-
-func encodeCount(n uint64) []byte { return appendParts(nil, []uint64{n}) }
-
-func decodeCount(value []byte) uint64 {
-	if len(value) != 8 {
-		return 0
-	}
-	return lastPart(value)
-}
+func lastPart(key []byte) uint64      { return tree.LastPart(key) }
+func encodeCount(n uint64) []byte     { return tree.EncodeCount(n) }
+func decodeCount(value []byte) uint64 { return tree.DecodeCount(value) }
 
 // lastParts lists the last part of every key with a prefix.
 func (c *Core) lastParts(prefix []byte) []uint64 {
-	var parts []uint64
-	for key := range c.index.From(prefix, prefix) {
-		parts = append(parts, lastPart(key))
+	return slices.Collect(c.lastPartsFrom(prefix, prefix))
+}
+
+func (c *Core) lastPartsFrom(prefix, start []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for key := range c.index.From(prefix, start) {
+			if !yield(lastPart(key)) {
+				return
+			}
+		}
 	}
-	return parts
 }
 
 func (c *Core) deleteAll(prefix []byte) {
@@ -112,8 +99,7 @@ func (c *Core) setFlag(key []byte, on bool) {
 	}
 }
 
-// chunk is how many entries one hold of the lock handles in a long job.
-const chunk = 256
+const chunk = tree.Chunk
 
 // eachEntry visits a folder's entries, a chunk to each transaction. The core must not be locked.
 func (c *Core) eachEntry(f *folder, visit func(e *file)) {
@@ -153,12 +139,4 @@ func (c *Core) skimEntries(f *folder, skim func(id uint64, p entry.Plain) bool, 
 }
 
 // inChunks visits items, a chunk to each transaction. The core must not be locked.
-func inChunks[T any](c *Core, items []T, visit func(T)) {
-	for len(items) > 0 {
-		c.locked(func() {
-			for done := 0; len(items) > 0 && done < chunk && (done == 0 || c.decoded <= maxDecoded); done, items = done+1, items[1:] {
-				visit(items[0])
-			}
-		})
-	}
-}
+func inChunks[T any](c *Core, items []T, visit func(T)) { tree.InChunks(view{c}, items, visit) }

@@ -130,16 +130,7 @@ func (c *Core) depth(e *file) (depth int) {
 	return depth
 }
 
-// whereabouts is an entry's name here, or else the one that it had or will have.
-func whereabouts(e *file) *wire.Place {
-	switch {
-	case e.Place != nil:
-		return e.Place
-	case e.Agreed != nil:
-		return e.Agreed.Place
-	}
-	return e.Remote.GetPlace()
-}
+func whereabouts(e *file) *wire.Place { return e.view().Whereabouts() }
 
 // pathWithin returns the path of a place from its folder's root.
 func (c *Core) pathWithin(f *folder, place *wire.Place, locate func(*file) *wire.Place) string {

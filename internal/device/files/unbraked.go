@@ -7,7 +7,7 @@ import "vouch/internal/wire"
 
 // noteUnbraked records that every stop up to a time of the servers' is over.
 func (c *Core) noteUnbraked(f *folder, untilNs int64) {
-	c.index.Put(unbrakedTable.in(f), appendParts(nil, []uint64{f.restored, uint64(untilNs)}))
+	c.index.Put(unbrakedTable.in(f), append(encodeCount(f.restored), encodeCount(uint64(untilNs))...))
 }
 
 // NoteStopEnded records that the stop which began at a time is over.
