@@ -16,6 +16,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/patient"
 	"vouch/internal/device/verdict"
 	"vouch/internal/device/waiting"
@@ -91,7 +92,7 @@ func (r *rebuilder) localAt(within string) *file {
 }
 
 func (r *rebuilder) top() (top string) {
-	r.locked(func() { top = path.Join(filesDir, r.folder.Name) })
+	r.locked(func() { top = path.Join(mirror.Dir, r.folder.Name) })
 	return top
 }
 
@@ -208,7 +209,7 @@ func (r *rebuilder) identify(found *finding) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if found.Manifest, err = r.store.Identify(found.name); isSealedOff(err) {
+	if found.Manifest, err = r.store.Identify(found.name); content.IsSealedOff(err) {
 		found.Content = &wire.Content{Size: 1} // It is nobody's content, and goes to quarantine as it is.
 	} else if err != nil {
 		return err

@@ -8,7 +8,7 @@
 // the way out the core publishes those changes (publish.go), follows the remote
 // tree (follow.go) and logs the result as one atomic change to the index.
 // Background work then makes it durable (settle.go) and shows it as plain files
-// under files/ (mirror.go).
+// under files/ (package mirror).
 package files
 
 import (
@@ -26,6 +26,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
 	"vouch/internal/device/index"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/search"
 	"vouch/internal/wire"
@@ -39,6 +40,8 @@ type Core struct {
 	index      *index.Index
 	store      *content.Store
 	quarantine *quarantine.Store
+
+	mirror *mirror.Mirror
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelFunc
@@ -59,7 +62,6 @@ type Core struct {
 	outgoing
 	inbox
 	settler
-	mirror
 	health
 	hasher
 	space
@@ -80,7 +82,7 @@ func Open(cfg Config) (*Core, error) {
 	c.random = &lockedReader{source: c.cfg.Random}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.ledger, c.folders, c.nodes = newLedger(), newFolders(), newNodes()
-	c.outgoing, c.inbox, c.settler, c.mirror = newOutgoing(), c.newInbox(), newSettler(), newMirror()
+	c.outgoing, c.inbox, c.settler = newOutgoing(), c.newInbox(), newSettler()
 	c.health, c.copies, c.space = newHealth(), database.NewCopies[Process](), newSpace(cfg.Budget)
 	c.adoptMu, c.sweepMu = newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
@@ -106,6 +108,7 @@ func Open(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
+	c.mirror = c.newMirror()
 	if err := c.recover(condition, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}
@@ -201,7 +204,6 @@ func (c *Core) freeMaps() {
 	renew(&c.blocked)
 	renew(&c.claims)
 	renew(&c.wanted)
-	renew(&c.shownAt)
 	renew(&c.byNumber)
 	renew(&c.byEntry)
 	c.forgetTimes()

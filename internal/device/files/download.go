@@ -244,6 +244,6 @@ func (c *Core) mended(e *file, version *content.Version) {
 	if manifest := version.Manifest(); e.Saved.GetBody() == uint64(manifest.Body) && entry.SameContent(e.Saved.Content, manifest.Content) {
 		e.Saved.Partial, e.Saved.Coming = false, false
 		c.save(e)
-		c.markPlace(e.folder, e.Place) // A repair may have had to make its body anew.
+		c.mirror.Mark(e.folder.shared(), e.Place, false) // A repair may have had to make its body anew.
 	}
 }

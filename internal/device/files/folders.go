@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/tree"
@@ -35,7 +36,6 @@ type folder struct {
 	lostUpTo   uint64   // The last position in the queue when the servers turned out to have lost its history.
 
 	rebuildRunning bool
-	postponed      map[spot]bool                 // The mirror's marks, until it is rebuilt.
 	passed         map[entry.ContentKey]sighting // While it is rebuilt: contents that the log has replaced, and their files.
 }
 
@@ -51,7 +51,7 @@ type folders struct {
 func newFolders() folders { return folders{gate: new(sync.Map), undecided: map[key]*rulesFile{}} }
 
 func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
-	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}, postponed: map[spot]bool{}}
+	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}}
 	f.view = tree.Folder{Folder: stored, Slot: slot, Owner: f}
 	c.all, c.views = append(c.all, f), append(c.views, f.shared())
 	return f
@@ -179,7 +179,7 @@ func (c *Core) freeFolderName(name string) {
 func (c *Core) renameFolder(f *folder, name string) {
 	c.cfg.Kernel.InvalidateName(Root, f.Name)
 	f.Name = name
-	c.markDeep(f)
+	c.mirror.Audit(f.shared())
 	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)
 	c.noteRelocated(c.get(f.root()), nil)
@@ -187,7 +187,7 @@ func (c *Core) renameFolder(f *folder, name string) {
 
 // addFolder rebuilds a folder that is on the disk already, since a lost index may have known it.
 func (c *Core) addFolder(id uint64, name string) {
-	_, err := c.cfg.Disk.Lstat(path.Join(filesDir, name))
+	_, err := c.cfg.Disk.Lstat(path.Join(mirror.Dir, name))
 	found := err == nil && c.folderNamed(name) == nil
 	c.freeFolderName(name)
 	f := c.newFolder(&entry.Folder{Id: id, Name: name, AddedNs: c.now()}, uint64(len(c.all)))
@@ -200,7 +200,7 @@ func (c *Core) addFolder(id uint64, name string) {
 	root.Inode = c.newID()
 	root.Saved = &entry.Stored{Attributes: &wire.Attributes{Mode: 0o755, MtimeNs: c.now()}}
 	if c.save(root); !f.Rebuilding { // A rebuild marks what it finds.
-		c.markDeep(f)
+		c.mirror.Audit(f.shared())
 	}
 	c.cfg.Kernel.InvalidateName(Root, name)
 	c.cfg.Kernel.InvalidateNode(Root)

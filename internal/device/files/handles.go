@@ -149,7 +149,7 @@ func (c *Core) openBytes(n *node) (err error) {
 	if e := c.entryOf(n); n.version == nil && n.work == nil && e != nil {
 		n.version, err = c.openSaved(e)
 		c.noteUse(e)
-		c.noteOpened(e)
+		c.mirror.Opened(e.view())
 	}
 	return content.AsErrno(err)
 }

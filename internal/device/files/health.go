@@ -109,7 +109,7 @@ func (c *Core) hearDamage() {
 			c.repaired++
 			c.noteIncident(damage.Name.Path, verdict.OfFound(verdict.Found{}))
 			if e != nil {
-				c.markPlace(f, e.Place) // The repair may have had to make its body anew.
+				c.mirror.Mark(f.shared(), e.Place, false) // The repair may have had to make its body anew.
 			}
 		case e != nil && e.Saved != nil && !e.Saved.Partial:
 			c.noteDamaged(e, damage.Err)

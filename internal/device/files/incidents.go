@@ -40,11 +40,6 @@ func (c *Core) keepIncident(incident *wire.Incident) {
 	}
 }
 
-// noteMissing takes a name under files/.
-func (c *Core) noteMissing(name string) {
-	c.noteIncident(strings.TrimPrefix(name, filesDir+"/"), verdict.Missing)
-}
-
 // Incidents returns the damage that the servers have yet to hear of, oldest first.
 func (c *Core) Incidents() (incidents []*wire.Incident) {
 	c.locked(func() {

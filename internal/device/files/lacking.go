@@ -23,19 +23,10 @@ func (c *Core) loadLacking() {
 }
 
 // noteLacking runs before the store is linked back, which makes the marker durable.
-func (c *Core) noteLacking(missing map[string]lostBody, found map[string]uint64) {
-	linked := map[uint64]bool{}
-	for _, body := range found {
-		linked[body] = true
-	}
-	for _, lost := range missing {
-		if linked[lost.body] {
-			continue
-		}
-		// Work in flight makes the body anew with only its own blocks, before the mirror can miss it.
-		if c.lacking.Set(true); len(c.queued[lost.key]) > 0 || c.index.Get(unsettledTable.in(lost.key.folder, lost.key.id)) != nil {
-			c.damaged[lost.key] = fs.ErrNotExist
-		}
+func (c *Core) noteLacking(k key) {
+	// Work in flight makes the body anew with only its own blocks, before the mirror can miss it.
+	if c.lacking.Set(true); len(c.queued[k]) > 0 || c.index.Get(unsettledTable.in(k.folder, k.id)) != nil {
+		c.damaged[k] = fs.ErrNotExist
 	}
 }
 
@@ -56,7 +47,7 @@ func (c *Core) endLacking() {
 	var whole bool
 	c.locked(func() {
 		l := c.lacking
-		whole = l.Holds() && !l.checking && !l.failed && !c.inDoubt() && len(c.marked)+len(c.failedMarks)+len(c.damaged) == 0
+		whole = l.Holds() && !l.checking && !l.failed && !c.inDoubt() && c.mirror.IsRight() && len(c.damaged) == 0
 	})
 	if whole && c.store.SyncAll() == nil {
 		c.locked(func() { c.lacking.Set(false) })

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
+	"vouch/internal/device/tree"
 	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
@@ -260,7 +261,8 @@ func (c *Core) record(e *file) {
 	c.recordBlocks(e, old.LastWhole().GetContent(), e.LastWhole().GetContent())
 	c.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(old)
 	c.reviewKeep(e, old)
-	c.markMirror(e, old)
+	change := tree.Change{Before: old, After: e.view()}
+	c.mirror.Changed(change)
 	c.noteUnsent(e)
 	c.watchRules(e, old)
 	c.watchJournal(e, old)

@@ -103,7 +103,7 @@ func (c *Core) findOrphans() (orphans []*finding, _ error) {
 			continue
 		}
 		found := &finding{name: content.Path(id), judged: &mystery{temporary: true}}
-		if found.Manifest, err = c.store.Identify(found.name); err != nil && !isSealedOff(err) {
+		if found.Manifest, err = c.store.Identify(found.name); err != nil && !content.IsSealedOff(err) {
 			return nil, err
 		}
 		if found.Body = id; found.Content.GetSize() > 0 && !c.heldInJournal[entry.KeyOf(found.Content)] {

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/index"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/safe"
 	"vouch/internal/device/verdict"
 	"vouch/internal/disk"
@@ -57,7 +58,7 @@ func (c *Core) doubt(condition index.Condition, inFlight bool) {
 
 func (c *Core) diskIsEmpty() bool {
 	bodies, storeErr := c.store.List()
-	folders, err := c.cfg.Disk.ReadDir(filesDir)
+	folders, err := c.cfg.Disk.ReadDir(mirror.Dir)
 	return len(bodies)+len(folders) == 0 && storeErr == nil && (err == nil || disk.IsAbsence(err))
 }
 
@@ -96,7 +97,7 @@ func (c *Core) withoutWaiting(ctx context.Context, folder uint64, work func(cont
 
 // plainBlock returns a block from a file under files/, or nil if that holds something else.
 func (c *Core) plainBlock(fullPath string, offset int64, hash wire.Hash, size int) []byte {
-	name := path.Join(filesDir, fullPath)
+	name := path.Join(mirror.Dir, fullPath)
 	if info, err := c.cfg.Disk.Lstat(name); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
@@ -191,11 +192,8 @@ func (c *Core) rebuild(f *folder) error {
 	c.locked(func() {
 		f.Rebuilding = false
 		c.saveFolder(f)
-		for s, deep := range f.postponed {
-			c.marked[s] = c.marked[s] || deep
-		}
-		f.passed, f.postponed = nil, map[spot]bool{}
-		c.mark(spot{folder: f}, false)
+		f.passed = nil
+		c.mirror.Rebuilt(f.shared())
 		c.outbox.Uploadable.Raise()
 	})
 	c.skimEntries(f, func(id uint64, _ entry.Plain) bool { return r.needRepair[id] }, func(e *file) {

@@ -50,7 +50,7 @@ func (c *Core) loadRecording(distrusted bool) {
 	c.recording = recording{changedIn: map[spot]uint64{}, distrusted: distrusted, wellWritten: wellWritten, reachedByName: findReached(c.cfg.Disk)}
 	for _, f := range c.all {
 		if !surely && !c.inDoubt() { // The index may lack the marks of what was done under files/.
-			c.mark(spot{folder: f}, true)
+			c.mirror.MarkAll(f.shared())
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 		if r.stale {
 			c.deleteAll(mirrorTable.in(f)) // They were seen to long ago, and the rebuild marks what is wrong now.
 		}
-		c.loadMarks(f)
+		c.mirror.Recall(f.shared())
 		c.recoverQueue(r, f)
 	}
 	c.recallUnsent()
@@ -176,7 +176,7 @@ func (c *Core) reclaimVersion(r *recovery, name content.Name, id uint64, want *w
 // wasCopiedIn reports whether an edit in place that the journal has lost had reached its body.
 func (c *Core) wasCopiedIn(r *recovery, edit *entry.Stored) (holds bool) {
 	if c.journalIsBehind && r.found[edit.Version] == nil && edit.Body != edit.Version && !r.stale && r.failure == nil {
-		holds, r.failure = c.holds(content.Path(content.ID(edit.Body)), edit.Content)
+		holds, r.failure = c.mirror.Holds(content.Path(content.ID(edit.Body)), edit.Content)
 	}
 	return holds
 }

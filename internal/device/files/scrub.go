@@ -79,7 +79,7 @@ func (c *Core) Scrub(ctx context.Context, progress report.Progress) (report.Scru
 	c.locked(c.hearDamage)
 	err = errors.Join(err, ctx.Err(), c.runErrands(), c.finishScrub())
 	c.locked(func() {
-		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirrorError)
+		s.report.Repaired, s.report.Strays, err = c.repaired-repaired, c.strays-strays, errors.Join(err, c.mirror.Err())
 	})
 	return s.report, err
 }
@@ -89,7 +89,7 @@ func (c *Core) auditMirror() error {
 	err := c.settle(false) // The audit leaves alone what is still changing.
 	c.locked(func() {
 		for _, f := range c.all {
-			c.markDeep(f)
+			c.mirror.Audit(f.shared())
 		}
 		c.retry()
 	})

@@ -103,7 +103,7 @@ func (c *Core) settle(tidying bool) error {
 	if err := c.finishRelinking(); err != nil {
 		return err
 	}
-	c.glance()
+	c.mirror.Glance()
 	err := c.applyVersions()
 	c.listWaiting()
 	var garbage []uint64
@@ -114,9 +114,9 @@ func (c *Core) settle(tidying bool) error {
 			garbage = c.lastParts(garbageTable.key())
 		}
 	})
-	if !c.updateMirror() { // A link that outlived its body would look like a stray.
+	if !c.mirror.Update(c.ctx) { // A link that outlived its body would look like a stray.
 		garbage = slices.DeleteFunc(garbage, func(body uint64) bool {
-			linked, err := c.isLinked(content.Path(content.ID(body)))
+			linked, err := c.store.IsLinked(content.Path(content.ID(body)))
 			return linked || err != nil
 		})
 	}
@@ -130,7 +130,7 @@ func (c *Core) settle(tidying bool) error {
 	var wasWell bool
 	c.locked(func() {
 		wasWell = c.diskError == nil
-		c.wellWritten.Set(err == nil && !doubtful && !c.inDoubt() && len(c.failedMarks) == 0)
+		c.wellWritten.Set(err == nil && !doubtful && !c.inDoubt() && !c.mirror.Failing())
 		if err != nil || tidying {
 			c.diskError = err
 		}

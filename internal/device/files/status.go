@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"vouch/internal/device/entry"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
-
-	"vouch/internal/device/entry"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -53,7 +53,7 @@ func (c *Core) Status() report.Status {
 	}
 	for what, err := range map[string]error{
 		"cannot read the quarantine": listErr, "cannot write to the quarantine": c.errandError,
-		"cannot write to the disk": c.diskError, "cannot keep the plain copies under files/ up to date": c.mirrorError,
+		"cannot write to the disk": c.diskError, "cannot keep the plain copies under files/ up to date": c.mirror.Err(),
 	} {
 		if err != nil {
 			s.Add("", "%s: %v. Check the disk and its free space; Vouch keeps trying", what, err)
@@ -66,7 +66,7 @@ func (c *Core) Status() report.Status {
 		s.Add("", "changes from other devices are waiting, because the disk cannot record them. Check the disk and its free space")
 	}
 	if c.inDoubt() && len(c.all) == 0 {
-		s.Add("", "the index was lost. The folders come back once the servers can be reached; until then their files are under %s", c.cfg.Disk.Path(filesDir))
+		s.Add("", "the index was lost. The folders come back once the servers can be reached; until then their files are under %s", c.cfg.Disk.Path(mirror.Dir))
 	}
 	for _, f := range c.all {
 		c.reportFolder(s, f)
@@ -105,7 +105,7 @@ func (c *Core) reportFolder(s *report.Status, f *folder) {
 	case !f.Writer && unsent > 0:
 		s.Add(f.Name, "this device may no longer write here. %d changes stay here unsent until it may again", unsent)
 	case c.namesUnknown(f):
-		s.Add(f.Name, "the index was lost or out of date. Until the servers can be reached, this folder gives I/O errors. Its files are under %s", c.cfg.Disk.Path(filesDir))
+		s.Add(f.Name, "the index was lost or out of date. Until the servers can be reached, this folder gives I/O errors. Its files are under %s", c.cfg.Disk.Path(mirror.Dir))
 	case f.Rebuilding:
 		s.Add(f.Name, "the index was lost or out of date. It is being rebuilt from the servers; nothing needs doing")
 	}

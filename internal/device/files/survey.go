@@ -2,13 +2,13 @@ package files
 
 import (
 	"io/fs"
-	"maps"
 	"path"
 
 	"github.com/zeebo/xxh3"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/mirror"
 	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
@@ -31,7 +31,7 @@ func spotHash(directory uint64, name string) uint64 { return xxh3.HashStringSeed
 
 func (r *rebuilder) survey() error {
 	// Each directory is looked for where the index has it now, so only later moves count.
-	r.locked(func() { maps.DeleteFunc(r.shownAt, func(k key, _ *wire.Place) bool { return k.folder == r.folder }) })
+	r.locked(func() { r.mirror.ForgetMoves(r.folder.shared()) })
 	expected, err := r.surveyIndex()
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func (r *rebuilder) survey() error {
 				r.plain = append(r.plain, &finding{path: within, inode: item.Inode})
 			}
 			if at.id != 0 { // Deeply, since a new directory may take an unknown one's name before the mirror gets there.
-				r.mark(spot{r.folder, at.id, item.Name}, item.Type == fs.ModeDir)
+				r.mirror.Mark(r.folder.shared(), placeIn(at.id, item.Name), item.Type == fs.ModeDir)
 			}
 		})
 	}
@@ -79,7 +79,7 @@ func (r *rebuilder) survey() error {
 	}
 	inChunks(r.Core, missing, func(id uint64) {
 		if e := r.get(key{r.folder, id}); e.exists() {
-			r.mark(spotOf(r.folder, e.Place), e.isDir())
+			r.mirror.Mark(r.folder.shared(), e.Place, e.isDir())
 		}
 	})
 	return nil
@@ -113,7 +113,7 @@ func (r *rebuilder) surveyIndex() (map[uint64]expectation, error) {
 		r.owners[inode], expected[spotHash(p.Directory, string(p.Name))] = owner{id, p.Body}, expectation{id, inode}
 		return false
 	}, func(e *file) {
-		body := imageOf(e.id, e.Entry).body
+		body := mirror.BodyOf(e.Entry)
 		inode, stored := r.stored[content.ID(body)]
 		if body != 0 && !stored { // It may be newer than the listing.
 			info, err := r.cfg.Disk.Lstat(content.Path(content.ID(body)))

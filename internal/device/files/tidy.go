@@ -31,7 +31,7 @@ func (c *Core) tidy(garbage []uint64) error {
 		}
 	})
 	err := errors.Join(c.index.Sync(), c.index.Check())
-	if c.advanceAnchor(true); err == nil && len(c.mirrored) > 0 {
+	if c.advanceAnchor(true); err == nil && c.mirror.NeedsSync() {
 		err = c.store.SyncAll()
 	}
 	if err != nil {
@@ -57,7 +57,7 @@ func (c *Core) tidy(garbage []uint64) error {
 		}
 	})
 	inChunks(c, garbage, func(body uint64) { c.index.Delete(garbageTable.key(body)) })
-	c.forgetMirrored()
+	c.mirror.Synced()
 	c.locked(c.freeMaps)
 	var calm bool
 	c.locked(func() { calm = len(c.tracked) == 0 })

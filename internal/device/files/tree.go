@@ -15,6 +15,19 @@ func placeIn(directory uint64, name string) *wire.Place {
 	return &wire.Place{Directory: directory, Name: []byte(name)}
 }
 
+// spot is a place in a folder. The zero directory with no name is the folder itself.
+type spot struct {
+	folder    *folder
+	directory uint64
+	name      string
+}
+
+func spotOf(f *folder, place *wire.Place) spot {
+	return spot{f, place.GetDirectory(), string(place.GetName())}
+}
+
+func (s spot) place() *wire.Place { return placeIn(s.directory, s.name) }
+
 func nameKey(f *folder, place *wire.Place, id uint64) []byte {
 	return nameTable.in(f, place.Directory, plan.CookieOf(string(place.Name)), id)
 }

@@ -65,7 +65,7 @@ func (c *Core) nextDeadline(retryAt time.Time) (first time.Time) {
 }
 
 func (c *Core) troubled() bool {
-	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.failedMarks)+len(c.donors)+len(c.unhashed)+len(c.undecided)+len(c.defeats) > 0 || c.inDoubt() || c.halted
+	return len(c.unclaimed)+len(c.stalled)+len(c.damaged)+len(c.errands)+len(c.donors)+len(c.unhashed)+len(c.undecided)+len(c.defeats) > 0 || c.mirror.Failing() || c.inDoubt() || c.halted
 }
 
 // retry has another go at whatever failed.
@@ -92,7 +92,7 @@ func (c *Core) retry() {
 	if c.halted {
 		c.unsettled.raise()
 	}
-	c.retryMarks()
+	c.mirror.Retry()
 	c.retryHashing()
 	c.retryUndecided()
 	c.giveWayToWinners()

@@ -98,7 +98,7 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 		// So that files/ shows it all, and any damage found on the way is dealt with too.
 		var repaired int
 		c.locked(func() {
-			c.retryMarks()
+			c.mirror.Retry()
 			repaired = c.repaired
 		})
 		err := c.settle(false)
