@@ -121,7 +121,7 @@ func Open(cfg Config) (*Core, error) {
 	}
 	c.background.Go(c.settleLoop)
 	c.background.Go(c.upkeepLoop)
-	c.background.Go(c.scrubLoop)
+	c.background.Go(func() { c.scrubber().Run(c.ctx) })
 	c.background.Go(c.spaceLoop)
 	return c, nil
 }
