@@ -220,7 +220,7 @@ func (c *Core) fetchFirstBlock(n *node) error {
 
 // openStreamed lends a download what reads have fetched ahead of it.
 func (c *Core) openStreamed(e *file) []*content.Version {
-	if c.index.Get(cachedTable.in(e.folder, e.id)) != nil && c.cachedBytes(e.Saved.Body) > 0 {
+	if c.space.MayHaveParts(e.shared()) && c.store.BytesOnDisk(e.Saved.Body) > 0 {
 		if version, err := c.openSaved(e); err == nil {
 			return []*content.Version{version}
 		}

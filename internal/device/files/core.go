@@ -29,6 +29,7 @@ import (
 	"vouch/internal/device/mirror"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/search"
+	"vouch/internal/device/space"
 	"vouch/internal/wire"
 )
 
@@ -42,6 +43,7 @@ type Core struct {
 	quarantine *quarantine.Store
 
 	mirror *mirror.Mirror
+	space  *space.Keeper
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelFunc
@@ -64,7 +66,6 @@ type Core struct {
 	settler
 	health
 	hasher
-	space
 	auditor
 	rebuilds
 	orphanage
@@ -83,7 +84,7 @@ func Open(cfg Config) (*Core, error) {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.ledger, c.folders, c.nodes = newLedger(), newFolders(), newNodes()
 	c.outgoing, c.inbox, c.settler = newOutgoing(), c.newInbox(), newSettler()
-	c.health, c.copies, c.space = newHealth(), database.NewCopies[Process](), newSpace(cfg.Budget)
+	c.health, c.copies = newHealth(), database.NewCopies[Process]()
 	c.adoptMu, c.sweepMu = newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
 	c.quarantine.RemoveUnfinished()
@@ -108,7 +109,7 @@ func Open(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
-	c.mirror = c.newMirror()
+	c.mirror, c.space = c.newMirror(), c.newSpace()
 	if err := c.recover(condition, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}

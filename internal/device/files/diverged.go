@@ -186,7 +186,7 @@ func (c *Core) keepStake(f *folder, s *stake) (err error) {
 		case !e.exists() || !entry.SameContent(atStake(e).GetContent(), s.content): // It has been saved or deleted here since.
 		case e.Kind == wire.Kind_SYMLINK:
 			c.notify(c.path(e), lostRevision+". It was a link to "+string(s.content.LinkTarget))
-		case atStake(e).Partial && c.cachedBytes(e.Saved.Body) == 0:
+		case atStake(e).Partial && c.store.BytesOnDisk(e.Saved.Body) == 0:
 			c.notify(c.path(e), lostRevision+", and it was not stored on this device")
 		default:
 			version, err = c.openStored(e, atStake(e))

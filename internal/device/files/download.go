@@ -3,7 +3,6 @@ package files
 import (
 	"context"
 	"errors"
-	"math"
 	"syscall"
 
 	"vouch/internal/device/content"
@@ -98,7 +97,7 @@ func (c *Core) SetConnected(connected bool) {
 		if followAgain = c.followAgain(); connected {
 			c.downloads.Resume()
 			c.retryNow = true
-			c.rebalance.raise()
+			c.space.Rebalance()
 			c.attend.raise()
 			c.catchUpToSend()
 		} else {
@@ -208,7 +207,7 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 		delete(c.copying, k)
 		c.revisit(e) // Offline, it has to go back if that failed.
 	}
-	if delete(c.admitted, t); errors.Is(err, errNoFetch) {
+	if c.space.Dismiss(&t.fetched); errors.Is(err, errNoFetch) {
 		c.schedule(k, t.want)
 		return
 	}
@@ -217,8 +216,8 @@ func (c *Core) endTransfer(k key, t *transfer, version *content.Version, err err
 	switch {
 	case errors.Is(err, syscall.ENOSPC) && isComing(e) && e.LastWhole() == nil:
 		c.leaveOnDemand(e) // Until it fits.
-		c.stalled[k], c.tooLittle = err, math.MinInt64
-		c.noteStarved() // That outlasts a restart.
+		c.stalled[k] = err
+		c.space.Reconsider() // That outlasts a restart.
 		c.attend.raise()
 		return
 	case err != nil:

@@ -130,7 +130,7 @@ func (c *Core) Audit() (err error) {
 		}
 	}
 	check(maps.Equal(claims, c.claims), "the claims are %v, not %v", c.claims, claims)
-	check(stored == c.storedBytes, "%d bytes are stored, not %d", stored, c.storedBytes)
+	check(stored == c.space.WholeBytes(), "%d bytes are stored, not %d", stored, c.space.WholeBytes())
 	for _, job := range c.errands {
 		if job.Saved != nil {
 			uses[job.Saved.Body]++

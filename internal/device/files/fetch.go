@@ -59,7 +59,7 @@ func (c *Core) fetch(ctx context.Context, name content.Name, hash wire.Hash, siz
 		defer s.fetched.Add(int64(size))
 		request.Base = fetch.LikelyBase(s.have, s.want, hash)
 	} else {
-		c.noteStreamed(size)
+		c.space.NoteStreamed(size)
 		ctx = fetch.Awaited(ctx)
 	}
 	return fetch.Block(ctx, c.search.Block, request, func(base wire.Hash) []byte {

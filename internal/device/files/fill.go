@@ -27,7 +27,7 @@ func (c *Core) canRefetch(e *file) bool {
 // fillsAnew leaves out what was saved here, since recovery takes a torn body of that for lost work.
 func (c *Core) fillsAnew(e *file) bool {
 	return lacks(e) && c.canRefetch(e) && e.Saved.CtimeNs == 0 &&
-		(e.Saved.Coming || e.Saved.Content.GetSize() <= wire.BlockSize && c.index.Get(cachedTable.in(e.folder, e.id)) == nil)
+		(e.Saved.Coming || e.Saved.Content.GetSize() <= wire.BlockSize && !c.space.MayHaveParts(e.shared()))
 }
 
 // endFill gives an entry the body that was downloaded for it, unless it has been changed here meanwhile.

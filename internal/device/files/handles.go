@@ -148,7 +148,7 @@ func (c *Core) open(p Process, n *node, flags int) (Handle, error) {
 func (c *Core) openBytes(n *node) (err error) {
 	if e := c.entryOf(n); n.version == nil && n.work == nil && e != nil {
 		n.version, err = c.openSaved(e)
-		c.noteUse(e)
+		c.space.Opened(e.view())
 		c.mirror.Opened(e.view())
 	}
 	return content.AsErrno(err)

@@ -176,7 +176,7 @@ func (c *Core) unlock() {
 		c.record(e)
 	}
 	c.countBodies()
-	c.recordSpace()
+	c.space.EndTransaction()
 	c.dirty = nil
 	c.watchers.endTransaction()
 	if len(c.loaded) > maxLoaded || c.decoded > maxDecoded {
@@ -259,9 +259,8 @@ func (c *Core) record(e *file) {
 	c.useBodies(entry.BodiesOf(old), entry.BodiesOf(e.Entry))
 	c.trackVersions(e, old)
 	c.recordBlocks(e, old.LastWhole().GetContent(), e.LastWhole().GetContent())
-	c.storedBytes += entry.StoredBytes(e.Entry) - entry.StoredBytes(old)
-	c.reviewKeep(e, old)
 	change := tree.Change{Before: old, After: e.view()}
+	c.space.Changed(change)
 	c.mirror.Changed(change)
 	c.noteUnsent(e)
 	c.watchRules(e, old)

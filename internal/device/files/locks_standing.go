@@ -93,7 +93,7 @@ func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole boo
 		}); err != nil || refusal != nil {
 			return cmp.Or(err, refusal)
 		}
-		_, err := c.awaitWhole(ctx, k, func(int64) {})
+		_, err := c.space.AwaitWhole(ctx, k.shared(), func(int64) {})
 		return err
 	}
 	var keptBack error

@@ -56,7 +56,7 @@ func (c *Core) resumeOwed(f *folder) {
 	for _, e := range listed {
 		c.reviewOwed(e)
 	}
-	if c.index.Get(evictedTable.in(f)) != nil {
+	if c.space.HasEvicted(f.shared()) {
 		c.review(func() { c.eachBusyEntry(f, c.reviewOwed) })
 	}
 }

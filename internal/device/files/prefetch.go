@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"vouch/internal/device/content"
-	"vouch/internal/device/entry"
 	"vouch/internal/device/fetch"
 	"vouch/internal/wire"
 )
@@ -22,14 +21,13 @@ func (c *Core) Prefetch(incoming *wire.Incoming) {
 	stage := func() (*content.Stage, error) { return c.store.Stage(name) }
 	c.spawn(func() {
 		downloading := context.WithValue(c.ctx, sourcesKey{}, &sources{}) // Any other fetch is taken for a program's read.
-		run(downloading, fetch.Staging[*content.Stage]{New: stage, Discard: c.discardStage, Room: c.diskRoom})
+		run(downloading, fetch.Staging[*content.Stage]{New: stage, Discard: c.discardStage, Room: c.space.DiskRoom})
 	})
 }
 
 // wantsEverything holds if a new file would be downloaded wherever in the folder it lands.
 func (c *Core) wantsEverything(f *folder) bool {
-	return f != nil && !c.closed && !f.Rebuilding && c.budget <= 0 && !c.starved() && c.index.Get(evictedTable.in(f)) == nil &&
-		c.keepOf(c.get(key{f, wire.RootDirectory})) != entry.Keep_ON_DEMAND
+	return f != nil && !c.closed && !f.Rebuilding && c.space.WantsEverything(f.shared())
 }
 
 func (c *Core) discardStage(stage *content.Stage) {

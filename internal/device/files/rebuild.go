@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path"
 	"time"
@@ -157,7 +156,7 @@ func (c *Core) finishRebuild() error {
 	if err := c.keepOrphans(); err != nil {
 		return err
 	}
-	c.refill()
+	c.space.Refill()
 	// Tidying first lets go of the bodies that the journal still named.
 	if err := c.store.Tidy(); err != nil {
 		return err
@@ -179,7 +178,7 @@ func (c *Core) rebuild(f *folder) error {
 	}
 	c.releaseOvertaken(f)
 	r := c.newRebuilder(f)
-	if err := inOrder(r.recallPins, r.settleSaves, r.survey, r.leaveEditedBodies, r.keepIgnored); err != nil {
+	if err := inOrder(func() error { return c.space.RecallPins(f.shared()) }, r.settleSaves, r.survey, r.leaveEditedBodies, r.keepIgnored); err != nil {
 		return err
 	}
 	c.locked(func() { c.index.Put(doubtTable.in(f), present) })
@@ -198,8 +197,7 @@ func (c *Core) rebuild(f *folder) error {
 	})
 	c.skimEntries(f, func(id uint64, _ entry.Plain) bool { return r.needRepair[id] }, func(e *file) {
 		if c.revisit(e); e.Saved.GetPartial() && c.keepOf(e) != entry.Keep_ON_DEMAND {
-			c.noteStarved()
-			c.tooLittle = math.MinInt64
+			c.space.Reconsider()
 		} else if r.needRepair[e.id] && e.Saved != nil {
 			c.noteDamaged(e, errRebuilding)
 		}

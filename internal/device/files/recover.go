@@ -37,8 +37,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.mu.Lock()
 	c.removeOldMarkers()
 	c.loadFolders()
-	c.storedBytes = int64(decodeCount(c.index.Get(storedTable.key())))
-	c.recordedBytes, c.removed = c.storedBytes, held.DecodeRemoved(c.index.Get(removedTable.key()))
+	c.removed = held.DecodeRemoved(c.index.Get(removedTable.key()))
 	c.doubt(condition, len(recovered) > 0)
 	c.loadRecording(condition != index.Sound)
 	for _, f := range c.all {
@@ -277,7 +276,7 @@ func (c *Core) recoverEntry(r *recovery, e *file) {
 				continue
 			}
 			stored.Body, stored.Record, stored.Partial, stored.Version, stored.Fresh = uint64(c.store.NewID()), nil, true, 0, false
-			c.noteStarved()
+			c.space.NoteStarved()
 		default:
 			c.vouchForBody(r, stored)
 			stored.Version = 0
@@ -358,7 +357,7 @@ func (c *Core) fallBack(e *file, kept []*entry.Stored) {
 	}
 	e.Saved, e.Earlier = kept[len(kept)-1], kept[:len(kept)-1]
 	if e.Saved.Partial && c.keepOf(e) != entry.Keep_ON_DEMAND {
-		c.noteStarved() // So that it is filled again.
+		c.space.NoteStarved() // So that it is filled again.
 	}
 	if e.Unsent != nil {
 		e.Unsent.Blocks = entry.ChangedBlocks(nil, e.Saved.Content)

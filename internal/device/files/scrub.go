@@ -27,7 +27,7 @@ func (c *Core) Scrub(ctx context.Context, progress report.Progress) (report.Scru
 	var doubtful bool
 	var repaired, strays int
 	var total int64
-	c.locked(func() { doubtful, repaired, strays, total = c.inDoubt(), c.repaired, c.strays, c.storedBytes })
+	c.locked(func() { doubtful, repaired, strays, total = c.inDoubt(), c.repaired, c.strays, c.space.WholeBytes() })
 	if doubtful {
 		return report.Scrub{Damaged: []report.Problem{}}, fmt.Errorf("%w, which needs a connection to the servers", errRebuilding)
 	}

@@ -29,7 +29,7 @@ func (c *Core) Status() report.Status {
 	c.hearDamage()
 	s := &report.Status{
 		Problems: append(undone, c.notices...), Quarantined: len(items) + len(c.errands), Repaired: c.repaired,
-		Pending: len(c.due) + len(c.undecided), Incoming: len(c.incoming), StoredBytes: c.storedBytes + c.cached,
+		Pending: len(c.due) + len(c.undecided), Incoming: len(c.incoming), StoredBytes: c.space.StoredBytes(),
 	}
 	for k, behind := range c.incoming {
 		if behind.blocker != 0 && !behind.byName && c.excused(k) && !c.get(k).Alive() {

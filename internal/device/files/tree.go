@@ -26,8 +26,6 @@ func spotOf(f *folder, place *wire.Place) spot {
 	return spot{f, place.GetDirectory(), string(place.GetName())}
 }
 
-func (s spot) place() *wire.Place { return placeIn(s.directory, s.name) }
-
 func nameKey(f *folder, place *wire.Place, id uint64) []byte {
 	return nameTable.in(f, place.Directory, plan.CookieOf(string(place.Name)), id)
 }

@@ -194,7 +194,7 @@ func (u *upload) finish(err error) {
 	case o.State != outbox.Uploading:
 	case err == nil:
 		o.failures = 0
-	case o.failures >= maxReadFailures && o.Bytes.GetPartial() && o.tracked == nil && c.cachedBytes(o.Bytes.Body) == 0:
+	case o.failures >= maxReadFailures && o.Bytes.GetPartial() && o.tracked == nil && c.store.BytesOnDisk(o.Bytes.Body) == 0:
 		c.giveUpAbsent(o)
 	case o.failures >= maxReadFailures && o.Bytes.GetPartial():
 		c.giveUp(o, partlyAbsent)

@@ -39,7 +39,7 @@ func (c *Core) wait(ctx context.Context, in scope) error {
 	if err := c.AwaitWriters(ctx); err != nil {
 		return err
 	}
-	c.refill()
+	c.space.Refill()
 	var sealing []*work
 	c.locked(func() {
 		for n := range c.working {

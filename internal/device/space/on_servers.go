@@ -1,4 +1,4 @@
-package files
+package space
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
@@ -16,40 +17,40 @@ const blocksAsked = 1024
 
 // onServers is the content that some whole files had when the servers were seen to have it.
 type onServers struct {
-	contents map[key]*wire.Content
+	contents map[tree.Key]*wire.Content
 	lacking  int // Files.
 }
 
-func (o onServers) covers(e *file) bool {
-	return e.Saved.Partial || o.contents[e.key] != nil && entry.SameContent(o.contents[e.key], e.Saved.Content)
+func (o onServers) covers(e tree.File) bool {
+	return e.Saved.Partial || o.contents[e.Key] != nil && entry.SameContent(o.contents[e.Key], e.Saved.Content)
 }
 
 // findOnServers runs with the core unlocked.
-func (c *Core) findOnServers(keys []key) (onServers, error) {
-	there, wanted := onServers{contents: map[key]*wire.Content{}}, map[uint64]map[wire.Hash][]key{}
-	inChunks(c, keys, func(k key) {
-		if e := c.get(k); c.evictable(e) && !e.Saved.Partial {
+func (s *Keeper) findOnServers(keys []tree.Key) (onServers, error) {
+	there, wanted := onServers{contents: map[tree.Key]*wire.Content{}}, map[uint64]map[wire.Hash][]tree.Key{}
+	tree.InChunks(s.core, keys, func(k tree.Key) {
+		if e := s.core.Get(k); s.evictable(e) && !e.Saved.Partial {
 			there.contents[k] = e.Saved.Content
 		}
 	})
 	for k, saved := range there.contents {
-		if wanted[k.folder.Id] == nil {
-			wanted[k.folder.Id] = map[wire.Hash][]key{}
+		if wanted[k.Folder.Id] == nil {
+			wanted[k.Folder.Id] = map[wire.Hash][]tree.Key{}
 		}
 		for block, hash := range wire.SplitHashes(saved.Hashes) {
 			if !content.IsHole(saved, block) {
-				wanted[k.folder.Id][hash] = append(wanted[k.folder.Id][hash], k)
+				wanted[k.Folder.Id][hash] = append(wanted[k.Folder.Id][hash], k)
 			}
 		}
 	}
 	asked := len(there.contents)
 	for folder, users := range wanted {
 		for hashes := range slices.Chunk(slices.Collect(maps.Keys(users)), blocksAsked) {
-			reply, err := c.cfg.Remote.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{folder}, Blocks: wire.JoinHashes(hashes)})
+			lacking, err := s.core.Lacking(folder, hashes)
 			if err != nil {
-				return onServers{}, errUnconfirmed
+				return onServers{}, err
 			}
-			for _, hash := range wire.SplitHashes(reply.Lacking) {
+			for _, hash := range lacking {
 				for _, k := range users[hash] {
 					delete(there.contents, k)
 				}

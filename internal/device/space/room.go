@@ -1,0 +1,82 @@
+package space
+
+import (
+	"math"
+	"sync/atomic"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/tree"
+	"vouch/internal/wire"
+)
+
+func (s *Keeper) budgetRoom() int64 {
+	if s.budget <= 0 {
+		return math.MaxInt64
+	}
+	return s.budget - s.storedBytes - s.cached
+}
+
+// DiskRoom is what the disk can spare. It needs no lock.
+func (s *Keeper) DiskRoom() int64 { return content.RoomOn(s.disk).Spare() }
+
+func (s *Keeper) room() int64 { return min(s.budgetRoom(), s.DiskRoom()) }
+
+// worthAWalk is how much more room there must be before every file is looked at again.
+func (s *Keeper) worthAWalk() int64 { return max(minGain, s.budget/100) }
+
+// weigh returns the room that content is given. A budget counts holes, and a disk does not.
+func (s *Keeper) weigh(wanted *wire.Content) int64 {
+	if s.budget > 0 {
+		return int64(wanted.GetSize())
+	}
+	return content.BytesOf(wanted)
+}
+
+// reserve takes room for a download, if there is any.
+func (s *Keeper) reserve(k tree.Key, size int64, askDisk bool) bool {
+	if size <= 0 {
+		return true
+	}
+	if needed := s.reservedBytes + size; needed > s.budgetRoom() || askDisk && needed > s.DiskRoom() {
+		s.NoteStarved()
+		s.tooLittle = min(s.tooLittle, size-1)
+		return false
+	}
+	s.reservedBytes += size - s.reserved[k]
+	s.reserved[k] = size
+	return true
+}
+
+func (s *Keeper) release(k tree.Key, size int64) {
+	delete(s.reserved, k)
+	s.reservedBytes -= size
+}
+
+// OnDemand reports whether a remote revision is kept on demand. If not, the room for it is taken.
+func (s *Keeper) OnDemand(e tree.File) bool {
+	if _, coming := s.reserved[e.Key]; e.Remote.Content.GetSize() == 0 {
+		return false
+	} else if keep := s.KeepOf(e); keep == entry.Keep_ON_DEMAND || keep == entry.Keep_PINNED || coming {
+		return keep == entry.Keep_ON_DEMAND
+	}
+	// A full disk never takes away a file that is here: it is kept while its download waits.
+	here := entry.StoredBytes(e.Entry)
+	return !s.reserve(e.Key, s.weigh(e.Remote.Content)-here, here == 0)
+}
+
+// Admit refuses a large download that does not fit beside those that are under way. fetched counts its bytes as they come.
+func (s *Keeper) Admit(need content.Need, fetched *atomic.Int64) error {
+	room := content.RoomOn(s.disk)
+	for other, peak := range s.admitted {
+		room.Free -= max(0, peak-other.Load())
+	}
+	err := room.Admit(need)
+	if err == nil {
+		s.admitted[fetched] = need.Peak
+	}
+	return err
+}
+
+// Dismiss ends what Admit began.
+func (s *Keeper) Dismiss(fetched *atomic.Int64) { delete(s.admitted, fetched) }
