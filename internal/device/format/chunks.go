@@ -1,0 +1,44 @@
+package format
+
+import "slices"
+
+// WAV, AIFF, AVI and WebP are each one chunk, which states its length and is made of others.
+
+func beginsChunks(forms ...string) func(string) bool {
+	isChunk := with("RIFF", "RIFX", "RF64", "BW64", "FORM")
+	return func(head string) bool { return isChunk(head) && slices.Contains(forms, head[8:12]) }
+}
+
+func endOfChunks(f *file) End {
+	const header = 8
+	order := little
+	if f.is(0, "RIFX") || f.is(0, "FORM") {
+		order = big
+	}
+	length := f.number(order, 4, 4)
+	if f.is(12, "ds64") {
+		length = max(f.number(order, 20, 8), 20)
+	}
+	end := header + length
+	for f.is(end, "RIFF") { // A long AVI goes on in further chunks.
+		end += header + f.number(order, end+4, 4)
+	}
+	switch {
+	case end <= f.size:
+	case isStreamed(length):
+		return Open
+	case end <= f.size+header: // Some writers count the header, or leave out the last padding.
+		for at := int64(12); f.has(at, header) && !f.stopped(); at += at & 1 {
+			if at += header + f.number(order, at+4, 4); at == f.size {
+				return Open
+			}
+		}
+	}
+	return f.endsAt(end)
+}
+
+// isStreamed reports a length that stands for one which the writer could not know, as in a pipe. Each takes its own, near a round limit.
+func isStreamed(length int64) bool {
+	const near = 1 << 17
+	return slices.ContainsFunc([]int64{0x7f000000, 1 << 31, 1 << 32}, func(limit int64) bool { return length > limit-near && length < limit+near })
+}

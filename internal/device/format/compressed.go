@@ -1,0 +1,168 @@
+package format
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Compressed files may be joined, so an end counts only if no other beginning follows it.
+
+const (
+	gzipStart         = "\x1f\x8b\x08"
+	bzip2Start        = "BZh"
+	xzStart           = "\xfd7zXZ\x00"
+	zstdStart         = "\x28\xb5\x2f\xfd"
+	parallelZstdStart = "\x50\x2a\x4d\x18\x04\x00\x00\x00"
+	lz4Start          = "\x04\x22\x4d\x18"
+)
+
+// Nothing but inflating finds the end of gzip.
+const (
+	maxGzip     = 32 << 20
+	maxInflated = 256 << 20
+	maxMembers  = 1 << 16
+)
+
+func endOfGzip(f *file) End {
+	if f.size > maxGzip {
+		return Unknown
+	}
+	var member gzip.Reader
+	source, room := bufio.NewReaderSize(f.reader(), int(min(f.size, 256<<10))), &io.LimitedReader{R: &member, N: maxInflated}
+	for range maxMembers {
+		err := member.Reset(source)
+		if err == nil {
+			member.Multistream(false)
+			_, err = io.Copy(io.Discard, room)
+		}
+		next, _ := source.Peek(len(gzipStart))
+		switch {
+		case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
+			return Cut
+		case err != nil && f.size > headSize && isZeros(f.at(f.size-headSize, headSize)): // Its room was reserved, and never filled.
+			return f.cut()
+		case err != nil, room.N == 0:
+			return Unknown
+		case len(next) == 0:
+			return Closed
+		case !bytes.HasPrefix([]byte(gzipStart), next):
+			return Open
+		}
+	}
+	return Unknown
+}
+
+func (f *file) streamEndsAt(end int64, signature string) End {
+	if f.begins(end, signature) {
+		return Cut
+	}
+	return f.endsAt(end)
+}
+
+func beginsBzip2(head string) bool { return head[:3] == bzip2Start && head[4:10] == "1AY&SY" }
+
+// endOfBzip2 looks for a mark that may begin at any bit. A checksum of four bytes follows it.
+func endOfBzip2(f *file) End {
+	const mark, markBits = 0x177245385090, 48
+	return f.searchTail(func(tail []byte, start int64) End {
+		for bit := 8*(len(tail)-8) + 7; bit >= 0; bit-- {
+			if big.Uint64(tail[bit/8:])<<(bit%8)>>(64-markBits) == mark {
+				return f.streamEndsAt(start+int64(bit+markBits+7)/8+4, bzip2Start)
+			}
+		}
+		return Cut
+	})
+}
+
+func endOfXZ(f *file) End {
+	const footer = 12
+	return f.searchTail(func(tail []byte, start int64) End {
+		for end := len(tail); end >= footer; end-- {
+			if b := tail[end-footer : end]; string(b[10:]) == "YZ" && crc32.ChecksumIEEE(b[4:10]) == little.Uint32(b) {
+				return f.streamEndsAt(start+int64(end), xzStart)
+			}
+		}
+		return Cut
+	})
+}
+
+// endOfZstd knows that Blender writes a scene as many frames, and then a table of them.
+func endOfZstd(f *file) End {
+	const endOfTable = "\xb1\xea\x92\x8f"
+	if f.is(f.size-4, endOfTable) {
+		return Closed
+	}
+	end, frames := walkFrames(f, zstdStart, endOfZstdFrame)
+	if end == Closed && frames > 1 && inflatesToBlend(f) {
+		return Cut
+	}
+	return end
+}
+
+func inflatesToBlend(f *file) bool {
+	const signature = "BLENDER"
+	decoder, err := zstd.NewReader(io.LimitReader(f.reader(), 1<<20), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(8<<20))
+	if err != nil {
+		return false
+	}
+	defer decoder.Close()
+	head, _ := io.ReadAll(io.LimitReader(decoder, int64(len(signature))))
+	return string(head) == signature
+}
+
+func endOfLZ4(f *file) End {
+	end, _ := walkFrames(f, lz4Start, endOfLZ4Frame)
+	return end
+}
+
+// walkFrames also passes the frames that zstd and LZ4 both leave to other programs.
+func walkFrames(f *file, signature string, endOfFrame func(f *file, at int64) int64) (_ End, frames int) {
+	const skippable = 0x184d2a50
+	for at := int64(0); ; {
+		switch {
+		case f.number(little, at, 4)&^15 == skippable:
+			at += 8 + f.number(little, at+4, 4)
+		case f.begins(at, signature):
+			at, frames = endOfFrame(f, at+4), frames+1
+		default:
+			return f.endsAt(at), frames
+		}
+	}
+}
+
+func endOfZstdFrame(f *file, at int64) int64 {
+	const header, repeatsByte = 3, 1
+	flags := f.number(little, at, 1)
+	single, checksum := flags>>5&1, flags&4
+	at += 2 - single + [...]int64{0, 1, 2, 4}[flags&3] + [...]int64{single, 2, 4, 8}[flags>>6]
+	for f.number(little, at, 8) != 0 {
+		block := f.number(little, at, 4) & 0xffffff
+		size := block >> 3
+		if block>>1&3 == repeatsByte {
+			size = 1
+		}
+		if at += header + size; block&1 != 0 {
+			return at + checksum
+		}
+	}
+	return beyond
+}
+
+func endOfLZ4Frame(f *file, at int64) int64 {
+	flags := f.number(little, at, 1)
+	blockChecksum, contentSize, checksum, dictionary := flags>>2&4, flags&8, flags&4, flags<<2&4
+	for at += 3 + contentSize + dictionary; f.has(at, 4); {
+		size := f.number(little, at, 4)
+		if size == 0 {
+			return at + 4 + checksum
+		}
+		at += 4 + size&^(1<<31) + blockChecksum
+	}
+	return beyond
+}
