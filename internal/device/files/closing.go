@@ -137,6 +137,7 @@ func (c *Core) Release(number Handle) {
 	}
 	h.use.stopTimer()
 	delete(c.unreleased, h)
+	c.surveyAhead(h)
 	verdict := c.judgeUse(h, 0)
 	if verdict.Outcome == finished.Undecided {
 		c.postponeRelease(number, h)

@@ -32,6 +32,7 @@ type work struct {
 	failure string // Why this device cannot have a finished save in it.
 	refused []refusedWrite
 	ended   finished.Verdict // On the handles that have been released.
+	survey  *held.Survey     // Nil if it has changed since.
 
 	turn uint64 // That of the last handle to end, if its programs' fate was awaited.
 
@@ -174,6 +175,7 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 
 func (c *Core) noteChange(w *work) {
 	w.changes++
+	w.survey = nil
 	w.ctime = c.now()
 	w.Attributes = &wire.Attributes{Mode: w.Attributes.GetMode(), MtimeNs: w.ctime, Xattrs: w.Attributes.GetXattrs()}
 }

@@ -35,6 +35,9 @@ func (c *Core) noteHeldInputs(h *handle) {
 		c.intakes.NoteOtherInput(finished.ID(h.opener))
 		c.noteIgnoredCopyRead(h)
 	}
+	if w := h.node.work; w != nil && w.LacksItsEnd() && h.use != nil && h.flags&os.O_TRUNC == 0 {
+		c.intakes.NoteMending(finished.ID(h.opener), h.node.inode)
+	}
 	if c.passOnIntake(h.opener, h); len(c.removed) > 0 {
 		c.placeWriter(h)
 	}
@@ -68,7 +71,7 @@ func (c *Core) noteIntake(h *handle) {
 		begunBy = c.seen.Program(c.cfg.Self).Started()
 	}
 	if info, _ := c.cfg.Processes.Describe(h.opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
-		c.intakes.Note(finished.ID(h.opener), c.look(h.opener))
+		c.intakes.Note(finished.ID(h.opener), h.node.inode, c.look(h.opener))
 	}
 }
 

@@ -94,7 +94,7 @@ func (c *Core) holdOnItsWayOut(top *file, to *wire.Place) error {
 	}
 	for _, e := range c.asSaved(top) {
 		if e.Draft == nil && c.unheld.Contains(e.inode()) {
-			if err := c.holdSave(e); err != nil {
+			if err := c.holdSave(e, held.Derived); err != nil {
 				return content.AsErrno(err)
 			}
 		}
@@ -111,14 +111,14 @@ func (c *Core) mayLeaveBy(e *file, to *wire.Place) bool {
 }
 
 // holdSave makes a save the beginning of a held draft.
-func (c *Core) holdSave(e *file) error {
+func (c *Core) holdSave(e *file, why finished.Verdict) error {
 	n := c.nodeOf(e)
 	defer c.letGo(n)
 	if err := c.startDraft(n, false); err != nil {
 		return err
 	}
 	w := n.work
-	w.Hold(held.Derived.Reason)
+	w.Hold(why.Reason)
 	c.saveWork(n)
 	noteBeginning(e)
 	c.save(e)

@@ -87,6 +87,7 @@ func (c *Core) newAttributes(mode fs.FileMode) *wire.Attributes {
 func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error) {
 	c.mu.Lock()
 	defer c.unlock()
+	stumps := c.stumpsInLink(number, directory, name)
 	n, err := c.current(number)
 	if err != nil {
 		return Attr{}, err
@@ -101,6 +102,9 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		return Attr{}, syscall.EXDEV
 	case n.orphan != nil:
 		return Attr{}, syscall.ENOENT
+	}
+	if err := c.holdStumps(stumps); err != nil {
+		return Attr{}, err
 	}
 	private := c.linksPrivately(n, place)
 	if private {

@@ -33,6 +33,7 @@ type node struct {
 	formerPaths []formerPath
 
 	leftOnPurpose bool // Its last handle that could write was not cut off.
+	isUncut       bool // Its last save was made here, and does not lack its format's end.
 	lastChance    bool // An open that has had ESTALE looked it up.
 
 	// writing is shared by writes and held alone to end a draft. It is taken before the core's lock.

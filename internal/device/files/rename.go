@@ -20,7 +20,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	defer c.unlock()
 	if from == Root {
 		return syscall.EPERM
-	} else if c.fallbackAt(from, fromName) != nil {
+	}
+	stumps := c.stumpsInRename(from, fromName, to, toName, mode)
+	if c.fallbackAt(from, fromName) != nil {
 		return syscall.EXDEV // So that it is copied.
 	}
 	e, err := c.child(from, fromName)
@@ -57,6 +59,9 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	}
 	if err == nil {
 		err = c.holdOnItsWayOut(e, place)
+	}
+	if err == nil {
+		err = c.holdStumps(stumps)
 	}
 	if err != nil {
 		return err

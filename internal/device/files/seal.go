@@ -29,6 +29,11 @@ func (c *Core) conclude(n *node, accepted bool) error {
 	if isOver() && !accepted && c.isCopy(n) {
 		w.ended = w.ended.Worse(held.Copied)
 	}
+	if isOver() && accepted {
+		w.survey = nil
+	} else if isOver() {
+		c.checkEnd(n)
+	}
 	if !isOver() || !accepted && !c.judge(n) {
 		return nil
 	}
@@ -98,7 +103,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 	if n.version != nil {
 		n.version.Close()
 	}
-	n.version = version
+	n.version, n.isUncut = version, w.survey != nil && !w.survey.Found().MayBeCut()
 	stored := c.track(version)
 	c.noteFinished(n, w, version, stored)
 	c.noteProvisional(n, w, stored)
@@ -128,6 +133,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if w.Appended {
 			c.markDoubt(e, doubt.Resumed)
 		}
+		c.markSave(e, w)
 		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
 			c.noteStep(e, w.author, settle.Evidence{Step: settle.Clear})
 		}

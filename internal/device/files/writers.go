@@ -103,7 +103,9 @@ func (c *Core) noteWrite(p Process, h *handle, data []byte) {
 // judgeUse says how a released handle's programs left its node's draft.
 func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 	u, w := h.use, h.node.work
-	if u == nil || w == nil || !h.wrote && (!w.mapped || h.access() != os.O_RDWR) || u.committed == w.changes+1 {
+	if u != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < finished.Limit {
+		return finished.Verdict{Outcome: finished.Undecided}
+	} else if u == nil || w == nil || !h.wrote && (!w.mapped || h.access() != os.O_RDWR) || u.committed == w.changes+1 {
 		return finished.Verdict{}
 	}
 	save := c.describeSave(h)

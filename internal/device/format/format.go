@@ -93,6 +93,14 @@ func Check(r io.ReaderAt, size int64) (Finding, error) {
 	return Finding{}, f.err
 }
 
+// IsDear reports a file whose check takes time in proportion to its size.
+func IsDear(r io.ReaderAt, size int64) bool {
+	return size > Small && size <= maxGzip && (&file{source: r, size: size}).is(0, gzipStart)
+}
+
+// Small is a size up to which no check is dear.
+const Small = 64 << 10
+
 // Telling is a length at which every format but tar can be told. A file that is cut any shorter has none.
 const Telling = 16
 

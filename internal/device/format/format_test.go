@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -110,7 +111,7 @@ func TestACompressedSceneNeedsItsTableOfFrames(t *testing.T) {
 
 func TestOnlyAFixedExtentProvesASaveWhole(t *testing.T) {
 	for name, data := range samples(t) {
-		isFixed := strings.Contains(".png .apng .jpg .psd .psb .exr .blend .glb ", filepath.Ext(name)+" ")
+		isFixed := slices.Contains(strings.Fields(".png .apng .jpg .psd .psb .exr .blend .glb"), filepath.Ext(name))
 		require.Equal(t, isFixed, check(t, data).ProvesWhole, name)
 		require.False(t, check(t, data+"more").ProvesWhole, name)
 	}
@@ -166,7 +167,7 @@ func TestHostileFilesCostABoundedAmount(t *testing.T) {
 		"II+\x00\x08\x00\x00\x00\x10" + zeros(10) + "\x01": "\x00",
 		"II*\x00\x08" + zeros(5) + "\x08":                  "\x00",
 		"\x00\x00\x00\x08ftyp":                             "\x00\x00\x00\x08free",
-		"RIFF\x04\x00\x00\x00AVI ":                         "RIFF" + zeros(4),
+		"RIFF\x04\x00\x00\x00WAVE":                         "RIFF" + zeros(4),
 		"BLENDER-v300":                                     "DATA" + zeros(20),
 		"%PDF-1.7":                                         "\x00",
 		"PK\x03\x04":                                       "PK\x05\x06",

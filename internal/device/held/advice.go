@@ -16,6 +16,8 @@ func (r *Record) Advice(journal database.Journal) string {
 	switch {
 	case r.RefusesEdits():
 		return because + "Saves made on it since have used up their room in quarantine, so programs cannot open it to edit. " + acceptOrDiscard
+	case r.LacksItsEnd():
+		return because + "It syncs by itself once it is whole. " + acceptOrDiscard
 	case r.Recovery == entry.Recovery_UNRECOVERABLE:
 		return because + acceptOrDiscard
 	case journal == database.Stray, journal == database.None && r.Recovery == entry.Recovery_NEEDS_JOURNAL:

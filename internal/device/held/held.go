@@ -73,6 +73,10 @@ func (r *Record) MayBeJournaled() bool {
 // NoteEdit reports whether the index must learn of the edit.
 func (r *Record) NoteEdit(e Edit) bool {
 	recovery, builtOn, appended := r.Recovery, r.BuiltOn, r.Appended
+	reopens := r.LacksItsEnd()
+	if reopens {
+		r.Held = ""
+	}
 	if r.Held != "" {
 		appends := e.Kind == Write && e.Start >= e.Size && !r.InPlace
 		forJournal := recovery != entry.Recovery_UNRECOVERABLE || r.Held == ForStray || r.Held == ForJournal
@@ -93,7 +97,7 @@ func (r *Record) NoteEdit(e Edit) bool {
 	if renamed {
 		r.Writer = []byte(e.Writer)
 	}
-	return renamed || recovery != r.Recovery || builtOn != r.BuiltOn || appended != r.Appended
+	return reopens || renamed || recovery != r.Recovery || builtOn != r.BuiltOn || appended != r.Appended
 }
 
 // mayFinish reports an append by the program that left the draft. Nobody is known to have
@@ -157,6 +161,9 @@ func (r *Record) NoteInterrupted(journal database.Journal, synced bool) {
 
 // Hold runs when a draft's writers have gone and left it unfinished.
 func (r *Record) Hold(reason string) { r.Held, r.resumed, r.Unmarked = reason, false, true }
+
+// LacksItsEnd reports a draft that is held for that alone.
+func (r *Record) LacksItsEnd() bool { return r.Held == Endless.Reason }
 
 // StaysHeld reports whether the draft was held, and nothing since has made it whole.
 func (r *Record) StaysHeld() bool {

@@ -17,6 +17,7 @@ type Intakes struct {
 type intake struct {
 	Look
 	hasOutput bool
+	only      uint64 // The inode that it has read, unless it has read several.
 }
 
 // Look is a program at one moment.
@@ -40,7 +41,19 @@ func NewIntakes() Intakes {
 }
 
 // Note runs as a program opens a held file to read it.
-func (s Intakes) Note(id finished.ID, now Look) { s.of.Add(id, &intake{Look: now}) }
+func (s Intakes) Note(id finished.ID, inode uint64, now Look) {
+	if in, _ := s.of.Peek(id); in != nil && in.Started == now.Started && in.only != inode {
+		inode = 0
+	}
+	s.of.Add(id, &intake{Look: now, only: inode})
+}
+
+// NoteMending runs as it opens a file that lacks only its end, to write. Having read that one counts for nothing, since the result is checked.
+func (s Intakes) NoteMending(id finished.ID, inode uint64) {
+	if in, _ := s.of.Peek(id); in != nil && in.only == inode {
+		s.of.Remove(id)
+	}
+}
 
 // NoteOtherInput runs as it opens any other.
 func (s Intakes) NoteOtherInput(id finished.ID) {

@@ -16,7 +16,7 @@ func TestAnIntakeLastsWhileItsProgramWorksOnIt(t *testing.T) {
 		{2, read.At, 0}: false,
 	} {
 		intakes := NewIntakes()
-		intakes.Note(7, read)
+		intakes.Note(7, 1, read)
 		intakes.NoteOtherInput(7)
 		require.Equal(t, want, intakes.NoteOutput(7) && intakes.Lasts(7, now), now)
 		intakes.NoteOtherInput(7)

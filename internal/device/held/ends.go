@@ -1,0 +1,82 @@
+package held
+
+import (
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/device/finished"
+	"vouch/internal/device/format"
+)
+
+// Endless is the verdict on a cut file that would replace a whole one. That hold lasts only until the next edit, after which the file is judged afresh.
+var Endless = finished.Verdict{Outcome: finished.Doubtful, Reason: "it lacks the end that its format has, and would replace a whole file"}
+
+// Shape is what some content's bytes say of it.
+type Shape struct {
+	format.Finding
+	size int64
+	head string
+}
+
+// ShapeOf finds no format in what cannot be read.
+func ShapeOf(r io.ReaderAt, size int64) Shape {
+	found, err := format.Check(r, size)
+	var head []byte
+	if err == nil && (found.Format != "" || size < format.Telling) {
+		head, _ = io.ReadAll(io.NewSectionReader(r, 0, min(size, format.Telling)))
+	}
+	return Shape{found, size, string(head)}
+}
+
+// Survey finds the shape of a draft once, for whoever asks first.
+type Survey struct {
+	Shape  func() Shape
+	isDone atomic.Bool
+}
+
+// NewSurvey reads nothing yet.
+func NewSurvey(r io.ReaderAt, size int64) *Survey {
+	s := &Survey{}
+	s.Shape = sync.OnceValue(func() Shape {
+		defer s.isDone.Store(true)
+		return ShapeOf(r, size)
+	})
+	return s
+}
+
+// Found never waits. It returns Unseen for a survey that is nil or has yet to end.
+func (s *Survey) Found() Shape {
+	if s == nil || s.IsUnderWay() {
+		return Unseen
+	}
+	return s.Shape()
+}
+
+// IsUnderWay is false for nil.
+func (s *Survey) IsUnderWay() bool { return s != nil && !s.isDone.Load() }
+
+// MayBeCut allows for content that is too short to show its format.
+func (s Shape) MayBeCut() bool {
+	return s.End == format.Cut || s.size < format.Telling && s.size == int64(len(s.head))
+}
+
+// Spoils reports a cut file in the place of one that may be whole.
+func (s Shape) Spoils(old Shape) bool {
+	if s.End == format.Cut {
+		return old.size > 0 && old.End != format.Cut
+	}
+	return s.MayBeCut() && old.Format != "" && old.End != format.Cut && strings.HasPrefix(old.head, s.head)
+}
+
+// Unseen stands for content that is not at hand.
+var Unseen = Shape{size: format.Telling}
+
+// Misgiving is the reason to mark a file that spoils nothing, if there is one.
+func (s Shape) Misgiving(name string) string {
+	if s.End != format.Cut || format.NamesPiece(name) {
+		return ""
+	}
+	return "it lacks the end that every " + s.Format + " file has"
+}
