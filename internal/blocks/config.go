@@ -30,6 +30,8 @@ type Config struct {
 	ScrubRate int64
 	// ScrubPause is the rest between two rounds of the scrub. Zero means five minutes.
 	ScrubPause time.Duration
+	// RepairRate is how many bytes a second repair may fetch. Zero means 64 MiB.
+	RepairRate int64
 	// CollectEvery is the time between two collections. Zero means five minutes.
 	CollectEvery time.Duration
 	// Grace is how long a block may wait for its commit before collection takes
@@ -47,6 +49,7 @@ func (cfg Config) withDefaults() Config {
 	cfg.IndexFS = cmp.Or(cfg.IndexFS, vfs.Default)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, 32<<20)
+	cfg.RepairRate = cmp.Or(cfg.RepairRate, 64<<20)
 	cfg.ScrubPause = cmp.Or(cfg.ScrubPause, 5*time.Minute)
 	cfg.CollectEvery = cmp.Or(cfg.CollectEvery, 5*time.Minute)
 	cfg.Grace = cmp.Or(cfg.Grace, collect.DefaultGrace)

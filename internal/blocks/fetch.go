@@ -3,7 +3,6 @@ package blocks
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,44 +36,62 @@ func (s *Server) fetch(ctx context.Context, current *session, request *wire.Prob
 			wanted[i].Stamp = request.Stamps[i]
 		}
 	}
-	if request.Spare {
-		wanted = s.withinShares(current.store, wanted)
+	turns := ctx
+	if request.WaitNs > 0 {
+		var cancel context.CancelFunc
+		turns, cancel = context.WithTimeout(ctx, time.Duration(request.WaitNs))
+		defer cancel()
 	}
-	if lost := s.referenced(ctx, s.pull(ctx, current.store, wanted)); len(lost) > 0 {
+	job := &fetching{Server: s, store: current.store, spare: request.Spare}
+	lost, unreached := job.pull(ctx, turns, wanted)
+	if lost = s.referenced(ctx, lost); len(lost) > 0 {
 		s.askDevices(ctx, lost)
-		s.pull(ctx, current.store, lost)
+		job.pull(ctx, ctx, lost)
 	}
-	return current.repairer.Answer(keys, request.Stamps, request.Depth)
-}
-
-// withinShares leaves out the new blocks of folders that the reserve has stopped here, or they would fill it for everyone.
-func (s *Server) withinShares(store *pack.Store, blocks []pack.Block) []pack.Block {
-	_, stopped := s.reserve.State(diskOf(store))
-	return slices.DeleteFunc(blocks, func(block pack.Block) bool {
-		if !slices.Contains(stopped, block.Key.Folder) {
-			return false
+	reply, err := current.repairer.Answer(keys, request.Stamps, request.Depth)
+	for i, state := range reply.States {
+		if _, refused := job.refused.Load(keys[i]); refused && state == wire.CopyState_ABSENT {
+			reply.States[i] = wire.CopyState_NO_ROOM
 		}
-		found, _ := store.Look(block.Key)
-		return found.State == wire.CopyState_ABSENT
-	})
+	}
+	reply.Unreached = uint32(unreached)
+	return reply, err
 }
 
-// pull returns the blocks for which no server gave a good copy.
-func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Block) (lost []pack.Block) {
+// fetching is one request's work.
+type fetching struct {
+	*Server
+	store   *pack.Store
+	spare   bool
+	refused sync.Map // The keys that the reserve has turned away.
+}
+
+// pull returns the blocks for which no server gave a good copy, and how many had yet to get their turn when turns ended.
+func (f *fetching) pull(ctx, turns context.Context, wanted []pack.Block) (lost []pack.Block, unreached int) {
 	var mu sync.Mutex
 	var pulls sync.WaitGroup
-	for _, block := range wanted {
-		if ctx.Err() != nil {
-			break
-		} else if found, _ := store.Look(block.Key); found.State != wire.CopyState_BAD && store.Full() {
+	for i, block := range wanted {
+		found, _ := f.store.Look(block.Key)
+		mends := found.State == wire.CopyState_BAD
+		if found.State == wire.CopyState_GOOD || !mends && f.store.Full() {
+			continue
+		} else if f.spare && !mends && !f.reserve.Spares(diskOf(f.store), wire.BlockSize) {
+			f.refused.Store(block.Key, nil)
 			continue
 		}
-		s.fetchSlots <- struct{}{}
+		if ctx.Err() != nil || !f.throttle.Begin(turns, !f.spare || mends) {
+			unreached = len(wanted) - i
+			break
+		}
+		f.fetchSlots <- struct{}{}
 		pulls.Go(func() {
-			defer func() { <-s.fetchSlots }()
-			err := errAbandoned
+			bytes, err := 0, errAbandoned
+			defer func() { <-f.fetchSlots; f.throttle.End(bytes) }()
 			for errors.Is(err, errAbandoned) && ctx.Err() == nil {
-				_, err, _ = s.fetches.Do(string(block.Key.Append(nil)), func() (any, error) { return nil, s.pullOne(ctx, store, block) })
+				_, err, _ = f.fetches.Do(string(block.Key.Append(nil)), func() (_ any, err error) {
+					bytes, err = f.pullOne(ctx, block)
+					return nil, err
+				})
 			}
 			if err != nil && ctx.Err() == nil {
 				mu.Lock()
@@ -84,28 +101,36 @@ func (s *Server) pull(ctx context.Context, store *pack.Store, wanted []pack.Bloc
 		})
 	}
 	pulls.Wait()
-	return lost
+	return lost, unreached
 }
 
 // pullOne fails only for want of a source. The answer to the fetch shows the rest.
-func (s *Server) pullOne(ctx context.Context, store *pack.Store, block pack.Block) error {
-	if found, _ := store.Look(block.Key); found.State == wire.CopyState_GOOD {
-		return nil
+func (f *fetching) pullOne(ctx context.Context, block pack.Block) (bytes int, _ error) {
+	local, _ := f.store.Look(block.Key)
+	if local.State == wire.CopyState_GOOD {
+		return 0, nil
 	}
-	found, err := s.peers.GetBlock(ctx, block.Key.Folder, block.Key.Hash)
+	found, err := f.peers.GetBlock(ctx, block.Key.Folder, block.Key.Hash)
 	if err != nil && ctx.Err() != nil {
-		return errAbandoned
+		return 0, errAbandoned
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	block.Data, block.Compressed = found.Smallest()
-	if err := s.collected.putRepaired(store, block, s.cfg.Clock()); err != nil {
-		if errors.Is(err, pack.ErrFull) {
-			s.repairWantsRoom.Store(true)
+	if bytes = len(block.Data); f.spare && local.State != wire.CopyState_BAD {
+		if !f.reserve.TakeSpare(diskOf(f.store), int64(bytes)) {
+			f.refused.Store(block.Key, nil)
+			return bytes, nil
 		}
-		s.complaints.Do(func() { s.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
+		defer f.reserve.Done(int64(bytes))
 	}
-	return nil
+	if err := f.collected.putRepaired(f.store, block, f.cfg.Clock()); err != nil {
+		if errors.Is(err, pack.ErrFull) {
+			f.repairWantsRoom.Store(true)
+		}
+		f.complaints.Do(func() { f.cfg.Logger.Warn("cannot store a repaired block", "error", err) })
+	}
+	return bytes, nil
 }
 
 // askDevices has every gateway ask its members for blocks, and store what they send.

@@ -43,7 +43,7 @@ func TestRepairGivesAStoppedFolderNoMoreOfTheReserve(t *testing.T) {
 		require.NoError(t, err)
 		return reply.States[0]
 	}
-	require.Equal(t, wire.CopyState_ABSENT, fetch(true))
+	require.Equal(t, wire.CopyState_NO_ROOM, fetch(true))
 	require.Equal(t, wire.CopyState_GOOD, fetch(false), "a block with one copy needs another")
 }
 

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/blocks/pack"
 	"vouch/internal/blocks/repair"
 	"vouch/internal/blocks/reserve"
+	"vouch/internal/blocks/throttle"
 	"vouch/internal/collect"
 	"vouch/internal/disk"
 	"vouch/internal/meta/metaclient"
@@ -48,6 +49,7 @@ type Server struct {
 	complaints rate.Sometimes
 	fetches    singleflight.Group
 	fetchSlots chan struct{}
+	throttle   *throttle.Throttle
 	// A repaired block has been refused for lack of room.
 	repairWantsRoom atomic.Bool
 	// The bytes of small and of large blocks that wait for the disk.
@@ -89,6 +91,7 @@ func open(cfg Config, meta metadata) (*Server, error) {
 		cfg.FS = dir
 	}
 	s := &Server{cfg: cfg, meta: meta, fetchSlots: make(chan struct{}, fetchesAtOnce), complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	s.throttle = throttle.New(cfg.RepairRate)
 	s.peers = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: meta.Map})
 	s.metrics = newMetrics(cfg.Registerer, s.figures)
 	return s, nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/clock"
 	"vouch/internal/identity"
 	"vouch/internal/node"
@@ -54,7 +55,16 @@ func (a *Admin) SetServerState(ctx context.Context, name string, state wire.Serv
 	}
 	server = server.CloneVT()
 	server.State = state
+	if state == wire.Server_DRAINING && leavesOneZone(placement.New(a.Meta.Map()), name) {
+		return fmt.Errorf("without %s and those being drained, every block would be in one zone: first add a server in another, or remove those that are drained", name)
+	}
 	return a.changeServers(ctx, &wire.Change{PutServers: []*wire.Server{server}})
+}
+
+// leavesOneZone reports a drain that could never end.
+func leavesOneZone(layout *placement.Layout, name string) bool {
+	staying := slices.DeleteFunc(slices.Clone(layout.Servers), func(s *wire.Server) bool { return s.Name == name || s.State != wire.Server_ACTIVE })
+	return placement.Has(layout.Servers, name) && layout.Huddled(staying)
 }
 
 // RemoveServer takes a server off the map, which makes everyone refuse it.
@@ -102,6 +112,9 @@ func (a *Admin) LeftToDrain(ctx context.Context, name string) (string, error) {
 			return "", err
 		}
 		count, what = int(status.Copies), "copies of blocks"
+		if status.CopiesWithoutRoom > 0 {
+			what += ", for which the others have too little room outside their reserves"
+		}
 	case identity.Meta:
 		if count, err = a.groupsHeld(ctx, name); err != nil {
 			return "", err

@@ -18,6 +18,8 @@ const (
 	fsckBatch, slowBatch = 64, 2
 	// fsckCalls is how many are in flight to each server, to keep its disk busy.
 	fsckCalls = 8
+	// turnWait is how long a fetch waits for the limit on repair's bandwidth before it asks again.
+	turnWait = 5 * time.Second
 	// thirdCopyTime is allowed for a copy that was still in flight.
 	thirdCopyTime = 250 * time.Millisecond
 )
@@ -28,14 +30,15 @@ type Health struct {
 	Missing         uint64 `json:"missing"`          // No good copy.
 	Corrupt         uint64 `json:"corrupt"`          // At least one bad copy.
 	UnderReplicated uint64 `json:"under_replicated"` // Fewer than three good copies.
+	OneZone         uint64 `json:"one_zone"`         // Several good copies, all in one zone of three or more.
 	// The copies on an unreachable server do not count.
 	Unreachable []string `json:"unreachable"`
 	// Lost names the first few missing blocks, as folder id and hash.
 	Lost []string `json:"lost,omitempty"`
 }
 
-// OK reports whether every block has three good copies and no bad one.
-func (h Health) OK() bool { return h.Missing+h.Corrupt+h.UnderReplicated == 0 }
+// OK reports whether every block has three good copies, which outlast a zone, and no bad one.
+func (h Health) OK() bool { return h.Missing+h.Corrupt+h.UnderReplicated+h.OneZone == 0 }
 
 func (h *Health) count(f *finding) {
 	if f.count(wire.CopyState_GOOD) == 0 {
@@ -49,12 +52,25 @@ func (h *Health) count(f *finding) {
 	if f.count(wire.CopyState_GOOD) < placement.Copies {
 		h.UnderReplicated++
 	}
+	if f.layout.Huddled(f.holders()) {
+		h.OneZone++
+	}
 }
 
 // finding is the state of one block's copies, by server.
 type finding struct {
 	key    wire.BlockKey
 	copies map[string]wire.CopyState
+	layout *placement.Layout
+}
+
+func (f *finding) holders() (servers []*wire.Server) {
+	for _, server := range f.layout.Servers {
+		if f.copies[server.Name] == wire.CopyState_GOOD {
+			servers = append(servers, server)
+		}
+	}
+	return servers
 }
 
 func (f *finding) count(state wire.CopyState) (n int) {
@@ -67,7 +83,7 @@ func (f *finding) count(state wire.CopyState) (n int) {
 }
 
 func (f *finding) healthy() bool {
-	return f.count(wire.CopyState_GOOD) >= placement.Copies && f.count(wire.CopyState_BAD) == 0
+	return f.count(wire.CopyState_GOOD) >= placement.Copies && f.count(wire.CopyState_BAD) == 0 && f.layout.Safe(f.holders())
 }
 
 // Fsck reads every copy of every retained block from the medium. With repair it
@@ -107,7 +123,7 @@ func (c Collector) Fsck(ctx context.Context, repair bool) (Health, error) {
 func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, repair bool) ([]*finding, error) {
 	sick := make([]*finding, len(keys))
 	for i, key := range keys {
-		sick[i] = &finding{key: key, copies: map[string]wire.CopyState{}}
+		sick[i] = &finding{key: key, copies: map[string]wire.CopyState{}, layout: r.layout}
 	}
 	r.ask(ctx, sick, r.Blocks.Probe, 0, func(*finding, string) bool { return true })
 	if sick = slices.DeleteFunc(sick, (*finding).healthy); len(sick) == 0 {
@@ -130,16 +146,29 @@ func (r *round) check(ctx context.Context, shard uint32, keys []wire.BlockKey, r
 	return slices.DeleteFunc(sick, (*finding).healthy), nil
 }
 
-// heal has each bad copy replaced, and then works down each block's servers until three have it.
+// heal has each bad copy replaced, and then works down each block's servers: until two zones have it, and again until three servers do.
 func (r *round) heal(ctx context.Context, sick []*finding, epoch uint64) {
-	r.ask(ctx, sick, r.Blocks.Fetch, epoch, func(f *finding, server string) bool { return f.copies[server] == wire.CopyState_BAD })
-	for rank := range r.layout.Servers {
-		r.ask(ctx, sick, r.Blocks.Fetch, epoch, func(f *finding, server string) bool {
-			order, good := r.layout.Writable(placement.PartitionOf(f.key.Hash)), f.count(wire.CopyState_GOOD)
-			return rank < len(order) && order[rank].Name == server && f.copies[server] == wire.CopyState_ABSENT &&
-				good < placement.Copies && (good > 0 || rank < placement.Copies)
-		})
+	fetch := func(spare bool) prober {
+		return func(ctx context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+			request.Spare, request.WaitNs = spare, int64(turnWait)
+			return r.Blocks.Fetch(ctx, on, request)
+		}
 	}
+	workDown := func(call prober, helps func(have []*wire.Server, next *wire.Server, rank int) bool) {
+		for rank := range r.layout.Servers {
+			r.ask(ctx, sick, call, epoch, func(f *finding, server string) bool {
+				order := r.layout.Writable(placement.PartitionOf(f.key.Hash))
+				return rank < len(order) && order[rank].Name == server && f.copies[server] == wire.CopyState_ABSENT && helps(f.holders(), order[rank], rank)
+			})
+		}
+	}
+	r.ask(ctx, sick, fetch(false), epoch, func(f *finding, server string) bool { return f.copies[server] == wire.CopyState_BAD })
+	workDown(fetch(false), func(have []*wire.Server, next *wire.Server, rank int) bool {
+		return len(have) == 0 && rank < placement.Copies || !r.layout.Safe(have) && r.layout.Safe(append(have, next))
+	})
+	workDown(fetch(true), func(have []*wire.Server, _ *wire.Server, _ int) bool {
+		return len(have) > 0 && len(have) < placement.Copies
+	})
 }
 
 // stillRetained drops the findings, which are in order, whose blocks have expired meanwhile. It lists
@@ -223,7 +252,8 @@ func (r *round) probe(ctx context.Context, call prober, server *wire.Server, key
 		})
 		switch {
 		case err == nil:
-			states, keys = append(states, reply.States...), keys[n:]
+			n = max(0, n-int(reply.Unreached))
+			states, keys = append(states, reply.States[:n]...), keys[n:]
 		case n > slowBatch && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
 			r.slow.Store(server.Name, nil)
 		default:

@@ -163,7 +163,8 @@ func open(dir string, s Settings, dialer rpc.Dialer, now clock.Clock, metrics pr
 	case identity.Block:
 		return blocks.Open(blocks.Config{
 			Name: self.Name, Dir: s.Data, Seeds: s.Meta, Dialer: dialer, Clock: now, Registerer: metrics,
-			ScrubRate: int64(s.Block.ScrubPerSecond.Bytes), Grace: s.Block.Grace.Duration, ReplaceAfter: s.Block.ReplaceAfter.Duration,
+			ScrubRate: int64(s.Block.ScrubPerSecond.Bytes), RepairRate: int64(s.Block.RepairPerSecond.Bytes),
+			Grace: s.Block.Grace.Duration, ReplaceAfter: s.Block.ReplaceAfter.Duration,
 		})
 	case identity.Gateway:
 		return gateway.Open(gateway.Config{

@@ -29,9 +29,10 @@ type Settings struct {
 
 // BlockSettings matter only on a block server.
 type BlockSettings struct {
-	ScrubPerSecond config.Size     `toml:"scrub_per_second,omitempty"`
-	Grace          config.Duration `toml:"grace,omitempty"`
-	ReplaceAfter   config.Duration `toml:"replace_after,omitempty"`
+	ScrubPerSecond  config.Size     `toml:"scrub_per_second,omitempty"`
+	RepairPerSecond config.Size     `toml:"repair_per_second,omitempty"`
+	Grace           config.Duration `toml:"grace,omitempty"`
+	ReplaceAfter    config.Duration `toml:"replace_after,omitempty"`
 }
 
 // GatewaySettings matter only on a gateway.

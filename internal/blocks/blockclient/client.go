@@ -88,18 +88,21 @@ func (c *Client) peer(server *wire.Server) *peer {
 	return p
 }
 
-// rank keeps the servers' order, except that those that are down come last.
+// rank keeps the servers' order, except that those that lag come later, and those out of reach last.
 func (c *Client) rank(servers []*wire.Server) []*peer {
 	peers := make([]*peer, 0, len(servers))
-	var last []*peer
+	var later, last []*peer
 	for _, server := range servers {
-		if p := c.peer(server); p.down() {
+		switch p := c.peer(server); {
+		case p.unreachable():
 			last = append(last, p)
-		} else {
+		case p.lagging():
+			later = append(later, p)
+		default:
 			peers = append(peers, p)
 		}
 	}
-	return append(peers, last...)
+	return append(append(peers, later...), last...)
 }
 
 func unavailable(cause error) error {

@@ -31,7 +31,7 @@ type inquiry struct {
 }
 
 // Confirm has two servers read each block again and stamp it with epoch. It
-// returns the hashes that have to be Put. Where it meets a single good copy, it
+// returns the hashes that have to be Put. Where it meets a single good copy, or several in one zone, it
 // makes the others itself.
 func (c *Client) Confirm(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
 	return c.probe(ctx, folder, hashes, inquiry{depth: wire.ProbeRequest_REREAD, stamp: epoch, epoch: epoch, likelyNew: true})
@@ -39,7 +39,7 @@ func (c *Client) Confirm(ctx context.Context, folder, epoch uint64, hashes []wir
 
 // Present is Confirm for blocks that are expected to exist. It believes the
 // servers' indexes instead of reading, and looks on every server that answers
-// before it calls a block missing. With an epoch of zero it changes nothing.
+// before it calls a block missing. With an epoch of zero it changes nothing, and ignores zones.
 func (c *Client) Present(ctx context.Context, folder, epoch uint64, hashes []wire.Hash) (missing []wire.Hash, err error) {
 	return c.probe(ctx, folder, hashes, inquiry{stamp: epoch, epoch: epoch})
 }
@@ -86,7 +86,7 @@ func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Ha
 	if how.depth != wire.ProbeRequest_INDEX {
 		each = smallBatchBytes / 16 // Reading takes time, so calls are kept short.
 	}
-	p := &poll{ballots: make([]ballot, len(hashes))}
+	p := &poll{ballots: make([]ballot, len(hashes)), zoned: layout.Zoned() && how.epoch != 0}
 	keys := make([]wire.BlockKey, len(hashes))
 	for i, hash := range hashes {
 		keys[i] = wire.BlockKey{Folder: folder, Hash: hash}
@@ -106,7 +106,7 @@ func (c *Client) probeRound(ctx context.Context, folder uint64, hashes []wire.Ha
 	var single []wire.Hash
 	for i, b := range p.ballots {
 		switch {
-		case b.confirmed():
+		case p.confirmed(&b):
 		case b.answers() < placement.Quorum:
 			return nil, unavailable(p.failure)
 		case b.good == 0 || how.epoch == 0:
@@ -131,8 +131,9 @@ func (how inquiry) settles(b *ballot, overdue bool) bool {
 		// Much of what is to be kept has yet to be sent, so it is sought only on its homes and their stand-ins.
 		return how.likelyNew && b.bad == 0 || how.keep && b.absent >= 2*placement.Copies
 	}
-	// Copying is quicker than waiting for the one server that is silent.
-	return overdue && how.epoch != 0 && b.waiting == 1 && len(b.unasked) == 0
+	// Copying is quicker than waiting for the one server, or the one zone, that is silent.
+	return overdue && how.epoch != 0 && (len(b.unasked) == 0 || len(b.waiting) > 1) &&
+		!slices.ContainsFunc(b.waiting, func(to *peer) bool { return to.at.zone != b.waiting[0].at.zone })
 }
 
 // spread puts each block again, from any good copy. It returns those that have none.

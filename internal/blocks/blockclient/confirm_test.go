@@ -29,7 +29,7 @@ type holders struct {
 	stamps []uint64
 }
 
-func startHolders(t *testing.T, block Block, states string) (*Client, *holders) {
+func startHolders(t *testing.T, block Block, states string, zones ...string) (*Client, *holders) {
 	trust, cluster := rpctest.NewTrust(t), &wire.ClusterMap{Version: 1}
 	for i := range states {
 		cluster.Servers = append(cluster.Servers, &wire.Server{Name: fmt.Sprint("block", i), Role: "block"})
@@ -67,7 +67,9 @@ func startHolders(t *testing.T, block Block, states string) (*Client, *holders) 
 		})
 		listener := rpctest.Listen(t)
 		rpctest.Serve(t, listener, trust.Dialer(identity.Block, server.Name).Credentials, mux)
-		server.Address = listener.Addr().String()
+		if server.Address = listener.Addr().String(); zones != nil {
+			server.Zone = zones[i]
+		}
 	}
 	client := New(Config{Dialer: trust.Dialer(identity.Gateway, "gateway1"), Map: func() *wire.ClusterMap { return cluster }})
 	t.Cleanup(client.Close)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/identity"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -20,9 +21,14 @@ const (
 )
 
 // endpoint is a server and where it should be. One machine may answer at two addresses, and must count as one copy.
-type endpoint struct{ name, address string }
+type endpoint struct {
+	name, address string
+	zone          placement.Zone
+}
 
-func endpointOf(server *wire.Server) endpoint { return endpoint{server.Name, server.Address} }
+func endpointOf(server *wire.Server) endpoint {
+	return endpoint{server.Name, server.Address, placement.ZoneOf(server)}
+}
 
 // peer is one block server, as this client sees it.
 type peer struct {
@@ -81,9 +87,11 @@ func (p *peer) slow() bool {
 	return at != nil && time.Since(*at) < slowFor
 }
 
-func (p *peer) down() bool {
+func (p *peer) down() bool { return p.unreachable() || p.lagging() }
+
+func (p *peer) unreachable() bool {
 	failed := p.failedAt.Load()
-	return failed != nil && time.Since(*failed) < failedFor || p.reach.lost() || p.lagging()
+	return failed != nil && time.Since(*failed) < failedFor || p.reach.lost()
 }
 
 // weight is roughly the memory that a request for data holds. Its minimum also

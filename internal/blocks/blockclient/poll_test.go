@@ -41,7 +41,7 @@ func TestAPollAsksAnotherServerForEachThatDisappoints(t *testing.T) {
 		require.Empty(t, more, "a yes brings in nobody")
 		require.Equal(t, undecided, stillOpen)
 	}
-	require.Equal(t, ballot{unasked: servers[6:], waiting: 1, good: 2, bad: 1, absent: 1, weight: 1}, p.ballots[0])
+	require.Equal(t, ballot{unasked: servers[6:], waiting: servers[5:6], first: servers[3], good: 2, bad: 1, absent: 1, weight: 1}, p.ballots[0])
 	require.Same(t, failure, p.failure)
 }
 
@@ -56,7 +56,7 @@ func TestAPollEndsWhenNoServerIsLeft(t *testing.T) {
 	}
 	_, open := p.next()
 	require.False(t, open)
-	require.False(t, p.ballots[0].confirmed())
+	require.False(t, p.confirmed(&p.ballots[0]))
 }
 
 func TestBallotsShareQuestionsUpToABatch(t *testing.T) {

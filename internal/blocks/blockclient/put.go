@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"vouch/internal/blocks/placement"
@@ -9,11 +10,14 @@ import (
 	"vouch/internal/wire"
 )
 
-// Put returns nil once each block is fsynced on two servers, stamped with at
+// Put returns nil once each block is fsynced on two servers, in two zones if there are three or more, and stamped with at
 // least epoch. The third copy may still be in flight, so the bytes must never change.
 func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block) error {
 	layout := c.Layout()
-	p := &poll{ballots: make([]ballot, len(blocks)), spares: (*peer).lagging}
+	p := &poll{ballots: make([]ballot, len(blocks)), zoned: layout.Zoned(), spares: (*peer).lagging}
+	if p.thrifty = p.zoned && c.storing.crawls(); p.thrifty {
+		p.spares = func(*peer) bool { return true }
+	}
 	var large []wire.BlockKey
 	var sent int
 	for i, block := range blocks {
@@ -22,8 +26,9 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 		}
 		sent += block.leastBytes()
 		key := wire.BlockKey{Folder: folder, Hash: block.Hash}
-		servers := layout.WritableWhile(placement.PartitionOf(block.Hash), func(server *wire.Server) bool { return !c.peer(server).down() })
-		p.ballots[i] = ballot{unasked: c.rank(servers), weight: weight(block.Data)}
+		partition := placement.PartitionOf(block.Hash)
+		servers := layout.WritableWhile(partition, func(server *wire.Server) bool { return !c.peer(server).down() })
+		p.ballots[i] = ballot{unasked: c.rank(servers), lastResorts: c.rank(layout.LastResorts(partition)), weight: weight(block.Data)}
 		if isLarge(block.Data) {
 			// Weighing a whole batch, it is given a question of its own.
 			p.ballots[i].weight = max(p.ballots[i].weight, smallBatchBytes)
@@ -47,11 +52,15 @@ func (c *Client) Put(ctx context.Context, folder, epoch uint64, blocks ...Block)
 	}
 	c.putSeconds.Observe(time.Since(moving.began).Seconds())
 	for i := range p.ballots {
-		if b := &p.ballots[i]; p.hopeless(b) {
+		switch b := &p.ballots[i]; {
+		case p.hopeless(b):
 			return rpc.Errorf(rpc.Corrupt, "block %s does not match its hash", blocks[i].Hash)
-		} else if !b.confirmed() && b.noRoom {
+		case p.confirmed(b):
+		case b.noRoom:
 			return ErrInReserve
-		} else if !b.confirmed() {
+		case b.good >= placement.Quorum:
+			return fmt.Errorf("a save needs two zones, and only one took it: %w", unavailable(p.failure))
+		default:
 			return unavailable(p.failure)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/blocks/placement"
 	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -27,9 +28,11 @@ type reach struct {
 	doubted atomic.Pointer[time.Time] // Nil once it has answered.
 }
 
-func (r *reach) lost() bool {
+func (r *reach) lost() bool { return r.silentFor(lostAfter) }
+
+func (r *reach) silentFor(limit time.Duration) bool {
 	since := r.doubted.Load()
-	return since != nil && time.Since(*since) > lostAfter
+	return since != nil && time.Since(*since) > limit
 }
 
 // doubt asks after a server until it answers, or leaves the cluster.
@@ -68,27 +71,33 @@ func (c *Client) Unreached() (doubted, lost []string) {
 	return doubted, lost
 }
 
-// CheckEnough asks every server, and says so unless the two that a save needs answer and can write.
+// CheckEnough asks every server, and says so unless those that a save needs answer and can write.
 func (c *Client) CheckEnough() error {
-	const needed = 2
 	ctx, cancel := context.WithTimeout(c.life, reachTimeout/2)
-	servers := c.Layout().Servers
-	answers := make(chan bool, len(servers))
+	layout := c.Layout()
+	servers := layout.Servers
+	answers := make(chan *wire.Server, len(servers)) // Nil for one that cannot write.
 	var asking sync.WaitGroup
 	for _, server := range servers {
 		asking.Go(func() {
 			reply, err := wire.ProbeBlocks.Do(ctx, c.peer(server).reach.link, &wire.ProbeRequest{})
-			answers <- err == nil && reply.Problem == ""
+			if err != nil || reply.Problem != "" {
+				server = nil
+			}
+			answers <- server
 		})
 	}
 	go func() { asking.Wait(); cancel() }()
-	answered := 0
+	var able []*wire.Server
 	for range servers {
-		if <-answers {
-			if answered++; answered == needed {
+		if server := <-answers; server != nil {
+			if able = append(able, server); layout.Safe(able) {
 				return nil
 			}
 		}
 	}
-	return fmt.Errorf("%d of the %d block servers answer and can write, and a save needs %d", answered, len(servers), needed)
+	if layout.Huddled(able) {
+		return fmt.Errorf("only the block servers of zone %q answer and can write, and a save needs %d zones", able[0].Zone, placement.Quorum)
+	}
+	return fmt.Errorf("%d of the %d block servers answer and can write, and a save needs %d", len(able), len(servers), placement.Quorum)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"vouch/internal/blocks/placement"
 	"vouch/internal/wire"
 )
 
@@ -17,20 +16,25 @@ var ErrInReserve = (&wire.Deferral{
 
 // Stopped reports whether the reserve leaves a folder too few servers. One that does not answer before ctx ends takes nothing.
 func (c *Client) Stopped(ctx context.Context, folder uint64) bool {
-	servers := c.Layout().Servers
-	replies := make(chan *wire.BlockStatusReply, len(servers))
-	for _, server := range servers {
+	type answer struct {
+		from *wire.Server
+		*wire.BlockStatusReply
+	}
+	layout := c.Layout()
+	answers := make(chan answer, len(layout.Servers))
+	for _, server := range layout.Servers {
 		go func() {
 			reply, _ := c.Status(ctx, server, &wire.BlockStatusRequest{})
-			replies <- reply
+			answers <- answer{server, reply}
 		}()
 	}
-	takers, refused := 0, false
-	for range servers {
-		if reply := <-replies; slices.Contains(reply.GetStoppedFolders(), folder) {
+	var takers []*wire.Server
+	refused := false
+	for range layout.Servers {
+		if a := <-answers; slices.Contains(a.GetStoppedFolders(), folder) {
 			refused = true
-		} else if reply != nil && !reply.Full {
-			if takers++; takers == placement.Quorum {
+		} else if a.BlockStatusReply != nil && !a.Full {
+			if takers = append(takers, a.from); layout.Safe(takers) {
 				return false
 			}
 		}

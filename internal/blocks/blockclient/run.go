@@ -2,6 +2,7 @@ package blockclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,7 +65,10 @@ func (c *Client) run(ctx context.Context, p *poll, ask asker) error {
 
 func (c *Client) review(r *running, asked []*question) {
 	r.mu.Lock()
-	if !r.poll.overdue && isOverdue(time.Since(r.began), r.lastAnswer) {
+	waited := time.Since(r.began)
+	patient := r.poll.thrifty &&
+		!slices.ContainsFunc(asked, func(q *question) bool { return !q.answered.Load() && q.to.reach.silentFor(longestWait) })
+	if !r.poll.overdue && !patient && isOverdue(waited, r.lastAnswer) {
 		r.poll.overdue = true
 		c.hedges.Inc()
 	}

@@ -27,6 +27,13 @@ func (p *postponed) add(wanted int) {
 	}
 }
 
+// settle counts a batch as paid. Only the end of a walk shows that none is left.
+func (p *postponed) settle(blocks int) {
+	if p.wanted > 0 {
+		p.wanted -= min(p.wanted-1, uint64(blocks))
+	}
+}
+
 func (p *postponed) endWalk() {
 	if p.walks, p.wantedWalks = max(0, p.walks-1), max(0, p.wantedWalks-1); p.wantedWalks == 0 {
 		p.wanted = 0
@@ -49,13 +56,16 @@ func (r *Repairer) owe(name string, blocks []*block) error {
 		if b.awaits[name] {
 			waiting++
 		}
+		if name == anyone && !p.owing {
+			p.short.add(b.short) // Until a walk has counted them.
+		}
 	}
 	if !p.owing {
 		p.due = r.cfg.Clock().Add(firstRetry)
 	}
 	switch p.owing, p.remains = true, true; {
 	case waiting == 0:
-	case r.unswept.any() || p.awaitsWalk || p.awaitsFeed > r.fed:
+	case p.throttled || r.unswept.any() || p.awaitsWalk || p.awaitsFeed > r.fed:
 		p.postponed.add(waiting)
 	default:
 		p.postponed.add(0)
@@ -78,7 +88,7 @@ func (r *Repairer) forgive(name string, p *peer, keys []wire.BlockKey) error {
 func (r *Repairer) payOrLeave(ctx context.Context, name string) (more bool, err error) {
 	r.mu.Lock()
 	p := r.peer(name)
-	slow, paying := p.slow, p.paying
+	slow, paying := p.slow || p.throttled, p.paying
 	p.paying = paying || slow
 	r.mu.Unlock()
 	if !slow && !paying {
@@ -103,15 +113,19 @@ func (r *Repairer) paySlow(ctx context.Context, name string, p *peer) {
 }
 
 // pay settles the next batch of what a server is owed. One that has left the
-// map is not waited for: its blocks have other homes now.
+// map is not waited for: its blocks have other homes now. Every list is walked once after a start or a change of the map,
+// since copies in one zone may have been enough until then.
 func (r *Repairer) pay(ctx context.Context, name string, patient bool) (more bool, err error) {
 	r.mu.Lock()
 	p := r.peer(name)
 	wait := p.due.Sub(r.cfg.Clock())
-	available := name == r.cfg.Name || !placement.Has(r.swept.Servers, name) || p.up && !p.full
-	ready, after := p.owing && available && (wait <= 0 || wait > lastRetry) || p.postponed.walks > 0, p.after
+	available := name == r.cfg.Name || !placement.Has(r.swept.Servers, name) || p.up && !p.full || !p.walked && r.swept.Zoned()
+	ready, after := p.owing && available && (wait <= 0 || wait > max(lastRetry, p.retry)) || p.postponed.walks > 0, p.after
 	if ready {
 		begins := after == wire.BlockKey{}
+		if begins {
+			p.began = r.cfg.Clock()
+		}
 		p.remains, p.wholeWalk, p.again = p.remains && !begins, p.wholeWalk || begins, map[wire.BlockKey]bool{}
 	}
 	r.mu.Unlock()
@@ -149,14 +163,21 @@ func (r *Repairer) pay(ctx context.Context, name string, patient bool) (more boo
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if patient && !more && time.Since(began) < r.cfg.Patience {
-		p.slow = false
+		p.slow, p.throttled = false, false
+	}
+	p.postponed.settle(len(keys))
+	for _, b := range owed[name] {
+		p.shortSoFar.add(b.short)
 	}
 	// Each holder of a bad copy counts it.
 	if p.after, p.losing = after, p.losing+float64(needed)/placement.Copies; !more {
-		p.lost, p.losing = p.losing, 0
+		p.lost, p.losing, p.walked = p.losing, 0, true
+		p.short, p.shortSoFar = p.shortSoFar, shortfall{}
 		p.owing, p.awaitsWalk = p.remains, p.awaitsWalk && !p.wholeWalk
 		if p.retry = min(max(2*p.retry, firstRetry), lastRetry); !p.owing {
 			p.retry = 0
+		} else if p.retry == lastRetry && name != r.cfg.Name {
+			p.retry = min(max(p.retry, restPerWalk*r.cfg.Clock().Sub(p.began)), longestRest)
 		}
 		p.due = r.cfg.Clock().Add(p.retry)
 		p.postponed.endWalk()

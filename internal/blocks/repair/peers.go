@@ -15,6 +15,8 @@ import (
 const (
 	firstRetry = 250 * time.Millisecond
 	lastRetry  = 30 * time.Second
+	// A list that stays unpaid rests restPerWalk times as long as its walk took, up to longestRest.
+	restPerWalk, longestRest = 10, 10 * time.Minute
 	// silenceToIgnore is how long a starting server waits for a peer that is down.
 	silenceToIgnore = 2 * time.Second
 )
@@ -31,20 +33,25 @@ type peer struct {
 
 	troubledAt time.Time // Since when its disk has taken no writes, or zero.
 
-	slow bool // A call has outlasted Config.Patience, and no batch has been prompt since.
+	slow      bool // A call has outlasted Config.Patience, and no batch has been prompt since.
+	throttled bool // Likewise, for a fetch of spare copies that met its limit on bandwidth.
 
 	// The walk through what it is owed.
 	owing     bool // The list may have entries.
 	due       time.Time
 	retry     time.Duration
 	after     wire.BlockKey
+	began     time.Time
 	remains   bool                   // This walk has left entries behind, or more came in.
 	again     map[wire.BlockKey]bool // Owed anew, during the batch in hand.
 	paying    bool                   // Its goroutine runs.
 	postponed postponed
+	walked    bool // To its end, since this server started and under this map.
 
 	// The blocks without a good copy that this walk and the last one met.
 	losing, lost float64
+	// What the blocks that wait for anyone lack: those listed since this walk began, and since the last did.
+	shortSoFar, short shortfall
 
 	// What stands between its current boot and being caught up from here.
 	awaitsSweep, awaitsWalk bool
@@ -157,6 +164,7 @@ func (r *Repairer) Observe(ctx context.Context, server *wire.Server) {
 	if !p.up || p.full && !reply.Full {
 		p.owing, p.remains, p.awaitsWalk, p.due, p.retry = true, true, true, time.Time{}, 0
 		p.wholeWalk = false
+		r.peer(anyone).due, r.peer(anyone).retry = time.Time{}, 0
 	}
 	p.failed = false
 	p.up, p.full, p.heard, p.replaced = true, reply.Full, r.cfg.Clock(), false
@@ -201,6 +209,9 @@ func (r *Repairer) Status(request *wire.BlockStatusRequest) (*wire.BlockStatusRe
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if request.Peer == "" {
+		r.reportShortfall(reply)
+	}
 	if p := r.peers[request.Peer]; p != nil && p.seen.GetBoot() == request.PeerBoot {
 		reply.PeerServed = p.up && !p.full && !p.awaitsSweep && !p.awaitsWalk && p.postponed.wanted == 0 && p.awaitsFeed <= r.fed
 	} else if p != nil && request.Peer != r.cfg.Name {

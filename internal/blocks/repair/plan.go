@@ -18,23 +18,36 @@ func holders(order []*wire.Server, good map[string]bool) []*wire.Server {
 // plan says what one block needs. order is its writable servers, homes first;
 // good is the servers known to have a good copy.
 //
-// Every home should have a copy, and the servers after them stand in until
-// there are three. A server that cannot take its copy now is owed it.
-func plan(order []*wire.Server, good map[string]bool, canTake takers) (fetch, owe []*wire.Server) {
-	short := placement.Copies - len(holders(order, good))
+// Every home should have a copy, and the servers after them stand in until there are
+// three that do not all share a zone. A server that cannot take its copy now is owed it.
+func plan(layout *placement.Layout, order []*wire.Server, good map[string]bool, canTake takers) (fetch, owe []*wire.Server) {
+	have := holders(order, good)
 	for i, server := range order {
+		enough := i >= placement.Copies && len(have) >= placement.Copies
 		switch {
-		case i >= placement.Copies && short <= 0:
+		case enough && layout.Safe(have):
 			return fetch, owe
-		case good[server.Name]:
+		case good[server.Name], enough && !layout.Safe(append(have, server)):
 		case canTake(server):
-			fetch = append(fetch, server)
-			short--
+			fetch, have = append(fetch, server), append(have, server)
 		default:
 			owe = append(owe, server)
 		}
 	}
 	return fetch, owe
+}
+
+// second picks, from those about to fetch a block, the one that gives it a second zone or at least a second copy.
+// It returns nil if all their copies are spare.
+func second(layout *placement.Layout, have, fetch []*wire.Server) *wire.Server {
+	if layout.Safe(have) || len(fetch) == 0 {
+		return nil
+	} else if i := slices.IndexFunc(fetch, func(s *wire.Server) bool { return layout.Safe(append(have, s)) }); i >= 0 {
+		return fetch[i]
+	} else if len(have) < placement.Quorum {
+		return fetch[0]
+	}
+	return nil
 }
 
 // likelyHolders is the servers that plan can reach: the homes, and a
@@ -53,14 +66,18 @@ func likelyHolders(layout *placement.Layout, p placement.Partition, canTake take
 }
 
 // heirs returns the three servers whose copies let self drop its own, or nil. Those are the homes.
-// A draining server may rely on stand-ins too, since none of them relies on it.
+// A draining server may rely on stand-ins too, since none of them relies on it, but not on one zone.
 func heirs(layout *placement.Layout, p placement.Partition, self string, good map[string]bool) []*wire.Server {
 	among := layout.Writable(p)
 	if placement.Has(among, self) {
 		among = layout.Homes(p)
 	}
 	if found := holders(among, good); len(found) >= placement.Copies && !placement.Has(among, self) {
-		return found[:placement.Copies]
+		for _, third := range found[2:] {
+			if three := []*wire.Server{found[0], found[1], third}; layout.Safe(three) {
+				return three
+			}
+		}
 	}
 	return nil
 }

@@ -91,6 +91,7 @@ func New(cfg Config) (*Repairer, error) {
 	r := &Repairer{cfg: cfg, boot: cfg.Store.Mark().Boot, peers: map[string]*peer{}, swept: placement.New(&cluster)}
 	copy(r.unswept.waiting[:], state.Unswept)
 	r.peer(cfg.Name)
+	r.peer(anyone)
 	for _, saved := range state.Peers {
 		p := r.peer(saved.Name)
 		p.seen, p.awaitsSweep, p.awaitsWalk = saved.Seen, r.unswept.any(), true

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func TestPlan(t *testing.T) {
 		for _, server := range servers(c.good) {
 			good[server.Name] = true
 		}
-		fetch, owe := plan(servers("abcde"), good, func(s *wire.Server) bool { return !strings.Contains(c.down, s.Name) })
+		fetch, owe := plan(placement.New(nil), servers("abcde"), good, func(s *wire.Server) bool { return !strings.Contains(c.down, s.Name) })
 		require.Equal(t, servers(c.fetch), fetch, "%+v", c)
 		require.Equal(t, servers(c.owe), owe, "%+v", c)
 	}
@@ -59,6 +60,8 @@ type others struct {
 	holds   map[string]map[wire.BlockKey]bool
 	probed  int
 	fetched []wire.BlockKey
+
+	inReserve string // These take no spare copies.
 }
 
 func (o *others) wipe(name string) {
@@ -83,6 +86,13 @@ func (o *others) Probe(_ context.Context, on *wire.Server, request *wire.ProbeRe
 }
 
 func (o *others) Fetch(ctx context.Context, on *wire.Server, request *wire.ProbeRequest) (*wire.ProbeReply, error) {
+	if request.Spare && strings.Contains(o.inReserve, on.Name) {
+		reply, err := o.Probe(ctx, on, request)
+		for i, state := range reply.States {
+			reply.States[i] = cmp.Or(state, wire.CopyState_NO_ROOM)
+		}
+		return reply, err
+	}
 	for _, key := range wire.SplitKeys(request.Keys) {
 		o.holds[on.Name][key], o.fetched = true, append(o.fetched, key)
 	}

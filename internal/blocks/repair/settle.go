@@ -18,6 +18,8 @@ const (
 	callBytes = 64 << 20
 	// patientBytes of that earn it Config.Patience again.
 	patientBytes = 16 << 20
+	// patientWait is how long a patient fetch waits for its turn before it asks again.
+	patientWait = 5 * time.Second
 )
 
 // block is a local copy, and what is known of the others.
@@ -27,6 +29,8 @@ type block struct {
 	good   map[string]bool
 	tried  []*wire.Server  // Those asked to fetch it.
 	awaits map[string]bool // The slow servers that were not waited for.
+	noRoom bool            // A server has kept its reserve from it.
+	short  shortfall
 }
 
 // counted takes each slow server to have its copy, since it needs no stand-in while it is only slow.
@@ -79,8 +83,8 @@ func (r *Repairer) settle(ctx context.Context, keys []wire.BlockKey, patient boo
 	if i := slices.IndexFunc(blocks, func(b *block) bool { return len(b.good) >= placement.Quorum }); i >= 0 {
 		exposed = i
 	}
-	this.spread(ctx, blocks[:exposed], false)
-	this.spread(ctx, blocks[exposed:], !r.drains(this.layout))
+	this.spread(ctx, blocks[:exposed])
+	this.spread(ctx, blocks[exposed:])
 	return this.owed, cmp.Or(this.handOver(ctx, blocks), ctx.Err())
 }
 
@@ -135,10 +139,10 @@ func (r round) survey(ctx context.Context, blocks []*block) {
 }
 
 // spread has copies made. A server that fails to take one, whatever it says of
-// its health, is owed it, and the next server stands in.
-func (r round) spread(ctx context.Context, blocks []*block, spare bool) {
+// its health, is owed it, and the next server stands in. Only a second copy may take from a reserve.
+func (r round) spread(ctx context.Context, blocks []*block) {
 	for len(blocks) > 0 && ctx.Err() == nil {
-		fetches, canTake := errands{}, r.takers()
+		needed, spare, canTake := errands{}, errands{}, r.takers()
 		var again []*block
 		for _, b := range blocks {
 			// With no copy to make more from, asking further servers is no use.
@@ -149,27 +153,53 @@ func (r round) spread(ctx context.Context, blocks []*block, spare bool) {
 			}
 			counted := b.counted()
 			order := r.layout.WritableWhile(b.partition(), func(s *wire.Server) bool { return counted[s.Name] || untried(s) })
-			fetch, owe := plan(order, counted, untried)
-			switch {
-			case len(fetch) > 0:
-				fetches.add(b, fetch...)
-				b.tried, again = append(b.tried, fetch...), append(again, b)
+			fetch, owe := plan(r.layout, order, counted, untried)
+			switch urgent := second(r.layout, holders(order, counted), fetch); {
+			case len(fetch) == 0:
+				r.leave(b, owe)
+				continue
 			case len(b.good) == 0:
-				r.owed[r.cfg.Name] = append(r.owed[r.cfg.Name], b)
+				needed.add(b, fetch...)
+			case urgent != nil:
+				fetch = []*wire.Server{urgent}
+				needed.add(b, urgent)
 			default:
-				r.owed.add(b, owe...)
+				spare.add(b, fetch...)
 			}
+			b.tried, again = append(b.tried, fetch...), append(again, b)
 		}
-		r.ask(ctx, fetches, r.cfg.Peers.Fetch, &wire.ProbeRequest{Spare: spare}, true)
-		for name, asked := range fetches {
-			for _, b := range asked {
-				if b.good[name] {
-					r.cfg.Copied.Inc()
-				}
-			}
-		}
+		r.fetch(ctx, needed, false)
+		r.fetch(ctx, spare, true)
 		blocks = again
 	}
+}
+
+func (r round) fetch(ctx context.Context, fetches errands, spare bool) {
+	wait := patientWait
+	if !r.patient {
+		wait = r.cfg.Patience / 4
+	}
+	r.ask(ctx, fetches, r.cfg.Peers.Fetch, &wire.ProbeRequest{Spare: spare, WaitNs: int64(wait)}, true)
+	for name, asked := range fetches {
+		for _, b := range asked {
+			if b.good[name] {
+				r.cfg.Copied.Inc()
+			}
+		}
+	}
+}
+
+// leave lists a block that no more servers will take now. One that any server would help is not put on every list.
+func (r round) leave(b *block, owe []*wire.Server) {
+	if len(b.good) == 0 {
+		r.owed[r.cfg.Name] = append(r.owed[r.cfg.Name], b)
+		return
+	}
+	if b.short = r.shortfall(b, owe); b.short != (shortfall{}) {
+		r.owed[anyone] = append(r.owed[anyone], b)
+		owe = slices.DeleteFunc(owe, func(s *wire.Server) bool { return !placement.Has(r.layout.Homes(b.partition()), s.Name) })
+	}
+	r.owed.add(b, owe...)
 }
 
 // handOver drops the copies that belong elsewhere, once each heir has just
@@ -244,8 +274,9 @@ func (r round) ask(ctx context.Context, questions errands, call probeCall, form 
 				if state == wire.CopyState_GOOD {
 					left[i].good[name] = true
 				}
+				left[i].noRoom = left[i].noRoom || state == wire.CopyState_NO_ROOM
 			}
-			left = left[count:]
+			left = left[max(0, count-int(reply.Unreached)):]
 		}
 	}
 	return agreed
@@ -254,13 +285,14 @@ func (r round) ask(ctx context.Context, questions errands, call probeCall, form 
 var errSlow = errors.New("the server is slow")
 
 // callPromptly gives up on a slow server, unless the round is patient. What a call had fetched by then is kept.
+// One that is at its limit is slow only for spare copies: nothing is more urgent than waiting for the others.
 func (r round) callPromptly(ctx context.Context, call probeCall, server *wire.Server, request *wire.ProbeRequest, bytes int) (*wire.ProbeReply, error) {
 	if r.patient {
 		return call(ctx, server, request)
 	}
 	r.mu.Lock()
 	p := r.peer(server.Name)
-	slow := p.slow
+	slow := p.slow || p.throttled && request.Spare
 	r.mu.Unlock()
 	if slow {
 		return nil, errSlow
@@ -268,11 +300,12 @@ func (r round) callPromptly(ctx context.Context, call probeCall, server *wire.Se
 	ctx, cancel := context.WithTimeoutCause(ctx, r.cfg.Patience*time.Duration(1+bytes/patientBytes), errSlow)
 	defer cancel()
 	reply, err := call(ctx, server, request)
-	if err == nil || !errors.Is(context.Cause(ctx), errSlow) {
-		return reply, err
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if err == nil || !errors.Is(context.Cause(ctx), errSlow) {
+		p.throttled = p.throttled || request.Spare && reply.GetUnreached() > 0
+		return reply, err
+	}
 	p.slow = true
 	return nil, errSlow
 }

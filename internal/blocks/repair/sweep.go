@@ -127,6 +127,6 @@ func (r *Repairer) followMap(layout *placement.Layout) {
 		r.unswept.raise(p, max(least, urgencyOfChange(before, layout, p, canTake)))
 	}
 	for _, p := range r.peers {
-		p.replaced = false // Its stand-ins may have changed too.
+		p.replaced, p.walked = false, false // Its stand-ins, and the zones, may have changed too.
 	}
 }

@@ -54,7 +54,27 @@ func (l *Ledger) Take(d Disk, folder uint64, bytes int64) bool {
 	return true
 }
 
-// Done ends writes that Take allowed.
+// Spares reports whether so many more bytes would leave the reserve whole.
+func (l *Ledger) Spares(d Disk, bytes int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.spares(d, bytes)
+}
+
+func (l *Ledger) spares(d Disk, bytes int64) bool { return d.Room-l.writing-bytes >= d.reserve() }
+
+// TakeSpare is Take for a copy that its block can do without, which gets none of the reserve.
+func (l *Ledger) TakeSpare(d Disk, bytes int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fits := l.spares(d, bytes)
+	if fits {
+		l.writing += bytes
+	}
+	return fits
+}
+
+// Done ends writes that Take or TakeSpare allowed.
 func (l *Ledger) Done(bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -22,7 +22,7 @@ func gcCommand() *cobra.Command {
 		Long:  "Remove blocks that no retained revision names, and give their space back. Servers also do this by themselves, bit by bit.",
 		Args:  cobra.NoArgs,
 	}
-	grace := cmd.Flags().Duration("grace", collect.DefaultGrace, "spare blocks this new; 0 is safe, but uploads in progress may have to resend")
+	grace := cliutil.DurationFlag(cmd, "grace", collect.DefaultGrace, "spare blocks this new; 0 is safe, but uploads in progress may have to resend")
 	asJSON := cliutil.JSONFlag(cmd)
 	return long(cmd, func(ctx context.Context, admin *cluster.Admin, _ []string) error {
 		defer showElapsed(cmd, "Collecting")()
@@ -63,7 +63,9 @@ func fsckCommand() *cobra.Command {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%d blocks: %d missing, %d with a corrupt copy, %d with fewer than three good copies.\n",
 				health.Blocks, health.Missing, health.Corrupt, health.UnderReplicated)
 		}
-		if err == nil && !health.OK() {
+		if err == nil && health.OneZone > 0 {
+			err = fmt.Errorf("%d blocks have all their good copies in one zone", health.OneZone)
+		} else if err == nil && !health.OK() {
 			err = errors.New("some blocks lack three good copies")
 		}
 		return err

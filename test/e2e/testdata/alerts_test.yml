@@ -11,6 +11,7 @@ tests:
       - { series: 'vouch_problems{kind="rollbacks"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="lost_blocks"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="missing_copies"}', values: 0x120 1x240 }
+      - { series: 'vouch_problems{kind="one_zone_blocks"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="reserve_servers"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="stopped_folders"}', values: 0x120 1x240 }
       - { series: 'vouch_problems{kind="near_quota_folders"}', values: 0x120 1x240 }
@@ -40,6 +41,7 @@ tests:
           - { labels: '{alertname="VouchServerNotServing"}', value: 2 }
           - { labels: '{alertname="VouchCopiesMissing"}', value: 1 }
           - { labels: '{alertname="VouchBlocksLost"}', value: 1 }
+          - { labels: '{alertname="VouchZoneShared"}', value: 1 }
           - { labels: '{alertname="VouchReserveInUse"}', value: 1 }
           - { labels: '{alertname="VouchFolderStopped"}', value: 1 }
           - { labels: '{alertname="VouchFolderNearQuota"}', value: 1 }

@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/blocks/placement"
+	"vouch/internal/identity"
+	"vouch/internal/wire"
+)
+
+func planIn(metas, blocks string) (p Plan) {
+	for role, zones := range map[identity.Role]string{identity.Meta: metas, identity.Block: blocks} {
+		for i, zone := range zones {
+			p.Servers = append(p.Servers, ServerPlan{Name: fmt.Sprint(role, i+1), Role: role, Address: fmt.Sprint("127.0.0.1:", len(p.Servers)+1), Zone: string(zone)})
+		}
+	}
+	return p
+}
+
+func TestAPlanWarnsOfSharedZones(t *testing.T) {
+	require.Empty(t, planIn("abc", "aabbcc").Warnings())
+	require.Empty(t, planIn("aabc", "abc").Warnings(), "no group is on both")
+	require.Contains(t, planIn("aab", "abc").Warnings()[0], `meta1, meta2 share zone "a"`)
+}
+
+func TestADrainIntoOneZoneIsRefused(t *testing.T) {
+	m, err := planIn("abc", "aaabc").clusterMap()
+	require.NoError(t, err)
+	require.False(t, leavesOneZone(placement.New(m), "block4"))
+	m.Server("block5").State = wire.Server_DRAINING
+	require.True(t, leavesOneZone(placement.New(m), "block4"))
+	require.False(t, leavesOneZone(placement.New(m), "meta1"))
+}

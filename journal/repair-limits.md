@@ -1,0 +1,38 @@
+# What repair may take: room and bandwidth
+
+## The problem
+
+A minute after one zone of three or one server of four went away, repair had filled every disk that was left, and no folder could save 4 KiB. Every block still had two copies.
+Repair skipped only folders that their own saves had stopped. It had no limit on bandwidth either.
+
+## Room
+
+A copy is *spare* if its block is safe without it, and a spare copy gets none of the reserve. A block with one copy used to get both others as urgent: now only the one that makes it safe is.
+Draining and `fsck --repair` could fill disks in the same way, and follow the same rule.
+
+| 110 s after the outage | Before | Now |
+|---|---|---|
+| Six servers at 70%, one zone lost | Full, and saves stopped | 81%, the edge of these small disks' reserve. Slowest of 219 saves: 0.03 s |
+| Four servers at 78%, one lost | The same | The same |
+
+A block that no server will take was put on the list of every server, which is a row for each pair. It now goes on its homes' lists and on one list for anyone. The walk of that list gives
+`cluster status` its counts. A list that stays unpaid rests ten times as long as its walk took, from 30 s to ten minutes.
+
+| Rejected | Why |
+|---|---|
+| Servers announce that they are in their reserve, and are skipped as full ones are | The copies that they took until then would no longer be found, and be counted as missing |
+| A longer `replace_after` | It only delays the same end |
+| Stopping well short of the reserve | It leaves blocks at two copies beside free room. The price of the choice is that new saves are rationed at once |
+
+## Bandwidth
+
+The fetching server pays for a whole block before each fetch, and gets the change back. Charging afterwards would let 16 blocks through at once, which is a minute's worth at 1 MiB/s.
+Second copies may run a second further ahead, which starves the rest while there are any. 64 MiB/s is a judgment, not a measurement: about half of a gigabit link.
+
+A plain limiter in the fetch would have done harm, as reading its callers showed:
+
+- With many holders asking one empty server, calls would outlast their 30 s. It would count as down, and stand-ins would be filled for nothing. So a fetch says how long it will wait, and the answer says how many keys were not begun.
+- A limited server would count as slow. A slow server is assumed to have its copies, and its list is paid in order of hash, so a block with one copy would wait behind terabytes of third ones.
+  So it is slow only for spare copies.
+
+A server of the last release names no wait, and is served as before.
