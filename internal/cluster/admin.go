@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
@@ -52,6 +53,8 @@ type Admin struct {
 	Meta   *metaclient.Client
 	Blocks *blockclient.Client
 	Survey *survey.Surveyor
+	// Warn hears of trouble that fails no command. It logs, unless it is replaced before use.
+	Warn func(string)
 }
 
 // OpenAdmin reads an administrator's directory. It dials when first needed.
@@ -80,7 +83,7 @@ func OpenAdmin(dir string) (*Admin, error) {
 }
 
 func newAdmin(dir string, credentials *identity.Credentials, seeds []string) *Admin {
-	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir}
+	a := &Admin{Dialer: rpc.Dialer{Credentials: credentials}, Dir: dir, Warn: func(line string) { slog.Warn(line) }}
 	a.Meta = metaclient.New(metaclient.Config{Seeds: seeds, Dialer: a.Dialer})
 	a.Blocks = blockclient.New(blockclient.Config{Dialer: a.Dialer, Map: a.Meta.Map})
 	a.Survey = survey.New(a.Meta, a.Dialer)
@@ -97,6 +100,9 @@ func (a *Admin) Close() {
 // Change applies one edit, whole or not at all.
 func (a *Admin) Change(ctx context.Context, change *wire.Change) error {
 	_, err := a.Meta.Change(ctx, change)
+	if err == nil && len(change.PutServers)+len(change.RemoveServers) == 0 { // No server outlasts a restore.
+		a.keepDecisions(ctx)
+	}
 	return err
 }
 

@@ -96,12 +96,13 @@ func (a *Admin) decide(ctx context.Context, stop *wire.Brake, verb wire.BrakeReq
 
 // Undo rewinds what a stopped device has done in the folder since its harm began.
 func (a *Admin) Undo(ctx context.Context, stop *wire.Brake) (report rewind.Report, left rewind.Plan, _ error) {
-	plan, err := a.PlanRewind(ctx, &wire.RewindRequest{Folder: stop.Folder, ToTimeNs: stop.BeganNs - 1, Device: stop.Device})
+	request := &wire.RewindRequest{Folder: stop.Folder, ToTimeNs: stop.BeganNs - 1, Device: stop.Device}
+	plan, err := a.PlanRewind(ctx, request)
 	if err != nil {
 		return report, nil, err
 	}
 	about := fmt.Sprintf("to %s UTC, undoing only %s", time.Unix(0, stop.BeganNs-1).UTC().Format(time.DateTime+".999"), stop.Device)
-	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, plan.Changes(), len(plan.Left()), about)
+	report, err = a.Rewind(ctx, &wire.Folder{Id: stop.Folder, Name: stop.FolderName}, request, plan.Changes(), len(plan.Left()), about)
 	return report, plan.Left(), err
 }
 

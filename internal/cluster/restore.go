@@ -21,7 +21,7 @@ import (
 
 // A restore founds a new cluster under the old authority, which devices trust. Its servers and its one
 // administrator have new keys, so all of the old ones count as removed. It has no gateway, and so no
-// device, until it has been loaded and the revocations that the backup missed have been repeated.
+// device, until it has been loaded and the decisions that the backup missed have been repeated.
 
 const (
 	restoreFile   = "restore.json"
@@ -108,8 +108,8 @@ func checkAuthority(m *backup.Manifest, lost *wire.ClusterMap, authority *identi
 	return nil
 }
 
-// LoadRestore fills the cluster, and counts the blocks that the backup lacks. It may be repeated.
-func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progress *backup.Progress) (lacking uint64, _ error) {
+// LoadRestore fills the cluster, calls repeat for what was decided since, and counts the blocks that the backup lacks. It may be repeated.
+func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progress *backup.Progress, repeat func() error) (lacking uint64, _ error) {
 	r, err := a.restoring()
 	if err != nil {
 		return 0, err
@@ -119,7 +119,9 @@ func (a *Admin) LoadRestore(ctx context.Context, archive *backup.Archive, progre
 	if err = errors.Join(err, founding.UnmarshalVT(r.Founding)); err != nil {
 		return 0, err
 	}
-	lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress)
+	if lacking, err = archive.Load(ctx, m, a.Servers(), founding, progress); err == nil {
+		err = repeat()
+	}
 	r.Loaded = err == nil // An earlier load says nothing of servers that have been emptied since.
 	return lacking, errors.Join(err, r.save(a.Dir))
 }

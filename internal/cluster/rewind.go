@@ -5,13 +5,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"vouch/internal/rewind"
 	"vouch/internal/wire"
 )
 
-// PlanRewind works out every step of a rewind, and changes nothing.
-func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (steps rewind.Plan, _ error) {
+// PlanRewind works out every step of a rewind, and changes nothing. It notes in the request how far the log went.
+func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (steps rewind.Plan, err error) {
+	if request.Through == 0 {
+		if request.Through, err = a.Head(ctx, &wire.Folder{Id: request.Folder}); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		reply, err := a.Meta.Rewind(ctx, request)
 		if err != nil {
@@ -27,19 +33,25 @@ func (a *Admin) PlanRewind(ctx context.Context, request *wire.RewindRequest) (st
 
 // Rewind commits a plan's changes under the administrator's name. The audit
 // log gets what it is about, and how many files it leaves.
-func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, changes rewind.Plan, left int, about string) (report rewind.Report, err error) {
-	err = a.audited(ctx, fmt.Sprintf("rewind %q %s", folder.Name, about), func() (_ string, err error) {
-		report, err = changes.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return a.recommit(ctx, folder.Id, ops) }, nil)
+func (a *Admin) Rewind(ctx context.Context, folder *wire.Folder, request *wire.RewindRequest, changes rewind.Plan, left int, about string) (rewind.Report, error) {
+	order := &wire.Order{Folder: folder, Action: fmt.Sprintf("rewind %q %s", folder.Name, about), Through: request.Through, Rewind: request}
+	return a.rewind(ctx, order, changes, left, 0)
+}
+
+func (a *Admin) rewind(ctx context.Context, order *wire.Order, changes rewind.Plan, left int, givenNs int64) (report rewind.Report, err error) {
+	err = a.ordered(ctx, order, func() (_ string, err error) {
+		report, err = changes.Apply(func(ops []*wire.Op) ([]*wire.Outcome, error) { return a.recommit(ctx, order.Folder.Id, ops, givenNs) }, nil)
 		return fmt.Sprintf(": %d of %d changes made as planned, %d left", report.Made, report.Planned, left), err
 	})
 	return report, err
 }
 
 // recommit commits ops whose blocks the servers should already hold. As a
-// gateway does, it first has two servers confirm and stamp each.
-func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]*wire.Outcome, error) {
+// gateway does, it first has two servers confirm and stamp each. Those of an order that is repeated have its time.
+func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op, givenNs int64) ([]*wire.Outcome, error) {
 	var hashes []wire.Hash
 	for _, op := range ops {
+		op.SavedNs = min(givenNs, time.Now().Add(-time.Second).UnixNano()) // The servers keep no time that is nearly now.
 		hashes = append(hashes, wire.SplitHashes(op.Content.GetHashes())...)
 	}
 	slices.SortFunc(hashes, func(a, b wire.Hash) int { return bytes.Compare(a[:], b[:]) })
@@ -60,7 +72,7 @@ func (a *Admin) recommit(ctx context.Context, folder uint64, ops []*wire.Op) ([]
 		} else if len(missing) > 0 {
 			return nil, fmt.Errorf("%d blocks of the old revisions are no longer on the servers", len(missing))
 		}
-		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix, Ops: ops, Epoch: epoch})
+		reply, err := a.Meta.Commit(ctx, &wire.ShardCommit{Folder: folder, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix, Ops: ops, Epoch: epoch, SentNs: time.Now().UnixNano()})
 		if !reply.GetReconfirm() {
 			return reply.GetOutcomes(), err
 		}

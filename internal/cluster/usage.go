@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,22 +65,34 @@ func (a *Admin) Head(ctx context.Context, folder *wire.Folder) (uint64, error) {
 
 // DropHistory ends, for good, every revision that had been replaced or deleted by a position, and collects the folder's
 // garbage. If empty is set, it first deletes every file that has not changed since, and drops all history.
-func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, through uint64, empty bool) (done Dropped, err error) {
+func (a *Admin) DropHistory(ctx context.Context, folder *wire.Folder, through uint64, empty bool) (Dropped, error) {
 	action := fmt.Sprintf("drop the history of %q", folder.Name)
 	if empty {
 		action = fmt.Sprintf("empty %q and drop its history", folder.Name)
 	}
-	err = a.audited(ctx, action, func() (string, error) {
+	return a.dropHistory(ctx, &wire.Order{Folder: folder, Action: action, Through: through, DropHistory: true, Empty: empty}, 0)
+}
+
+// dropHistory takes when the order was first given, if it is being repeated. It then drops nothing that devices have replaced since.
+func (a *Admin) dropHistory(ctx context.Context, order *wire.Order, givenNs int64) (done Dropped, err error) {
+	folder, through := order.Folder, order.Through
+	err = a.ordered(ctx, order, func() (string, error) {
 		// Counting first also fails before any deletion, if the shard cannot yet drop history.
 		if err := a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: folder.Id, Count: true}); err != nil {
 			return "", err
 		}
-		if empty {
-			if err := a.deleteAll(ctx, folder.Id, through, &done); err != nil {
-				return "", err
-			} else if through, err = a.Head(ctx, folder); err != nil {
+		if order.Empty {
+			if err := a.deleteAll(ctx, order, givenNs, &done); err != nil {
 				return "", err
 			}
+		}
+		if givenNs != 0 {
+			through, err = a.reach(ctx, folder.Id, through)
+		} else if order.Empty {
+			through, err = a.Head(ctx, folder)
+		}
+		if err != nil {
+			return "", err
 		}
 		if done.DroppedBytes, err = a.dropReplaced(ctx, folder, through); err != nil {
 			return "", err
@@ -115,9 +128,20 @@ func (a *Admin) dropReplaced(ctx context.Context, folder *wire.Folder, through u
 	return before[0].StoredBytes - min(before[0].StoredBytes, after[0].StoredBytes), nil
 }
 
-// deleteAll commits ordinary deletions, so whatever is saved after a position stays.
-func (a *Admin) deleteAll(ctx context.Context, folder, through uint64, done *Dropped) error {
-	directories := map[uint64]*wire.Revision{}
+// deleteAll commits ordinary deletions, so whatever is saved after the order's position stays. It notes in the order which files those are.
+func (a *Admin) deleteAll(ctx context.Context, order *wire.Order, givenNs int64, done *Dropped) error {
+	folder, directories, spared := order.Folder.Id, map[uint64]*wire.Revision{}, map[uint64]bool{}
+	for _, file := range order.Spared {
+		spared[file] = true
+	}
+	defer func() { order.Spared = slices.Sorted(maps.Keys(spared)) }()
+	count := func(file uint64, deleted bool) {
+		if deleted {
+			done.Deleted++
+		} else {
+			done.Left, spared[file] = done.Left+1, true
+		}
+	}
 	for request := (&wire.SnapshotRequest{Folder: folder}); ; {
 		page, err := a.Meta.Snapshot(ctx, request)
 		if err != nil {
@@ -126,19 +150,19 @@ func (a *Admin) deleteAll(ctx context.Context, folder, through uint64, done *Dro
 		var files []*wire.Revision
 		for _, r := range page.Revisions {
 			switch {
-			case r.Seq > through:
-				done.Left++
+			case !r.Within(order.Through) || spared[r.File]:
+				count(r.File, false)
 			case r.Kind == wire.Kind_DIRECTORY:
 				directories[r.File] = r
 			default:
 				files = append(files, r)
 			}
 		}
-		if err := a.delete(ctx, folder, files, done); err != nil {
+		if err := a.delete(ctx, folder, files, givenNs, count); err != nil {
 			return err
 		}
 		if len(page.NextPage) == 0 {
-			return a.delete(ctx, folder, deepestFirst(directories), done)
+			return a.delete(ctx, folder, deepestFirst(directories), givenNs, count)
 		}
 		request = &wire.SnapshotRequest{Folder: folder, Page: page.NextPage}
 	}
@@ -156,23 +180,19 @@ func deepestFirst(directories map[uint64]*wire.Revision) (sorted []*wire.Revisio
 	return sorted
 }
 
-func (a *Admin) delete(ctx context.Context, folder uint64, revisions []*wire.Revision, done *Dropped) error {
+func (a *Admin) delete(ctx context.Context, folder uint64, revisions []*wire.Revision, givenNs int64, count func(file uint64, deleted bool)) error {
 	for batch := range slices.Chunk(revisions, wire.MaxCommitOps) {
 		ops := make([]*wire.Op, len(batch))
 		for i, r := range batch {
 			// With an origin it counts as a rewind does: as meant, and as no mass change.
 			ops[i] = &wire.Op{Id: randomID(), Verb: wire.Op_DELETE, File: r.File, Parent: r.Id, Kind: r.Kind, Place: r.Place, Origin: &wire.Origin{}}
 		}
-		outcomes, err := a.recommit(ctx, folder, ops)
+		outcomes, err := a.recommit(ctx, folder, ops, givenNs)
 		if err != nil {
 			return err
 		}
-		for _, outcome := range outcomes {
-			if outcome.Result == wire.Outcome_APPLIED || outcome.Result == wire.Outcome_MERGED {
-				done.Deleted++
-			} else {
-				done.Left++
-			}
+		for i, outcome := range outcomes {
+			count(ops[i].File, outcome.Result == wire.Outcome_APPLIED || outcome.Result == wire.Outcome_MERGED)
 		}
 	}
 	return nil

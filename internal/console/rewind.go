@@ -26,6 +26,7 @@ type preview struct {
 	Folder        *wire.Folder
 	Changes, Left rewind.Plan
 
+	request       *wire.RewindRequest
 	once          sync.Once
 	started, done chan struct{}
 	report        rewind.Report // With err, set before done is closed.
@@ -89,7 +90,8 @@ func (c *console) previewRewind(ctx context.Context, r *http.Request) (any, erro
 	if p.Device = r.FormValue("device"); p.Device != "" {
 		p.About += ", undoing only " + p.Device
 	}
-	plan, err := c.admin.PlanRewind(ctx, &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano(), Device: p.Device})
+	p.request = &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano(), Device: p.Device}
+	plan, err := c.admin.PlanRewind(ctx, p.request)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +126,7 @@ func (c *console) rewind(ctx context.Context, r *http.Request) (next string, _ e
 		go func() { // Closing the tab must not leave half a rewind.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rewindTimeout)
 			defer cancel()
-			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.Changes, len(p.Left), p.About)
+			p.report, p.err = c.admin.Rewind(ctx, p.Folder, p.request, p.Changes, len(p.Left), p.About)
 			close(p.done)
 		}()
 	})

@@ -47,9 +47,12 @@ func (s *Server) proposeChecked(ctx context.Context, d *device, request *wire.Co
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(valid, cancel)()
+	commit.Cursor = request.Cursor
 	reply, err := s.propose(ctx, d, request.BrakeUsed, commit)
 	if reply == nil && valid.Err() != nil {
 		return nil, cmp.Or(s.roster.checkLease(), error(errChanged))
+	} else if reply.GetDiverged() {
+		return nil, errRestored
 	}
 	return reply, err
 }

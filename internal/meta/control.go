@@ -85,6 +85,7 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 	wire.MetaChange.Handle(mux, s.change)
 	wire.MetaTryChange.Handle(mux, s.tryChange)
 	s.registerTrustCalls(mux)
+	s.registerDecisionCalls(mux)
 	wire.MetaAccess.Handle(mux, s.access)
 	wire.MetaReimpose.Handle(mux, s.reimpose)
 	wire.MetaListDevices.Handle(mux, controlRead(s, func(r kv.Reader, request *wire.ListRequest) (*wire.DeviceList, error) {

@@ -93,10 +93,12 @@ type Order struct {
 	Through uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"` // It concerns no later revision.
 	End     *Cursor                `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`          // The folder's head once it was done,
 	Forks   []*Fork                `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`      // and the history that this is in.
+	Waived  bool                   `protobuf:"varint,7,opt,name=waived,proto3" json:"waived,omitempty"`   // It was a mistake, and is never to be repeated.
 	// It did one of these.
 	Rewind        *RewindRequest `protobuf:"bytes,10,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	DropHistory   bool           `protobuf:"varint,11,opt,name=drop_history,json=dropHistory,proto3" json:"drop_history,omitempty"`
-	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`           // With drop_history: it first deleted every file,
+	Spared        []uint64       `protobuf:"fixed64,13,rep,packed,name=spared,proto3" json:"spared,omitempty"` // but for these.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Order) GetForks() []*Fork {
 	return nil
 }
 
+func (x *Order) GetWaived() bool {
+	if x != nil {
+		return x.Waived
+	}
+	return false
+}
+
 func (x *Order) GetRewind() *RewindRequest {
 	if x != nil {
 		return x.Rewind
@@ -192,6 +201,13 @@ func (x *Order) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *Order) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 // DecisionsRequest asks for those after one. If the log has no such entry, it is answered from its start.
@@ -368,18 +384,20 @@ const file_decisions_proto_rawDesc = "" +
 	"\bDecision\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x124\n" +
 	"\vrestriction\x18\x02 \x01(\v2\x12.vouch.RestrictionR\vrestriction\x12\"\n" +
-	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\"\x9b\x02\n" +
+	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\"\xcb\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x06folder\x18\x02 \x01(\v2\r.vouch.FolderR\x06folder\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x1f\n" +
 	"\x03end\x18\x05 \x01(\v2\r.vouch.CursorR\x03end\x12!\n" +
-	"\x05forks\x18\x06 \x03(\v2\v.vouch.ForkR\x05forks\x12,\n" +
+	"\x05forks\x18\x06 \x03(\v2\v.vouch.ForkR\x05forks\x12\x16\n" +
+	"\x06waived\x18\a \x01(\bR\x06waived\x12,\n" +
 	"\x06rewind\x18\n" +
 	" \x01(\v2\x14.vouch.RewindRequestR\x06rewind\x12!\n" +
 	"\fdrop_history\x18\v \x01(\bR\vdropHistory\x12\x14\n" +
-	"\x05empty\x18\f \x01(\bR\x05empty\"L\n" +
+	"\x05empty\x18\f \x01(\bR\x05empty\x12\x16\n" +
+	"\x06spared\x18\r \x03(\x06R\x06spared\"L\n" +
 	"\x10DecisionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\"\n" +
 	"\rafter_time_ns\x18\x02 \x01(\x03R\vafterTimeNs\"B\n" +

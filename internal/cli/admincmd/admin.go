@@ -75,6 +75,7 @@ func connected(cmd *cobra.Command, act action) *cobra.Command {
 			return err
 		}
 		defer admin.Close()
+		admin.Warn = teller(cmd)
 		defer admin.KeepCurrent(cmd.Context())()
 		return act(cmd.Context(), admin, args)
 	}

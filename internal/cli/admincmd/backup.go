@@ -14,6 +14,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/clock"
 	"vouch/internal/cluster"
+	"vouch/internal/decisions"
 )
 
 func backupCommands() []*cobra.Command {
@@ -21,6 +22,7 @@ func backupCommands() []*cobra.Command {
 		backupCommand(),
 		group("backups", "List, verify and drop backups, with no cluster", listBackupsCommand(), verifyBackupsCommand(), dropBackupsCommand()),
 		restoreCommand(),
+		decisionsCommand(),
 	}
 }
 
@@ -63,6 +65,9 @@ func backupCommand() *cobra.Command {
 			err = cliutil.PrintJSON(cmd.OutOrStdout(), rowOf(m))
 		} else {
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Backup %d added %s, with %d new blocks.\n", m.Number, humanize.IBytes(m.Added), progress.Blocks.Load())
+		}
+		if err == nil {
+			err = admin.KeepBeside(ctx, args[0], decisions.Copy.Mend)
 		}
 		if err == nil && m.Lost > 0 {
 			err = fmt.Errorf("it lacks %d blocks, of which the cluster has no good copy. Run 'vouch admin fsck --repair', and back up again", m.Lost)
@@ -152,6 +157,9 @@ func verifyBackupsCommand() *cobra.Command {
 			if v.Damaged > 0 && err == nil {
 				err = errors.New("the backups are damaged. The next 'vouch admin backup' copies again whatever the cluster still has")
 			}
+		}
+		if kept, unknown := copyIn(cmd.Flags().Arg(0)); err == nil && unknown == nil {
+			_, err = kept.Read()
 		}
 		return err
 	})

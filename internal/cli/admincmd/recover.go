@@ -2,6 +2,7 @@ package admincmd
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -28,10 +29,14 @@ It exits 1 if any group stays stopped.`,
 		if !*accept {
 			return cliutil.Usagef("this may lose acknowledged commits: read --help, then add --accept-loss")
 		}
-		err := admin.Recover(ctx, func(line string) { cmd.PrintErrln(line) })
-		if err == nil {
-			cmd.PrintErrln("Every group has a leader.")
+		if err := admin.Recover(ctx, teller(cmd)); err != nil {
+			return err
 		}
-		return err
+		cmd.PrintErrln("Every group has a leader.")
+		if err := admin.Repeat(ctx, nil, nil, teller(cmd)); err != nil {
+			return fmt.Errorf("%w. Run 'vouch admin decisions repeat'", err)
+		}
+		cmd.PrintErrln("If another administrator or the console made the last decision, give its directory to 'vouch admin decisions repeat'.")
+		return nil
 	})
 }

@@ -71,6 +71,8 @@ func restoreInitCommand() *cobra.Command {
 
 func restoreLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "load BACKUPS", Short: "Copy the backup into the new servers; if it is interrupted, run it again", Args: cobra.ExactArgs(1)}
+	cmd.Long = "Copy the backup into the new servers, and repeat what administrators decided after it. If it is interrupted, run it again."
+	except := exceptFlag(cmd)
 	return connected(cmd, func(ctx context.Context, admin *cluster.Admin, args []string) error {
 		archive, err := backup.Open(args[0])
 		if err != nil {
@@ -79,13 +81,13 @@ func restoreLoadCommand() *cobra.Command {
 		defer archive.Close()
 		progress, stop := showProgress(cmd, "Loaded")
 		defer stop()
-		lacking, err := admin.LoadRestore(ctx, archive, progress)
+		lacking, err := admin.LoadRestore(ctx, archive, progress, func() error { return admin.Repeat(ctx, args, *except, teller(cmd)) })
 		if err != nil {
 			return err
 		}
 		cmd.PrintErrf("Loaded the metadata and %d blocks.\n"+
-			"Repeat what administrators did since the backup: removals of members, freezes, thaws, rewinds, discards,\n"+
-			"drop-history and empty. Until then, harm that they undid is back. Then run:\n"+
+			"If a command or 'cluster status' had said that decisions were not beside the backups, give the directory of the\n"+
+			"administrator or console that made the last one to 'vouch admin decisions repeat'. Then run:\n"+
 			"  vouch admin restore open %s --admin %s\n", progress.Blocks.Load(), filepath.Dir(filepath.Clean(admin.Dir)), admin.Dir)
 		if lacking > 0 {
 			return fmt.Errorf("%d blocks are missing or damaged in the backup; 'vouch admin backups verify' names them. "+
@@ -105,8 +107,8 @@ func restoreOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if len(*revoked) == 0 && !*none {
-			return cliutil.Usagef("the backup knows nothing since %s. Remove again any member who was removed since, and then "+
-				"name the devices that were revoked since with --revoked, or add --none-revoked", backedUp.Format(time.RFC3339))
+			return cliutil.Usagef("the backup knows nothing since %s but the decisions that were copied beside it. Repeat any others, and then "+
+				"name the devices that are still to be revoked with --revoked, or add --none-revoked", backedUp.Format(time.RFC3339))
 		}
 		gateways, err := admin.OpenRestore(ctx, args[0], *revoked)
 		if err == nil {

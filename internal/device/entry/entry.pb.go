@@ -914,6 +914,7 @@ type Queued struct {
 	From          *wire.Place            `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`             // The place that it frees, if any.
 	Bytes         *Stored                `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`           // Without content and attributes, which the op has.
 	Blocks        []uint32               `protobuf:"varint,5,rep,packed,name=blocks,proto3" json:"blocks,omitempty"` // Those that the servers may lack.
+	Resent        *Resent                `protobuf:"bytes,150,opt,name=resent,proto3" json:"resent,omitempty"`       // Set if it sends again what the servers lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +984,74 @@ func (x *Queued) GetBlocks() []uint32 {
 	return nil
 }
 
+func (x *Queued) GetResent() *Resent {
+	if x != nil {
+		return x.Resent
+	}
+	return nil
+}
+
+// Resent says, on a file's last such op, how the file stood before they were planned.
+type Resent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsLast        bool                   `protobuf:"varint,1,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Revision      *wire.Revision         `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"` // Its newest in the history that was lost, unless it was deleted.
+	Work          []byte                 `protobuf:"bytes,3,opt,name=work,proto3" json:"work,omitempty"`         // A resend.Work.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resent) Reset() {
+	*x = Resent{}
+	mi := &file_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resent) ProtoMessage() {}
+
+func (x *Resent) ProtoReflect() protoreflect.Message {
+	mi := &file_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resent.ProtoReflect.Descriptor instead.
+func (*Resent) Descriptor() ([]byte, []int) {
+	return file_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Resent) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *Resent) GetRevision() *wire.Revision {
+	if x != nil {
+		return x.Revision
+	}
+	return nil
+}
+
+func (x *Resent) GetWork() []byte {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
 type Folder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1001,7 +1070,7 @@ type Folder struct {
 
 func (x *Folder) Reset() {
 	*x = Folder{}
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1082,7 @@ func (x *Folder) String() string {
 func (*Folder) ProtoMessage() {}
 
 func (x *Folder) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[6]
+	mi := &file_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1095,7 @@ func (x *Folder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Folder.ProtoReflect.Descriptor instead.
 func (*Folder) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{6}
+	return file_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Folder) GetId() uint64 {
@@ -1111,7 +1180,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1192,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_entry_proto_msgTypes[7]
+	mi := &file_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1205,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_entry_proto_rawDescGZIP(), []int{7}
+	return file_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Aside) GetPath() string {
@@ -1248,13 +1317,18 @@ const file_entry_proto_rawDesc = "" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
 	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06writer\x188 \x01(\fR\x06writer\x12\x1a\n" +
-	"\bunmarked\x189 \x01(\bR\bunmarkedJ\x04\b\a\x10\b\"\x9e\x01\n" +
+	"\bunmarked\x189 \x01(\bR\bunmarkedJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x06R\x05entry\x12 \n" +
 	"\x04from\x18\x03 \x01(\v2\f.vouch.PlaceR\x04from\x12)\n" +
 	"\x05bytes\x18\x04 \x01(\v2\x13.vouch.entry.StoredR\x05bytes\x12\x16\n" +
-	"\x06blocks\x18\x05 \x03(\rR\x06blocks\"\xa9\x02\n" +
+	"\x06blocks\x18\x05 \x03(\rR\x06blocks\x12,\n" +
+	"\x06resent\x18\x96\x01 \x01(\v2\x13.vouch.entry.ResentR\x06resent\"b\n" +
+	"\x06Resent\x12\x17\n" +
+	"\ais_last\x18\x01 \x01(\bR\x06isLast\x12+\n" +
+	"\brevision\x18\x02 \x01(\v2\x0f.vouch.RevisionR\brevision\x12\x12\n" +
+	"\x04work\x18\x03 \x01(\fR\x04work\"\xa9\x02\n" +
 	"\x06Folder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1303,7 +1377,7 @@ func file_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_entry_proto_goTypes = []any{
 	(Keep)(0),               // 0: vouch.entry.Keep
 	(Sharing)(0),            // 1: vouch.entry.Sharing
@@ -1314,49 +1388,52 @@ var file_entry_proto_goTypes = []any{
 	(*Unsent)(nil),          // 6: vouch.entry.Unsent
 	(*Draft)(nil),           // 7: vouch.entry.Draft
 	(*Queued)(nil),          // 8: vouch.entry.Queued
-	(*Folder)(nil),          // 9: vouch.entry.Folder
-	(*Aside)(nil),           // 10: vouch.entry.Aside
-	(wire.Kind)(0),          // 11: vouch.Kind
-	(*wire.Place)(nil),      // 12: vouch.Place
-	(*wire.Revision)(nil),   // 13: vouch.Revision
-	(*wire.Doubt)(nil),      // 14: vouch.Doubt
-	(*wire.Attributes)(nil), // 15: vouch.Attributes
-	(*wire.Content)(nil),    // 16: vouch.Content
-	(*wire.Op)(nil),         // 17: vouch.Op
-	(*wire.Cursor)(nil),     // 18: vouch.Cursor
-	(*wire.Fork)(nil),       // 19: vouch.Fork
+	(*Resent)(nil),          // 9: vouch.entry.Resent
+	(*Folder)(nil),          // 10: vouch.entry.Folder
+	(*Aside)(nil),           // 11: vouch.entry.Aside
+	(wire.Kind)(0),          // 12: vouch.Kind
+	(*wire.Place)(nil),      // 13: vouch.Place
+	(*wire.Revision)(nil),   // 14: vouch.Revision
+	(*wire.Doubt)(nil),      // 15: vouch.Doubt
+	(*wire.Attributes)(nil), // 16: vouch.Attributes
+	(*wire.Content)(nil),    // 17: vouch.Content
+	(*wire.Op)(nil),         // 18: vouch.Op
+	(*wire.Cursor)(nil),     // 19: vouch.Cursor
+	(*wire.Fork)(nil),       // 20: vouch.Fork
 }
 var file_entry_proto_depIdxs = []int32{
-	11, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
-	12, // 1: vouch.entry.Entry.place:type_name -> vouch.Place
+	12, // 0: vouch.entry.Entry.kind:type_name -> vouch.Kind
+	13, // 1: vouch.entry.Entry.place:type_name -> vouch.Place
 	4,  // 2: vouch.entry.Entry.saved:type_name -> vouch.entry.Stored
 	4,  // 3: vouch.entry.Entry.earlier:type_name -> vouch.entry.Stored
 	7,  // 4: vouch.entry.Entry.draft:type_name -> vouch.entry.Draft
 	5,  // 5: vouch.entry.Entry.agreed:type_name -> vouch.entry.Agreed
-	13, // 6: vouch.entry.Entry.remote:type_name -> vouch.Revision
+	14, // 6: vouch.entry.Entry.remote:type_name -> vouch.Revision
 	6,  // 7: vouch.entry.Entry.unsent:type_name -> vouch.entry.Unsent
 	0,  // 8: vouch.entry.Entry.keep:type_name -> vouch.entry.Keep
-	12, // 9: vouch.entry.Entry.intended:type_name -> vouch.Place
+	13, // 9: vouch.entry.Entry.intended:type_name -> vouch.Place
 	1,  // 10: vouch.entry.Entry.sharing:type_name -> vouch.entry.Sharing
-	14, // 11: vouch.entry.Entry.settled_doubt:type_name -> vouch.Doubt
-	15, // 12: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
-	16, // 13: vouch.entry.Stored.content:type_name -> vouch.Content
-	14, // 14: vouch.entry.Stored.doubt:type_name -> vouch.Doubt
-	12, // 15: vouch.entry.Agreed.place:type_name -> vouch.Place
-	15, // 16: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
+	15, // 11: vouch.entry.Entry.settled_doubt:type_name -> vouch.Doubt
+	16, // 12: vouch.entry.Stored.attributes:type_name -> vouch.Attributes
+	17, // 13: vouch.entry.Stored.content:type_name -> vouch.Content
+	15, // 14: vouch.entry.Stored.doubt:type_name -> vouch.Doubt
+	13, // 15: vouch.entry.Agreed.place:type_name -> vouch.Place
+	16, // 16: vouch.entry.Draft.attributes:type_name -> vouch.Attributes
 	2,  // 17: vouch.entry.Draft.recovery:type_name -> vouch.entry.Recovery
-	17, // 18: vouch.entry.Queued.op:type_name -> vouch.Op
-	12, // 19: vouch.entry.Queued.from:type_name -> vouch.Place
+	18, // 18: vouch.entry.Queued.op:type_name -> vouch.Op
+	13, // 19: vouch.entry.Queued.from:type_name -> vouch.Place
 	4,  // 20: vouch.entry.Queued.bytes:type_name -> vouch.entry.Stored
-	18, // 21: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
-	18, // 22: vouch.entry.Folder.taking:type_name -> vouch.Cursor
-	19, // 23: vouch.entry.Folder.forks:type_name -> vouch.Fork
-	4,  // 24: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 21: vouch.entry.Queued.resent:type_name -> vouch.entry.Resent
+	14, // 22: vouch.entry.Resent.revision:type_name -> vouch.Revision
+	19, // 23: vouch.entry.Folder.cursor:type_name -> vouch.Cursor
+	19, // 24: vouch.entry.Folder.taking:type_name -> vouch.Cursor
+	20, // 25: vouch.entry.Folder.forks:type_name -> vouch.Fork
+	4,  // 26: vouch.entry.Aside.saved:type_name -> vouch.entry.Stored
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_entry_proto_init() }
@@ -1370,7 +1447,7 @@ func file_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_entry_proto_rawDesc), len(file_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

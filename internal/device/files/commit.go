@@ -14,11 +14,12 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 	for {
 		var commit *outbox.Commit[*op]
 		var vacancies, restored uint64
+		var cursor *wire.Cursor
 		var durable bool
 		c.locked(func() {
 			c.catchUpToSend()
 			if commit = c.takeSound(); commit != nil {
-				restored = c.knownRestore(commit.Ops[0].folder)
+				restored, cursor = c.knownRestore(commit.Ops[0].folder), commit.Ops[0].folder.Cursor
 				vacancies, durable = c.vacancies, !slices.ContainsFunc(commit.Ops, func(o *op) bool { return o.pushed > c.durableOps })
 			}
 		})
@@ -39,7 +40,7 @@ func (c *Core) NextCommit(ctx context.Context) (*wire.CommitRequest, error) {
 		default:
 			commit.ReadInline(withoutFetch(ctx))
 			if request := c.send(commit); request != nil {
-				request.Restored = &restored
+				request.Restored, request.Cursor = &restored, cursor
 				return request, nil
 			}
 		}

@@ -301,6 +301,8 @@ func (g *gateway) SendCommit(ctx context.Context, request *wire.CommitRequest) (
 	return g.order.Commit(ctx, request, func() (*wire.CommitReply, error) {
 		if deferral := g.servers.defers.Load(); deferral != nil {
 			return nil, deferral.Err()
+		} else if g.servers.lacks(request.Cursor) {
+			return nil, rpc.Errorf(rpc.Invalid, "the servers have gone back")
 		}
 		return g.servers.commit(g.name, request), nil
 	})
@@ -358,7 +360,10 @@ func (m *member) follow(ctx context.Context, core *files.Core) {
 		updates, changed := s.log[next:], s.changed
 		s.mu.Unlock()
 		for _, update := range updates {
-			if err := core.Learn(update.CloneVT()); err != nil {
+			if err := core.Learn(update.CloneVT()); err != nil && strings.Contains(err.Error(), "another history") {
+				m.follow(ctx, core)
+				return
+			} else if err != nil {
 				m.t.Errorf("%s: learn: %v", m.name, err)
 			}
 		}

@@ -82,7 +82,7 @@ func (s *Sender) sendCommits(run *session, source Source) {
 func (s *Sender) commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	outgoing := &wire.CommitRequest{
 		Folder: request.Folder, Ops: request.Ops, Inherited: request.Inherited, Uploaded: request.Uploaded,
-		Restored: request.Restored, Series: request.Series, Number: request.Number, Ticket: request.Ticket,
+		Restored: request.Restored, Series: request.Series, Number: request.Number, Ticket: request.Ticket, Cursor: request.Cursor,
 	}
 	for _, block := range request.Blocks {
 		outgoing.Blocks = append(outgoing.Blocks, compressed(block))

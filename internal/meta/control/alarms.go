@@ -48,7 +48,7 @@ func (m *machine) recordMassChanges(found []*wire.MassChange) {
 
 // clear keeps the device's list of incidents. Only what comes after it counts towards a new alarm.
 func (e *edit) clear(name string) (string, error) {
-	if loadDevice(e.tx, name) == nil {
+	if told := loadRollback(e.tx); loadDevice(e.tx, name) == nil && (!told.GetByServer() || told.Device != name) {
 		return "", rpc.Errorf(rpc.NotFound, "there is no device %q", name)
 	}
 	e.later(func() {
@@ -123,6 +123,7 @@ func Overview(r kv.Reader, now time.Time) (_ *wire.Overview, err error) {
 	}
 	overview.Damaged = ranked
 	listFrozen(r, alarms)
+	alarms.UnkeptSinceNs = unkeptSince(r, now)
 	if rollback := loadRollback(r); rollback != nil && !rollback.Cleared && current(rollback.TimeNs, now.UnixNano()) {
 		alarms.Rollback = rollback
 	}

@@ -19,11 +19,12 @@ func FolderNameKey(folder uint64) kv.Key { return kv.Table(folderNameTag).Number
 // Restored returns a backup's keys as a restored control group is to have them. Run it under kv.Catch.
 // The map goes, with its servers and administrators, for the new founders to bring their own.
 // So do the tokens that were not spent then, since any may have been since.
+// It knows of no backups, so that a rehearsal writes nothing beside the real cluster's.
 func Restored(entries iter.Seq[pages.Entry], restore *wire.Restore) iter.Seq[pages.Entry] {
 	return func(yield func(pages.Entry) bool) {
 		for e := range entries {
 			switch e.Key[0] {
-			case mapTag:
+			case mapTag, keepingTag:
 				continue
 			case stateTag:
 				state := kv.Decode[wire.ControlState](e.Key, e.Value)

@@ -23,6 +23,8 @@
 //	t matter            the last decision on it, as a Restriction
 //	r folder n matter   a Restriction that its members keep
 //	u matter            what was allowed before a device handed anything back
+//	o number            Decision
+//	K                   Keeping
 //	B                   Rollback
 //	R reign             see package history
 package control
@@ -60,6 +62,8 @@ const (
 	decisionTag       = 't'
 	restrictionTag    = 'r'
 	rollbackTag       = 'B'
+	loggedTag         = 'o'
+	keepingTag        = 'K'
 )
 
 // watchedVersions is how far behind a watcher can be and still get a list.
@@ -95,6 +99,10 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.reimpose(command.Reimpose)
 	case command.Rollback != nil:
 		m.raiseRollback(command.Rollback)
+	case command.Order != nil:
+		m.log(&wire.Decision{Order: command.Order})
+	case command.Kept != nil:
+		m.keep(command.Kept)
 	case command.Replicate:
 		m.replicate()
 	case command.Recovery != nil:
@@ -138,6 +146,7 @@ type machine struct {
 	tx      kv.Tx
 	command *wire.ControlCommand
 	state   *wire.ControlState
+	logged  uint64 // The number of the last decision, once the command has logged one.
 }
 
 func loadState(r kv.Reader) *wire.ControlState {

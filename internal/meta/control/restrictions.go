@@ -91,6 +91,7 @@ func (e *edit) keepDecision(r *wire.Restriction) {
 	if r.TimeNs == 0 {
 		return
 	}
+	e.log(&wire.Decision{Restriction: r})
 	folders := []uint64{r.Folder}
 	if r.Kind != wire.Restriction_MEMBERSHIP {
 		folders = foldersOf(e.tx, r.Device)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/identity"
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -59,6 +60,9 @@ func (m *machine) markRecovery(seen *wire.Recovery) {
 		stored = seen.Map
 	} else if seen.Era <= m.state.Era {
 		return
+	}
+	if m.command.Format >= formats.OwnRollbacks && seen.Era <= m.state.Era { // Nobody has accepted this loss.
+		kv.Save(m.tx, kv.Table(rollbackTag), &wire.Rollback{Device: m.command.Actor, ByServer: true, TimeNs: m.command.TimeNs})
 	}
 	stored.Version += lostMaps
 	m.Map, m.state.Era = stored, max(m.state.Era, seen.Era)

@@ -81,6 +81,9 @@ func (s shard) commit(commit *wire.ShardCommit, timeNs int64) *wire.ShardCommitR
 		return reply
 	}
 	w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: s.keepUsage(v.state()), period: s.State.Period, device: commit.Device, timeNs: timeNs, sentNs: commit.SentNs}
+	if reply.Diverged = s.format >= formats.CommitCursors && v.lacks(w.folder, commit.Cursor); reply.Diverged {
+		return reply
+	}
 	reply.Unlimited = w.folder.Usage.GetQuota() == 0
 	if reply.Deferral = v.overQuota(w.folder.Usage, commit.Ops); reply.Deferral != nil {
 		return reply

@@ -121,7 +121,7 @@ func (w *writer) write(op *wire.Op, s subject) (*wire.Memo, error) {
 	switch {
 	case !s.alive():
 		return w.create(op, s)
-	case s.stale() && w.merges(op, s.head):
+	case s.stale() && w.merges(op, s.head), w.format >= formats.SameDirectory && op.Verb == wire.Op_CREATE && isDirectory(s.head):
 		return w.merge(op, s.head), nil
 	case w.isApart(op, s), s.stale() && !w.missedOnlyMerges(s) && !w.missedOnlyACopy(s), w.standsForCopy(s) && !holds(s.head, op):
 		return w.conflictCopy(op, w.unusedFile(op), s.head), nil

@@ -61,6 +61,11 @@ func (v view) continues(state *wire.FolderState, c *wire.Cursor) bool {
 	}
 }
 
+// lacks reports a cursor that is from another history, as far as that can still be told.
+func (v view) lacks(state *wire.FolderState, c *wire.Cursor) bool {
+	return c.GetSeq() > state.Expired.Seq && !v.continues(state, c)
+}
+
 // Log returns the next whole commits after a cursor.
 func Log(r kv.Reader, request *wire.LogRequest) (_ *wire.LogReply, err error) {
 	defer kv.Catch(&err)

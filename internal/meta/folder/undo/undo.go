@@ -16,10 +16,13 @@ import (
 type Scope struct {
 	AfterNs int64  // What was saved by then stays, even if it arrived later.
 	Device  string // If set, only this one's revisions are undone.
+	Through uint64 // If set, only those within it are.
 }
 
-// Concerns reports whether a revision's author is in scope.
-func (s Scope) Concerns(r *wire.Revision) bool { return s.Device == "" || r.Device == s.Device }
+// Concerns reports whether a revision's author and position are in scope.
+func (s Scope) Concerns(r *wire.Revision) bool {
+	return (s.Device == "" || r.Device == s.Device) && (s.Through == 0 || r.Within(s.Through))
+}
 
 func (s Scope) predates(r *wire.Revision) bool { return r.SavedNs != 0 && r.SavedNs <= s.AfterNs }
 

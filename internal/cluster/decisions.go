@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"vouch/internal/backup"
+	"vouch/internal/clock"
+	"vouch/internal/decisions"
+	"vouch/internal/wire"
+)
+
+// A decision is in force at once, whatever becomes of its copies: a revocation cannot wait for a backup's disk.
+// It is reported as done only once it is in its administrator's directory and beside the backups, or with a warning.
+
+const (
+	keepingPatience = 30 * time.Second
+	keepingPause    = 250 * time.Millisecond
+)
+
+func (a *Admin) copyIn(home string) decisions.Copy {
+	return decisions.Copy{Home: home, Cluster: a.Dialer.Credentials.Cluster()}
+}
+
+func (a *Admin) decisionLog(ctx context.Context) decisions.Log {
+	return func(request *wire.DecisionsRequest) (*wire.Decisions, error) {
+		ctx, cancel := context.WithTimeout(ctx, keepingPatience)
+		defer cancel()
+		return a.Meta.Decisions(ctx, request)
+	}
+}
+
+// ordered is audited for what a restore must repeat. do may add to the order what it finds out.
+func (a *Admin) ordered(ctx context.Context, order *wire.Order, do func() (outcome string, _ error)) error {
+	return a.audited(ctx, order.Action, func() (string, error) {
+		outcome, err := do()
+		if err != nil {
+			return "", err
+		} else if err := a.logOrder(ctx, order); err != nil {
+			return "", fmt.Errorf("it was done, but a restore would not repeat it: %w", err)
+		}
+		return outcome, nil
+	})
+}
+
+func (a *Admin) logOrder(ctx context.Context, order *wire.Order) error {
+	history, err := a.history(ctx, order.Folder.Id)
+	if err != nil {
+		return err
+	} else if order.End, order.Forks = history.Head, history.Forks; order.Id == nil {
+		order.Id = randomID()
+	}
+	if err = a.Meta.LogOrder(ctx, order); err == nil {
+		a.keepDecisions(ctx)
+	}
+	return err
+}
+
+// keepDecisions follows each decision. It does not wait for ever on a mount that hangs.
+func (a *Admin) keepDecisions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, keepingPatience)
+	defer cancel()
+	if _, err := a.copyIn(a.Dir).Extend(a.decisionLog(ctx)); err != nil {
+		a.Warn(fmt.Sprintf("This administrator's directory has no copy of the latest decisions: %v", err))
+	}
+	done := make(chan error, 1)
+	go func() { done <- a.awaitKept(ctx) }()
+	var err error
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		a.Warn(fmt.Sprintf("The latest decisions are in force, but not yet beside the backups (%v). Run 'vouch admin decisions keep' where those are.", err))
+	}
+}
+
+// awaitKept writes to the backups' directories that this machine can reach, and otherwise waits for one that can.
+func (a *Admin) awaitKept(ctx context.Context) error {
+	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
+	if err != nil || keeping.UnkeptNs == nil {
+		return err
+	}
+	unreached := errors.New("more have been made since")
+	for _, dir := range keeping.Directories {
+		if err := a.KeepBeside(ctx, string(dir), decisions.Copy.Extend); err != nil {
+			unreached = err
+		}
+	}
+	for {
+		if keeping, err = a.Meta.Keeping(ctx, &wire.Keeping{}); err != nil || keeping.UnkeptNs == nil {
+			return err
+		} else if time.Duration(*keeping.UnkeptNs) >= wire.KeepingTime || !clock.Sleep(ctx, keepingPause) {
+			return unreached
+		}
+	}
+}
+
+// KeepBeside brings the copy in a directory of this cluster's backups up to date, and tells the cluster.
+func (a *Admin) KeepBeside(ctx context.Context, dir string, update func(decisions.Copy, decisions.Log) (uint64, error)) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	archive, err := backup.Peek(dir)
+	if err != nil {
+		return fmt.Errorf("%s cannot be read as a directory of backups from here", dir)
+	} else if m, err := archive.Manifest(0); err != nil {
+		return err
+	} else if !bytes.Equal(m.Cluster, a.Dialer.Credentials.Cluster()) {
+		return fmt.Errorf("the backups in %s are of another cluster", dir)
+	}
+	through, err := update(a.copyIn(dir), a.decisionLog(ctx))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepingPatience)
+	defer cancel()
+	_, err = a.Meta.Keeping(ctx, &wire.Keeping{Directories: [][]byte{[]byte(dir)}, Through: through})
+	return err
+}
+
+// FollowDecisions copies each one beside the backups as it is made, until ctx ends. Only its first try is fatal.
+func (a *Admin) FollowDecisions(ctx context.Context, dir string) error {
+	var last *wire.DecisionsRequest // What found nothing more.
+	extend := func(c decisions.Copy, log decisions.Log) (uint64, error) {
+		return c.Extend(func(request *wire.DecisionsRequest) (*wire.Decisions, error) {
+			last = request
+			return log(request)
+		})
+	}
+	err := a.KeepBeside(ctx, dir, extend)
+	if err != nil {
+		return err
+	}
+	for clock.Sleep(ctx, keepingPause) {
+		if page, _ := a.Meta.Decisions(ctx, last); err == nil && len(page.GetAll()) == 0 {
+			continue
+		}
+		before := err
+		if err = a.KeepBeside(ctx, dir, extend); err != nil && before == nil && ctx.Err() == nil {
+			a.Warn(fmt.Sprintf("Decisions cannot be copied: %v", err))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"vouch/internal/decisions"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// Repeat makes again the decisions that the cluster has lost, and tells of each. It reads the copies in some directories,
+// in this administrator's, and beside the backups. The orders named in waived stay undone. It may itself be repeated.
+func (a *Admin) Repeat(ctx context.Context, homes, waived []string, tell func(string)) error {
+	var all []*wire.Decision
+	logged := map[int64]bool{}
+	if _, err := a.decisionLog(ctx).Each(nil, func(page *wire.Decisions) error {
+		for _, d := range page.All {
+			all, logged[d.TimeNs] = append(all, d), true
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
+	if err != nil {
+		return err
+	}
+	for _, dir := range keeping.Directories {
+		kept, _ := a.copyIn(string(dir)).Read() // It may be another machine's.
+		all = append(all, kept...)
+	}
+	var failures error
+	for _, home := range append(homes, a.Dir) {
+		kept, err := a.copyIn(home).Read()
+		all, failures = append(all, kept...), errors.Join(failures, err)
+	}
+	orders := decisions.Orders(all)
+	for _, name := range waived {
+		if !slices.ContainsFunc(orders, func(o *decisions.Order) bool { return o.Name() == name }) {
+			return fmt.Errorf("there is no order %q, so nothing was repeated: see 'vouch admin decisions list'", name)
+		}
+	}
+	if err := a.repeatRestrictions(ctx, decisions.Restrictions(all), tell); err != nil {
+		return err
+	}
+	histories := map[uint64]decisions.History{}
+	for _, o := range orders {
+		if o.IsWaived() {
+			continue
+		} else if histories[o.Folder.Id].TimeOf == nil {
+			if histories[o.Folder.Id], err = a.history(ctx, o.Folder.Id); err != nil {
+				return err
+			}
+		}
+		about := fmt.Sprintf("order %s of %s, to %s", o.Name(), time.Unix(0, o.TimeNs).UTC().Format(time.RFC3339), o.Action)
+		lacks, through, err := histories[o.Folder.Id].Lacks(o, func(d *wire.Decision) bool { return logged[d.TimeNs] })
+		again := o.CloneVT()
+		if again.Through, again.Waived = through, slices.Contains(waived, o.Name()); again.Waived {
+			tell("Leaving out " + about)
+			err = a.ordered(ctx, &wire.Order{Id: o.Id, Folder: o.Folder, Action: "leave out " + about, Waived: true}, func() (string, error) { return "", nil })
+		} else if lacks {
+			tell("Repeating " + about)
+			err = a.carryOut(ctx, again, o.TimeNs)
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", about, err))
+		}
+	}
+	return failures
+}
+
+// repeatRestrictions sends the latest first, so that nothing which was lifted or taken back holds for a moment.
+func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction, tell func(string)) error {
+	count := 0
+	for _, part := range slices.Backward(slices.Collect(slices.Chunk(all, wire.MaxChangeItems))) {
+		lost, err := a.Meta.Restrict(ctx, part)
+		if err != nil {
+			return err
+		}
+		count += len(lost)
+	}
+	if count > 0 {
+		tell(fmt.Sprintf("Repeated decisions on devices and members: %d. 'vouch admin audit' shows them.", count))
+	}
+	return nil
+}
+
+// carryOut repeats an order that was first given at a time.
+func (a *Admin) carryOut(ctx context.Context, order *wire.Order, givenNs int64) (err error) {
+	switch {
+	case order.Rewind == nil && !order.DropHistory:
+		return errors.New("only a later release can repeat it")
+	case order.Through == 0: // The folder has nothing from before it.
+		return a.logOrder(ctx, order)
+	case order.DropHistory:
+		_, err = a.dropHistory(ctx, order, givenNs)
+		return err
+	}
+	order.Rewind.Through = order.Through
+	plan, err := a.PlanRewind(ctx, order.Rewind)
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return fmt.Errorf("%w. Leave it out with --except", err)
+	} else if err == nil {
+		_, err = a.rewind(ctx, order, plan.Changes(), len(plan.Left()), givenNs)
+	}
+	return err
+}
+
+func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {
+	page, err := a.Meta.Snapshot(ctx, &wire.SnapshotRequest{Folder: folder})
+	return decisions.History{Head: page.GetCursor(), Expired: page.GetExpired(), Forks: page.GetForks(), TimeOf: func(seq uint64) (int64, error) {
+		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: seq - 1})
+		if len(reply.GetRevisions()) == 0 {
+			return 0, cmp.Or(err, errors.New("the folder's history has changed meanwhile"))
+		}
+		return reply.Revisions[0].TimeNs, nil
+	}}, err
+}
+
+// reach returns the last position up to which every revision is within an order's.
+func (a *Admin) reach(ctx context.Context, folder, through uint64) (uint64, error) {
+	for {
+		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: through})
+		for _, r := range reply.GetRevisions() {
+			if !r.Within(through) {
+				return through, nil
+			}
+			through = r.Seq
+		}
+		if !reply.GetMore() {
+			return through, err
+		}
+	}
+}

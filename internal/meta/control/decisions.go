@@ -1,0 +1,99 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"vouch/internal/meta/formats"
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// Whatever must outlast the cluster is logged by the command that decides it, so no route to a decision can leave it out.
+// Administrators copy the log: see package decisions.
+
+const (
+	decisionPageBytes = 1 << 20
+	backupDirectories = 8
+)
+
+func loggedKey(number uint64) kv.Key { return kv.Table(loggedTag).Number(number) }
+
+func lastLogged(r kv.Reader) (number uint64) {
+	kv.ScanBack(r, kv.Table(loggedTag), kv.Table(loggedTag).End(), func(key, _ []byte) bool {
+		number = kv.LastNumber(key)
+		return false
+	})
+	return number
+}
+
+func (m *machine) log(decision *wire.Decision) {
+	if m.command.Format < formats.Decisions {
+		return
+	} else if m.logged == 0 {
+		m.logged = lastLogged(m.tx)
+	}
+	m.logged, decision.TimeNs = m.logged+1, m.command.TimeNs
+	kv.Save(m.tx, loggedKey(m.logged), decision)
+}
+
+// Decisions returns a page of the log.
+func Decisions(r kv.Reader, request *wire.DecisionsRequest) (_ *wire.Decisions, err error) {
+	defer kv.Catch(&err)
+	page, size := &wire.Decisions{}, 0
+	if known := kv.Load[wire.Decision](r, loggedKey(request.After)); known != nil && known.TimeNs == request.AfterTimeNs {
+		page.Last = request.After
+	}
+	kv.Scan(r, loggedKey(page.Last+1), kv.Table(loggedTag).End(), func(key, value []byte) bool {
+		page.All, page.Last, size = append(page.All, kv.Decode[wire.Decision](key, value)), kv.LastNumber(key), size+len(value)
+		return size < decisionPageBytes
+	})
+	return page, nil
+}
+
+func loadKeeping(r kv.Reader) *wire.Keeping {
+	if stored := kv.Load[wire.Keeping](r, kv.Table(keepingTag)); stored != nil {
+		return stored
+	}
+	return &wire.Keeping{}
+}
+
+// keep hears that some directories of backups have the log up to a number.
+func (m *machine) keep(told *wire.Keeping) {
+	stored := loadKeeping(m.tx)
+	for _, dir := range told.Directories {
+		others := slices.DeleteFunc(stored.Directories, func(other []byte) bool { return bytes.Equal(other, dir) })
+		stored.Directories = slices.Insert(others[:min(len(others), backupDirectories-1)], 0, dir)
+	}
+	if told.Through <= lastLogged(m.tx) { // Any other is of a history that was lost.
+		stored.Through = max(stored.Through, told.Through)
+	}
+	kv.Save(m.tx, kv.Table(keepingTag), stored)
+}
+
+// firstUnkept returns nil in a cluster that has no backups.
+func firstUnkept(r kv.Reader) *wire.Decision {
+	if stored := loadKeeping(r); len(stored.Directories) > 0 {
+		return kv.Load[wire.Decision](r, loggedKey(stored.Through+1))
+	}
+	return nil
+}
+
+// Keeping says where the backups are, and how long a decision has waited to be copied there.
+func Keeping(r kv.Reader, now time.Time) (_ *wire.Keeping, err error) {
+	defer kv.Catch(&err)
+	stored := loadKeeping(r)
+	if first := firstUnkept(r); first != nil {
+		stored.UnkeptNs = new(now.UnixNano() - first.TimeNs)
+	}
+	return stored, nil
+}
+
+// unkeptSince returns zero unless a decision is overdue.
+func unkeptSince(r kv.Reader, now time.Time) int64 {
+	if first := firstUnkept(r); first != nil && now.Sub(time.Unix(0, first.TimeNs)) >= wire.KeepingTime {
+		return first.TimeNs
+	}
+	return 0
+}
