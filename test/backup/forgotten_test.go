@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/cluster"
 	"vouch/internal/decisions"
 	"vouch/internal/testbed"
 	"vouch/internal/testbed/known"
@@ -166,19 +165,6 @@ func TestARemovalOutlastsTheRestoreOfABackupFromBeforeItsMember(t *testing.T) {
 		stays.Wait()
 	}
 	require.NotContains(t, bed.RunAdmin("member", "list", "shared").OK(), "guest")
-}
-
-func rewindAsAdministrator(t *testing.T, bed *testbed.Bed, to time.Time) {
-	admin, err := cluster.OpenAdmin(bed.Admin)
-	require.NoError(t, err)
-	defer admin.Close()
-	folder, err := admin.Meta.Folder(t.Context(), "shared")
-	require.NoError(t, err)
-	request := &wire.RewindRequest{Folder: folder.Id, ToTimeNs: to.UnixNano()}
-	plan, err := admin.PlanRewind(t.Context(), request)
-	require.NoError(t, err)
-	_, err = admin.Rewind(t.Context(), folder, request, plan, 0, "in a test")
-	require.NoError(t, err)
 }
 
 func comeBack(t *testing.T, bed *testbed.Bed, d testbed.Device) {

@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed"
-	"vouch/internal/testbed/known"
 )
 
 func leaveMeta3Behind(bed *testbed.Bed) {
@@ -61,12 +59,7 @@ func TestARecoveryBringsBackNoFileWhoseBlocksWerePurged(t *testing.T) {
 	bed.RunAdmin("folder", "empty", "shared", "--yes").OK()
 	bed.Sync()
 	recoverFromMeta3(t, bed)
-	var fault error
-	if check := bed.RunAdmin("fsck"); check.Code != 0 {
-		fault = errors.New(check.Stdout + check.Stderr)
-	}
-	bed.RunAdmin("folder", "empty", "shared", "--yes").OK()
 	bed.RunAdmin("fsck").OK()
 	bed.Sync()
-	known.Fails(t, "1 missing", fault)
+	require.Empty(t, bed.RequireSame())
 }

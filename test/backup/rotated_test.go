@@ -27,7 +27,7 @@ func TestARemovalOutlastsARestoreThoughItsWitnessMissedARotation(t *testing.T) {
 	bed.Shutdown(stays.Name)
 	bed.RunAdmin("authority", "rotate").OK()
 
-	beginRestore(t, bed, archive)
+	beginRestoreWithoutDecisions(t, bed, archive)
 	bed.RunAdmin("restore", "load", archive).OK()
 	bed.RunAdmin("restore", "open", bed.Dir, "--none-revoked").OK()
 	bed.Restart("gateway1")
