@@ -9,4 +9,8 @@
 - **Test:** `TestDiscardingTheTargetOfAMoveBringsItsSourceBack`.
 
 **What the fix broke.** A model testing it made a new `a` after the move. The old one came back, and the approved one got a conflict name. A source whose name is taken again now stays deleted (`TestDiscardingTheTargetOfAMoveLeavesALaterFileItsName`).
-Its bytes are then only in history and quarantine, as they are after `mv b c; mv a b` and a discard of `c`, where the source is queued as a save (`TestDiscardingTheEndOfAChainOfMovesKeepsItsSourceInAFile`, marked).
+Its bytes are then only in history and quarantine.
+
+**Chains and swaps.** After `mv b c; mv a b`, the source of `c` is queued as a save, and the deletion of `a` comes before that. So order says nothing. A discard now also takes along the file
+that had its bytes on the servers, if that is deleted or holds bytes that yet another has lost. Taking the last of two equal files undid an unrelated deletion, so it takes the first
+(`TestDiscardingOneOfAChainOfMovesTakesBackAllThatItNeeds`).

@@ -10,5 +10,7 @@
   A first version kept the creation and the ops as they were. By reading, a later ignore rule would then have missed the queued files, whose directory had no path any more.
   600 seeded crowds with held uploads made 298 such merges, and all converged with no work lost.
 - **Cost:** One pass over the queue for each batch of merges. Each level of `mkdir -p` takes up to a second more.
-- **Left:** `rm -r`, a move to the name, and a file that was deleted and made again. Nothing is lost, the devices end alike, and `wait` does not return early.
-- **Tests:** `twins_test.go`, and for what is left `TestAColleaguesFileShowsInADirectoryWhoseDeletionIsQueued`, marked.
+- **Fix, for the rest:** One rule in place of the two for new files and new directories. Whatever has ops queued and has kept an arrival from its place for 3 s gives way.
+  A deleted directory comes back, as the servers will have it. Anything else steps aside to a conflict name, unless the servers may merge the two.
+  The test runs 13 such races twice, with and without the wait, and wants the same files at the end.
+- **Tests:** `twins_test.go`.

@@ -2,6 +2,7 @@ package deferral
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/wire"
@@ -55,19 +56,33 @@ func sources(queue []*entry.Queued, stored func(id uint64) *wire.Content) map[ui
 	for _, q := range queue {
 		lastAt[nameOf(q)] = q.Entry
 	}
+	nameFree := map[uint64]bool{}
 	for _, q := range queue {
 		if q.Op.Content != nil {
 			if holds[q.Entry] = q.Op.Content; q.Op.Content.Size > 0 {
 				savedTo[entry.KeyOf(q.Op.Content)] = q.Entry
 			}
 		} else if q.Op.Verb == wire.Op_DELETE {
+			nameFree[q.Entry] = lastAt[nameOf(q)] == q.Entry
 			bytes := entry.KeyOf(cmp.Or(holds[q.Entry], stored(q.Entry)))
 			if target, saved := savedTo[bytes]; saved {
-				if lastAt[nameOf(q)] == q.Entry { // Otherwise a later file has its name, and keeps that.
+				if nameFree[q.Entry] { // Otherwise a later file has its name, and keeps that.
 					movedIn[target] = append(movedIn[target], q.Entry)
 				}
 				delete(savedTo, bytes)
 			}
+		}
+	}
+	// In a chain of moves or a swap, a source may be deleted first, or be saved with bytes that another file has lost.
+	lostBy := map[entry.ContentKey]uint64{}
+	for _, q := range slices.Backward(queue) { // Of equal files, the first.
+		if had := stored(q.Entry); had.GetSize() > 0 && (q.Op.Verb == wire.Op_DELETE || q.Op.Content != nil && !entry.SameContent(had, holds[q.Entry])) {
+			lostBy[entry.KeyOf(had)] = q.Entry
+		}
+	}
+	for target, content := range holds {
+		if source := lostBy[entry.KeyOf(content)]; nameFree[source] || holds[source] != nil && lostBy[entry.KeyOf(holds[source])] != 0 {
+			movedIn[target] = append(movedIn[target], source)
 		}
 	}
 	return movedIn

@@ -76,6 +76,17 @@ func (c *Core) noteDefeat(e *file, parents ...[]byte) {
 	c.defeats[e.key] = known
 }
 
+// noteHider hears of an entry, or nil, that keeps an arrival from its place.
+func (c *Core) noteHider(e, hidden *file) {
+	if e == nil || len(c.queued[e.key]) == 0 {
+		return
+	}
+	if _, known := c.defeats[e.key]; !known {
+		c.defeats[e.key] = defeat{since: c.incoming[hidden.key].since}
+		c.attend.raise()
+	}
+}
+
 // noteWin runs as an op is retired. If its file holds what it saved, as when the winner was deleted first, those that follow it have not lost.
 func (c *Core) noteWin(e *file, o *op) {
 	lost, ok := c.defeats[e.key]
@@ -100,12 +111,12 @@ func (c *Core) giveWayToWinners() {
 		case slices.ContainsFunc(ops, (*op).mayHaveLanded):
 		case e.Place == nil:
 			c.giveUpDeletion(e, ops)
+		case c.giveUpName(e, ops):
 		case e.Remote == nil && e.isDir():
 			if twin := c.joinTwin(e, ops); twin != nil {
 				joined[k] = twin.id
 			}
 		case e.Remote == nil:
-			c.giveUpName(e, ops)
 		case !slices.ContainsFunc(ops, func(o *op) bool { return o.Op.Verb != wire.Op_SET_ATTRIBUTES && o.Op.Verb != wire.Op_MOVE }):
 			c.takeContentBeneath(e, ops)
 		case order.OnlyEdit(ops, (*op).request):
@@ -290,18 +301,21 @@ func (c *Core) keepNewFilesApart(directory *file) {
 	}
 }
 
-// giveUpName moves a new file aside for the one that the servers have under its name.
-func (c *Core) giveUpName(e *file, ops []*op) {
+// giveUpName moves an entry aside for another that the servers have under its name, unless they may merge the two. It reports whether it did.
+func (c *Core) giveUpName(e *file, ops []*op) bool {
 	winner := c.get(key{e.folder, c.claims[spotOf(e.folder, e.Place)]})
-	if winner == nil || !winner.Alive() || winner.Kind != wire.Kind_FILE || winner.Place != nil || winner.Agreed != nil || len(c.queued[winner.key]) > 0 ||
-		winner.Remote.Device == c.cfg.Device || c.isOffline(e.folder) || e.folder.Rebuilding {
-		return
+	if winner == nil || winner == e || !winner.Alive() || c.hasOwnChanges(winner) || winner.Remote.Device == c.cfg.Device || c.isOffline(e.folder) || e.folder.Rebuilding ||
+		e.Draft != nil || e.Unsent != nil || e.Vacated() || c.finishing[e.key] > 0 || c.inUse(e) {
+		return false
 	}
-	if first := ops[0].Op; first.Verb == wire.Op_CREATE && first.Place.EqualVT(e.Place) && order.OnlyEdit(ops[1:], (*op).request) && differFrom(ops, winner.Remote) &&
-		e.Kind == wire.Kind_FILE && e.Draft == nil && e.Unsent == nil && !e.Vacated() && c.finishing[e.key] == 0 && !c.inUse(e) {
+	if !slices.ContainsFunc(ops, (*op).leavesName) { // Its first save will take the name.
+		if e.Alive() || !ops[0].Op.Place.EqualVT(e.Place) || e.Kind == winner.Kind && !differFrom(ops, winner.Remote) {
+			return false
+		}
 		e.ConflictOf = winner.id
-		c.keepApart(ops[0])
-		c.displace(e)
-		delete(c.defeats, e.key)
+		c.keepFirstSaveApart(e.key)
 	}
+	c.displace(e)
+	delete(c.defeats, e.key)
+	return true
 }

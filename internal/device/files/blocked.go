@@ -12,6 +12,7 @@ import (
 func (c *Core) hasWay(e *file, place *wire.Place) bool {
 	parent := c.get(key{e.folder, place.Directory})
 	if !parent.exists() || !parent.isDir() {
+		c.noteHider(parent, e)
 		c.block(e, place.Directory, false)
 		return false
 	}
@@ -38,9 +39,7 @@ func (c *Core) hasWay(e *file, place *wire.Place) bool {
 		c.isAboutToBeJudged(occupant) && (!occupant.isDir() || !e.isDir())
 	onlyHere := occupant.Ignored || occupant.Refused != "" || occupant.isDir() && occupant.Agreed != nil && !occupant.Alive()
 	if busy || !onlyHere {
-		if occupant.isDir() && e.isDir() {
-			c.noteTwin(occupant, c.incoming[e.key].since)
-		}
+		c.noteHider(occupant, e)
 		c.block(e, occupant.id, true)
 		return false
 	}

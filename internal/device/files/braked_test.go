@@ -2,7 +2,6 @@ package files_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"path"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/sim/faultdisk"
-	"vouch/internal/testbed/known"
 	"vouch/internal/wire"
 )
 
@@ -132,27 +130,6 @@ func TestDiscardingTheTargetOfAMoveLeavesALaterFileItsName(t *testing.T) {
 	})
 }
 
-func TestDiscardingTheEndOfAChainOfMovesKeepsItsSourceInAFile(t *testing.T) {
-	var fault error
-	inBubble(t, func(t *testing.T, s *servers) {
-		sick := s.join("sick")
-		for _, name := range []string{"a", "b", "c"} {
-			sick.write(name, name)
-		}
-		sick.wait()
-		s.defers.Store(&wire.Deferral{Reason: wire.Braked})
-		sick.rename("b", "c")
-		sick.rename("a", "b")
-		sick.wait()
-		sick.discardBraked("shared/c")
-		s.defers.Store(nil)
-		if !slices.Contains(contents(requireSame(sick, s.join("colleague"))), "b") {
-			fault = errors.New("its bytes are in no file")
-		}
-	})
-	known.Fails(t, "in no file", fault)
-}
-
 func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		sick := s.join("sick")
@@ -168,4 +145,24 @@ func TestADiscardedOpIsToBeWithdrawnUntilTheServersHaveHeard(t *testing.T) {
 		sick.HeardWithdrawn(folderID, ids)
 		require.Empty(t, sick.Withdrawn(folderID))
 	})
+}
+
+func TestDiscardingOneOfAChainOfMovesTakesBackAllThatItNeeds(t *testing.T) {
+	for _, steps := range []string{"mv b c;mv a b", "mv c t;mv b c;mv t b", "mv b t;mv c b;mv t c", "mv c t;mv b c;mv a b;mv t a"} {
+		t.Run(steps, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				sick, before := s.join("sick"), tree{"a": "a", "b": "b", "c": "c"}
+				for name, text := range before {
+					sick.write(name, text)
+				}
+				sick.wait()
+				s.defers.Store(&wire.Deferral{Reason: wire.Braked})
+				sick.play(steps)
+				sick.wait()
+				sick.discardBraked("shared/c")
+				s.defers.Store(nil)
+				require.Equal(t, before, requireSame(sick, s.join("colleague")))
+			})
+		})
+	}
 }

@@ -16,6 +16,8 @@ func (c *Core) arrive(p Process, parent *file, place *wire.Place, kind wire.Kind
 	e := c.reclaim(p, parent.folder, place, kind)
 	if e == nil {
 		e = c.add(key{parent.folder, c.newID()}, kind)
+	} else if e.isDir() {
+		c.noteRemade(e)
 	}
 	if e.Place = place; e.Agreed == nil && c.crossedFrom(e).isPrivate() {
 		e.Ignored = true

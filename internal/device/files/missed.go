@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"vouch/internal/device/entry"
@@ -35,7 +36,8 @@ func (c *Core) noteRefill(o *op) {
 		c.deletions[at] = o
 	} else if deletion := c.deletions[at]; deletion != nil && deletion.Op.Kind == wire.Kind_DIRECTORY {
 		if o.Op.Kind == wire.Kind_DIRECTORY && deletion.Op.Remade == 0 {
-			c.noteRemade(o.folder, deletion.Op.File)
+			// A move of that directory itself still keeps its files.
+			c.changeDeletions(o.folder, map[uint64]bool{deletion.Op.File: true}, func(op *wire.Op) { op.Remade = deletion.Op.File })
 		}
 	} else if deletion != nil && deletion.Op.SavedAfter != 0 {
 		c.changeOp(deletion, func() {
@@ -48,15 +50,26 @@ func (c *Core) noteRefill(o *op) {
 // maxUnrelated is how many other ops are passed over in the search for a directory's deletions.
 const maxUnrelated = 16384
 
-// noteRemade tells the queued deletions in a directory that another has its name. A move of that directory itself still keeps its files.
-func (c *Core) noteRemade(f *folder, directory uint64) {
-	within, unrelated := map[uint64]bool{directory: true}, 0
+// noteRemade hears of a directory that is made again before its deletion has left, and so is the same one. Its deletions follow it as its new files do.
+func (c *Core) noteRemade(directory *file) {
+	f, within := directory.folder, map[uint64]bool{}
+	for todo := []uint64{directory.id}; len(todo) > 0; todo = todo[1:] {
+		within[todo[0]] = true
+		c.passOn(key{f, todo[0]})
+		todo = slices.AppendSeq(todo, maps.Values(f.vacated[todo[0]]))
+	}
+	c.changeDeletions(f, within, func(op *wire.Op) { op.Remade, op.SavedAfter = directory.id, 0 })
+}
+
+// changeDeletions visits the queued deletions of some directories and of all in them, but for those that were remade before.
+func (c *Core) changeDeletions(f *folder, within map[uint64]bool, change func(*wire.Op)) {
+	unrelated := 0
 	for _, o := range slices.Backward(f.queue.Ops) {
-		if o.Op.Verb == wire.Op_DELETE && o.Op.Remade == 0 && (o.Op.File == directory || within[o.Op.Place.Directory]) {
+		if o.Op.Verb == wire.Op_DELETE && o.Op.Remade == 0 && (within[o.Op.File] || within[o.Op.Place.Directory]) {
 			within[o.Op.File] = true
 			c.changeOp(o, func() {
 				o.Op = o.Op.CloneVT()
-				o.Op.Remade = directory
+				change(o.Op)
 			})
 		} else if unrelated++; unrelated > maxUnrelated {
 			return

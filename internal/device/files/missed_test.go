@@ -214,3 +214,24 @@ func TestADirectorysMoveBringsBackNothingThatWasReplacedOrCameLater(t *testing.T
 		})
 	}
 }
+
+func TestADirectoryThatIsMadeAgainAtOnceRegainsNoFilesByAMove(t *testing.T) {
+	for move, to := range map[string]string{"mv top moved": "moved/d/", "mv top/d top/e": "top/e/"} {
+		for _, removal := range []string{"rm top/d", "rm top/d/sub/old;rm top/d/old;s;rm top/d"} {
+			t.Run(move+"|"+removal, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					b.play("md top;md top/d;md top/d/sub;w top/d/old;w top/d/sub/old")
+					settle(b, a)
+					b.disconnect()
+					b.play(removal + ";md top/d;w top/d/new")
+					a.play(move)
+					a.wait()
+					b.connect()
+					requireSame(a, b)
+					require.Equal(t, []string{to + "new"}, a.names(to))
+				})
+			})
+		}
+	}
+}

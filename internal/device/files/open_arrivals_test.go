@@ -80,22 +80,3 @@ func TestQueuedEditsOfAHugeFileTakeLittleMemory(t *testing.T) {
 	})
 	known.Fails(t, "holds every hash", err)
 }
-
-func TestAColleaguesFileShowsInADirectoryWhoseDeletionIsQueued(t *testing.T) {
-	var err error
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.play("md today")
-		settle(b, a)
-		a.disconnect()
-		a.connectWithoutUploads()
-		a.write("render", noise(1, 6*megabyte))
-		a.play("rm today;s")
-		b.play("w today/frame")
-		time.Sleep(time.Minute)
-		_, err = a.tryRead("today/frame")
-		a.resumeUploads()
-		require.Contains(t, requireSame(a, b), "today/frame")
-	})
-	known.Fails(t, "no such file", err)
-}

@@ -67,24 +67,6 @@ func TestASmallSavePassesAnUnrelatedUpload(t *testing.T) {
 	})
 }
 
-func TestADirectoryThatIsMadeAgainAtOnceDuringAMoveAboveItStaysEmpty(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.play("md top;md top/d;w top/d/old")
-		settle(b, a)
-		b.disconnect()
-		b.play("rm top/d;md top/d;w top/d/new")
-		a.rename("top", "moved")
-		a.wait()
-		b.connect()
-		var fault error
-		if got := requireSame(a, b); got["moved/d/old"] != "" && got["moved/d/new"] != "" {
-			fault = fmt.Errorf("the old files came back among the new: %v", got)
-		}
-		known.Fails(t, "came back among the new", fault)
-	})
-}
-
 func TestAMarkerShowsNoSoonerThanADatabaseThatIsOpenHere(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

@@ -2,7 +2,6 @@ package files
 
 import (
 	"slices"
-	"time"
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
@@ -11,14 +10,6 @@ import (
 
 // The servers merge a new directory with one that has its name. If its creation has to wait, it is given up
 // here, as if the other had been there all along. Otherwise nothing that colleagues put in that would show.
-
-// noteTwin hears of a directory that has kept one from the servers from its place since some time.
-func (c *Core) noteTwin(e *file, since time.Time) {
-	if _, known := c.defeats[e.key]; !known && e.Remote == nil && len(c.queued[e.key]) > 0 {
-		c.defeats[e.key] = defeat{since: since}
-		c.attend.raise()
-	}
-}
 
 // joinTwin returns the directory that has taken e's stead, or nil. The caller then redirects the ops that name e.
 func (c *Core) joinTwin(e *file, ops []*op) *file {

@@ -69,3 +69,45 @@ func TestARuleStillStopsAQueuedFileWhoseDirectoryHasJoinedItsTwin(t *testing.T) 
 		require.NotContains(t, b.tree(), "d/secret")
 	})
 }
+
+func TestAChangeBehindAnUploadHidesNoColleaguesFile(t *testing.T) {
+	for _, c := range []struct{ mine, theirs, shows string }{
+		{"rm d", "w d/frame", "d/frame"},
+		{"rm d", "w d/e/frame", "d/e/frame"},
+		{"rm d", "mv other d/frame", "d/frame"},
+		{"rm d;s;md d;w d/mine", "w d/frame", "d/frame"},
+		{"mv doc frame", "w frame", "frame"},
+		{"mv doc frame", "mv other frame", "frame"},
+		{"w doc;s;mv doc frame", "w frame", "frame"},
+		{"w new;s;mv new frame", "w frame", "frame"},
+		{"w frame", "mv other frame", "frame"},
+		{"mv d out", "md out;w out/frame", "out/frame"},
+		{"w out", "md out;w out/frame", "out/frame"},
+		{"md frame", "w frame", "frame"},
+		{"w doc", "rm doc;s;w doc", "doc"},
+	} {
+		t.Run(c.mine+"|"+c.theirs, func(t *testing.T) {
+			var ends [2]tree
+			for i, waits := range []time.Duration{0, 9 * time.Second} {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					a.play("md d;md d/e;s;s;s;w d/e/old;w doc;w other")
+					settle(a, b)
+					a.disconnect()
+					a.connectWithoutUploads()
+					a.write("render", noise(1, 6*megabyte))
+					a.play(c.mine + ";s")
+					b.play(c.theirs)
+					if b.wait(); waits > 0 {
+						time.Sleep(waits)
+						require.Equal(t, b.read(c.shows), a.read(c.shows))
+					}
+					a.resumeUploads()
+					ends[i] = requireSame(a, b)
+					delete(ends[i], "render")
+				})
+			}
+			require.ElementsMatch(t, contents(ends[0]), contents(ends[1]), "giving way changed the outcome")
+		})
+	}
+}
