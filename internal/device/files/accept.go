@@ -110,7 +110,7 @@ func (c *Core) accept(n *node) (err error) {
 	c.locked(func() {
 		if w := n.work; w != nil {
 			if w.draft != nil && !w.ending {
-				c.removed.Forget(w.draft.Size(), c.sampleOf(n))
+				c.held.Removed.Forget(w.draft.Size(), c.sampleOf(n))
 				c.saveRemoved()
 			}
 			return

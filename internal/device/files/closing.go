@@ -150,6 +150,7 @@ func (c *Core) Release(number Handle) {
 // endHandle unlocks the core.
 func (c *Core) endHandle(number Handle, h *handle, verdict finished.Verdict) {
 	n := h.node
+	c.noteMisgivings(h, verdict)
 	c.dropHandle(number)
 	c.applyLeftLog(h, verdict)
 	c.releaseOnceRead(h, verdict)

@@ -156,6 +156,7 @@ func (c *Core) reviewDatabase(e *file) bool {
 		return false
 	}
 	c.revisit(c.ownerAt(e.folder, e.Place))
+	c.noteLateJournal(e)
 	if e.Unsent == nil || e.Draft != nil {
 		return true
 	}

@@ -23,19 +23,21 @@ func (c *Core) sendDoubt(e *file, mark *wire.Doubt) {
 	}
 }
 
-// doubter returns what marks a node's last save in a later transaction. That follows renames, and does nothing once other content has replaced the save.
-//
-//nolint:unused // The rules for late evidence call it.
-func (c *Core) doubter(n *node) func(reason string) {
+// doubter returns what marks a node's last save in a later transaction, or takes a reason back. That follows renames, and does nothing once other content has replaced the save.
+func (c *Core) doubter(n *node) func(reason string, holds bool) {
 	saved, known := c.savedOf(n).GetContent(), append([]uint64(nil), n.names...)
-	return func(reason string) {
+	return func(reason string, holds bool) {
 		for _, id := range append(known, n.names...) {
 			e := c.get(key{n.folder, id})
 			if !e.exists() || e.inode() != n.inode {
 				continue
 			}
 			if now := e.Saved.GetContent(); entry.SameContent(now, saved) || content.Unhashed(saved) && now.GetSize() == saved.GetSize() {
-				c.markDoubt(e, reason)
+				if holds {
+					c.markDoubt(e, reason)
+				} else if rest := doubt.Without(e.Doubt(), reason); rest.Reason != e.Doubt().GetReason() {
+					c.sendDoubt(e, rest)
+				}
 			}
 		}
 	}

@@ -32,7 +32,8 @@ type work struct {
 	failure string // Why this device cannot have a finished save in it.
 	refused []refusedWrite
 	ended   finished.Verdict // On the handles that have been released.
-	survey  *held.Survey     // Nil if it has changed since.
+	marks   finished.Marks
+	survey  *held.Survey // Nil if it has changed since.
 
 	turn uint64 // That of the last handle to end, if its programs' fate was awaited.
 
@@ -40,10 +41,11 @@ type work struct {
 	synced                 bool
 	fsyncs                 finished.Fsyncs
 
-	opener  Process // Of the handle that wrote last.
-	lastUse *use    // The same.
-	plain   bool    // It had a write that was not of mapped pages.
-	ending  bool    // conclude is at work on it, with the core unlocked.
+	opener   Process // Of the handle that wrote last.
+	lastUse  *use    // The same.
+	plain    bool    // It had a write that was not of mapped pages.
+	ending   bool    // conclude is at work on it, with the core unlocked.
+	isSealed bool
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
 	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.

@@ -197,9 +197,3 @@ func (c *Core) holdStumps(stumps []*file) error {
 	}
 	return nil
 }
-
-func (c *Core) markSave(e *file, w *work) {
-	if reason := w.survey.Found().Misgiving(string(e.Place.Name)); reason != "" && e.Unsent != nil {
-		c.markDoubt(e, reason)
-	}
-}

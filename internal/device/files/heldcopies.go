@@ -24,7 +24,9 @@ func (c *Core) noteHeldInputs(h *handle) {
 	maps.DeleteFunc(c.readHeld, func(n *node, w *work) bool { return n.work != w || w.Held == "" })
 	if w := h.node.work; w != nil && w.StaysHeld() && h.access() != os.O_WRONLY {
 		c.readHeld[h.node] = w
-		w.NoteRead(c.place(h.opener))
+		if w.NoteRead(c.place(h.opener)) {
+			c.noteImprint(h.node)
+		}
 		c.noteIntake(h)
 		for n := range c.working {
 			for _, output := range n.handles {
@@ -32,13 +34,13 @@ func (c *Core) noteHeldInputs(h *handle) {
 			}
 		}
 	} else if h.use == nil {
-		c.intakes.NoteOtherInput(finished.ID(h.opener))
+		c.held.Intakes.NoteOtherInput(finished.ID(h.opener))
 		c.noteIgnoredCopyRead(h)
 	}
 	if w := h.node.work; w != nil && w.LacksItsEnd() && h.use != nil && h.flags&os.O_TRUNC == 0 {
-		c.intakes.NoteMending(finished.ID(h.opener), h.node.inode)
+		c.held.Intakes.NoteMending(finished.ID(h.opener), h.node.inode)
 	}
-	if c.passOnIntake(h.opener, h); len(c.removed) > 0 {
+	if c.passOnIntake(h.opener, h); len(c.held.Removed) > 0 {
 		c.placeWriter(h)
 	}
 	for n, w := range c.readHeld {
@@ -71,7 +73,7 @@ func (c *Core) noteIntake(h *handle) {
 		begunBy = c.seen.Program(c.cfg.Self).Started()
 	}
 	if info, _ := c.cfg.Processes.Describe(h.opener); info.Started >= begunBy && !info.IsShell && !info.IsVersionControl {
-		c.intakes.Note(finished.ID(h.opener), h.node.inode, c.look(h.opener))
+		c.held.Intakes.Note(finished.ID(h.opener), h.node.inode, c.look(h.opener))
 	}
 }
 
@@ -80,11 +82,11 @@ func (c *Core) passOnIntake(p Process, h *handle) {
 	if h.use == nil {
 		return
 	}
-	if id := finished.ID(p); c.intakes.NoteOutput(id) && !h.use.HasHeldInput() && c.intakes.Lasts(id, c.look(p)) {
+	if id := finished.ID(p); c.held.Intakes.NoteOutput(id) && !h.use.HasHeldInput() && c.held.Intakes.Lasts(id, c.look(p)) {
 		h.use.NoteHeldInput(id)
 	}
 	for _, id := range h.use.Producers() {
-		if c.intakes.NoteOutput(id) && !h.use.HasRead(id) && (c.intakes.IsFresh(id, c.cfg.Stopwatch()) || c.intakes.Lasts(id, c.look(Process(id)))) {
+		if c.held.Intakes.NoteOutput(id) && !h.use.HasRead(id) && (c.held.Intakes.IsFresh(id, c.cfg.Stopwatch()) || c.held.Intakes.Lasts(id, c.look(Process(id)))) {
 			h.use.NoteHeldInput(id)
 		}
 	}
@@ -154,7 +156,7 @@ func (c *Core) isWorkingCopy(e *file) bool {
 }
 
 func (c *Core) saveRemoved() {
-	switch k, value := removedTable.key(), c.removed.Encode(); {
+	switch k, value := removedTable.key(), c.held.Removed.Encode(); {
 	case bytes.Equal(c.index.Get(k), value):
 	case value == nil:
 		c.index.Delete(k)
@@ -210,7 +212,7 @@ func (c *Core) heldLike(n *node) (like []*work) {
 // isCopy reports whether a node's draft has the bytes of a held one. The caller holds n.writing, and the core is unlocked meanwhile.
 func (c *Core) isCopy(n *node) bool {
 	w, like := n.work, map[*content.Draft]entry.Recovery{}
-	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.removed.TakeBack(writerOf(w), w.draft.Size(), c.sampleOf(n)) {
+	if u := w.lastUse; c.mayBeCopy(n) && !u.ChecksItsInput() && c.mayLeave(n) && c.held.Removed.TakeBack(writerOf(w), w.draft.Size(), c.sampleOf(n)) {
 		w.ended = w.ended.Worse(held.Copied)
 		return true
 	}

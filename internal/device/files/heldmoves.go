@@ -119,6 +119,8 @@ func (c *Core) holdSave(e *file, why finished.Verdict) error {
 	}
 	w := n.work
 	w.Hold(why.Reason)
+	born, _ := c.births.Peek(n.inode)
+	c.noteHold(n, born.author)
 	c.saveWork(n)
 	noteBeginning(e)
 	c.save(e)

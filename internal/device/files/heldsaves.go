@@ -57,7 +57,7 @@ func (c *Core) asideOf(e *file) *entry.Aside {
 // dropWork ends a draft that was replaced or deleted.
 func (c *Core) dropWork(n *node) {
 	if w := n.work; w.draft != nil {
-		c.removed.Note(&w.Record, n.orphan != nil, w.draft.Size(), c.sampleOf(n))
+		c.held.Removed.Note(&w.Record, n.orphan != nil, w.draft.Size(), c.sampleOf(n))
 		c.saveRemoved()
 	}
 	aside := new(entry.Aside)

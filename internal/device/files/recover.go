@@ -37,7 +37,7 @@ func (c *Core) recover(condition index.Condition, recovered []content.Recovered)
 	c.mu.Lock()
 	c.removeOldMarkers()
 	c.loadFolders()
-	c.removed = held.DecodeRemoved(c.index.Get(removedTable.key()))
+	c.held.Removed = held.DecodeRemoved(c.index.Get(removedTable.key()))
 	c.doubt(condition, len(recovered) > 0)
 	c.loadRecording(condition != index.Sound)
 	for _, f := range c.all {
@@ -396,11 +396,17 @@ func (c *Core) claimDraft(r *recovery, e *file) {
 // recoverDraft judges a draft whose writers ended with the last run.
 func (c *Core) recoverDraft(n *node, found *content.Recovered) {
 	finished := false
+	var survey *held.Survey
+	if sealed := found.Version; sealed != nil {
+		survey = held.NewSurvey(sealed.ReaderAt(withoutFetch(c.ctx)), int64(sealed.Manifest().Content.GetSize()))
+		survey.Shape()
+	}
 	c.locked(func() {
 		switch w := n.work; {
 		case w == nil: // It was a journal, and went with its database.
 		case found.Version != nil:
 			found.Version.Rename(c.nameOf(c.entryOf(n))) // The crash may have undone a rename.
+			w.survey = survey
 			c.finishSave(n, found.Version)
 			c.letGo(n)
 		case found.Broken:

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/device/finished"
 	"vouch/internal/device/order"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
@@ -71,6 +72,7 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 	} else if occupant != nil {
 		c.keepBothRevisions(occupant)
 	}
+	c.aftermath.Renamed(finished.ID(p), e.inode())
 	c.touch(oldParent)
 	c.touch(newParent)
 	if c.noteRename(p, e, place); mode == Exchange {

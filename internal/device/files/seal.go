@@ -29,8 +29,11 @@ func (c *Core) conclude(n *node, accepted bool) error {
 	if isOver() && !accepted && c.isCopy(n) {
 		w.ended = w.ended.Worse(held.Copied)
 	}
+	if isOver() {
+		c.checkImprints(n, accepted)
+	}
 	if isOver() && accepted {
-		w.survey = nil
+		w.survey, w.marks = nil, finished.Marks{}
 	} else if isOver() {
 		c.checkEnd(n)
 	}
@@ -83,7 +86,9 @@ func (c *Core) judge(n *node) bool {
 		c.setAside(n, judged, reason)
 		return false
 	}
-	w.Hold(reason)
+	if w.Hold(reason); w.lastUse != nil {
+		c.noteHold(n, w.lastUse.program)
+	}
 	w.failure, w.writers, w.mapped = "", nil, false
 	w.ended, w.fsyncs = finished.Verdict{}, finished.Fsyncs{}
 	c.saveWork(n)
@@ -133,11 +138,11 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		if w.Appended {
 			c.markDoubt(e, doubt.Resumed)
 		}
-		c.markSave(e, w)
 		if c.setTurn(e, w.turn); stored.Content.GetSize() == 0 && !settle.IsTemporary(string(e.Place.Name)) {
 			c.noteStep(e, w.author, settle.Evidence{Step: settle.Clear})
 		}
 	}
+	c.markSave(n, w)
 }
 
 // noteSave gives an entry new content, to be published by the op with the given

@@ -11,6 +11,8 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/held"
+	"vouch/internal/device/report"
+	"vouch/internal/device/seen"
 )
 
 // use is what package finished knows of a handle's programs.
@@ -22,7 +24,8 @@ type use struct {
 	closed, released time.Time
 	turn             uint64 // Kept for its save from its release until it is judged.
 	ending           sync.Once
-	writer           held.Program // Its opener, once any held file has been read.
+	writer           held.Program  // Its opener, once any held file has been read.
+	program          *seen.Program // Its opener.
 	byIgnoredName    bool
 	consumed         []key // What its opener has read, and deleted since the release.
 }
@@ -33,14 +36,14 @@ type programs struct {
 	awaiting   bool
 	unreleased map[*handle]struct{} // Closed after an fsync, and perhaps not released.
 	misled     finished.Errors
+	aftermath  finished.Aftermath
 	// readHeld are the held drafts that programs have opened to read.
 	readHeld map[*node]*work
-	removed  held.Removed
-	intakes  held.Intakes
+	held     held.Memory
 }
 
 func newPrograms() programs {
-	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}, intakes: held.NewIntakes()}
+	return programs{unreleased: map[*handle]struct{}{}, awaited: map[Handle]*handle{}, misled: finished.Errors{}, readHeld: map[*node]*work{}, held: held.Memory{Intakes: held.NewIntakes()}}
 }
 
 // NoteError hears that a read or another call that a process made some time ago has failed through the fault of this device.
@@ -49,11 +52,23 @@ func (c *Core) NoteError(p Process, read bool, ago time.Duration) {
 	c.locked(func() { c.misled.Note(finished.ID(p), read, at) })
 }
 
+// Explain has status say, once for a folder, why the mount has refused a call there.
+func (c *Core) Explain(at Node, refusal string) {
+	c.locked(func() {
+		if n := c.byNumber[at]; n != nil && n.folder != nil && !slices.Contains(c.notices, report.Problem{Path: n.folder.Name, Message: refusal}) {
+			c.notify(n.folder.Name, refusal)
+			c.cfg.Logger.Warn(refusal, "folder", n.folder.Name)
+		}
+	})
+}
+
 func (c *Core) beginUse(h *handle) {
 	if h.writable() || h.flags&(os.O_TRUNC|os.O_CREATE) != 0 {
 		watch := func(id finished.ID) Watch { return c.cfg.Processes.Watch(Process(id)) }
 		h.use = &use{Use: finished.Open(h.node.inode, finished.ID(h.opener), watch, c.cfg.Stopwatch())}
-		h.use.byIgnoredName = c.opensByIgnoredName(h)
+		h.use.program, h.use.byIgnoredName = c.seen.Program(h.opener), c.opensByIgnoredName(h)
+		c.aftermath.MovedOn(finished.ID(h.opener))
+		c.aftermath.MovedOn(finished.ID(h.use.program.Parent()))
 		if h.flags&os.O_TRUNC != 0 && c.savedOf(h.node).GetContent().GetSize() > 0 {
 			h.use.NoteEmptied()
 		}
@@ -105,12 +120,18 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
 	u, w := h.use, h.node.work
 	if u != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < finished.Limit {
 		return finished.Verdict{Outcome: finished.Undecided}
-	} else if u == nil || w == nil || !h.wrote && (!w.mapped || h.access() != os.O_RDWR) || u.committed == w.changes+1 {
+	} else if !h.isJudged() {
 		return finished.Verdict{}
 	}
 	save := c.describeSave(h)
 	save.Waited = waited
 	return u.Judge(save, c.cfg.Stopwatch())
+}
+
+// isJudged reports a handle whose programs' ends bear on its node's draft.
+func (h *handle) isJudged() bool {
+	u, w := h.use, h.node.work
+	return u != nil && w != nil && (h.wrote || w.mapped && h.access() == os.O_RDWR) && u.committed != w.changes+1
 }
 
 func (c *Core) describeSave(h *handle) finished.Save {
@@ -244,7 +265,10 @@ func (c *Core) decideBeforeName(mover Process, directory Node, name string) {
 func (c *Core) AwaitWriters(ctx context.Context) error {
 	c.sealMarked()
 	var numbers []Handle
-	c.locked(func() { numbers = slices.Collect(maps.Keys(c.awaited)) })
+	c.locked(func() {
+		numbers = slices.Collect(maps.Keys(c.awaited))
+		c.aftermath.Look(c.cfg.Stopwatch())
+	})
 	return c.until(ctx, func() bool {
 		return !slices.ContainsFunc(numbers, func(number Handle) bool { return c.awaited[number] != nil })
 	})

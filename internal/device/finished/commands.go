@@ -25,6 +25,9 @@ func (c Command) IsShell() bool { return slices.Contains(shells, c.Executable) }
 // RunsSteps reports a program whose output and exit code are those of the commands that it runs.
 func (c Command) RunsSteps() bool { return c.IsShell() || c.Name == "xargs" }
 
+// IsScript reports a program whose children are steps of one job, unlike those of a desktop.
+func (c Command) IsScript() bool { return c.RunsSteps() || c.builds() || IsInterpreter(c.Executable) }
+
 // IsInterpreter reports a program that only its arguments tell from others.
 func IsInterpreter(name string) bool {
 	return slices.Contains([]string{"python", "pypy", "node", "nodejs", "perl", "ruby", "php"}, strings.TrimRight(name, "0123456789."))
@@ -120,6 +123,14 @@ func (c Command) answersInWords() bool {
 // builds reports a program whose output is the log of the commands that it runs.
 func (c Command) builds() bool {
 	return slices.Contains([]string{"make", "gmake", "ninja", "cmake", "ctest", "cargo", "mvn", "gradle", "tox", "nox", "pytest", "prove"}, c.tool())
+}
+
+// relays reports a program whose failure may be that of any command which it ran, and whose output it passed on.
+func (c Command) relays() bool { return c.answersInWords() && c.tool() != "git" }
+
+// onlyAsks reports a program that scripts run for its exit code.
+func (c Command) onlyAsks() bool {
+	return slices.Contains(strings.Fields("test [ false which tty mountpoint getent pidof"), c.Name)
 }
 
 func (c Command) compiles() bool {

@@ -25,6 +25,11 @@ type history struct {
 	orphaned     bool // The program that started the opener, to feed it, had given up by then.
 	complained   bool // Its shell emptied it, said as much as that a command was not found, and closed it.
 
+	presumed Status // That of Presumed, if the last writer had any such.
+	presumes bool
+	inScript bool // That writer did not open the file.
+	stumbled bool // A program that is now forgotten did.
+
 	heldReaders  []ID
 	heldParents  []ID // Of those.
 	hasHeldInput bool // One of those opened, wrote or fed it.
@@ -46,6 +51,7 @@ type program struct {
 	mergesErrors          bool // It feeds the writer its errors too.
 	grumbled              bool // It syncs even stumps, and has written elsewhere since it emptied the file.
 	movedOn               bool
+	carriedOn             bool    // It had come to rest, or worked on, when its save was judged.
 	catches               Signals // As it opened the file or began to write. A handler may remove itself before the close, and before a buffer is written.
 
 	closes       int
@@ -55,6 +61,7 @@ type program struct {
 	atClose      Status
 	status       Status // The latest.
 
+	usedByEnd   time.Duration // A feeder's processor time when it ended the input.
 	asleepSince time.Time     // Zero if it was last seen busy.
 	rested      time.Duration // From then to the latest look.
 }
@@ -127,6 +134,7 @@ func (h *history) carriesOn(p, gone *program) bool {
 
 func (h *history) forget(needless func(*program) bool) {
 	if slices.ContainsFunc(h.programs[1:], needless) {
+		h.stumbled = h.stumbled || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return p.stumbled() && needless(p) })
 		kept := slices.DeleteFunc(slices.Clone(h.programs[1:]), needless)
 		h.programs = append(h.programs[:1], kept...)
 	}

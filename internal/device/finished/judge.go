@@ -90,13 +90,16 @@ func (h *history) verdict(save Save) (verdict Verdict) {
 			verdict = verdict.Worse(h.judge(p, save))
 		}
 	}
+	if verdict.Outcome == Finished {
+		return h.judgePresumed(save)
+	}
 	return verdict
 }
 
 // Commits reports whether the close just noted makes a synced file a finished save, whatever becomes of the program.
 func (h *history) Commits(id ID) bool {
 	closer := h.find(id)
-	if closer == nil || h.misreadAfar || closer.firstWrite == 0 && closer != h.opener() {
+	if closer == nil || h.misreadAfar || h.presumesStarved() || closer.firstWrite == 0 && closer != h.opener() {
 		return false
 	}
 	for _, p := range h.programs {
@@ -277,6 +280,8 @@ func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	switch signal := p.status.stoppedBy(); {
 	case p.directs, h.goesOn(p), p.child != 0 && save.Journaled:
 	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
+		return undecided
+	case save.Waited < Limit && p.endedInput && p.status.Busy && p.status.CPU-p.usedByEnd < windDown: // It may only lack a processor.
 		return undecided
 	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p, save):
 		return starved

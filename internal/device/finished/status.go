@@ -8,6 +8,9 @@ import (
 // ID identifies a program for as long as it runs.
 type ID uint32
 
+// Presumed stands for the producers that could not be seen. Its status is that of the worst failure among the programs that may have been one.
+const Presumed ID = 0
+
 // State says whether a program has ended.
 type State uint8
 
@@ -51,6 +54,8 @@ type Status struct {
 	Signal Signal // If it was killed.
 	// Provisional says that it has ended, and that the system may yet say more of how.
 	Provisional bool
+	// Missed says that its exit code, or all of how it ended, has escaped the client so far.
+	Missed bool
 
 	Parent  ID
 	Starter ID   // The ancestor that writes its input, if one was found. A shell may lie between.
@@ -62,6 +67,8 @@ type Status struct {
 	ClosedOutput bool
 	FailedStep   bool // It runs commands, and the last that was seen of them IsFailure.
 	BrokenStep   bool // The last that was seen of them was a pipeline that wrote its output, and an earlier step of that WasStruck.
+	ExcusedStep  bool // Any of them that was seen Stumbled.
+	Overlapped   bool // It is Presumed, and surely ran beside the writer.
 
 	LostProducer bool // A shell gave it a pipe whose producer had gone before that could be seen.
 
@@ -90,6 +97,9 @@ func (s Status) IsFailure() bool { return s.failed() && !s.Forked && !s.Command.
 func (s Status) WasStruck() bool {
 	return !slices.Contains([]Signal{0, BrokenPipe, Terminate}, s.stoppedBy())
 }
+
+// Stumbled reports a command whose output may be cut, though its job took no notice.
+func (s Status) Stumbled() bool { return s.IsFailure() && !s.Command.onlyAsks() || s.WasStruck() }
 
 // WasCutShort reports a program that has ended before its work was done.
 func (s Status) WasCutShort() bool {

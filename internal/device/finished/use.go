@@ -104,6 +104,7 @@ type Use struct {
 	history
 	watch   func(ID) Watch
 	watches map[ID]Watch
+	unseen  Watch // That of Presumed, which needs no closing.
 	opened  time.Time
 	inode   uint64
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
@@ -256,6 +257,9 @@ func (u *Use) Closed(id ID, status Status, errors Errors, now time.Time) {
 		if p.feeds && p.id != id && u.needs(p.id) {
 			u.learn(p.id, u.watches[p.id].Status())
 		}
+		if !p.endedInput {
+			p.usedByEnd = p.status.CPU
+		}
 		p.endedInput = p.endedInput || p.feeds && (p.status.hasEnded() || p.status.ClosedOutput) || isParent && !p.directs && u.IsAuthor(id)
 		last := errors[p.id]
 		p.failed, p.misread = p.failed || isSince(last.failed, since), p.misread || isSince(last.misread, since)
@@ -318,8 +322,14 @@ func (u *Use) watchWriter(id ID) {
 	u.keep(id, watch)
 	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
+		if feeder == Presumed {
+			u.stumbled = u.stumbled || u.presumed.Stumbled()
+			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
+			continue
+		}
 		// A script's output has many pipelines, and one that ended as "ls absent | wc -l" does is no fault of the whole.
 		if id != u.opener().id && u.find(feeder) == nil && watch.Status().failed() {
+			u.stumbled = u.stumbled || watch.Status().Stumbled()
 			watch.Close()
 			continue
 		}
@@ -355,9 +365,14 @@ func (u *Use) keep(id ID, watch Watch) {
 
 // hearNews also lets go of the programs that no longer matter.
 func (u *Use) hearNews() {
+	if u.presumes {
+		u.presumed = u.unseen.Status()
+	}
 	for id, watch := range u.watches {
 		if u.needs(id) {
 			u.learn(id, watch.Status())
+		} else if u.find(id) == nil {
+			u.stumbled = u.stumbled || watch.Status().Stumbled()
 		}
 		if !u.needs(id) {
 			watch.Close()

@@ -16,6 +16,12 @@ var (
 // ByIgnoredName is the verdict on a save that was meant for an ignored file, and changed a synced one too.
 var ByIgnoredName = finished.Verdict{Outcome: finished.Doubtful, Reason: "it was written through a hard link that is ignored"}
 
+// Deleted is the verdict on a save that its own program removes at once, as a decompressor does when it fails.
+var Deleted = finished.Verdict{Outcome: finished.Doubtful, Reason: "the program writing it tried to delete it"}
+
+// LeftItsJournal is the reason to mark a database whose journal comes too late to hold it.
+const LeftItsJournal = "it was copied in the middle of a transaction, and left before its SQLite journal came"
+
 // Program is a process, and its place among others.
 type Program struct {
 	Line  []finished.ID // Itself, and then its nearest ancestors.
@@ -35,10 +41,12 @@ func (p Program) worksWith(other Program) bool {
 
 const maxReaders = 256
 
-// NoteRead runs when a program opens a draft that is held, and could read it.
-func (r *Record) NoteRead(reader Program) {
+// NoteRead runs when a program opens a draft that is held, and could read it. It reports the first read of these bytes.
+func (r *Record) NoteRead(reader Program) (isFirst bool) {
+	isFirst, r.wasRead = !r.wasRead, true
 	r.readers = slices.DeleteFunc(r.readers, func(p Program) bool { return p.Line[0] == reader.Line[0] })
 	r.readers = append(r.readers[max(0, len(r.readers)+1-maxReaders):], reader)
+	return isFirst
 }
 
 // NoteOutput runs when a program opens a file here for writing.

@@ -24,6 +24,7 @@ type Record struct {
 
 	edited  bool      // In this run of the client.
 	resumed bool      // Held, and since then only appended to, or opened whole by SQLite.
+	wasRead bool      // Since its last edit.
 	readers []Program // The latest, since it was held.
 	saves   Span      // Where finished saves have written since the last copy.
 	copied  int64
@@ -91,7 +92,7 @@ func (r *Record) NoteEdit(e Edit) bool {
 	}
 	r.saves = r.saved(e)
 	r.BuiltOn = r.BuiltOn || r.Held != "" || !e.Continues && r.edited
-	r.edited = true
+	r.edited, r.wasRead = true, false
 	// While it is held, only the program that left it so may finish it.
 	renamed := e.Writer != string(r.Writer) && (r.Held == "" || r.resumed)
 	if renamed {

@@ -238,7 +238,7 @@ func (l *loop) answer(b buffer, size int, asked time.Time) []byte {
 func (l *loop) handle(b buffer, size int, asked time.Time) []byte {
 	request, reply := b.request()[:size], b.reply()
 	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
-	if isOutsidersChange(header) {
+	if isOutsidersChange(header) || l.adapter.isSambasChange(header) {
 		return failure(header.Unique, unix.EACCES)
 	}
 	if errno := l.adapter.refusal(header); errno != 0 {

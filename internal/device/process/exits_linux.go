@@ -14,12 +14,14 @@ import (
 
 // Before Linux 6.15 a pidfd forgets how its process ended. From 6.6 the kernel's process
 // connector tells any user of each thread's exit, so the table listens to that instead.
+// On any kernel that is also the only news of a program that was never seen.
 // An exit that finds the socket full is lost, and the status stays unknown.
 
 const (
 	procConnector = 1 // CN_IDX_PROC and CN_VAL_PROC.
 	listen        = 1
 	exitEvent     = 0x80000000
+	onlyFailures  = 0x20000000 // PROC_EVENT_NONZERO_EXIT.
 	// firstNamespace is the inode of the pid namespace whose ids the connector uses.
 	firstNamespace = 0xeffffffc
 	// announcing is how long after its parent's wait an exit may still be announced.
@@ -37,6 +39,7 @@ type exitMessage struct {
 	Event, Processor        uint32
 	Time                    uint64
 	Thread, Process, Status uint32
+	_, _, Parent            uint32
 }
 
 // exits is the connector's socket, if file is not nil.
@@ -44,24 +47,21 @@ type exits struct {
 	file   *os.File
 	socket int
 	works  bool // Something has come. The kernel ignores some listeners without a word.
+
+	failures []failure // The latest, oldest first.
+	deafAt   uint64    // When one was last lost or forgotten, in ticks.
 }
 
 func (t *Table) listenForExits() {
 	var namespace unix.Stat_t
-	if pidfdsKeepStatus() || unix.Stat("/proc/self/ns/pid", &namespace) != nil || namespace.Ino != firstNamespace {
+	if unix.Stat("/proc/self/ns/pid", &namespace) != nil || namespace.Ino != firstNamespace {
 		return
 	}
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_CONNECTOR)
 	if err != nil {
 		return
 	}
-	request := struct {
-		Header            connectorHeader
-		Operation, Events uint32
-	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, exitEvent}
-	request.Header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.NLMSG_DONE}
-	message, _ := binary.Append(nil, binary.NativeEndian, request) // It only fails for a type of no fixed size.
-	if unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}) != nil || unix.Sendto(socket, message, 0, &unix.SockaddrNetlink{}) != nil {
+	if unix.Bind(socket, &unix.SockaddrNetlink{Groups: procConnector}) != nil || subscribe(socket, exitEvent) != nil {
 		_ = unix.Close(socket)
 		return
 	}
@@ -76,6 +76,16 @@ func (t *Table) listenForExits() {
 			return false
 		})
 	}()
+}
+
+func subscribe(socket int, events uint32) error {
+	request := struct {
+		Header            connectorHeader
+		Operation, Events uint32
+	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, events}
+	request.Header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.NLMSG_DONE}
+	message, _ := binary.Append(nil, binary.NativeEndian, request) // It only fails for a type of no fixed size.
+	return unix.Sendto(socket, message, 0, &unix.SockaddrNetlink{})
 }
 
 // stopListening runs with the table unlocked, since closing waits for the listener.
@@ -93,6 +103,7 @@ func (t *Table) hearExits() {
 	for t.exits.file != nil {
 		size, err := unix.Read(t.exits.socket, buffer[:])
 		if errors.Is(err, unix.ENOBUFS) {
+			t.exits.deafAt = StartedIn(0)
 			continue
 		} else if err != nil {
 			return
@@ -101,7 +112,12 @@ func (t *Table) hearExits() {
 		if _, err := binary.Decode(buffer[:size], binary.NativeEndian, &m); err != nil || m.Event != exitEvent {
 			continue
 		}
-		t.exits.works = true
+		if !t.exits.works && !t.forgets {
+			_ = subscribe(t.exits.socket, onlyFailures) // Otherwise it hears more than it needs.
+		}
+		if t.exits.works = true; m.Status != 0 && m.Thread == m.Process {
+			t.noteFailure(m)
+		}
 		// A thread that leaves by itself has the status zero, whatever becomes of its process.
 		if w := t.known[files.Process(m.Process)]; w != nil && (m.Status != 0 || m.Thread == m.Process && w.announced == nil) {
 			w.announced = new(ended(unix.WaitStatus(m.Status)))
@@ -117,5 +133,5 @@ func (w *watch) announcedStatus() finished.Status {
 	if w.missed.IsZero() {
 		w.missed = time.Now()
 	}
-	return finished.Status{State: finished.Unknown, Provisional: (w.table.exits.works || w.hasVigil) && time.Since(w.missed) < announcing}
+	return finished.Status{State: finished.Unknown, Missed: true, Provisional: (w.table.exits.works || w.hasVigil) && time.Since(w.missed) < announcing}
 }

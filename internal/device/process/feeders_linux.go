@@ -33,25 +33,29 @@ func (w *watch) Feeders() map[finished.ID]finished.Watch {
 		w.searches++
 		w.findFeeders()
 	}
-	var found map[finished.ID]finished.Watch
+	found := map[finished.ID]finished.Watch{}
 	for _, feeder := range w.feeders {
 		isGone := feeder.isReaped()
 		w.lostProducer = w.lostProducer || isGone && isFirst // It went as it was found.
 		// One that has gone counts against the first file alone, and not if the writer makes many whole ones of what it gave.
 		if !isGone || searches && feeder.output.pipe == feeder.feeds && !w.makesManyFiles() {
-			if found == nil {
-				found = map[finished.ID]finished.Watch{}
-			}
 			feeder.references++
 			found[finished.ID(feeder.id)] = feeder
 		}
+	}
+	if searches && !unpacks(w.command) {
+		w.presumeProducers(found)
 	}
 	return found
 }
 
 func (w *watch) makesManyFiles() bool {
 	command := w.status().Command
-	return command.IsShell() || slices.Contains([]string{"tar", "bsdtar", "cpio", "pax", "split", "csplit"}, command.Name)
+	return command.IsShell() || unpacks(command)
+}
+
+func unpacks(command finished.Command) bool {
+	return slices.Contains([]string{"tar", "bsdtar", "cpio", "pax", "split", "csplit"}, command.Name)
 }
 
 func (w *watch) IsDirected() bool {
@@ -123,7 +127,10 @@ func isInterpreter(p files.Process) bool {
 func (w *watch) followPipe(reader files.Process, fd int, pipe string) (found bool) {
 	for climbed := 0; !found && climbed <= maxClimb && pipeOf(reader, fd) == pipe; climbed++ {
 		stat, _ := w.table.stat(uint32(reader))
-		earlier, _ := w.table.siblingsOf(reader)
+		earlier, later := w.table.siblingsOf(reader)
+		if parent, _ := w.table.stat(uint32(stat.parent)); parent.threads > 1 { // Another thread's children may be older.
+			earlier = slices.Concat(later, earlier)
+		}
 		children, input, first := w.table.childrenOf(reader), pipe, reader
 		for _, near := range slices.Backward(slices.Concat(earlier, children[:min(len(children), nearSiblings)])) {
 			if input != "" && near != w.id && w.table.feeds(near, input) {
@@ -177,11 +184,23 @@ func (w *watch) addFeeder(feeder *watch, pipe string) *watch {
 	return feeder
 }
 
-// childrenOf lists those of a process's first thread, oldest first.
+// childrenOf lists those of each thread in turn, oldest first. Linux keeps a child under the thread that started it.
 func (t *Table) childrenOf(p files.Process) (children []files.Process) {
-	for word := range bytes.FieldsSeq(t.read(fmt.Sprintf("/proc/%d/task/%[1]d/children", p))) {
-		id, _ := strconv.ParseUint(string(word), 10, 32)
-		children = append(children, files.Process(id))
+	add := func(thread string) {
+		for word := range bytes.FieldsSeq(t.read(fmt.Sprintf("/proc/%d/task/%s/children", p, thread))) {
+			id, _ := strconv.ParseUint(string(word), 10, 32)
+			children = append(children, files.Process(id))
+		}
+	}
+	first := fmt.Sprint(p)
+	add(first)
+	if stat, _ := t.stat(uint32(p)); stat.threads > 1 {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p))
+		for _, thread := range threads {
+			if thread.Name() != first {
+				add(thread.Name())
+			}
+		}
 	}
 	return children
 }

@@ -1,8 +1,10 @@
 package process
 
 import (
+	"errors"
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +35,30 @@ func TestAParentIsFoundToWriteItsChildsInputThoughItHasManyFilesOpen(t *testing.
 	require.True(t, watch.IsDirected())
 	require.NoError(t, input.Close())
 	require.False(t, watch.IsDirected())
+}
+
+func TestAPipelineIsFoundWhicheverThreadsLaidIt(t *testing.T) {
+	reads, writes, err := os.Pipe()
+	require.NoError(t, err)
+	producer, consumer := exec.CommandContext(t.Context(), "sleep", "60"), exec.CommandContext(t.Context(), "sleep", "60")
+	producer.Stdout, consumer.Stdin = writes, reads
+	for _, step := range []*exec.Cmd{producer, consumer} {
+		started := make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			started <- step.Start()
+			<-t.Context().Done()
+		}()
+		require.NoError(t, <-started)
+		t.Cleanup(func() { _ = step.Wait() })
+	}
+	require.NoError(t, errors.Join(reads.Close(), writes.Close()))
+	table := NewTable()
+	defer table.Free()
+	watch := table.Watch(files.Process(consumer.Process.Pid))
+	defer watch.Close()
+	found := watch.Feeders()[finished.ID(producer.Process.Pid)]
+	require.NotNil(t, found)
+	found.Close()
 }

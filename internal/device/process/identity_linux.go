@@ -68,7 +68,14 @@ func (w *watch) named(status finished.Status) finished.Status {
 	}
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	status.BrokenStep = status.State != finished.Running && slices.ContainsFunc(w.stepFeeders, func(step *watch) bool { return step.status().WasStruck() })
+	status.ExcusedStep = status.State != finished.Running && w.hasStumbled()
 	return status
+}
+
+// hasStumbled reports a feeder of which any step that was seen has failed.
+func (w *watch) hasStumbled() bool {
+	failed := func(step *watch) bool { return step != nil && step.status().Stumbled() }
+	return w.stumbled || failed(w.step) || slices.ContainsFunc(w.stepFeeders, failed)
 }
 
 // A feeder makes no call to the mount, and may be found before its shell has started its command. So it is looked at, ever less often.
@@ -135,6 +142,7 @@ func (w *watch) findStepFeeders(earlier []files.Process) {
 
 func (w *watch) dropStep() {
 	if w.step != nil {
+		w.stumbled = w.references > 0 && w.hasStumbled()
 		for _, step := range append(w.stepFeeders, w.step) {
 			step.release()
 		}

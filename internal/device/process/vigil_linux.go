@@ -29,8 +29,9 @@ func (w *watch) keepVigil() {
 		return
 	}
 	t.vigils, w.hasVigil, w.references = t.vigils+1, true, w.references+1
+	seen, _ := t.stat(uint32(w.id))
 	go func() {
-		end := awaitFailure(stat)
+		end := awaitEnd(stat, seen.stack != 0)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if end != nil {
@@ -42,8 +43,8 @@ func (w *watch) keepVigil() {
 	}()
 }
 
-// awaitFailure returns nil for a zero, which may be a status that is hidden.
-func awaitFailure(stat int) *finished.Status {
+// awaitEnd takes a zero for a status only if it could see the program's memory, which goes after the status is set.
+func awaitEnd(stat int, isVisible bool) *finished.Status {
 	var line [1024]byte
 	began := time.Now()
 	for busy, now := began, began; now.Sub(began) < finished.Grace && now.Sub(busy) < asleepFor; now = time.Now() {
@@ -51,7 +52,7 @@ func awaitFailure(stat int) *finished.Status {
 		switch s, ok := parseStat(line[:max(n, 0)]); {
 		case !ok:
 			return nil
-		case s.exiting && s.status != 0:
+		case s.exiting && (s.status != 0 || isVisible && s.stack == 0 && (s.threads == 1 || s.signalled)):
 			return new(ended(s.status))
 		case s.state != 'S':
 			busy = now

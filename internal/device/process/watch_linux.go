@@ -33,6 +33,7 @@ type watch struct {
 	feeders      []*watch
 	step         *watch   // Of a feeder: its child that was seen last.
 	stepFeeders  []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
+	stumbled     bool     // An earlier step failed.
 	searches     int
 	starter      *watch // The one of its feeders that started it.
 	startersPipe string
@@ -93,7 +94,7 @@ func (w *watch) isReaped() bool {
 
 func (w *watch) status() finished.Status {
 	if w.pidfd < 0 {
-		return finished.Status{State: finished.Unknown}
+		return finished.Status{State: finished.Unknown, Missed: w.id != 0}
 	}
 	known, status := w.identity, w.look()
 	if !w.isReaped() { // So the id was still its own.
@@ -133,7 +134,7 @@ func (w *watch) IsOccupied() bool {
 }
 
 func (w *watch) ending(leader threadStat) finished.Status {
-	unknown := finished.Status{State: finished.Unknown, Provisional: true}
+	unknown := finished.Status{State: finished.Unknown, Missed: true, Provisional: true}
 	// The first thread may have left long before the others, and it shows as ending a moment before it has a status.
 	// The process's own line, read afterwards, has neither fault.
 	alone := leader.threads == 1 || leader.signalled
@@ -151,7 +152,7 @@ func (w *watch) ending(leader threadStat) finished.Status {
 	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", w.id)); err == nil || errors.Is(err, unix.ENOENT) {
 		return finished.Status{State: finished.Exited, Provisional: !alone && leader.state == 'Z'}
 	}
-	exited := finished.Status{State: finished.Exited, Provisional: true} // By its own call, with whatever code.
+	exited := finished.Status{State: finished.Exited, Missed: true, Provisional: true} // By its own call, with whatever code.
 	if !leader.signalled && alone {
 		return exited
 	}
@@ -185,7 +186,7 @@ func setOf(signals ...unix.Signal) (set finished.Signals) {
 // lookAtHidden needs neither /proc nor a descriptor. process_mrelease asks for
 // no rights, and does nothing but fail with EINVAL unless the process is ending.
 func (w *watch) lookAtHidden() finished.Status {
-	status := finished.Status{State: finished.Unknown, Provisional: true, Parent: finished.ID(infoOf(w.pidfd).Ppid)}
+	status := finished.Status{State: finished.Unknown, Missed: true, Provisional: true, Parent: finished.ID(infoOf(w.pidfd).Ppid)}
 	if _, _, errno := unix.Syscall(unix.SYS_PROCESS_MRELEASE, uintptr(w.pidfd), 0, 0); errno == unix.EINVAL {
 		// Its handlers are hidden too. Workers are often terminated just after a close, and most have none for that.
 		status = finished.Status{Parent: status.Parent, Catches: finished.Requests &^ setOf(unix.SIGTERM)}

@@ -21,6 +21,7 @@ type FileSystem interface {
 	Space() (disk.Space, error)
 	Refusal(deletes bool) syscall.Errno
 	NoteError(p Process, read bool, ago time.Duration)
+	Explain(at Node, refusal string)
 	AwaitWriters(ctx context.Context) error
 }
 

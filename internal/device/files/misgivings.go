@@ -1,0 +1,78 @@
+package files
+
+import (
+	"slices"
+	"time"
+
+	"vouch/internal/device/database"
+	"vouch/internal/device/finished"
+	"vouch/internal/device/held"
+	"vouch/internal/device/seen"
+)
+
+// This file takes the evidence that marks a save, since it cannot decide or comes too late to hold it.
+
+// noteMisgivings runs as a handle ends, while its programs are still watched.
+func (c *Core) noteMisgivings(h *handle, verdict finished.Verdict) {
+	if verdict.Outcome != finished.Finished || !h.isJudged() {
+		return
+	}
+	marks, save := &h.node.work.marks, c.describeSave(h)
+	marks.Add(h.use.Misgiving(save))
+	if !c.closed && c.aftermath.Follow(h.use.Use, save, c.cfg.Stopwatch(), marks.Add) {
+		c.spawn(c.followAftermath)
+	}
+}
+
+func (c *Core) followAftermath() {
+	for goesOn := true; goesOn; {
+		select {
+		case <-time.After(finished.LatePause):
+			c.locked(func() { goesOn = c.aftermath.Poll(c.cfg.Stopwatch()) })
+		case <-c.ctx.Done():
+			c.locked(func() { c.aftermath.End(c.cfg.Stopwatch()) })
+			return
+		}
+	}
+}
+
+// markSave runs once a draft has become a save.
+func (c *Core) markSave(n *node, w *work) {
+	w.isSealed = true
+	c.held.Holds.NoteSave(n.inode)
+	shape, entries := w.survey.Found(), c.entriesOf(n)
+	if len(entries) == 0 || shape.ProvesWhole {
+		return
+	}
+	mark, name := c.doubter(n), string(entries[0].Place.Name)
+	if slices.ContainsFunc(entries, func(e *file) bool { return e.Unsent != nil }) {
+		w.marks.Add(shape.Misgiving(name))
+		w.marks.SendTo(func(reason string) { mark(reason, true) })
+	}
+	if w.lastUse != nil && w.survey != nil && shape.MayBeMarker(name) {
+		c.held.Holds.NoteMarker(w.lastUse.program, c.isScript, mark)
+	}
+}
+
+func (c *Core) isScript(p Process) bool {
+	watch := c.cfg.Processes.Watch(p)
+	defer watch.Close()
+	return watch.Status().Command.IsScript()
+}
+
+// noteHold runs as a draft is held.
+func (c *Core) noteHold(n *node, writer *seen.Program) {
+	lasts := func() bool { return n.work != nil && n.work.Held != "" && c.sharedName(n) != nil }
+	if writer != nil && n.work.Held != held.ForJournal {
+		c.held.Holds.Note(held.Hold{Inode: n.inode, Name: string(c.entryOf(n).Place.Name), Writer: writer, Lasts: lasts})
+	}
+}
+
+// noteLateJournal takes any file, which may be the journal of a database that has left without it.
+func (c *Core) noteLateJournal(journal *file) {
+	owner := c.ownerAt(journal.folder, journal.Place)
+	if owner != nil && owner.Agreed != nil && owner.Unsent == nil && owner.Draft == nil && journal.Unsent != nil &&
+		ask(c, owner.folder, owner.Place, database.Directory.WasCopiedInTransaction) {
+		c.markDoubt(owner, held.LeftItsJournal)
+	}
+}

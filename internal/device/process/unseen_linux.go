@@ -1,0 +1,100 @@
+package process
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"vouch/internal/device/files"
+	"vouch/internal/device/finished"
+)
+
+// A producer that has gone before its pipeline's file is opened, or whose pipe is hidden, is known only as an
+// earlier child of the writer's parent. So the table remembers which programs have failed, and whose they were.
+
+const (
+	maxFailures = 4096
+	// headStart is how long before the writer's start its producer may have ended.
+	headStart = 100 * time.Millisecond
+	// nearIDs is how far apart the ids of a pipeline are taken to be, if a parent was too quick for the kernel to name it.
+	nearIDs = 64
+	// wrapped is a difference of ids which means that they have begun again. There are at least twice as many.
+	wrapped = 1 << 14
+)
+
+type failure struct {
+	id, parent files.Process
+	at         uint64 // In ticks.
+	status     unix.WaitStatus
+	command    finished.Command // If it ever called.
+}
+
+func (t *Table) noteFailure(m exitMessage) {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Cannot fail.
+	f := failure{id: files.Process(m.Process), parent: files.Process(m.Parent), at: StartedIn(time.Duration(int64(m.Time) - now.Nano())), status: unix.WaitStatus(m.Status)}
+	if w := t.known[f.id]; w != nil && !w.forked {
+		f.command = w.command
+	}
+	e := &t.exits
+	if e.failures = append(e.failures, f); len(e.failures) > maxFailures {
+		e.failures, e.deafAt = e.failures[1:], max(e.deafAt, e.failures[0].at)
+	}
+}
+
+// presumed is the watch of finished.Presumed.
+type presumed struct {
+	finished.Steady
+	table          *Table
+	writer, parent files.Process
+	started        uint64
+	seen           []files.Process // Feeders that are judged by themselves.
+	isScripted     bool            // Its parent lays pipelines. Any other may only be the producer itself.
+}
+
+func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
+	_, err := os.Readlink(descriptorPath(w.id, 0))
+	isUnwatched := func(feeder *watch) bool { return feeder.pidfd < 0 }
+	if !w.lostProducer && !errors.Is(err, fs.ErrPermission) && !slices.ContainsFunc(w.feeders, isUnwatched) {
+		return
+	}
+	stat, _ := w.table.stat(uint32(w.id))
+	p := presumed{table: w.table, writer: w.id, parent: stat.parent, started: stat.started, isScripted: isShell(stat.parent) || isInterpreter(stat.parent)}
+	for _, feeder := range w.feeders {
+		if feeders[finished.ID(feeder.id)] != nil && !isUnwatched(feeder) {
+			p.seen = append(p.seen, feeder.id)
+		}
+	}
+	feeders[finished.Presumed] = p
+}
+
+func (p presumed) Status() finished.Status {
+	t := p.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.hearExits()
+	worst := finished.Status{State: finished.Unknown, Missed: p.isScripted && (!t.exits.works || t.exits.deafAt >= p.started)}
+	for _, f := range slices.Backward(t.exits.failures) {
+		if f.at+uint64(headStart/tick) < p.started {
+			break
+		} else if !p.mayBe(f) {
+			continue
+		}
+		status := ended(f.status)
+		status.Command, status.Overlapped = f.command, f.at > p.started+uint64(announcing/tick)
+		if status.Stumbled() && !worst.WasStruck() && (status.WasStruck() || status.Code > worst.Code) {
+			worst = status
+		}
+	}
+	return worst
+}
+
+func (p presumed) mayBe(f failure) bool {
+	before := int(p.writer) - int(f.id)
+	isSibling := f.parent == p.parent && (before > 0 || before < -wrapped) || f.parent == 0 && before > 0 && before <= nearIDs
+	return !slices.Contains(p.seen, f.id) && (p.isScripted && isSibling || !p.isScripted && f.id == p.parent)
+}

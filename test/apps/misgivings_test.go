@@ -1,0 +1,90 @@
+package apps
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/testbed"
+)
+
+// lateEndings each leave half a file in $f, which was goodText, in a way that may be told only late or not for sure.
+var lateEndings = map[string]string{
+	"a slow failure":             `python3 -c 'import sys, threading as t; f = open(sys.argv[1], "w"); f.write("half"); t.Timer(3, int).start(); f.close(); raise KeyError' $f`,
+	"a failure after a sleep":    `perl -e 'open F, ">", shift; print F "half" x 99; close F; select undef, undef, undef, 0.4; exit 1' $f`,
+	"a failure at once":          `perl -MPOSIX -e 'open F, ">", shift; print F "half" x 99; close F; _exit 130' $f`,
+	"killed before a sponge":     `sh -c 'echo half; kill -9 $$' | ` + sponge,
+	"a filter before a sponge":   `sh -c 'echo half; sleep 0.2; exit 18' | cat | ` + sponge,
+	"a quick failure":            `perl -e 'print "half"; exit 1' | ` + sponge,
+	"killed as it pipes":         `sh -c 'echo half; sleep 0.2; kill -9 $$' | cat >$f`,
+	"make into a filter":         `printf 'a:\n\t@echo half; sleep 0.2; kill -9 $$$$' >$OUTSIDE/rules; make -sf $OUTSIDE/rules | cat >$f`,
+	"a script's own pipeline":    `bash -c 'perl -e "print 1; die" | sort; echo end' >$f`,
+	"a script's own step":        `bash -c 'perl -e "print 1; die"; echo end' >$f`,
+	"a step inside its producer": `bash -c 'perl -e "print 1; sleep 1; die" | cat' | cat >$f`,
+}
+
+func markOn(d testbed.Device, name string) string {
+	var log []struct{ Doubt string }
+	d.Run("log", d.Path(name), "--json").JSON(&log)
+	return log[len(log)-1].Doubt
+}
+
+func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
+	need(t, "python3", "perl", "gcc", "make", "setpriv")
+	for name, client := range map[string]struct {
+		linux    int
+		isHidden bool
+	}{"as it is": {}, "fewer rights": {0, true}, "Linux 6.8": {8, false}, "Linux 6.1": {1, false}, "Linux 6.1 with fewer rights": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			var under []string
+			if name != "as it is" && os.Geteuid() != 0 {
+				t.Skip("taking rights from the client needs root")
+			}
+			bed, a, b := pair(t)
+			if client.linux != 0 {
+				under = append(under, buildOldKernel(t, client.linux))
+			}
+			if client.isHidden {
+				under = append(under, fewerRights...)
+			}
+			if under != nil {
+				bed.Shutdown("dev1")
+				bed.RestartUnder("dev1", under...)
+			}
+			names := slices.Sorted(maps.Keys(lateEndings))
+			for i := range names {
+				sh(t, a, fmt.Sprintf(`perl -MIO::Handle -e 'open F, ">f%d"; syswrite F, %q; F->sync; close F'`, i, goodText))
+			}
+			bed.Sync()
+			for i, name := range names {
+				require.Empty(t, markOn(b, fmt.Sprint("f", i)))
+				sh(t, a, fmt.Sprintf("f=f%d; set +e; %s; true", i, lateEndings[name]))
+			}
+			bed.Sync()
+			for i, name := range names {
+				file := fmt.Sprint("f", i)
+				t.Logf("%s: kept %v, mark %q", name, b.Read(file) == goodText, markOn(b, file))
+				assert.True(t, b.Read(file) == goodText || markOn(b, file) != "", name)
+			}
+		})
+	}
+}
+
+func TestSambaMayOnlyRead(t *testing.T) {
+	need(t, "perl")
+	bed, a, b := pair(t)
+	sh(t, a, `echo good >doc; mkdir dir`)
+	bed.Sync()
+	before := commits(b)
+	require.Equal(t, "good\n0", sh(t, a, `perl -e '$0 = "smbd[127.0.0.1]"; open F, "doc"; print <F>;
+		print scalar grep { $_ } open(F, ">doc"), open(F, "+<doc"), open(F, ">new"), truncate("doc", 1), rename("doc", "new"), unlink("doc"), mkdir("new"), rmdir("dir"), chmod(0, "doc")'`))
+	bed.Sync()
+	require.Equal(t, before, commits(b))
+	require.Len(t, a.Status().Problems, 1)
+	require.True(t, reports(a, "Samba may only read"))
+}
