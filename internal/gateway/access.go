@@ -49,7 +49,7 @@ type device struct {
 	inFlight atomic.Int64 // Weighed in bytes.
 	access   atomic.Pointer[access]
 	changes  atomic.Uint64 // Counts the times that its access went out of date.
-	loading  sync.Mutex
+	loading  clock.Mutex
 	brakes   brakes
 	series   series.Table
 	sessions []*session // Guarded by roster.mu.

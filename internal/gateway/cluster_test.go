@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,7 +33,7 @@ const patience = 40 * time.Second
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// cluster is real servers in this process, on loopback.
+// cluster is real servers in this process. Start one inside rpctest.Simulate.
 type cluster struct {
 	rpctest.Trust
 	t        *testing.T
@@ -60,15 +59,9 @@ type server interface {
 	Ready() error
 }
 
-// clusters bounds how many run at once. Each is eight servers, and other packages' tests share the machine.
-var clusters = make(chan struct{}, min(3, 1+runtime.GOMAXPROCS(0)/4))
-
 func startCluster(t *testing.T, limits gateway.Limits) *cluster { return startGateways(t, 2, limits) }
 
 func startGateways(t *testing.T, gateways int, limits gateway.Limits) *cluster {
-	t.Parallel()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c := &cluster{Trust: rpctest.NewTrust(t), t: t, ctx: ctx, ahead: new(atomic.Int64)}
@@ -185,7 +178,7 @@ func (c *cable) dial(ctx context.Context, address string) (net.Conn, error) {
 	if only := c.only.Load(); only != nil && *only != address {
 		return nil, net.ErrClosed
 	}
-	conn, err := rpc.DialTCP(ctx, address)
+	conn, err := rpctest.Dial(ctx, address)
 	return &cabled{Conn: conn, cable: c, address: address}, err
 }
 

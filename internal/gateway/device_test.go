@@ -16,6 +16,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type device struct {
 	dialer  rpc.Dialer
 	cable   *cable
 	stop    func()
-	gate    sync.Mutex // Held to make the device slow to apply updates.
+	gate    gate // Held to make the device slow to apply updates.
 
 	mu       sync.Mutex
 	blocks   map[wire.Hash][]byte
@@ -38,6 +39,12 @@ type device struct {
 	refused  int // Times that it was told to take a snapshot.
 }
 
+// gate is a mutex whose waiters do not stop a simulated clock.
+type gate chan struct{}
+
+func (g gate) Lock()   { g <- struct{}{} }
+func (g gate) Unlock() { <-g }
+
 func (c *cluster) token(name string) identity.Token {
 	token, err := c.NewToken(name, []string{c.gateways[0].address}, time.Now().Add(time.Hour))
 	require.NoError(c.t, err)
@@ -47,19 +54,19 @@ func (c *cluster) token(name string) identity.Token {
 
 func (c *cluster) enrol(name string, permission wire.Permission) rpc.Dialer {
 	token, key := c.token(name), identity.NewKey()
-	certificate, err := link.Enrol(c.ctx, rpc.Dialer{Credentials: token.Credentials}, token.Gateways, identity.PublicKey(key))
+	certificate, err := link.Enrol(c.ctx, rpc.Dialer{Credentials: token.Credentials, Network: rpctest.Dial}, token.Gateways, identity.PublicKey(key))
 	require.NoError(c.t, err)
 	credentials, err := token.Redeem(key, certificate)
 	require.NoError(c.t, err)
 	if permission != wire.Permission_NONE {
 		c.permit(name, permission)
 	}
-	return rpc.Dialer{Credentials: credentials}
+	return rpc.Dialer{Credentials: credentials, Network: rpctest.Dial}
 }
 
 // join starts a device that follows the folder, and can reach only one gateway until it roams.
 func (c *cluster) join(name string, permission wire.Permission, gateway int) *device {
-	d := &device{cluster: c, dialer: c.enrol(name, permission), cable: &cable{}, blocks: map[wire.Hash][]byte{}, heard: map[uint64][]uint64{}}
+	d := &device{cluster: c, dialer: c.enrol(name, permission), cable: &cable{}, gate: make(gate, 1), blocks: map[wire.Hash][]byte{}, heard: map[uint64][]uint64{}}
 	d.cable.only.Store(&c.gateways[gateway].address)
 	d.dialer.Network = d.cable.dial
 	d.Client = link.New(link.Config{

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/identity"
 	"vouch/internal/link"
 	"vouch/internal/rpc"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
@@ -95,59 +96,63 @@ func (m *team) requireAllHeard() {
 func TestRelaysDoNotGrowWithTheGateways(t *testing.T) {
 	for _, gateways := range []int{2, 6} {
 		t.Run(fmt.Sprint(gateways), func(t *testing.T) {
-			const files, bytes = 10, 200 << 10
-			m := startTeam(t, gateways)
-			ops := func() (each []int) {
-				for _, g := range m.gateways {
-					each = append(each, g.count("ops_total"))
+			rpctest.Simulate(t, func(t *testing.T) {
+				const files, bytes = 10, 200 << 10
+				m := startTeam(t, gateways)
+				ops := func() (each []int) {
+					for _, g := range m.gateways {
+						each = append(each, g.count("ops_total"))
+					}
+					return each
 				}
-				return each
-			}
-			require.NoError(t, m.saveEverywhere(1, 10).Wait()) // A gateway counts a connection before its device uses it.
-			m.requireAllHeard()
-			received := func() (sum int) { // Relays, and whatever is read back from the block servers.
-				for _, g := range m.gateways {
-					sum += int(g.upstream.received.Load())
+				require.NoError(t, m.saveEverywhere(1, 10).Wait()) // A gateway counts a connection before its device uses it.
+				m.requireAllHeard()
+				received := func() (sum int) { // Relays, and whatever is read back from the block servers.
+					for _, g := range m.gateways {
+						sum += int(g.upstream.received.Load())
+					}
+					return sum
 				}
-				return sum
-			}
-			before, opsBefore := received(), ops()
-			require.NoError(t, m.saveEverywhere(files, bytes).Wait())
-			m.requireAllHeard()
-			require.Less(t, received()-before, 3*gateways*files*bytes/10)
-			mains := 0
-			for i, g := range m.gateways {
-				require.Equal(t, 3*files, ops()[i]-opsBefore[i])
-				mains += g.count("devices")
-			}
-			require.Equal(t, 3, mains)
+				before, opsBefore := received(), ops()
+				require.NoError(t, m.saveEverywhere(files, bytes).Wait())
+				m.requireAllHeard()
+				require.Less(t, received()-before, 3*gateways*files*bytes/10)
+				mains := 0
+				for i, g := range m.gateways {
+					require.Equal(t, 3*files, ops()[i]-opsBefore[i])
+					mains += g.count("devices")
+				}
+				require.Equal(t, 3, mains)
+			})
 		})
 	}
 }
 
 func TestADeviceKeepsItsFirstConnectionOnlyAsASecondOne(t *testing.T) {
-	m := startTeam(t, 3)
-	for _, d := range m.devices {
-		d.Unsubscribe(m.folders[0].Id)
-		d.stop()
-		d.cable.only.Store(&m.gateways[0].address)
-		d.start()
-		m.eventually(func() bool { return d.Status().Connected })
-		d.roam()
-	}
-	m.awaitConnections(0, m.gateways[0])
-	m.awaitConnections(3, m.gateways[1:]...)
+	rpctest.Simulate(t, func(t *testing.T) {
+		m := startTeam(t, 3)
+		for _, d := range m.devices {
+			d.Unsubscribe(m.folders[0].Id)
+			d.stop()
+			d.cable.only.Store(&m.gateways[0].address)
+			d.start()
+			m.eventually(func() bool { return d.Status().Connected })
+			d.roam()
+		}
+		m.awaitConnections(0, m.gateways[0])
+		m.awaitConnections(3, m.gateways[1:]...)
 
-	for _, d := range m.devices {
-		d.Unsubscribe(m.folders[1].Id)
-		d.stop()
-		d.cable.only.Store(&m.gateways[0].address)
-		d.start()
-		m.eventually(func() bool { return d.Status().Connected })
-		d.roam()
-	}
-	m.awaitConnections(3, m.gateways[0], m.gateways[2])
-	m.awaitConnections(0, m.gateways[1])
+		for _, d := range m.devices {
+			d.Unsubscribe(m.folders[1].Id)
+			d.stop()
+			d.cable.only.Store(&m.gateways[0].address)
+			d.start()
+			m.eventually(func() bool { return d.Status().Connected })
+			d.roam()
+		}
+		m.awaitConnections(3, m.gateways[0], m.gateways[2])
+		m.awaitConnections(0, m.gateways[1])
+	})
 }
 
 func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {
@@ -167,59 +172,65 @@ func TestFoldersLeaveAFailedHomeAndMissNothing(t *testing.T) {
 	} {
 		for i, role := range []string{"main", "extra"} {
 			t.Run(name+"/"+role, func(t *testing.T) {
-				m := startTeam(t, 3)
-				main := slices.IndexFunc(m.gateways, func(g *gatewayNode) bool { return g.address == m.devices[0].Status().Gateway })
-				failed := (main + i) % 3
-				saves := m.saveEverywhere(30, 1000)
-				m.devices[0].until(func() bool { return len(m.devices[0].log) > 10 })
-				fail(m, failed)
-				require.NoError(t, saves.Wait())
-				require.NoError(t, m.saveEverywhere(1, 10).Wait())
-				m.requireAllHeard()
-				if name == "drained" {
-					m.awaitConnections(0, m.gateways[failed])
-				}
+				rpctest.Simulate(t, func(t *testing.T) {
+					m := startTeam(t, 3)
+					main := slices.IndexFunc(m.gateways, func(g *gatewayNode) bool { return g.address == m.devices[0].Status().Gateway })
+					failed := (main + i) % 3
+					saves := m.saveEverywhere(30, 1000)
+					m.devices[0].until(func() bool { return len(m.devices[0].log) > 10 })
+					fail(m, failed)
+					require.NoError(t, saves.Wait())
+					require.NoError(t, m.saveEverywhere(1, 10).Wait())
+					m.requireAllHeard()
+					if name == "drained" {
+						m.awaitConnections(0, m.gateways[failed])
+					}
+				})
 			})
 		}
 	}
 }
 
 func TestAnIdleDeviceLeavesASilentHomeAndReturnsToIt(t *testing.T) {
-	m := startTeam(t, 2)
-	idle := m.devices[2]
-	home := slices.IndexFunc(m.gateways, func(g *gatewayNode) bool { return g.address != idle.Status().Gateway })
-	idle.cable.stall(func(address string) bool { return address == m.gateways[home].address })
-	require.NoError(t, m.devices[0].commitIn(m.folders[home].Id, m.devices[0].create(nil)))
-	idle.hears(1)
-	idle.cable.stalled.Store(nil)
-	m.eventually(func() bool {
-		before := m.gateways[home].count("ops_total")
-		return idle.commitIn(m.folders[home].Id, idle.create(nil)) == nil && m.gateways[home].count("ops_total") > before
+	rpctest.Simulate(t, func(t *testing.T) {
+		m := startTeam(t, 2)
+		idle := m.devices[2]
+		home := slices.IndexFunc(m.gateways, func(g *gatewayNode) bool { return g.address != idle.Status().Gateway })
+		idle.cable.stall(func(address string) bool { return address == m.gateways[home].address })
+		require.NoError(t, m.devices[0].commitIn(m.folders[home].Id, m.devices[0].create(nil)))
+		idle.hears(1)
+		idle.cable.stalled.Store(nil)
+		m.eventually(func() bool {
+			before := m.gateways[home].count("ops_total")
+			return idle.commitIn(m.folders[home].Id, idle.create(nil)) == nil && m.gateways[home].count("ops_total") > before
+		})
+		m.awaitConnections(3, m.gateways...)
 	})
-	m.awaitConnections(3, m.gateways...)
 }
 
 func TestLostAccessHoldsAtEveryHome(t *testing.T) {
-	m := startTeam(t, 2)
-	writer, removed, revoked := m.devices[0], m.devices[1], m.devices[2]
-	change := &wire.Change{RevokeDevices: []string{"d2"}}
-	for _, folder := range m.folders {
-		change.Memberships = append(change.Memberships, &wire.Membership{Folder: folder.Name, Device: "d1"})
-	}
-	m.change(change)
-	m.eventually(func() bool { return link.IsDenied(revoked.Status().Err) })
-	removed.until(func() bool { return len(removed.grants) == 0 })
-	m.eventually(func() bool {
-		return m.gateways[0].count("extra_connections")+m.gateways[1].count("extra_connections") == 1
+	rpctest.Simulate(t, func(t *testing.T) {
+		m := startTeam(t, 2)
+		writer, removed, revoked := m.devices[0], m.devices[1], m.devices[2]
+		change := &wire.Change{RevokeDevices: []string{"d2"}}
+		for _, folder := range m.folders {
+			change.Memberships = append(change.Memberships, &wire.Membership{Folder: folder.Name, Device: "d1"})
+		}
+		m.change(change)
+		m.eventually(func() bool { return link.IsDenied(revoked.Status().Err) })
+		removed.until(func() bool { return len(removed.grants) == 0 })
+		m.eventually(func() bool {
+			return m.gateways[0].count("extra_connections")+m.gateways[1].count("extra_connections") == 1
+		})
+		for _, folder := range m.folders {
+			require.NoError(t, writer.commitIn(folder.Id, writer.create(nil)))
+			require.True(t, link.IsDenied(removed.commitIn(folder.Id, removed.create(nil))))
+			require.True(t, link.IsDenied(revoked.commitIn(folder.Id, revoked.create(nil))))
+		}
+		writer.until(func() bool { return len(writer.log) == 2 })
+		removed.hears(0)
+		revoked.hears(0)
 	})
-	for _, folder := range m.folders {
-		require.NoError(t, writer.commitIn(folder.Id, writer.create(nil)))
-		require.True(t, link.IsDenied(removed.commitIn(folder.Id, removed.create(nil))))
-		require.True(t, link.IsDenied(revoked.commitIn(folder.Id, revoked.create(nil))))
-	}
-	writer.until(func() bool { return len(writer.log) == 2 })
-	removed.hears(0)
-	revoked.hears(0)
 }
 
 // deletions has the first device fill a folder. They are under the brake's threshold in one folder, and over it in two.
@@ -237,60 +248,68 @@ func (m *team) deletions(folder *wire.Folder) (deletions []*wire.Op) {
 func TestHarmAddsUpAcrossHomes(t *testing.T) {
 	for _, together := range []bool{false, true} {
 		t.Run(fmt.Sprint("together=", together), func(t *testing.T) {
-			m := startTeam(t, 2)
-			sick, deletions := m.devices[1], [][]*wire.Op{m.deletions(m.folders[0]), m.deletions(m.folders[1])}
-			var deleting errgroup.Group
-			if !together {
-				deleting.SetLimit(1)
-			}
-			for i, folder := range m.folders {
-				deleting.Go(func() error { return sick.commitIn(folder.Id, deletions[i]...) })
-			}
-			require.Equal(t, wire.Braked, wire.DeferralIn(deleting.Wait()).GetReason())
+			rpctest.Simulate(t, func(t *testing.T) {
+				m := startTeam(t, 2)
+				sick, deletions := m.devices[1], [][]*wire.Op{m.deletions(m.folders[0]), m.deletions(m.folders[1])}
+				var deleting errgroup.Group
+				if !together {
+					deleting.SetLimit(1)
+				}
+				for i, folder := range m.folders {
+					deleting.Go(func() error { return sick.commitIn(folder.Id, deletions[i]...) })
+				}
+				require.Equal(t, wire.Braked, wire.DeferralIn(deleting.Wait()).GetReason())
+			})
 		})
 	}
 }
 
 func TestHarmOutlastsAChangeOfTheMainConnection(t *testing.T) {
-	m := startTeam(t, 3)
-	sick, first, second := m.devices[1], m.deletions(m.folders[1]), m.deletions(m.folders[2])
-	require.NoError(t, sick.commitIn(m.folders[1].Id, first...))
-	m.gateways[0].stop()
-	m.eventually(func() bool { return m.gateways[1].count("devices")+m.gateways[2].count("devices") == len(m.devices) })
-	require.NoError(t, sick.commitIn(m.folders[0].Id, sick.create(nil))) // Its reply comes after the welcome.
-	require.Equal(t, wire.Braked, wire.DeferralIn(sick.commitIn(m.folders[2].Id, second...)).GetReason())
+	rpctest.Simulate(t, func(t *testing.T) {
+		m := startTeam(t, 3)
+		sick, first, second := m.devices[1], m.deletions(m.folders[1]), m.deletions(m.folders[2])
+		require.NoError(t, sick.commitIn(m.folders[1].Id, first...))
+		m.gateways[0].stop()
+		m.eventually(func() bool { return m.gateways[1].count("devices")+m.gateways[2].count("devices") == len(m.devices) })
+		require.NoError(t, sick.commitIn(m.folders[0].Id, sick.create(nil))) // Its reply comes after the welcome.
+		require.Equal(t, wire.Braked, wire.DeferralIn(sick.commitIn(m.folders[2].Id, second...)).GetReason())
+	})
 }
 
 func TestADeviceWithoutExtraConnectionsIsSentToAHome(t *testing.T) {
-	m := startTeam(t, 2)
-	dialer := m.enrol("old", wire.Permission_NONE)
-	m.change(&wire.Change{Memberships: []*wire.Membership{{Folder: m.folders[1].Name, Device: "old", Permission: wire.Permission_READ}}})
-	var mux rpc.Mux
-	advice := make(chan string, 1)
-	wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
-	wire.DeviceHomes.Handle(&mux, func(*rpc.Conn, *wire.Homes) { t.Error("it would not know this message") })
-	wire.DeviceMove.Handle(&mux, func(_ *rpc.Conn, move *wire.MoveAdvice) { advice <- move.CloneVT().Address })
-	conn, err := dialer.Dial(m.ctx, m.gateways[0].address, identity.Gateway, &mux)
-	require.NoError(t, err)
-	defer conn.Close()
-	require.NoError(t, try(m.cluster, conn, wire.GatewayHello, nil))
-	m.eventually(func() bool { return len(advice) > 0 })
-	require.Equal(t, m.gateways[1].address, <-advice)
+	rpctest.Simulate(t, func(t *testing.T) {
+		m := startTeam(t, 2)
+		dialer := m.enrol("old", wire.Permission_NONE)
+		m.change(&wire.Change{Memberships: []*wire.Membership{{Folder: m.folders[1].Name, Device: "old", Permission: wire.Permission_READ}}})
+		var mux rpc.Mux
+		advice := make(chan string, 1)
+		wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
+		wire.DeviceHomes.Handle(&mux, func(*rpc.Conn, *wire.Homes) { t.Error("it would not know this message") })
+		wire.DeviceMove.Handle(&mux, func(_ *rpc.Conn, move *wire.MoveAdvice) { advice <- move.CloneVT().Address })
+		conn, err := dialer.Dial(m.ctx, m.gateways[0].address, identity.Gateway, &mux)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, try(m.cluster, conn, wire.GatewayHello, nil))
+		m.eventually(func() bool { return len(advice) > 0 })
+		require.Equal(t, m.gateways[1].address, <-advice)
+	})
 }
 
 func TestAGatewayTellsOfAnotherThatFallsSilent(t *testing.T) {
-	c := startGateways(t, 3, gateway.Limits{})
-	var mux rpc.Mux
-	silent := make(chan []string, 100)
-	wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
-	wire.DeviceSilent.Handle(&mux, func(_ *rpc.Conn, gateways *wire.Gateways) { silent <- gateways.CloneVT().Addresses })
-	conn, err := c.enrol("d", wire.Permission_READ).Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
-	require.NoError(t, err)
-	defer conn.Close()
-	require.NoError(t, wire.GatewayOthers.Send(conn, &wire.Gateways{Addresses: []string{c.gateways[2].address}}))
-	require.NoError(t, try(c, conn, wire.GatewayHello, nil))
-	c.gateways[1].stop()
-	c.gateways[2].stop()
-	c.eventually(func() bool { return len(silent) > 0 })
-	require.Equal(t, []string{c.gateways[2].address}, <-silent)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 3, gateway.Limits{})
+		var mux rpc.Mux
+		silent := make(chan []string, 100)
+		wire.DeviceWelcome.Handle(&mux, func(*rpc.Conn, *wire.Welcome) {})
+		wire.DeviceSilent.Handle(&mux, func(_ *rpc.Conn, gateways *wire.Gateways) { silent <- gateways.CloneVT().Addresses })
+		conn, err := c.enrol("d", wire.Permission_READ).Dial(c.ctx, c.gateways[0].address, identity.Gateway, &mux)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, wire.GatewayOthers.Send(conn, &wire.Gateways{Addresses: []string{c.gateways[2].address}}))
+		require.NoError(t, try(c, conn, wire.GatewayHello, nil))
+		c.gateways[1].stop()
+		c.gateways[2].stop()
+		c.eventually(func() bool { return len(silent) > 0 })
+		require.Equal(t, []string{c.gateways[2].address}, <-silent)
+	})
 }

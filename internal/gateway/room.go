@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"vouch/internal/blocks/blockclient"
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -28,7 +28,7 @@ type room struct {
 	wasted    instant // When a commit last stored blocks and was not taken.
 	stopped   instant // When the reserve was last known to stop it. Clear once it does not.
 	overQuota instant // When a save last did not fit.
-	asking    sync.Mutex
+	asking    clock.Mutex
 }
 
 func (s *Server) roomOf(folder uint64) *room {

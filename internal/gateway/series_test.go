@@ -13,6 +13,7 @@ import (
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/syncer"
 	"vouch/internal/gateway"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
@@ -121,27 +122,31 @@ func requireLog(t *testing.T, reader *device, ops []*wire.Op) {
 }
 
 func TestPatchesFollowBasesThatAreStillOut(t *testing.T) {
-	c := startCluster(t, gateway.Limits{})
-	writer, reader := c.join("writer", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
-	q := writer.startQueue()
-	requireLog(t, reader, q.edits(300<<10, 100))
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	require.Zero(t, q.resent)
-	require.NotZero(t, q.followers)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		writer, reader := c.join("writer", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+		q := writer.startQueue()
+		requireLog(t, reader, q.edits(300<<10, 100))
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		require.Zero(t, q.resent)
+		require.NotZero(t, q.followers)
+	})
 }
 
 func TestASeriesKeepsItsOrderWhenItsGatewayDies(t *testing.T) {
-	c := startCluster(t, gateway.Limits{})
-	writer, reader := c.join("writer", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
-	writer.roam()
-	q := writer.startQueue()
-	var ops []*wire.Op
-	for i := range 30 {
-		if ops = append(ops, q.edits(200<<10, 10)...); i == 15 {
-			c.eventually(func() bool { return c.head() > 10 })
-			c.gateways[0].stop()
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		writer, reader := c.join("writer", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+		writer.roam()
+		q := writer.startQueue()
+		var ops []*wire.Op
+		for i := range 30 {
+			if ops = append(ops, q.edits(200<<10, 10)...); i == 15 {
+				c.eventually(func() bool { return c.head() > 10 })
+				c.gateways[0].stop()
+			}
 		}
-	}
-	requireLog(t, reader, ops)
+		requireLog(t, reader, ops)
+	})
 }

@@ -9,45 +9,52 @@ import (
 	"golang.org/x/time/rate"
 
 	"vouch/internal/gateway"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
 func TestAGatewayBehindASlowPathIsPassedOver(t *testing.T) {
-	c := startCluster(t, gateway.Limits{})
-	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
-	author.save(random(10))
-	reader.hears(1)
-	c.gateways[0].upstream.slowTo.Store(&c.gateways[1].address)
-	c.gateways[0].upstream.speed.Store(rate.NewLimiter(128<<10, packetBytes))
-	// Each crosses too soon for the gateway to fall silent, and together they would take longer than the test may.
-	const writers, saves, size = 100, 12, 16 << 10
-	require.NoError(t, saveMany(saves, size, slices.Repeat([]*device{author}, writers)...).Wait())
-	require.Len(t, reader.download(reader.hears(1 + writers*saves)[writers*saves]), size)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 1)
+		author.save(random(10))
+		reader.hears(1)
+		c.gateways[0].upstream.slowTo.Store(&c.gateways[1].address)
+		c.gateways[0].upstream.speed.Store(rate.NewLimiter(128<<10, packetBytes))
+		// Each crosses too soon for the gateway to fall silent, and together they would take longer than the test may.
+		const writers, saves, size = 100, 12, 16 << 10
+		require.NoError(t, saveMany(saves, size, slices.Repeat([]*device{author}, writers)...).Wait())
+		require.Len(t, reader.download(reader.hears(1 + writers*saves)[writers*saves]), size)
+	})
 }
 
 func TestADeviceIsOfflineWhileItsGatewayServesNobody(t *testing.T) {
-	c := startGateways(t, 1, gateway.Limits{})
-	d := c.join("laptop", wire.Permission_WRITE, 0)
-	c.gateways[0].upstream.stall(func(address string) bool {
-		return slices.ContainsFunc(c.servers, func(s *wire.Server) bool { return s.Address == address && s.Role == "meta" })
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		d := c.join("laptop", wire.Permission_WRITE, 0)
+		c.gateways[0].upstream.stall(func(address string) bool {
+			return slices.ContainsFunc(c.servers, func(s *wire.Server) bool { return s.Address == address && s.Role == "meta" })
+		})
+		c.eventually(func() bool {
+			status := d.Status()
+			return !status.Connected && status.Err != nil && strings.Contains(status.Err.Error(), "cannot reach the metadata servers")
+		})
+		c.gateways[0].upstream.stalled.Store(nil)
+		c.eventually(func() bool { return d.Status().Connected })
+		d.save(random(10))
+		d.hears(1)
 	})
-	c.eventually(func() bool {
-		status := d.Status()
-		return !status.Connected && status.Err != nil && strings.Contains(status.Err.Error(), "cannot reach the metadata servers")
-	})
-	c.gateways[0].upstream.stalled.Store(nil)
-	c.eventually(func() bool { return d.Status().Connected })
-	d.save(random(10))
-	d.hears(1)
 }
 
 func TestADeviceWithALowLimitIsSentNoLargeContentUnasked(t *testing.T) {
-	c := startGateways(t, 1, gateway.Limits{})
-	author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 0)
-	reader.locked(func() { reader.grants = nil })
-	reader.KeepNarrow(true)
-	reader.until(func() bool { return reader.grants != nil }) // A welcome answers its hello.
-	author.save(random(1 << 20))
-	reader.hears(1)
-	reader.locked(func() { require.Empty(t, reader.inline) })
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startGateways(t, 1, gateway.Limits{})
+		author, reader := c.join("author", wire.Permission_WRITE, 0), c.join("reader", wire.Permission_READ, 0)
+		reader.locked(func() { reader.grants = nil })
+		reader.KeepNarrow(true)
+		reader.until(func() bool { return reader.grants != nil }) // A welcome answers its hello.
+		author.save(random(1 << 20))
+		reader.hears(1)
+		reader.locked(func() { require.Empty(t, reader.inline) })
+	})
 }

@@ -7,34 +7,39 @@ import (
 
 	"vouch/internal/gateway"
 	"vouch/internal/link"
+	"vouch/internal/rpc/rpctest"
 	"vouch/internal/wire"
 )
 
 func TestTheSearchForALostBlockPassesOverRottenAndSilentMembers(t *testing.T) {
-	c := startCluster(t, gateway.Limits{})
-	reader, silent := c.join("reader", wire.Permission_WRITE, 0), c.join("silent", wire.Permission_READ, 0)
-	rotten, holder := c.join("rotten", wire.Permission_READ, 1), c.join("holder", wire.Permission_READ, 1)
-	reader.save(nil)
-	for _, d := range []*device{reader, silent, rotten, holder} {
-		d.hears(1)
-	}
-	data := random(1000)
-	hash := wire.Sum(data)
-	rotten.locked(func() { rotten.blocks[hash] = random(1000) })
-	_, err := reader.Fetch(c.ctx, c.folder, hash, 0)
-	require.True(t, link.IsNotFound(err), "%v", err)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		reader, silent := c.join("reader", wire.Permission_WRITE, 0), c.join("silent", wire.Permission_READ, 0)
+		rotten, holder := c.join("rotten", wire.Permission_READ, 1), c.join("holder", wire.Permission_READ, 1)
+		reader.save(nil)
+		for _, d := range []*device{reader, silent, rotten, holder} {
+			d.hears(1)
+		}
+		data := random(1000)
+		hash := wire.Sum(data)
+		rotten.locked(func() { rotten.blocks[hash] = random(1000) })
+		_, err := reader.Fetch(c.ctx, c.folder, hash, 0)
+		require.True(t, link.IsNotFound(err), "%v", err)
 
-	holder.create(data)
-	silent.cable.stall(func(string) bool { return true })
-	got, err := reader.Fetch(c.ctx, c.folder, hash, 0)
-	require.NoError(t, err)
-	require.Equal(t, data, got)
+		holder.create(data)
+		silent.cable.stall(func(string) bool { return true })
+		got, err := reader.Fetch(c.ctx, c.folder, hash, 0)
+		require.NoError(t, err)
+		require.Equal(t, data, got)
+	})
 }
 
 func TestTheSearchForALostBlockEndsThoughAGatewayIsSilent(t *testing.T) {
-	c := startCluster(t, gateway.Limits{})
-	reader := c.join("reader", wire.Permission_READ, 0)
-	c.gateways[0].upstream.stall(func(address string) bool { return address == c.gateways[1].address })
-	_, err := reader.Fetch(c.ctx, c.folder, wire.Sum(random(10)), 0)
-	require.True(t, link.IsNotFound(err), "%v", err)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		reader := c.join("reader", wire.Permission_READ, 0)
+		c.gateways[0].upstream.stall(func(address string) bool { return address == c.gateways[1].address })
+		_, err := reader.Fetch(c.ctx, c.folder, wire.Sum(random(10)), 0)
+		require.True(t, link.IsNotFound(err), "%v", err)
+	})
 }

@@ -47,20 +47,24 @@ func advise(t *testing.T, named bool, hello func(*rpc.Conn)) (client *link.Clien
 }
 
 func TestADeviceLeavesAFailingGatewayForOneThatIsSlowToGreet(t *testing.T) {
-	client, _, second := advise(t, false, func(*rpc.Conn) { time.Sleep(2 * time.Second) })
-	require.Eventually(t, func() bool { return client.Status().Gateway == second }, 30*time.Second, 10*time.Millisecond)
+	rpctest.Simulate(t, func(t *testing.T) {
+		client, _, second := advise(t, false, func(*rpc.Conn) { time.Sleep(2 * time.Second) })
+		require.Eventually(t, func() bool { return client.Status().Gateway == second }, 30*time.Second, 10*time.Millisecond)
+	})
 }
 
 func TestADeviceDoesNotLeaveForAGatewayThatSaysItIsFailing(t *testing.T) {
-	var declined atomic.Bool
-	client, first, _ := advise(t, true, func(conn *rpc.Conn) {
-		_ = wire.DeviceMove.Send(conn, &wire.MoveAdvice{})
-		context.AfterFunc(conn.Context(), func() { declined.Store(true) })
+	rpctest.Simulate(t, func(t *testing.T) {
+		var declined atomic.Bool
+		client, first, _ := advise(t, true, func(conn *rpc.Conn) {
+			_ = wire.DeviceMove.Send(conn, &wire.MoveAdvice{})
+			context.AfterFunc(conn.Context(), func() { declined.Store(true) })
+		})
+		require.Eventually(t, func() bool {
+			gateway := client.Status().Gateway
+			require.Contains(t, []string{"", first}, gateway)
+			return declined.Load()
+		}, 30*time.Second, time.Millisecond)
+		require.Equal(t, first, client.Status().Gateway)
 	})
-	require.Eventually(t, func() bool {
-		gateway := client.Status().Gateway
-		require.Contains(t, []string{"", first}, gateway)
-		return declined.Load()
-	}, 30*time.Second, time.Millisecond)
-	require.Equal(t, first, client.Status().Gateway)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,8 +38,8 @@ type connection struct {
 	narrow      atomic.Bool  // Content travels apart, and the gateway has been told.
 	sending     atomic.Int64 // Bytes of content in unanswered requests.
 	bulk        bulkPool
-	rotating    sync.Mutex
-	greeting    sync.Mutex // Keeps later hellos in order.
+	rotating    clock.Mutex
+	greeting    clock.Mutex // Keeps later hellos in order.
 
 	// Guarded by client.mu.
 	welcome  *wire.Welcome // Until it is applied.

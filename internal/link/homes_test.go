@@ -79,13 +79,15 @@ func (s *script) nextAskedOf(t *testing.T, conn *rpc.Conn) asking {
 }
 
 func TestAFolderIsFollowedOnlyAtAHomeThatKnowsOfTheSameRestore(t *testing.T) {
-	s, main, home := startAtHome(t)
-	require.NoError(t, wire.DeviceWelcome.Send(home.conn, welcome(1, folder)))
-	home.send(t, update(3, 3))
-	s.nextAskedOf(t, main)
-	require.NoError(t, wire.DeviceWelcome.Send(main, welcome(1, folder)))
-	s.nextAskedOf(t, home.conn).send(t, update(3, 4))
-	s.expect(t, 3, 4)
+	rpctest.Simulate(t, func(t *testing.T) {
+		s, main, home := startAtHome(t)
+		require.NoError(t, wire.DeviceWelcome.Send(home.conn, welcome(1, folder)))
+		home.send(t, update(3, 3))
+		s.nextAskedOf(t, main)
+		require.NoError(t, wire.DeviceWelcome.Send(main, welcome(1, folder)))
+		s.nextAskedOf(t, home.conn).send(t, update(3, 4))
+		s.expect(t, 3, 4)
+	})
 }
 
 func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
@@ -95,10 +97,12 @@ func TestAFolderFallsBackOnTheMainConnectionFromItsCursor(t *testing.T) {
 		"without grant": func(conn *rpc.Conn) { _ = wire.DeviceWelcome.Send(conn, welcome(0, folder+1)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, main, home := startAtHome(t)
-			fail(home.conn)
-			s.nextAskedOf(t, main).send(t, update(3, 3))
-			s.expect(t, 3)
+			rpctest.Simulate(t, func(t *testing.T) {
+				s, main, home := startAtHome(t)
+				fail(home.conn)
+				s.nextAskedOf(t, main).send(t, update(3, 3))
+				s.expect(t, 3)
+			})
 		})
 	}
 }

@@ -87,90 +87,100 @@ func (s *script) expect(t *testing.T, seqs ...uint64) {
 }
 
 func TestRepeatsAreSkippedAndGapsAreAskedFor(t *testing.T) {
-	s := start(t, &rpc.Mux{})
-	(<-s.asked).send(t, update(1, 2), update(1, 1), update(2, 3), update(5, 5))
-	again := <-s.asked
-	require.EqualValues(t, 3, again.after)
-	again.send(t, update(4, 5))
-	s.expect(t, 1, 2, 3, 4, 5)
+	rpctest.Simulate(t, func(t *testing.T) {
+		s := start(t, &rpc.Mux{})
+		(<-s.asked).send(t, update(1, 2), update(1, 1), update(2, 3), update(5, 5))
+		again := <-s.asked
+		require.EqualValues(t, 3, again.after)
+		again.send(t, update(4, 5))
+		s.expect(t, 1, 2, 3, 4, 5)
 
-	forked := update(6, 6)
-	forked.After.Revision = id(99)
-	again.send(t, forked)
-	require.EqualValues(t, 5, (<-s.asked).after)
-	require.Empty(t, s.updates)
+		forked := update(6, 6)
+		forked.After.Revision = id(99)
+		again.send(t, forked)
+		require.EqualValues(t, 5, (<-s.asked).after)
+		require.Empty(t, s.updates)
+	})
 }
 
 func TestABadRevisionIsNeverDelivered(t *testing.T) {
-	s := start(t, &rpc.Mux{})
-	for _, spoil := range []func(*wire.Update){
-		func(u *wire.Update) { u.Revisions[1].Place.Name = []byte("..") },
-		func(u *wire.Update) { u.Revisions[1].Place = nil },
-		func(u *wire.Update) { u.Revisions[1].Content = &wire.Content{Size: 1} },
-		func(u *wire.Update) { u.Revisions[1].Seq = 3 },
-		func(u *wire.Update) { u.Blocks = []*wire.Block{{Hash: []byte("short")}} },
-	} {
-		bad := update(1, 2)
-		spoil(bad)
-		(<-s.asked).send(t, bad)
-	}
-	(<-s.asked).send(t, update(1, 1))
-	s.expect(t, 1)
+	rpctest.Simulate(t, func(t *testing.T) {
+		s := start(t, &rpc.Mux{})
+		for _, spoil := range []func(*wire.Update){
+			func(u *wire.Update) { u.Revisions[1].Place.Name = []byte("..") },
+			func(u *wire.Update) { u.Revisions[1].Place = nil },
+			func(u *wire.Update) { u.Revisions[1].Content = &wire.Content{Size: 1} },
+			func(u *wire.Update) { u.Revisions[1].Seq = 3 },
+			func(u *wire.Update) { u.Blocks = []*wire.Block{{Hash: []byte("short")}} },
+		} {
+			bad := update(1, 2)
+			spoil(bad)
+			(<-s.asked).send(t, bad)
+		}
+		(<-s.asked).send(t, update(1, 1))
+		s.expect(t, 1)
+	})
 }
 
 func TestOnlyMatchingBytesAreFetched(t *testing.T) {
-	good, other := []byte("good"), []byte("other")
-	hash := wire.Sum(good)
-	answers := []*wire.Block{{Hash: hash[:], Data: other}, blockcodec.Encode(wire.Sum(other), other), {Hash: hash[:], Data: good}}
-	var mux rpc.Mux
-	var gets atomic.Int32
-	wire.GatewayGet.Handle(&mux, func(context.Context, *rpc.Conn, *wire.GetBlockRequest) (*wire.Block, error) {
-		return answers[gets.Add(1)-1], nil
+	rpctest.Simulate(t, func(t *testing.T) {
+		good, other := []byte("good"), []byte("other")
+		hash := wire.Sum(good)
+		answers := []*wire.Block{{Hash: hash[:], Data: other}, blockcodec.Encode(wire.Sum(other), other), {Hash: hash[:], Data: good}}
+		var mux rpc.Mux
+		var gets atomic.Int32
+		wire.GatewayGet.Handle(&mux, func(context.Context, *rpc.Conn, *wire.GetBlockRequest) (*wire.Block, error) {
+			return answers[gets.Add(1)-1], nil
+		})
+		s := start(t, &mux)
+		got, err := s.client.Fetch(t.Context(), folder, hash, len(good))
+		require.NoError(t, err)
+		require.Equal(t, good, got)
 	})
-	s := start(t, &mux)
-	got, err := s.client.Fetch(t.Context(), folder, hash, len(good))
-	require.NoError(t, err)
-	require.Equal(t, good, got)
 }
 
 func TestARetryTimeIsObeyed(t *testing.T) {
-	const wait = 300 * time.Millisecond
-	var mux rpc.Mux
-	arrivals := make(chan time.Time, 2)
-	wire.GatewayHeads.Handle(&mux, func(context.Context, *rpc.Conn, *wire.HeadsRequest) (*wire.HeadsReply, error) {
-		if arrivals <- time.Now(); len(arrivals) == 1 {
-			return nil, &rpc.Error{Code: rpc.Overloaded, RetryAfter: wait}
-		}
-		return nil, nil
+	rpctest.Simulate(t, func(t *testing.T) {
+		const wait = 300 * time.Millisecond
+		var mux rpc.Mux
+		arrivals := make(chan time.Time, 2)
+		wire.GatewayHeads.Handle(&mux, func(context.Context, *rpc.Conn, *wire.HeadsRequest) (*wire.HeadsReply, error) {
+			if arrivals <- time.Now(); len(arrivals) == 1 {
+				return nil, &rpc.Error{Code: rpc.Overloaded, RetryAfter: wait}
+			}
+			return nil, nil
+		})
+		_, err := start(t, &mux).client.Heads(t.Context(), nil)
+		require.NoError(t, err)
+		first := <-arrivals
+		require.GreaterOrEqual(t, (<-arrivals).Sub(first), wait)
 	})
-	_, err := start(t, &mux).client.Heads(t.Context(), nil)
-	require.NoError(t, err)
-	first := <-arrivals
-	require.GreaterOrEqual(t, (<-arrivals).Sub(first), wait)
 }
 
 func TestAGatewayThatWasDownIsTriedAgainWhileAnotherHangs(t *testing.T) {
-	trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
-	var mux rpc.Mux
-	wire.GatewayHello.Handle(&mux, func(context.Context, *rpc.Conn, *wire.HelloRequest) (*wire.Empty, error) { return nil, nil })
-	rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
-	var refusals, hangs atomic.Int32
-	dialer := trust.Dialer(identity.Device, "d")
-	dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
-		if address == "paused" {
-			hangs.Add(1)
-			<-ctx.Done()
-			return nil, ctx.Err()
+	rpctest.Simulate(t, func(t *testing.T) {
+		trust, listener := rpctest.NewTrust(t), rpctest.Listen(t)
+		var mux rpc.Mux
+		wire.GatewayHello.Handle(&mux, func(context.Context, *rpc.Conn, *wire.HelloRequest) (*wire.Empty, error) { return nil, nil })
+		rpctest.Serve(t, listener, trust.Dialer(identity.Gateway, "g").Credentials, &mux)
+		var refusals, hangs atomic.Int32
+		dialer := trust.Dialer(identity.Device, "d")
+		dialer.Network = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "paused" {
+				hangs.Add(1)
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			if refusals.Add(1) <= 2 {
+				return nil, net.ErrClosed
+			}
+			return rpctest.Dial(ctx, address)
 		}
-		if refusals.Add(1) <= 2 {
-			return nil, net.ErrClosed
-		}
-		return rpc.DialTCP(ctx, address)
-	}
-	client := link.New(link.Config{Gateways: []string{"paused", listener.Addr().String()}, Dialer: dialer, Logger: slog.New(slog.DiscardHandler)})
-	var running sync.WaitGroup
-	running.Go(func() { client.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-	require.Eventually(t, func() bool { return client.Status().Connected }, time.Minute, 10*time.Millisecond)
-	require.EqualValues(t, 1, hangs.Load(), "it waited for the paused one to time out")
+		client := link.New(link.Config{Gateways: []string{"paused", listener.Addr().String()}, Dialer: dialer, Logger: slog.New(slog.DiscardHandler)})
+		var running sync.WaitGroup
+		running.Go(func() { client.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		require.Eventually(t, func() bool { return client.Status().Connected }, time.Minute, 10*time.Millisecond)
+		require.EqualValues(t, 1, hangs.Load(), "it waited for the paused one to time out")
+	})
 }

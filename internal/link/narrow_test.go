@@ -45,26 +45,30 @@ func startNarrow(t *testing.T, accept func(*rpc.Conn) error) (c *Client, hellos 
 }
 
 func TestSmallContentUsesTheMainConnectionIfTheGatewayAllowsNoOther(t *testing.T) {
-	var full atomic.Bool
-	c, _, fetchesOnMain := startNarrow(t, func(*rpc.Conn) error {
-		if full.Swap(true) {
-			return rpc.Errorf(rpc.Overloaded, "full")
-		}
-		return nil
+	rpctest.Simulate(t, func(t *testing.T) {
+		var full atomic.Bool
+		c, _, fetchesOnMain := startNarrow(t, func(*rpc.Conn) error {
+			if full.Swap(true) {
+				return rpc.Errorf(rpc.Overloaded, "full")
+			}
+			return nil
+		})
+		require.True(t, fetchesOnMain())
+		require.True(t, c.narrowness.on.Load())
 	})
-	require.True(t, fetchesOnMain())
-	require.True(t, c.narrowness.on.Load())
 }
 
 func TestContentTravelsApartUntilTheLinkHasBeenQuickForAWhile(t *testing.T) {
-	c, hellos, fetchesOnMain := startNarrow(t, nil)
-	require.True(t, <-hellos)
-	require.False(t, fetchesOnMain())
-	require.False(t, fetchesOnMain())
-	for !fetchesOnMain() {
-		c.narrowness.slowAt.Store(new(time.Now().Add(-2 * narrowMemory)))
-	}
-	require.False(t, <-hellos)
+	rpctest.Simulate(t, func(t *testing.T) {
+		c, hellos, fetchesOnMain := startNarrow(t, nil)
+		require.True(t, <-hellos)
+		require.False(t, fetchesOnMain())
+		require.False(t, fetchesOnMain())
+		for !fetchesOnMain() {
+			c.narrowness.slowAt.Store(new(time.Now().Add(-2 * narrowMemory)))
+		}
+		require.False(t, <-hellos)
+	})
 }
 
 func TestAFarLinkHasTimeToOpenItsWindow(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
 )
@@ -92,7 +93,7 @@ func beyondTolerance(d time.Duration) time.Duration {
 // checkedClock keeps a wrong clock's time out of the log, which a rewind searches by time.
 type checkedClock struct {
 	last     atomic.Pointer[clockCheck]
-	checking sync.Mutex
+	checking clock.Mutex
 	first    sync.Once
 }
 

@@ -1,4 +1,4 @@
-// Package rpctest runs servers on loopback inside a test, under one authority.
+// Package rpctest runs servers inside a test, under one authority, on loopback or in a simulation.
 package rpctest
 
 import (
@@ -30,12 +30,18 @@ func NewTrust(t testing.TB) Trust {
 func (c Trust) Dialer(role identity.Role, name string) rpc.Dialer {
 	credentials, err := c.Issue(role, name, time.Now())
 	require.NoError(c.t, err)
-	return rpc.Dialer{Credentials: credentials}
+	return rpc.Dialer{Credentials: credentials, Network: Dial}
 }
 
 // Listen opens a free port until the test ends.
 func Listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var listener net.Listener
+	var err error
+	if n := simulated.Load(); n != nil {
+		listener = n.listen()
+	} else {
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
