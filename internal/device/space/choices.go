@@ -107,7 +107,9 @@ func (s *Keeper) AwaitWhole(ctx context.Context, k tree.Key, report func(fetched
 			}
 			return true
 		}
-		if failure = download.Failure; failure == nil && !s.core.Connected() {
+		if failure = download.Failure; failure != nil {
+			return true // The core tries again by itself.
+		} else if !s.core.Connected() {
 			failure = errors.New("the servers cannot be reached; it will arrive once they can")
 		}
 		s.core.Download(e)
