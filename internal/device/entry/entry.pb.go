@@ -780,6 +780,7 @@ type Draft struct {
 	Appended      bool     `protobuf:"varint,52,opt,name=appended,proto3" json:"appended,omitempty"`              // While held, it was only appended to.
 	Closed        bool     `protobuf:"varint,55,opt,name=closed,proto3" json:"closed,omitempty"`                  // Its writers have closed it, and their fate is awaited.
 	Writer        []byte   `protobuf:"bytes,56,opt,name=writer,proto3" json:"writer,omitempty"`                   // The name of the program that wrote last, if that is known.
+	Unread        bool     `protobuf:"varint,60,opt,name=unread,proto3" json:"unread,omitempty"`                  // It destroys a colleague's content, which its program was not seen to read.
 	Unmarked      bool     `protobuf:"varint,57,opt,name=unmarked,proto3" json:"unmarked,omitempty"`              // The close that marked it as finished turned out not to be its end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -897,6 +898,13 @@ func (x *Draft) GetWriter() []byte {
 		return x.Writer
 	}
 	return nil
+}
+
+func (x *Draft) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 func (x *Draft) GetUnmarked() bool {
@@ -1301,7 +1309,7 @@ const file_entry_proto_rawDesc = "" +
 	"\x06Unsent\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\xfb\x02\n" +
+	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\x93\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1316,7 +1324,8 @@ const file_entry_proto_rawDesc = "" +
 	"\bbuilt_on\x183 \x01(\bR\abuiltOn\x12\x1a\n" +
 	"\bappended\x184 \x01(\bR\bappended\x12\x16\n" +
 	"\x06closed\x187 \x01(\bR\x06closed\x12\x16\n" +
-	"\x06writer\x188 \x01(\fR\x06writer\x12\x1a\n" +
+	"\x06writer\x188 \x01(\fR\x06writer\x12\x16\n" +
+	"\x06unread\x18< \x01(\bR\x06unread\x12\x1a\n" +
 	"\bunmarked\x189 \x01(\bR\bunmarkedJ\x04\b\a\x10\b\"\xcc\x01\n" +
 	"\x06Queued\x12\x19\n" +
 	"\x02op\x18\x01 \x01(\v2\t.vouch.OpR\x02op\x12\x14\n" +

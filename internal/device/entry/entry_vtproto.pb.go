@@ -234,6 +234,7 @@ func (m *Draft) CloneVT() *Draft {
 	r.BuiltOn = m.BuiltOn
 	r.Appended = m.Appended
 	r.Closed = m.Closed
+	r.Unread = m.Unread
 	r.Unmarked = m.Unmarked
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Attributes }); ok {
@@ -727,6 +728,9 @@ func (this *Draft) EqualVT(that *Draft) bool {
 		return false
 	}
 	if this.Unmarked != that.Unmarked {
+		return false
+	}
+	if this.Unread != that.Unread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1666,6 +1670,18 @@ func (m *Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unread {
+		i--
+		if m.Unread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Unmarked {
 		i--
 		if m.Unmarked {
@@ -2551,6 +2567,9 @@ func (m *Draft) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Unmarked {
+		n += 3
+	}
+	if m.Unread {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4634,6 +4653,26 @@ func (m *Draft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

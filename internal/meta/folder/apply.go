@@ -188,7 +188,7 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if w.format >= formats.OpDetails && bytes.Equal(next.Id, w.op.Id) {
 		next.Origin, next.Resumed = w.op.Origin, w.op.Resumed
 	}
-	next.Device, next.TimeNs = w.device, w.timeNs
+	next.Device, next.TimeNs, next.Doubt = w.device, w.timeNs, w.doubtOn(previous, next)
 	if saved := max(w.savedNs, previous.SaveTimeNs()); saved < w.timeNs {
 		next.SavedNs = saved
 	}

@@ -65,6 +65,9 @@ func (v view) directoriesAbove(locks []*wire.Lock) map[uint64]*wire.Lock {
 
 // turnAway answers an op that has met a barrier.
 func (w *writer) turnAway(op *wire.Op, s subject, lock *wire.Lock) *wire.Memo {
+	if memo := w.warnHolder(op, s); memo != nil {
+		return memo
+	}
 	switch {
 	case op.Verb != wire.Op_CREATE && op.Verb != wire.Op_WRITE:
 		return w.unchanged(s, wire.Outcome_DROPPED, lockedBy(lock, s.head))

@@ -229,7 +229,7 @@ func (w *writer) move(op *wire.Op, s subject) (*wire.Memo, error) {
 
 func (w *writer) setAttributes(op *wire.Op, s subject) *wire.Memo {
 	next := successor(s.head)
-	next.Attributes = w.mergeAttributes(op, s)
+	next.Attributes, next.Doubt = w.mergeAttributes(op, s), w.doubtAfter(op, s)
 	return w.carry(op, s, next)
 }
 
@@ -273,6 +273,6 @@ func (w *writer) delete(op *wire.Op, s subject) *wire.Memo {
 func successor(r *wire.Revision) *wire.Revision {
 	return &wire.Revision{
 		File: r.File, Kind: r.Kind, Place: r.Place, Attributes: r.Attributes,
-		Content: r.Content, ContentId: r.ContentId, ConflictOf: r.ConflictOf,
+		Content: r.Content, ContentId: r.ContentId, ConflictOf: r.ConflictOf, Doubt: r.Doubt,
 	}
 }
