@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"slices"
 
 	"vouch/internal/device/resend"
@@ -16,6 +17,18 @@ func (f *folder) history() uint64 {
 		return 0
 	}
 	return f.Forks[len(f.Forks)-1].Id
+}
+
+var errOtherHistory = errors.New("the servers have taken up another history than the one that this device followed")
+
+// isAtFork reports a position that the history which was given up there has too, so that it proves nothing of what follows.
+func (f *folder) isAtFork() bool {
+	return len(f.Forks) > 0 && f.Forks[len(f.Forks)-1].Seq == f.Cursor.GetSeq()
+}
+
+// skipsFork reports a revision that goes on from such a position in a history which lacks the fork.
+func (f *folder) skipsFork(r *wire.Revision) bool {
+	return f.isAtFork() && r.Seq == f.Cursor.Seq+1 && r.Fork == 0
 }
 
 // abandonHistory runs before a snapshot from another history drops the cursor.

@@ -61,9 +61,10 @@ func (c *Core) compareHistory(f *folder, known, head *wire.Cursor) (safe.History
 // confirmHistory fails unless the servers still have the log that a folder has followed.
 func (c *Core) confirmHistory(f *folder) error {
 	var known *wire.Cursor
-	c.locked(func() { known = f.Cursor })
+	var atFork bool
+	c.locked(func() { known, atFork = f.Cursor, f.isAtFork() })
 	reply, err := c.cfg.Remote.Heads(c.ctx, &wire.HeadsRequest{Folders: []uint64{f.Id}})
-	if err != nil || known == nil || len(reply.Heads) != 1 {
+	if err != nil || known == nil || len(reply.Heads) != 1 || atFork && reply.Heads[0].GetSeq() > known.Seq {
 		return errUnconfirmed
 	}
 	if history, _ := c.compareHistory(f, known, reply.Heads[0]); history != safe.Same {

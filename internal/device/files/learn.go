@@ -30,6 +30,11 @@ func (c *Core) Learn(update *wire.Update) error {
 			err = errUnknownFolder
 			return
 		}
+		if slices.ContainsFunc(update.Revisions, f.skipsFork) {
+			f.Cursor, f.Taking, f.RolledBack, f.queue.Held, err = nil, f.Cursor, true, true, errOtherHistory
+			c.saveFolder(f)
+			return
+		}
 		c.historyConfirmed(f)
 		c.learning = arrived
 		for _, revision := range update.Revisions {
@@ -153,6 +158,11 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 		c.snapshots[f]--
 		c.announceChange()
 	})
+	if diverged {
+		if err := c.withdrawResent(f); err != nil {
+			return err
+		}
+	}
 	take := func(revisions []*wire.Revision) error {
 		if c.noteProgress(); diverged {
 			if err := c.rescue(f, revisions); err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/testbed/known"
-	"vouch/internal/wire"
 )
 
 func TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts(t *testing.T) {
@@ -84,69 +83,5 @@ func TestADeviceWorksOfflineAfterLosingItsIndex(t *testing.T) {
 		a.start()
 		_, err := a.tryRead("doc")
 		known.Fails(t, "input/output error", err)
-	})
-}
-
-func TestADeletionOutlastsARestoreThatLeftNothingToSendAndThenANewerOne(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		older := s.disaster(a)
-		a.write("brief", "work")
-		newer := s.disaster(a)
-		a.remove("brief")
-		a.wait()
-		for _, strike := range []func(){older, newer} {
-			strike()
-			connectInTurn(a)
-		}
-		var fault error
-		if len(a.tree()) > 0 {
-			fault = errors.New("the deleted file is back")
-		}
-		known.Fails(t, "is back", fault)
-	})
-}
-
-func TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		strike := s.disaster(a)
-		a.mkdir("partial")
-		a.write("partial/frames", "all")
-		a.wait()
-		a.rename("partial", "shot")
-		a.wait()
-		strike()
-		connectInTurn(a)
-		var fault error
-		if story := s.story(); slices.Index(story, "shot/") < slices.Index(story, "frames=all") {
-			fault = errors.New("the directory showed first")
-		}
-		known.Fails(t, "showed first", fault)
-	})
-}
-
-func TestAnEditThatWaitsToBeSentAgainFollowsANewerBackup(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		a.write("doc", "first")
-		older := s.disaster(a)
-		a.write("doc", "second")
-		newer := s.disaster(a)
-		a.write("doc", "third")
-		a.wait()
-		older()
-		s.defers.Store(&wire.Deferral{Reason: wire.Frozen})
-		a.connect()
-		time.Sleep(time.Minute)
-		newer()
-		s.defers.Store(nil)
-		connectInTurn(a)
-		require.Contains(t, contents(a.tree()), "third")
-		var fault error
-		if a.read("doc") != "third" {
-			fault = errors.New("it is a conflict copy")
-		}
-		known.Fails(t, "a conflict copy", fault)
 	})
 }

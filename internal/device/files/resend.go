@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/device/acked"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/resend"
 	"vouch/internal/rpc"
@@ -38,13 +39,24 @@ func (c *Core) isOwn(e *file, revision *wire.Revision) bool {
 func (c *Core) noteWork(e *file, revision *wire.Revision) {
 	if c.isOwn(e, revision) {
 		work := c.workOn(e.key).After(e.Remote, revision)
-		ops := c.queued[e.key]
-		work.VersionControl = len(ops) > 0 && ops[0].Op.VersionControl
-		work.Half = len(ops) > 0 && ops[0].Op.Verb == wire.Op_DELETE && ops[0].Op.SavedAfter == 0
+		made := c.maker(e.key, revision)
+		marks := acked.MarksOf(made.GetOp())
+		if work.VersionControl, work.Half = marks.VersionControl, marks.Half; made.GetResent() == nil {
+			work.Ops = work.Ops.Add(e.Remote, revision, marks)
+		}
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
 	} else if revision.ByAdministrator() {
 		c.index.Put(rewoundKey(e.key), c.rewindsOf(e.key).Rewound(e.Remote, revision).Encode())
 	}
+}
+
+// maker returns the queued op that one of this device's revisions came of, or nil.
+func (c *Core) maker(k key, revision *wire.Revision) *entry.Queued {
+	ops := c.queued[k]
+	if len(ops) == 0 {
+		return nil
+	}
+	return ops[max(0, slices.IndexFunc(ops, func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }))].Queued
 }
 
 func (c *Core) forgetOldWork() {
@@ -187,7 +199,12 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 	c.locked(func() {
 		if !f.Rebuilding { // Its index cannot say what is this device's.
 			c.findMissedMoves(f, &across, own, files)
-			c.queueFirst(f, across, c.planResending(f, files, absent, blocksOf(own)))
+			worked := slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
+			c.queueFirst(f, across, c.planResending(f, worked, absent, blocksOf(own)))
+			for _, file := range worked {
+				c.index.Delete(rewoundKey(key{f, file.ID}))
+				c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
+			}
 			c.carryDeleted(f, files)
 		}
 		deletions = slices.DeleteFunc(deletions, func(d *wire.Revision) bool { e := c.get(key{f, d.File}); return e == nil || !e.Alive() })
@@ -202,7 +219,6 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 		}
 		return nil
 	}
-	files = slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
 	for _, file := range files {
 		if file.Last = last(file.ID); file.Last != nil {
 			e := c.get(key{f, file.ID})
@@ -211,10 +227,14 @@ func (c *Core) planResending(f *folder, files []*resend.File, absent map[uint64]
 				file.Evicted = !file.HasBytes
 			}
 		}
-		c.index.Delete(rewoundKey(key{f, file.ID}))
-		c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
 	}
-	tree := resend.Tree{Directory: last, Absent: absent}
+	tree := resend.Tree{Directory: last, Absent: absent, Work: func(id uint64) resend.Work { return c.workOn(key{f, id}) }}
+	tree.Holder = func(place *wire.Place) uint64 {
+		if e := c.at(f, place); e != nil && e.Alive() && e.Remote.Place.EqualVT(place) {
+			return cmp.Or(c.claims[spotOf(f, place)], e.id)
+		}
+		return c.claims[spotOf(f, place)]
+	}
 	for _, o := range f.queue.Ops {
 		if o.Op.Verb != wire.Op_DELETE {
 			tree.Used = append(tree.Used, o.Op.Place)
@@ -262,7 +282,8 @@ func (c *Core) hasChanges(e *file, base *wire.Content, onServers map[wire.Hash]b
 // queueFirst puts lost work ahead of what was done on top of it.
 func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 	for id, parent := range plan.Parents {
-		c.rebase(c.get(key{f, id}), parent)
+		e := c.get(key{f, id})
+		c.rebase(e, e.Remote.Id, parent)
 	}
 	f.queue.Compact(len(f.queue.Ops))
 	later := f.queue.Ops
@@ -299,8 +320,7 @@ func (c *Core) requeue(o *op, across crossing) {
 }
 
 // rebase has all that followed an entry's lost revision follow another.
-func (c *Core) rebase(e *file, parent []byte) {
-	lost := e.Remote.Id
+func (c *Core) rebase(e *file, lost, parent []byte) {
 	for _, o := range c.queued[e.key] {
 		if bytes.Equal(o.Op.Parent, lost) {
 			c.changeOp(o, func() { o.Op.Parent = parent })
@@ -313,7 +333,10 @@ func (c *Core) rebase(e *file, parent []byte) {
 }
 
 func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
-	queued, e := &entry.Queued{Op: step.Op, Entry: step.Op.File, From: step.From}, c.get(key{f, step.Op.File})
+	queued, e := &entry.Queued{Op: step.Op, Entry: step.Op.File, From: step.From, Resent: new(entry.Resent)}, c.get(key{f, step.Op.File})
+	if step.IsLast {
+		queued.Resent = &entry.Resent{IsLast: true, Revision: step.Lost, Work: c.workOn(key{f, queued.Entry}).Encode()}
+	}
 	if step.Op.Kind == wire.Kind_FILE && (step.Op.Verb == wire.Op_CREATE || step.Op.Verb == wire.Op_WRITE) {
 		queued.Blocks = entry.ChangedBlocks(step.Base, step.Op.Content)
 		queued.Bytes = &entry.Stored{Body: e.Saved.Body, Partial: e.Saved.Partial, Version: e.Saved.Version}

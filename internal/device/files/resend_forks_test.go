@@ -135,62 +135,6 @@ func TestARuleThatARestoreTookBackKeepsItsFilesHere(t *testing.T) {
 	})
 }
 
-func TestWorkIsSentAgainInTheOrderInWhichItWasSaved(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		ana := s.join("ana")
-		ana.write("original", "0")
-		strike := s.disaster(ana)
-		for _, step := range []func(){
-			func() { ana.write("data", "1") }, func() { ana.remove("original") }, func() { ana.write("DONE", "2") }, func() { ana.rename("data", "filed") },
-		} {
-			step()
-			ana.wait()
-			time.Sleep(time.Minute)
-		}
-		strike()
-		connectInTurn(ana)
-		var names []string
-		for _, r := range s.revisions()[1:] {
-			names = append(names, string(r.Place.Name))
-		}
-		require.Equal(t, []string{"filed", "original", "DONE"}, names)
-	})
-}
-
-func TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		ana := s.join("ana")
-		strike := s.disaster(ana)
-		for _, step := range []func(){
-			func() { ana.write("working", "job") }, func() { ana.write("frames", "many frames") }, func() { ana.rename("working", "done") },
-		} {
-			step()
-			ana.wait()
-			time.Sleep(time.Minute)
-		}
-		strike()
-		connectInTurn(ana)
-		require.Equal(t, []string{"frames=many frames", "done=job"}, s.story())
-	})
-}
-
-func TestDataThatIsRenamedLaterIsSentAgainBeforeItsMarker(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		ana := s.join("ana")
-		strike := s.disaster(ana)
-		for _, step := range []func(){
-			func() { ana.write("data", "whole") }, func() { ana.write("DONE", "x") }, func() { ana.write("video", "unrelated") }, func() { ana.rename("data", "filed") },
-		} {
-			step()
-			ana.wait()
-			time.Sleep(time.Minute)
-		}
-		strike()
-		connectInTurn(ana)
-		require.Equal(t, []string{"filed=whole", "DONE=x", "video=unrelated"}, s.story())
-	})
-}
-
 func TestWorkIsSentAgainAfterEachRestoreFromAnOlderBackup(t *testing.T) {
 	for seed := range uint64(30) {
 		inBubble(t, func(t *testing.T, s *servers) {

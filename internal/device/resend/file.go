@@ -2,7 +2,9 @@ package resend
 
 import (
 	"bytes"
+	"cmp"
 
+	"vouch/internal/device/acked"
 	"vouch/internal/wire"
 )
 
@@ -30,7 +32,7 @@ type File struct {
 
 // See takes the servers' revisions of the file, oldest first.
 func (f *File) See(r *wire.Revision) {
-	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], 0)) || f.asOf(r) == f.Work.Revision
+	f.head, f.kept = r, f.kept || bytes.Equal(r.Id, f.Work.Revision[:]) || bytes.Equal(r.Id, opID(f.Work.Revision[:], lastStep)) || f.asOf(r) == f.Work.Revision
 	if r.File == f.ID && f.isBase(r) {
 		if f.base = r; alive(r) && contentSum(r) == f.Work.Content {
 			f.origin = r
@@ -42,7 +44,7 @@ func (f *File) See(r *wire.Revision) {
 // isBase reports whether the work counts as built on a revision.
 func (f *File) isBase(r *wire.Revision) bool {
 	return f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) ||
-		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r)
+		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r) || f.resentAs(r) >= 0
 }
 
 // isRegained reports a revision that an earlier restore had lost. Its position says nothing beside the work's.
@@ -62,7 +64,7 @@ func (f *File) Remaining(w Work) Work {
 	case w.Seq == 0 || f.isKept():
 		return w
 	case f.base == nil:
-		return Work{}
+		return Work{Summary: Summary{TimeNs: w.TimeNs}, Ops: w.Ops}
 	}
 	w.Revision, w.Seq, w.TimeNs, w.Deleted, w.WroteSeq = f.asOf(f.base), f.base.Seq, f.base.TimeNs, false, min(w.WroteSeq, f.base.Seq)
 	w.MovedSeq, w.SavedNs = min(w.MovedSeq, f.base.Seq), f.base.SavedNs
@@ -107,11 +109,30 @@ func (f *File) movedHere() bool {
 type change struct {
 	*File
 	deletes, creates, writes, moves, setsAttributes bool
-	turn                                            turn
 	lacks                                           bool // It would create or write, if the device had the bytes.
-	planned                                         bool
 	// rebases says that whatever followed Last on this device can follow the change instead.
 	rebases bool
+
+	todo      acked.Ops   // What is left of its script.
+	at        *wire.Place // Where the steps so far leave it, if anywhere.
+	sent      []byte      // The last of those.
+	advancing bool
+}
+
+// kind is a directory's if neither history has the file.
+func (c *change) kind() wire.Kind {
+	return cmp.Or(c.Last, c.head, &wire.Revision{Kind: wire.Kind_DIRECTORY}).Kind
+}
+
+// parent is one that the servers do not know if the histories share nothing of the file, which makes a write a conflict.
+func (c *change) parent() []byte {
+	switch {
+	case c.sent != nil:
+		return c.sent
+	case c.base != nil:
+		return c.base.Id
+	}
+	return c.Work.Revision[:]
 }
 
 func alive(r *wire.Revision) bool { return r != nil && !r.Deleted }

@@ -1,6 +1,6 @@
 // Package resend decides what a device sends again when the servers have gone back to a backup.
 //
-// A device sends only its own work, as ops on top of the last revision that both histories share.
+// A device sends only its own ops, as they were and in their order, on top of the last revision that both histories share.
 // The servers then settle races as they do for any work that was done offline.
 //
 // It sees values only: no disk, clock or network.
@@ -13,11 +13,18 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"vouch/internal/device/acked"
 	"vouch/internal/wire"
 )
 
-// Work is what this device has done to one file. The index stores its fields in order, big-endian.
+// Work is what this device has done to one file. The index stores the summary's fields in order, big-endian, and then the ops.
 type Work struct {
+	Summary
+	Ops acked.Ops // As they were first made. Earlier releases kept none.
+}
+
+// Summary says where the work stands in the history that the device follows.
+type Summary struct {
 	Revision wire.ID // This device's latest,
 	Seq      uint64  // with its position
 	TimeNs   int64   // and the servers' time.
@@ -36,18 +43,18 @@ type Work struct {
 
 // Encode returns what the index stores, which is nothing for none.
 func (w Work) Encode() []byte {
-	if w.Seq == 0 {
+	if w.Seq == 0 && len(w.Ops) == 0 {
 		return nil
 	}
-	data, _ := binary.Append(nil, binary.BigEndian, w) // Cannot fail: its size is fixed.
-	return data
+	data, _ := binary.Append(nil, binary.BigEndian, &w.Summary) // Cannot fail: its size is fixed.
+	return w.Ops.Append(data)
 }
 
 // Decode returns the zero Work, which is none, for no data.
 func Decode(data []byte) (w Work) {
-	whole := make([]byte, binary.Size(w))
-	copy(whole, data)
-	_, _ = binary.Decode(whole, binary.BigEndian, &w) // Cannot fail: its size is fixed.
+	whole := make([]byte, binary.Size(w.Summary))
+	w.Ops = acked.Decode(data[copy(whole, data):])
+	_, _ = binary.Decode(whole, binary.BigEndian, &w.Summary) // Cannot fail: its size is fixed.
 	return w
 }
 
@@ -84,7 +91,7 @@ func (w Work) Took(place *wire.Place) bool { return w.Place == sum(place) }
 // or deleted it may come later, or never, and the name must be free by then. last is as in File.
 func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 	if w.Seq < taker.Seq {
-		w.Revision = wire.ID(opID(binary.BigEndian.AppendUint64(taker.Revision[:], file), 0))
+		w.Revision = wire.ID(opID(binary.BigEndian.AppendUint64(taker.Revision[:], file), lastStep))
 		w.Seq, w.TimeNs, w.SavedNs, w.BuiltOn = taker.Seq, taker.TimeNs, taker.SavedNs, wire.ID{}
 	}
 	w.PutsBack = w.PutsBack && w.Deleted == (last == nil)
@@ -97,10 +104,15 @@ func (w Work) Displacing(file uint64, last *wire.Revision, taker Work) Work {
 // follows reports whether a revision on the servers may be one that the work was built on. One from the shared
 // history comes before the work, and before the histories part. The time is for servers that went back with no fork.
 func (w Work) follows(r *wire.Revision, parting uint64) bool {
-	return r.Seq < min(w.Seq, cmp.Or(parting, w.Seq)) && r.TimeNs <= w.TimeNs || bytes.Equal(r.Id, opID(w.BuiltOn[:], 0))
+	return r.Seq < min(w.Seq, cmp.Or(parting, w.Seq)) && r.TimeNs <= w.TimeNs || bytes.Equal(r.Id, opID(w.BuiltOn[:], lastStep))
 }
 
-// opID names an op that sends a revision again; step 0 is its last. It must not be the revision's own
+// The ops that send one file again are told apart by their steps.
+const lastStep, asideStep = 0, 2
+
+func earlierStep(verb wire.Op_Verb) byte { return asideStep + 1 + byte(verb) }
+
+// opID names an op that sends a revision again. It must not be the revision's own
 // id, which other devices' work names as a parent in the history that was lost.
 func opID(revision []byte, step byte) []byte {
 	id := wire.Sum(append([]byte{'r', step}, revision...))
