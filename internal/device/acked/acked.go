@@ -94,6 +94,11 @@ func (ops Ops) Last(verbs ...wire.Op_Verb) (Op, bool) {
 	return Op{}, false
 }
 
+// Made reports whether one of them became a revision.
+func (ops Ops) Made(r *wire.Revision) bool {
+	return slices.ContainsFunc(ops, func(op Op) bool { return bytes.Equal(op.Revision[:], r.Id) })
+}
+
 // Append adds their stored form to data.
 func (ops Ops) Append(data []byte) []byte {
 	for _, op := range ops {

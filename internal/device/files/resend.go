@@ -85,13 +85,14 @@ func (c *Core) knownRestore(f *folder) uint64 { return decodeCount(c.index.Get(r
 // noteRestore keeps a folder's ops back once the servers say that they were restored, until it is known what they lost.
 // An op that left before then would take a lost parent for a race.
 func (c *Core) noteRestore(f *folder, restored uint64) {
-	f.restored = restored
+	if f.restored = restored; f.wasAway || restored != c.knownRestore(f) { // Servers that were rolled back say nothing.
+		c.outbox.AskAgain(f.queue)
+	}
 	if restored == c.knownRestore(f) {
 		f.queue.Held = f.RolledBack
 		return
 	}
 	f.queue.Held = true
-	c.outbox.AskAgain(f.queue)
 	c.spawn(func() {
 		for asks := true; asks; asks = asks && c.pause(retryDelay) {
 			err := c.confirmHistory(f)
@@ -283,7 +284,10 @@ func (c *Core) hasChanges(e *file, base *wire.Content, onServers map[wire.Hash]b
 func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 	for id, parent := range plan.Parents {
 		e := c.get(key{f, id})
-		c.rebase(e, e.Remote.Id, parent)
+		c.rebase(e, e.Remote.Id, parent.Id)
+		if slices.ContainsFunc(c.queued[e.key], (*op).savesContent) {
+			assumeContent(e, parent.Content)
+		}
 	}
 	f.queue.Compact(len(f.queue.Ops))
 	later := f.queue.Ops
@@ -357,10 +361,15 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 		e.ByVersionControl = e.ByVersionControl || versionControl
 		if step.Op.Verb == wire.Op_CREATE {
 			e.Remote = nil
-		} else if step.Op.Verb == wire.Op_WRITE && e.Alive() { // Only content that differs from its base is a rival.
-			e.Remote = e.Remote.CloneVT()
-			e.Remote.Content = step.Base
+		} else if step.Op.Verb == wire.Op_WRITE && e.Alive() {
+			assumeContent(e, step.Base)
 		}
 		c.save(e)
 	}
+}
+
+// assumeContent is for a file with a queued save. Only content that differs from its base is then a rival.
+func assumeContent(e *file, base *wire.Content) {
+	e.Remote = e.Remote.CloneVT()
+	e.Remote.Content = base
 }

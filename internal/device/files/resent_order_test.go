@@ -172,3 +172,34 @@ func TestARenamedDirectoryIsOneThoughAColleagueBringsItBackFirst(t *testing.T) {
 		require.Equal(t, want, requireSame(ana, ben))
 	})
 }
+
+func TestAnEditOfALostEditIsNoConflictCopyThoughItWaits(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "first")
+		strike := s.disaster(a)
+		a.write("doc", "lost")
+		a.wait()
+		strike()
+		a.write("doc", "offline")
+		a.planOnly()
+		connectInTurn(a)
+		require.Equal(t, tree{"doc": "offline"}, a.tree())
+	})
+}
+
+func TestADeletionFollowsItsAuthorsOwnOpsThroughThreeRestores(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		var strikes []func()
+		for _, steps := range []string{"w doc", "w 1;w 2;w 3;s;rm 1;rm 2;rm 3;s;w doc", "rm doc"} {
+			a.play(steps + ";s")
+			strikes = append(strikes, s.disaster(a))
+		}
+		for _, backup := range []int{0, 2, 1} {
+			strikes[backup]()
+			connectInTurn(a)
+			require.Empty(t, a.tree(), backup)
+		}
+	})
+}

@@ -43,3 +43,23 @@ func TestOfflineWorkOutlastsServersThatAllWentBackUnannounced(t *testing.T) {
 		})
 	}
 }
+
+func TestASaveOutlastsTheRollbackOfAnAnswerThatItsRevisionNeverFollowed(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "in the copy")
+		a.wait()
+		putBack := s.backUp()
+		a.disconnect()
+		a.write("doc", "was acknowledged")
+		request, err := a.NextCommit(t.Context())
+		require.NoError(t, err)
+		a.FinishCommit(request, s.commit("a", request))
+		putBack()
+		b := s.join("b")
+		b.play("w 1;w 2")
+		b.wait()
+		connectInTurn(a)
+		require.Equal(t, "was acknowledged", requireSame(a, b)["doc"])
+	})
+}

@@ -44,7 +44,7 @@ func (f *File) See(r *wire.Revision) {
 // isBase reports whether the work counts as built on a revision.
 func (f *File) isBase(r *wire.Revision) bool {
 	return f.Work.follows(r, f.Parting) && (!f.builtOn || r.Device == f.Device) ||
-		f.isRegained(r) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r) || f.resentAs(r) >= 0
+		(f.isRegained(r) || f.Followed != 0 && f.Work.Ops.Made(r)) && r.TimeNs <= f.Work.TimeNs || f.repeatsRewind(r) || f.resentAs(r) >= 0
 }
 
 // isRegained reports a revision that an earlier restore had lost. Its position says nothing beside the work's.

@@ -18,7 +18,7 @@ type Tree struct {
 	Used []*wire.Place
 	// Work returns this device's on a file.
 	Work func(id uint64) Work
-	// Holder returns the file that has a place on the servers, or zero. It may be wrong about those that are planned for or absent.
+	// Holder returns the file that has a place on the servers, or else in the history that was lost, or zero.
 	Holder func(*wire.Place) uint64
 }
 
@@ -39,15 +39,15 @@ type Step struct {
 // Plan is all that a device sends again in one folder.
 type Plan struct {
 	Steps []Step
-	// Parents gives, for a file, what is to stand for its lost revision as the parent of later work.
-	Parents map[uint64][]byte
+	// Parents gives, for a file, what is to stand for its lost revision as the parent of later work: an id, and the content that the servers have.
+	Parents map[uint64]*wire.Revision
 	// Spared lists the files whose deletions are left out.
 	Spared []*wire.Place
 }
 
 // Make returns the lost ops in the order in which they were made.
 func Make(files []*File, tree Tree) Plan {
-	p := planner{Plan: Plan{Parents: map[uint64][]byte{}}, tree: tree, changes: map[uint64]*change{}, contents: map[uint64]map[string]*change{}}
+	p := planner{Plan: Plan{Parents: map[uint64]*wire.Revision{}}, tree: tree, changes: map[uint64]*change{}, contents: map[uint64]map[string]*change{}}
 	for _, f := range files {
 		p.add(f.decide())
 	}
@@ -63,7 +63,7 @@ func Make(files []*File, tree Tree) Plan {
 	p.replay()
 	for _, c := range p.all {
 		if c.rebases {
-			p.Parents[c.ID] = c.parent()
+			p.Parents[c.ID] = &wire.Revision{Id: c.parent(), Content: c.Base()}
 		}
 	}
 	for i, step := range p.Steps {

@@ -11,7 +11,7 @@ import (
 
 // One device's ops fit the tree that they were made in. The servers' may differ, by colleagues' lost or later work.
 // So the planner follows each op in a model of that tree. What an op needs is brought forward, and a place
-// on a file's way that cannot be had is passed over.
+// on a file's way whose directory is gone is passed over.
 
 func (p *planner) replay() {
 	type turn struct {
@@ -71,8 +71,8 @@ func (p *planner) advance(c *change, left int) {
 		case op.Verb == wire.Op_CREATE:
 			p.create(c, op)
 		case op.Verb == wire.Op_MOVE:
-			if !op.Place.EqualVT(c.at) && (c.at != nil || !c.deletes) && p.makeWay(c, op.Place, c.settles(0)) {
-				p.send(c, op, op.Place)
+			if place := p.placeFor(c, 0); !place.EqualVT(c.at) && (c.at != nil || !c.deletes) && p.makeWay(c, place, c.settles(0)) {
+				p.send(c, op, place)
 			}
 		case c.at == nil: // An edit brings a deleted file back.
 			p.makeWay(c, c.Last.Place, true)
@@ -95,12 +95,24 @@ func (c *change) settles(i int) bool {
 // create makes a file in its turn, at the first of its places that can be had.
 func (p *planner) create(c *change, op acked.Op) {
 	for i, next := range c.todo {
-		if next.Verb != wire.Op_DELETE && p.makeWay(c, next.Place, c.settles(i)) {
+		if place := p.placeFor(c, i); next.Verb != wire.Op_DELETE && p.makeWay(c, place, c.settles(i)) {
 			c.todo = c.todo[i:]
-			p.send(c, op, next.Place)
+			p.send(c, op, place)
 			return
 		}
 	}
+}
+
+// placeFor returns where one of a file's ops takes it. It passes by a name that a colleague's file has or will
+// have, and by that of an exchange, for whose sequel the queue would wait.
+func (p *planner) placeFor(c *change, i int) *wire.Place {
+	place := c.todo[i].Place
+	if c.settles(i) {
+		return place
+	} else if other := p.tree.Holder(place); other != 0 && p.changes[other] == nil || string(place.Name) == order.AsideName(c.ID) {
+		return aside(c.ID, place)
+	}
+	return place
 }
 
 // makeWay reports whether a file is to be sent to a place. It always is if that is its last, and the servers then settle any race.
@@ -115,9 +127,6 @@ func (p *planner) makeWay(c *change, place *wire.Place, last bool) bool {
 		p.settle(place.Directory, 0)
 	}
 	switch holder := p.contents[place.Directory][string(place.Name)]; {
-	case holder == nil && !last:
-		other := p.tree.Holder(place)
-		return other == 0 || p.changes[other] != nil || p.tree.Absent[other]
 	case holder == nil || holder.settles(-1):
 		return last
 	case holder.deletes && !holder.advancing && p.holdsOnlyDoomed(holder.ID) && len(holder.todo) == 1:
@@ -189,9 +198,6 @@ func (p *planner) send(c *change, op acked.Op, place *wire.Place) {
 	id := opID(op.Revision[:], earlierStep(op.Verb))
 	switch madeHere := c.creates && !c.deletes && c.kind() == wire.Kind_DIRECTORY; {
 	case len(c.todo) > 1:
-		if string(place.Name) == order.AsideName(c.ID) { // The queue would wait for its sequel.
-			place = aside(c.ID, place)
-		}
 	case !madeHere:
 		id = opID(c.Work.Revision[:], lastStep)
 	case op.Verb == wire.Op_CREATE:

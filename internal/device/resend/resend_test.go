@@ -65,3 +65,16 @@ func TestWhatIsSentAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkOfTheLastReleaseIsSentAgainWithNoMarkerEarly(t *testing.T) {
+	job, data, done := revision(5, 50, "working", "job"), revision(6, 60, "frames", "all"), revision(7, 70, "done", "job")
+	data.File = 3
+	var told []string
+	for _, step := range resend.Make([]*resend.File{
+		{ID: 2, Work: resend.Work{}.After(nil, job).After(job, done), Last: done, HasBytes: true},
+		{ID: 3, Work: resend.Work{}.After(nil, data), Last: data, HasBytes: true},
+	}, resend.Tree{Holder: func(*wire.Place) uint64 { return 0 }}).Steps {
+		told = append(told, fmt.Sprintf("%s %s", step.Op.Verb, step.Op.Place.Name))
+	}
+	require.Equal(t, []string{"CREATE moving-2", "CREATE frames", "MOVE done"}, told)
+}
