@@ -127,7 +127,8 @@ func (p *planner) makeWay(c *change, place *wire.Place, last bool) bool {
 		p.settle(place.Directory, 0)
 	}
 	switch holder := p.contents[place.Directory][string(place.Name)]; {
-	case holder == nil || holder.settles(-1):
+	case holder == nil:
+	case holder.settles(-1):
 		return last
 	case holder.deletes && !holder.advancing && p.holdsOnlyDoomed(holder.ID) && len(holder.todo) == 1:
 		p.advance(holder, 0)
