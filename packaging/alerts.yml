@@ -70,6 +70,11 @@ groups:
         expr: max(vouch_problems{kind="braked_devices"}) > 0
         annotations:
           summary: "The brake has stopped {{ $value }} devices. Approve or discard their work in the console."
+      - alert: VouchFilesHeld
+        expr: max(vouch_problems{kind="holding_devices"}) > 0
+        for: 15m
+        annotations:
+          summary: "{{ $value }} devices hold files that no server has. The console lists them, and can accept them."
       - alert: VouchDeviceFrozen
         expr: max(vouch_problems{kind="frozen_devices"}) > 0
         for: 3h

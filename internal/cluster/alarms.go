@@ -16,7 +16,29 @@ func (a *Admin) ClearAlarms(ctx context.Context, devices []string) error {
 		return err
 	}
 	stops := slices.DeleteFunc(a.Survey.Stops(ctx).List, func(b *wire.Brake) bool { return !slices.Contains(devices, b.Device) })
-	return a.ClearShown(ctx, nil, devices, stops)
+	if err := a.ClearShown(ctx, nil, devices, stops); err != nil {
+		return err
+	}
+	return a.GiveUpHeld(ctx, devices)
+}
+
+// GiveUpHeld ends the alarm about the held files of devices that have gone. It fails for one that is connected.
+func (a *Admin) GiveUpHeld(ctx context.Context, devices []string) (left error) {
+	connected := a.Survey.Connected(ctx, devices)
+	for _, device := range devices {
+		list, err := a.Meta.Held(ctx, device)
+		switch {
+		case rpc.IsNotServed(err):
+			return nil
+		case list.GetCount() == 0:
+		case connected[device] != nil:
+			err = rpc.Errorf(rpc.Invalid, "%s is connected and still holds files, so that alarm stays: accept them, or have its person discard them", device)
+		default:
+			err = a.Meta.Accept(ctx, &wire.AcceptOrder{Device: device, GiveUp: true})
+		}
+		left = errors.Join(left, err)
+	}
+	return left
 }
 
 // ClearShown is ClearAlarms for just the stops that someone has seen. Their devices stay stopped,
@@ -33,7 +55,7 @@ func (a *Admin) ClearShown(ctx context.Context, id []byte, devices []string, sto
 	connected := a.Survey.Connected(ctx, devices)
 	for _, stop := range stops {
 		if brake.Stopped(stop) && !stop.Revoked && connected[stop.Device] != nil {
-			left = errors.Join(left, rpc.Errorf(rpc.Invalid, "%s is connected and still stopped in %q, so that alarm stays: approve or discard its changes", stop.Device, stop.FolderName))
+			left = errors.Join(left, rpc.Errorf(rpc.Invalid, "%s is connected and still stopped, so that alarm stays: approve or discard its changes", stop.Device))
 		} else if _, err := a.Meta.Brake(ctx, &wire.BrakeRequest{Folder: stop.Folder, Device: stop.Device, Verb: wire.BrakeRequest_CLEAR, StopNs: stop.LastNs}); err != nil {
 			return err
 		}

@@ -16,7 +16,8 @@ import (
 
 // StopsOf returns a device's stops, in the named folders or else in all. It fails if there is none.
 func (a *Admin) StopsOf(ctx context.Context, device string, folders []string) ([]*wire.Brake, error) {
-	if _, err := a.Meta.Access(ctx, &wire.AccessRequest{Device: device}); err != nil {
+	access, err := a.Meta.Access(ctx, &wire.AccessRequest{Device: device})
+	if err != nil {
 		return nil, err
 	}
 	var stops []*wire.Brake
@@ -31,7 +32,7 @@ func (a *Admin) StopsOf(ctx context.Context, device string, folders []string) ([
 		} else if reply.Stop == nil {
 			return nil, rpc.Errorf(rpc.NotFound, "the brake has not stopped %s in %q", device, name)
 		}
-		reply.Stop.FolderName, stops = name, append(stops, reply.Stop)
+		reply.Stop.FolderName, reply.Stop.Revoked, stops = name, access.Device.Revoked, append(stops, reply.Stop)
 	}
 	if len(folders) > 0 {
 		return stops, nil
@@ -50,6 +51,9 @@ func (a *Admin) StopsOf(ctx context.Context, device string, folders []string) ([
 
 // Approve has a stopped device send its work.
 func (a *Admin) Approve(ctx context.Context, stop *wire.Brake) error {
+	if stop.Revoked {
+		return rpc.Errorf(rpc.Invalid, "%s is revoked, so it can send nothing. Rewind what got through, or clear the alarm", stop.Device)
+	}
 	return a.decide(ctx, stop, wire.BrakeRequest_APPROVE, "approve")
 }
 

@@ -2,6 +2,7 @@ package console
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -23,8 +24,21 @@ func listing(r *http.Request) *wire.ListRequest {
 }
 
 func (c *console) folders(ctx context.Context, r *http.Request) (any, error) {
-	list, err := c.admin.Meta.Folders(ctx, listing(r))
-	return view{"List": list, "Usage": c.usage(ctx, list.GetFolders()...), "Prefix": r.FormValue("prefix")}, err
+	request, list := listing(r), &wire.FolderList{}
+	prefix := strings.ToLower(request.Prefix)
+	if request.Prefix = ""; prefix != "" { // The servers mind case.
+		request.Limit = 0
+	}
+	for began, more := time.Now(), true; more; {
+		page, err := c.admin.Meta.Folders(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		list.Folders = append(list.Folders, slices.DeleteFunc(page.Folders, func(f *wire.Folder) bool { return !strings.HasPrefix(strings.ToLower(f.Name), prefix) })...)
+		list.NextPage, request = page.NextPage, &wire.ListRequest{Page: page.NextPage}
+		more = len(list.NextPage) > 0 && len(list.Folders) < pageSize && time.Since(began) < searchTime
+	}
+	return view{"List": list, "Usage": c.usage(ctx, list.Folders...), "Prefix": r.FormValue("prefix")}, nil
 }
 
 // usage is nil if a shard does not say, which must not keep the rest of a page from showing.
@@ -72,6 +86,11 @@ func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
 		return c.find(ctx, folder, typed, page)
 	}
 	meant := meantPath(typed, folder.Name)
+	if file, err := strconv.ParseUint(r.FormValue("file"), 10, 64); err == nil {
+		if typed, err = c.presentPath(ctx, folder.Id, file); err != nil {
+			return nil, err
+		}
+	}
 	for _, path := range slices.Compact([]string{typed, meant}) {
 		table, err := c.revisions(ctx, &wire.HistoryRequest{Folder: folder.Id, Path: []byte(path), AfterSeq: after, WithConflictCopies: true, WithEarlierFiles: true})
 		if code := rpc.CodeOf(err); err == nil || code != rpc.NotFound && code != rpc.Invalid {
@@ -80,6 +99,19 @@ func (c *console) history(ctx context.Context, r *http.Request) (any, error) {
 		}
 	}
 	return c.find(ctx, folder, meant, page)
+}
+
+// presentPath returns where a file is, or was deleted. A link names the file, since its revision's name may be another's by now.
+func (c *console) presentPath(ctx context.Context, folder, file uint64) (string, error) {
+	for after := uint64(0); ; {
+		reply, err := c.admin.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, File: file, AfterSeq: after})
+		last := len(reply.GetRevisions()) - 1
+		if last < 0 {
+			return "", cmp.Or(err, error(rpc.Errorf(rpc.NotFound, "The folder has no record of that file.")))
+		} else if after = reply.Revisions[last].Seq; !reply.More {
+			return string(reply.Paths[last]), nil
+		}
+	}
 }
 
 // meantPath reads a path as people paste it: from a mount or from `vouch status`, and with spaces, quotes or stars around it.
@@ -105,7 +137,8 @@ func (c *console) find(ctx context.Context, folder *wire.Folder, text string, pa
 		page = reply.NextPage
 		more = len(page) > 0 && len(table.Rows) < pageSize && time.Since(began) < searchTime
 	}
-	slices.SortFunc(table.Rows, func(a, b revisionRow) int { return bytes.Compare(a.Path, b.Path) })
+	slices.SortFunc(table.Rows, func(a, b revisionRow) int { return cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(a.Seq, b.Seq)) })
+	table.Rows = slices.CompactFunc(table.Rows, func(a, b revisionRow) bool { return a.File == b.File })
 	return view{"Path": text, "Table": table, "Searched": true, "Next": page}, nil
 }
 

@@ -37,16 +37,20 @@ const (
 // pages are parsed at first use, since every command links them.
 var pages = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("").Funcs(template.FuncMap{
-		"name":    func(name []byte) string { return cliutil.Text(string(name)) },
-		"text":    cliutil.Text,
-		"date":    func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
-		"ago":     func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
-		"size":    humanize.IBytes,
-		"count":   func(n uint64) string { return humanize.Comma(int64(n)) },
-		"seconds": func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second) },
-		"before":  justBefore,
-		"random":  rand.Text,
-		"raw":     func(b []byte) string { return string(b) },
+		"name":     func(name []byte) string { return cliutil.Text(string(name)) },
+		"text":     cliutil.Text,
+		"date":     func(ns int64) string { return time.Unix(0, ns).UTC().Format("2006-01-02 15:04:05") },
+		"ago":      func(ns int64) string { return humanize.Time(time.Unix(0, ns)) },
+		"size":     humanize.IBytes,
+		"count":    func(n uint64) string { return humanize.Comma(int64(n)) },
+		"seconds":  func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Round(time.Second) },
+		"before":   justBefore,
+		"moment":   moment,
+		"saved":    savedAt,
+		"standing": health.Standing,
+		"held":     health.DescribeHeld,
+		"random":   rand.Text,
+		"raw":      func(b []byte) string { return string(b) },
 	}).ParseFS(assets, "pages/*.html"))
 })
 
@@ -77,6 +81,7 @@ func (c *console) routes() http.Handler {
 	private.Handle("POST /revoke", action(c.revoke))
 	private.Handle("POST /decide", action(c.decide))
 	private.Handle("POST /freeze", action(c.freeze))
+	private.Handle("POST /accept", action(c.accept))
 	private.Handle("POST /clear", action(c.clear))
 	private.Handle("GET /folders", page("folders", c.folders))
 	private.Handle("GET /folder", page("folder", c.folder))
@@ -86,6 +91,7 @@ func (c *console) routes() http.Handler {
 	private.Handle("POST /rewind", action(c.rewind))
 	private.Handle("GET /rewound", page("rewound", c.rewound))
 	private.Handle("GET /audit", page("audit", c.audit))
+	private.Handle("GET /login", http.RedirectHandler("/", http.StatusSeeOther))
 	private.HandleFunc("POST /logout", c.door.logout)
 
 	public := http.NewServeMux()

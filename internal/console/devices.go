@@ -2,12 +2,14 @@ package console
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
+	"vouch/internal/brake"
 	"vouch/internal/health"
 	"vouch/internal/rpc"
 	"vouch/internal/wire"
@@ -59,9 +61,19 @@ func (c *console) device(ctx context.Context, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	held, err := c.admin.Meta.Held(ctx, request.Device)
+	if rpc.IsNotServed(err) {
+		held = &wire.HeldFiles{}
+	} else if err != nil {
+		return nil, err
+	}
+	device := reader.Judge(ctx, list)[0]
+	away := device.Connection != "online"
+	clearable := slices.DeleteFunc(reader.Stops.Of(request.Device), func(b *wire.Brake) bool { return brake.Stopped(b) && (!away || b.Cleared) })
 	incidents, err := c.admin.Meta.Incidents(ctx, request)
 	return view{
-		"Device": reader.Judge(ctx, list)[0], "MassChange": record.MassChange, "Lost": health.LostSavesOf(record.Health), "Sick": record.Health.GetSick(),
+		"Key": keyOf(access.Device), "Held": held, "GivesUp": away && held.Count > 0 && !held.Cleared, "Clearable": clearable,
+		"Device": device, "MassChange": record.MassChange, "Lost": health.LostSavesOf(record.Health), "Sick": record.Health.GetSick(),
 		"Stops": reader.Stops.Of(request.Device), "Frozen": record.Frozen, "Alarms": alarmsOf(record),
 		"Grants": access.Grants, "Incidents": incidents, "Folders": c.folderNames(ctx, access.Grants, incidents.GetIncidents()),
 	}, err
@@ -88,6 +100,14 @@ func (c *console) folderNames(ctx context.Context, grants []*wire.Grant, inciden
 
 func devicePage(name string) string { return "/device?name=" + url.QueryEscape(name) }
 
+// keyOf tells a device from any other that has had its name. Enrolling does not change it.
+func keyOf(device *wire.Device) string {
+	if len(device.TokenKey) > 0 {
+		return hex.EncodeToString(device.TokenKey)
+	}
+	return hex.EncodeToString(device.PublicKey)
+}
+
 // revoke does nothing to a revoked device, so a form that is sent twice is logged once.
 func (c *console) revoke(ctx context.Context, r *http.Request) (next string, _ error) {
 	name := r.FormValue("name")
@@ -97,7 +117,11 @@ func (c *console) revoke(ctx context.Context, r *http.Request) (next string, _ e
 	c.revoking.Lock()
 	defer c.revoking.Unlock()
 	access, err := c.admin.Meta.Access(ctx, &wire.AccessRequest{Device: name})
-	if err == nil && !access.Device.Revoked {
+	switch {
+	case err != nil, access.Device.Revoked:
+	case r.Form.Has("key") && r.FormValue("key") != keyOf(access.Device):
+		err = rpc.Errorf(rpc.Invalid, "Nothing was revoked: the name %s has been added again since that page was loaded.", name)
+	default:
 		err = c.admin.Change(ctx, &wire.Change{RevokeDevices: []string{name}})
 	}
 	return devicePage(name), err
@@ -123,7 +147,27 @@ func (c *console) clear(ctx context.Context, r *http.Request) (next string, _ er
 			return "", rpc.Errorf(rpc.Invalid, "Nothing was cleared: the device has an alarm that the page did not show. Load it again.")
 		}
 	}
-	return devicePage(name), c.admin.ClearShown(ctx, []byte(r.FormValue("form")), []string{name}, stops)
+	err = c.admin.ClearShown(ctx, []byte(r.FormValue("form")), []string{name}, stops)
+	if err == nil && r.FormValue("held") == fmt.Sprint(record.Held.GetCount()) {
+		err = c.admin.GiveUpHeld(ctx, []string{name})
+	}
+	return devicePage(name), err
+}
+
+// accept is for the files as the form showed them.
+func (c *console) accept(ctx context.Context, r *http.Request) (next string, _ error) {
+	list, err := c.admin.Meta.Held(ctx, r.FormValue("name"))
+	if err != nil {
+		return "", err
+	}
+	ticked := r.Form["version"]
+	files := slices.DeleteFunc(list.Files, func(f *wire.HeldFile) bool { return !slices.Contains(ticked, fmt.Sprint(f.Version)) })
+	if len(ticked) == 0 {
+		return "", rpc.Errorf(rpc.Invalid, "Nothing was accepted: tick the files first.")
+	} else if len(files) < len(ticked) {
+		return "", rpc.Errorf(rpc.Invalid, "Nothing was accepted: some of those files have changed, or are no longer held. Load the device's page again.")
+	}
+	return devicePage(list.Device), c.admin.Meta.Accept(ctx, &wire.AcceptOrder{Device: list.Device, Files: files})
 }
 
 // alarmsOf names what clearing a device would end, other than its stops.

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -75,26 +77,49 @@ func (d *door) session(r *http.Request) string {
 func (d *door) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, known := d.sessions.Get(d.session(r)); !known {
-			render(w, http.StatusUnauthorized, "login", "")
+			render(w, http.StatusUnauthorized, "login", loginFor(r))
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
+// loginForm leads on to Next.
+type loginForm struct{ Next, Message string }
+
+// loginFor never makes a change that was asked for before logging in. It leads back to that form instead.
+func loginFor(r *http.Request) loginForm {
+	if r.Method == http.MethodGet {
+		return loginForm{Next: ownPage(r.URL.RequestURI())}
+	}
+	return loginForm{ownPage(r.Referer()), "You were logged out, so nothing was changed. Log in, and press the button again."}
+}
+
+// ownPage keeps only what can name one of the console's pages.
+func ownPage(address string) string {
+	parsed, err := url.Parse(address)
+	if err != nil || !pagePath.MatchString(parsed.Path) {
+		return "/"
+	}
+	return (&url.URL{Path: parsed.Path, RawQuery: parsed.RawQuery}).String()
+}
+
+var pagePath = regexp.MustCompile(`^/[a-z]*$`)
+
 func (d *door) login(w http.ResponseWriter, r *http.Request) {
+	next := ownPage(r.PostFormValue("next"))
 	given := sha256.Sum256([]byte(strings.TrimSpace(r.PostFormValue("password"))))
 	switch {
 	case !d.attempts.Allow():
-		render(w, http.StatusTooManyRequests, "login", "Too many attempts. Wait a moment.")
+		render(w, http.StatusTooManyRequests, "login", loginForm{next, "Too many attempts. Wait a moment."})
 	case subtle.ConstantTimeCompare(given[:], d.password[:]) != 1:
 		slog.Warn("wrong console password", "from", r.RemoteAddr)
-		render(w, http.StatusUnauthorized, "login", "That is not the password.")
+		render(w, http.StatusUnauthorized, "login", loginForm{next, "That is not the password."})
 	default:
 		session := rand.Text()
 		d.sessions.Add(session, struct{}{})
 		http.SetCookie(w, &http.Cookie{Name: d.cookie, Value: session, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
-		http.Redirect(w, r, "/", http.StatusSeeOther)
+		http.Redirect(w, r, next, http.StatusSeeOther)
 	}
 }
 

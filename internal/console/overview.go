@@ -70,6 +70,7 @@ func summarize(latest *sample, now time.Time) summary {
 			problem(health.LostSaves, "with lost work", troubled),
 			problem(health.MassChanges, "with a mass change", troubled),
 			problem(health.Braked, "braked", troubled),
+			problem(health.Holding, "with held files", troubled),
 			problem(health.MissingCopies, "copies missing", ""),
 		},
 		Plots: []plot{

@@ -71,7 +71,7 @@ func (p *preview) page(from int) view {
 
 // justBefore is the rewind form's value for the moment before a time.
 func justBefore(timeNs int64) string {
-	return time.Unix(0, timeNs-1).UTC().Format("2006-01-02T15:04:05.000")
+	return moment(timeNs - 1)
 }
 
 func (c *console) previewRewind(ctx context.Context, r *http.Request) (any, error) {
@@ -156,5 +156,6 @@ func (c *console) rewound(ctx context.Context, r *http.Request) (any, error) {
 	}
 	list, _ := c.admin.Meta.Devices(ctx, &wire.ListRequest{Prefix: p.Device, Limit: 1}) // The outcome matters more than the reminder.
 	alarmed := slices.ContainsFunc(list.GetRecords(), func(d *wire.DeviceRecord) bool { return d.MassChange != nil && d.MassChange.Device == p.Device })
-	return view{"Preview": p, "Report": &p.report, "Alarmed": alarmed}, nil
+	damage := slices.DeleteFunc(c.admin.Survey.Stops(ctx).List, func(b *wire.Brake) bool { return b.Folder != p.Folder.Id || b.Cleared || b.Harmed.GetFiles() == 0 })
+	return view{"Preview": p, "Report": &p.report, "Alarmed": alarmed, "Damage": damage}, nil
 }

@@ -32,6 +32,7 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/device/files"
+	"vouch/internal/device/holds"
 	"vouch/internal/device/local"
 	"vouch/internal/device/locks"
 	"vouch/internal/device/mount"
@@ -78,6 +79,7 @@ type Device struct {
 	core        *files.Core
 	syncer      *syncer.Syncer
 	locks       *locks.Keeper
+	holds       *holds.Teller
 	mount       *mount.Mount // Nil if unmounted.
 	hidden      string       // A name beneath the mount point.
 	closers     []func() error
@@ -140,6 +142,7 @@ func (d *Device) open(cfg Config) error {
 		return err
 	}
 	d.discardOrders = make(chan uint64, waitingOrders)
+	d.holds = holds.New(d.core, d.syncer, d.log)
 	d.locks.Start(d.syncer, d.core)
 	d.syncer.Start(listening{d.core, d.discardOrders}, d.core, d.settings.Paused)
 	d.closers = append(d.closers, func() error { d.Pause(); d.locks.Stop(); return nil })
@@ -239,9 +242,10 @@ func (d *Device) startServing(listener net.Listener) {
 	})
 	workers.Go(func() { d.obeyDiscards(ctx) })
 	workers.Go(func() { d.withdrawDiscarded(ctx) })
+	workers.Go(func() { d.holds.Run(ctx) })
 	workers.Go(func() { d.renewCertificate(ctx) })
 	workers.Go(func() { d.credentials.KeepSaved(ctx, d.state) })
-	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); return nil })
+	d.closers = append(d.closers, func() error { cancel(); workers.Wait(); d.tellHeld(context.Background()); return nil })
 }
 
 // Close unmounts, disconnects, and makes everything durable.
@@ -275,7 +279,7 @@ func (d *Device) Resume() { d.syncer.Resume() }
 // Wait returns once earlier saves are acknowledged, earlier revisions can be
 // read here, and repairs are done.
 func (d *Device) Wait(ctx context.Context) error {
-	return d.settled(ctx, func() error { return d.syncer.Wait(ctx, d.core.Wait) })
+	return d.settled(ctx, func() error { return d.waitForAll(ctx, d.core.Wait) })
 }
 
 // settled runs a command so that it sees every file closed before it, and

@@ -152,6 +152,7 @@ func (s *Server) stats(_ context.Context, _ *rpc.Conn, request *wire.GatewayStat
 			stats.Asked = append(stats.Asked, describe())
 		}
 	}
+	stats.Sighted = s.sightings.of(request.Devices)
 	slices.SortFunc(stats.Behind, func(a, b *wire.ConnectedDevice) int { return cmp.Compare(b.BehindMs, a.BehindMs) })
 	stats.Behind = stats.Behind[:min(len(stats.Behind), int(request.Limit))]
 	return stats, nil

@@ -105,7 +105,7 @@ func Open(cfg Config) (*Server, error) {
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.blocks = blockclient.New(blockclient.Config{Dialer: cfg.Dialer, Map: s.meta.Map, Registerer: cfg.Registerer})
 	s.roster.devices = map[string][]*device{}
-	s.sightings.untold = map[string]*wire.Sighting{}
+	s.sightings.untold, s.sightings.told = map[string]*wire.Sighting{}, map[string]*wire.Sighting{}
 	s.neighbours.known = map[string]*neighbour{}
 	s.relay.init(s)
 	s.metrics = newMetrics(s)
@@ -131,6 +131,8 @@ func (s *Server) Register(mux *rpc.Mux) {
 	wire.GatewayLocks.Handle(mux, serveFolder(s, wire.Permission_READ, inBackground(s, s.meta.Locks)))
 	wire.GatewayHeads.Handle(mux, serve(s, s.heads))
 	wire.GatewayUsage.Handle(mux, serve(s, s.usage))
+	wire.GatewayFolders.Handle(mux, serve(s, s.folders))
+	wire.GatewayTellHeld.Handle(mux, serve(s, s.tellHeld))
 	wire.GatewayReport.Handle(mux, serve(s, s.report))
 	wire.GatewayRenew.Handle(mux, serve(s, s.renew))
 	wire.GatewayEnrol.Handle(mux, s.certificate)

@@ -191,6 +191,9 @@ func (c *session) adviseMove(address string) {
 // enforce brings the connection into line with new access.
 func (c *session) enforce(a *access) {
 	if a.refusal != nil {
+		if c.hello.Load() != nil {
+			c.server.sight(c) // Before it is seen to have gone.
+		}
 		c.conn.Refuse(a.refusal)
 		return
 	}

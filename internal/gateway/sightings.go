@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,6 +22,19 @@ const (
 type sightings struct {
 	mu     sync.Mutex
 	untold map[string]*wire.Sighting
+	// These were told since the last renewal, and before it. A reader may have asked the control group just earlier.
+	told, toldBefore map[string]*wire.Sighting
+}
+
+func (s *sightings) of(devices []string) (found []*wire.Sighting) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, device := range devices {
+		if seen := cmp.Or(s.untold[device], s.told[device], s.toldBefore[device]); seen != nil {
+			found = append(found, seen)
+		}
+	}
+	return found
 }
 
 func (s *Server) sight(c *session) {
@@ -36,6 +50,9 @@ func (s *Server) reportSightings() {
 	for renewed := time.Now(); clock.Sleep(s.life, sightingPause); {
 		if time.Since(renewed) > sightingRenewal {
 			renewed = time.Now()
+			s.sightings.mu.Lock()
+			s.sightings.told, s.sightings.toldBefore = map[string]*wire.Sighting{}, s.sightings.told
+			s.sightings.mu.Unlock()
 			for _, c := range s.roster.sessions() {
 				s.sight(c)
 			}
@@ -60,7 +77,7 @@ func (s *Server) reportBatch(batch []*wire.Sighting) bool {
 	s.sightings.mu.Lock()
 	defer s.sightings.mu.Unlock()
 	for _, seen := range batch {
-		if s.sightings.untold[seen.Device] == seen {
+		if s.sightings.told[seen.Device] = seen; s.sightings.untold[seen.Device] == seen {
 			delete(s.sightings.untold, seen.Device)
 		}
 	}

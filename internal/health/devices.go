@@ -139,6 +139,7 @@ type Device struct {
 	Connection string     `json:"connection"` // online, offline or unknown.
 	LastSeen   *time.Time `json:"last_seen"`  // Nil if that is not recorded.
 	Version    string     `json:"version"`
+	Held       uint32     `json:"held"` // Files, as it last said.
 	Problems   []string   `json:"problems"`
 }
 
@@ -163,13 +164,16 @@ func JudgeDevice(f DeviceFacts) Device {
 	if seen != nil {
 		d.LastSeen = new(time.Unix(0, seen.TimeNs).UTC().Truncate(time.Second))
 	}
+	if f.Connected != nil && len(f.Device.PublicKey) > 0 { // A revoked device is, until its gateway hears.
+		d.Version, d.LastSeen = f.Connected.Build, new(f.At.UTC().Truncate(time.Second))
+	}
 	switch {
 	case f.Device.Revoked:
 		d.State = "revoked"
 	case len(f.Device.PublicKey) == 0:
 		d.State = "invited"
 	case f.Connected != nil:
-		d.Connection, d.Version, d.LastSeen = "online", f.Connected.Build, new(f.At.UTC().Truncate(time.Second))
+		d.Connection = "online"
 	case !f.AllAsked:
 		d.Connection = "unknown"
 	}
@@ -180,6 +184,8 @@ func JudgeDevice(f DeviceFacts) Device {
 	}
 	note(len(f.Stops) > 0 && (!f.Device.Revoked || len(alarming(f.Stops)) > 0), "braked")
 	note(f.Record.GetFrozen(), "frozen")
+	d.Held = f.Record.GetHeld().GetCount()
+	note(d.Held > 0 && !f.Record.Held.Cleared, describeHeld(f.Record.GetHeld()))
 	note(len(f.Record.GetMassChange().GetFolders()) > 0, "mass change")
 	note(LostSavesOf(f.Record.GetHealth()) > 0, "lost work")
 	note(f.Record.GetHealth().GetSick(), "sick")

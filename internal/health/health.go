@@ -48,7 +48,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, Holding, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {
@@ -87,6 +87,7 @@ func Judge(f Facts) Report {
 	r.judgeRoom(f)
 	r.judgeBrakes(f)
 	r.judgeAlarms(f)
+	r.judgeHeld(f)
 	r.judgeLag(f)
 	return r
 }
@@ -111,7 +112,8 @@ func (r *Report) unanswered(format string, args ...any) {
 
 // Cause is an error as people need it: without the line that says only that time ran out.
 func Cause(err error) string {
-	return strings.TrimSuffix(fmt.Sprint(err), "\n"+context.DeadlineExceeded.Error())
+	late := context.DeadlineExceeded.Error()
+	return strings.ReplaceAll(strings.TrimSuffix(fmt.Sprint(err), "\n"+late), late, "no answer came in time")
 }
 
 // ranges writes numbers briefly, as in "0 to 3, 7".

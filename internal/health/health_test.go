@@ -26,7 +26,7 @@ var errDown = errors.New("connection refused")
 func well() Facts {
 	return Facts{
 		Map:   &wire.ClusterMap{Groups: []*wire.Group{{Id: 0}}, Servers: []*wire.Server{{Name: "m"}, {Name: "n"}, {Name: "o"}}},
-		Fleet: &wire.Overview{Totals: &wire.Totals{Enrolled: 9}, Alarms: &wire.Alarms{Stored: true}},
+		Fleet: &wire.Overview{Totals: &wire.Totals{Enrolled: 9}, Alarms: &wire.Alarms{Stored: true, Holding: new(uint64(0))}},
 		Room:  Room{Usage: &wire.UsageReply{}, Names: map[uint64]string{7: "scratch"}},
 		Answers: []Answer{
 			{Server: &wire.Server{Name: "m", Role: "meta"}, Meta: &wire.MetaStatus{Server: "m", Groups: []*wire.GroupStatus{{Leader: "m", Voters: []string{"m", "n", "o"}}}}},
@@ -80,6 +80,10 @@ func TestJudge(t *testing.T) {
 				{Device: "b", State: wire.Brake_STOPPED, Revoked: true, Destroyed: 9, Harmed: &wire.Harmed{}},
 			}
 		}, counts{Braked: "1"}, []string{"the 4 changes that got through have not been undone"}, 0},
+		"a device holds files": {func(f *Facts) {
+			f.Fleet.Alarms.Holding, f.Fleet.Alarms.Held = new(uint64(1)), []*wire.HeldFiles{{Device: "a", Count: 2, SinceNs: began, Files: []*wire.HeldFile{{Path: []byte("art/1\n")}}}}
+		}, counts{Holding: "1"}, []string{`a holds 2 files that no server has, since 2027-01-05 09:00:00 UTC: "art/1\n" and more`}, 0},
+		"the servers cannot store held files yet": {func(f *Facts) { f.Fleet.Alarms.Holding = nil }, counts{Holding: "unknown"}, nil, 1},
 		"a device is frozen": {func(f *Facts) {
 			f.Fleet.Alarms.FrozenCount, f.Fleet.Alarms.Frozen = 1, []string{"a"}
 		}, counts{Frozen: "1"}, []string{"a is frozen"}, 0},
@@ -125,20 +129,20 @@ func TestJudge(t *testing.T) {
 		},
 		"the control group is stopped": {
 			func(f *Facts) { f.down(meta); f.Fleet, f.FleetErr = nil, errDown },
-			counts{Unanswered: "1", FailingServers: "1", StoppedGroups: "1", Rollbacks: "unknown", MassChanges: "unknown", Frozen: "unknown", LostSaves: "unknown", Sick: "unknown"},
+			counts{Unanswered: "1", FailingServers: "1", StoppedGroups: "1", Rollbacks: "unknown", MassChanges: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown"},
 			[]string{"the control group does not answer", "m: ", "no leader for groups 0,"},
 			0,
 		},
 		"nothing answers": {func(f *Facts) { *f = Facts{FleetErr: errDown} }, counts{
 			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", ThinGroups: "unknown", BlockServersLacking: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
 			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown", OneZoneGroups: "unknown", OneZoneBlocks: "unknown",
-			Rollbacks: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
+			Rollbacks: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
 		}, []string{"connection refused"}, 0},
 		"a device of an older build": {func(f *Facts) { f.Answers[gateway].Gateway.LagKnownDevices = 1 }, counts{Behind: "unknown"}, nil, 1},
 		"a control group of an older build": {func(f *Facts) {
 			f.Fleet.Alarms, f.Fleet.Damaged = nil, []*wire.DeviceHealth{{Device: "b", Incidents: 1}}
 			f.Activity = []*wire.Activity{{Device: "a", Deleted: MassFiles}}
-		}, counts{MassChanges: "at least 1", LostSaves: "at least 1"}, []string{"a changed 0 files and deleted 1000", "b has lost work"}, 1},
+		}, counts{Holding: "unknown", MassChanges: "at least 1", LostSaves: "at least 1"}, []string{"a changed 0 files and deleted 1000", "b has lost work"}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			facts := well()

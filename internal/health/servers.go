@@ -66,7 +66,7 @@ func (r *Report) judgeServers(f Facts) {
 func (a Answer) describe() (detail string, ok bool) {
 	switch {
 	case a.Err != nil:
-		return a.Err.Error(), false
+		return Cause(a.Err), false
 	case a.Meta.GetProblem() != "":
 		return a.Meta.Problem, false
 	case a.Meta != nil:

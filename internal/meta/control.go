@@ -85,6 +85,7 @@ func (s *Server) registerControlCalls(mux *rpc.Mux) {
 	wire.MetaChange.Handle(mux, s.change)
 	wire.MetaTryChange.Handle(mux, s.tryChange)
 	s.registerTrustCalls(mux)
+	s.registerHeldCalls(mux)
 	s.registerDecisionCalls(mux)
 	wire.MetaAccess.Handle(mux, s.access)
 	wire.MetaReimpose.Handle(mux, s.reimpose)
@@ -144,6 +145,9 @@ func (s *Server) overview(ctx context.Context, _ *rpc.Conn, _ *wire.Empty) (*wir
 	overview, err := readControl(ctx, s, func(r kv.Reader) (*wire.Overview, error) { return control.Overview(r, s.now()) })
 	if err == nil {
 		overview.Alarms.Stored = s.controlFormat() >= formats.Alarms
+		if s.controlFormat() < formats.HeldFiles {
+			overview.Alarms.Holding = nil
+		}
 	}
 	return overview, err
 }

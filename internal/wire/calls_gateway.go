@@ -28,6 +28,7 @@ var (
 	GatewayReport    = rpc.NewCall[IncidentReport, Empty](110, "report", identity.Device)
 	GatewayRenew     = rpc.NewCall[CertificateRequest, CertificateReply](111, "renew", identity.Device).Renews()
 	GatewayEnrol     = rpc.NewCall[CertificateRequest, CertificateReply](112, "enrol", identity.Enrolling)
+	GatewayFolders   = rpc.NewCall[Empty, FolderList](171, "folders", identity.Device)
 	GatewayKeep      = rpc.NewCall[KeepRequest, Empty](118, "keep", identity.Device)
 )
 

@@ -68,7 +68,7 @@ var (
 	MetaTryChange     = rpc.NewCall[Change, Empty](258, "meta.try-change", identity.Admin) // It changes nothing.
 	MetaNote          = rpc.NewCall[AuditNote, Empty](251, "meta.note", metaFolderUser...)
 	MetaOverview      = rpc.NewCall[Empty, Overview](252, "meta.overview", identity.Admin, identity.Meta)
-	MetaListDevices   = rpc.NewCall[ListRequest, DeviceList](253, "meta.list-devices", identity.Admin)
+	MetaListDevices   = rpc.NewCall[ListRequest, DeviceList](253, "meta.list-devices", identity.Admin, identity.Meta)
 	MetaListFolders   = rpc.NewCall[ListRequest, FolderList](254, "meta.list-folders", identity.Admin, identity.Meta)
 	MetaListMembers   = rpc.NewCall[ListRequest, MemberList](255, "meta.list-members", identity.Admin)
 	MetaListIncidents = rpc.NewCall[ListRequest, IncidentList](256, "meta.list-incidents", identity.Admin)

@@ -190,7 +190,8 @@ func (x *HeldFile) GetFailure() string {
 type AcceptOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Device        string                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Files         []*HeldFile            `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"` // By path and version.
+	Files         []*HeldFile            `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`                  // By path and version.
+	GiveUp        bool                   `protobuf:"varint,3,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // The device is gone, so its list is to be cleared.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *AcceptOrder) GetFiles() []*HeldFile {
 	return nil
 }
 
+func (x *AcceptOrder) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
+}
+
 var File_held_proto protoreflect.FileDescriptor
 
 const file_held_proto_rawDesc = "" +
@@ -257,10 +265,11 @@ const file_held_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05order\x18\x05 \x01(\x03R\x05order\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"L\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"e\n" +
 	"\vAcceptOrder\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\tR\x06device\x12%\n" +
-	"\x05files\x18\x02 \x03(\v2\x0f.vouch.HeldFileR\x05filesB\x15Z\x13vouch/internal/wireb\x06proto3"
+	"\x05files\x18\x02 \x03(\v2\x0f.vouch.HeldFileR\x05files\x12\x17\n" +
+	"\agive_up\x18\x03 \x01(\bR\x06giveUpB\x15Z\x13vouch/internal/wireb\x06proto3"
 
 var (
 	file_held_proto_rawDescOnce sync.Once

@@ -36,9 +36,9 @@ func printReport(cmd *cobra.Command, r health.Report) error {
 		func(s health.Server) []string { return []string{s.Name, s.Role, s.Zone, s.Address, s.State, s.Detail} }); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nDevices: %v enrolled, %v connected, %v behind, %v sick, %v with lost work, %v with a mass change, %v braked, %v frozen\n",
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nDevices: %v enrolled, %v connected, %v behind, %v sick, %v with lost work, %v with a mass change, %v braked, %v frozen, %v with held files\n",
 		r.Devices.Enrolled, r.Devices.Connected, r.Counts[health.Behind], r.Counts[health.Sick], r.Counts[health.LostSaves], r.Counts[health.MassChanges],
-		r.Counts[health.Braked], r.Counts[health.Frozen])
+		r.Counts[health.Braked], r.Counts[health.Frozen], r.Counts[health.Holding])
 	for _, warning := range r.Warnings {
 		cmd.PrintErrln("Warning:", warning)
 	}
@@ -82,7 +82,7 @@ func clearCommand() *cobra.Command {
 	return quick(&cobra.Command{
 		Use: "clear NAME...", Short: "End devices' alarms, once their damage, lost work or mass change is dealt with",
 		Long: "End devices' alarms. Their incidents stay listed, and only what happens afterwards raises a new alarm.\n" +
-			"A device that the brake has stopped stays stopped.",
+			"A stop by the brake, or held files, can be cleared only for a device that is away, and only until it returns.",
 		Example: "  vouch admin device clear ana-laptop", Args: cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, admin *cluster.Admin, names []string) error {
 		return admin.ClearAlarms(ctx, names)

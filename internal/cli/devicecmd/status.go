@@ -112,7 +112,7 @@ func (c *countdown) update(reported, moved int64) int64 {
 	return left
 }
 
-func (t *traffic) describe(s device.Status) string {
+func (t *traffic) underWay(s device.Status) []string {
 	now := time.Now()
 	up, down := t.up.perSecond(now, s.Sent), t.down.perSecond(now, s.Received)
 	// Below the slowest limit, what moves is other small saves, and says nothing of the time left.
@@ -135,15 +135,27 @@ func (t *traffic) describe(s device.Status) string {
 	if s.Braked > 0 {
 		parts = append(parts, "stopped by the brake")
 	}
-	if len(parts) == 0 {
-		return "up to date"
+	return parts
+}
+
+// describe says "up to date" only if nothing is on its way, and no problem lasts.
+func (t *traffic) describe(s device.Status) string {
+	parts := t.underWay(s)
+	if s.Held > 0 {
+		parts = append(parts, "holding "+count(s.Held, "file"))
 	}
-	return strings.Join(parts, "; ")
+	switch {
+	case len(parts) > 0:
+		return strings.Join(parts, "; ")
+	case s.Troubled:
+		return "needs attention"
+	}
+	return "up to date"
 }
 
 // waiting describes a device that is known not to be in sync.
 func (t *traffic) waiting(s device.Status) string {
-	return strings.Replace(t.describe(s), "up to date", "waiting for the servers or for a repair", 1)
+	return cmp.Or(strings.Join(t.underWay(s), "; "), "waiting for the servers or for a repair")
 }
 
 func connection(s device.Status) string {

@@ -117,9 +117,10 @@ func (c *Core) queueSettling(ctx context.Context) error {
 func (c *Core) Released(folder uint64) {
 	c.locked(func() {
 		f := c.folderWithID(folder)
+		c.outbox.RetryDeferred() // First, so that it notes what has waited.
 		f.queue.Deferral.Released()
 		c.saveDeferral(f)
-		c.outbox.RetryDeferred()
+		f.queue.Deferral.Retry()
 	})
 }
 

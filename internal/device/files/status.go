@@ -120,7 +120,7 @@ func (c *Core) reportFolder(s *report.Status, f *folder) {
 	for _, id := range odd[:min(len(odd), maxProblems)] {
 		if e := c.get(key{f, id}); e.exists() && !e.Ignored {
 			if why := c.oddName(e); why != "" {
-				s.Add(c.path(e), "%s", why)
+				s.Problems = append(s.Problems, report.Problem{Path: c.path(e), Message: why}) // It syncs all the same.
 			}
 		}
 	}

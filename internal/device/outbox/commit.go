@@ -68,8 +68,13 @@ func (q *Queue[O]) ready(waiting order.Waiting, isBehind bool) []O {
 		return order.Candidate{Queued: p.Queued, Answered: p.State == Answered, Ready: p.isReady() && !waiting.Blocks(p.Position), InlineBytes: p.inlineBytes()}
 	}
 	ops := order.Commit(q.unsent(), maxCommitBytes, describe)
-	if q.fewer > 0 && q.fewer < len(ops) {
-		if first := order.Commit(ops[:q.fewer], maxCommitBytes, describe); len(first) > 0 {
+	// The brake refuses a commit whole, so what was approved goes without what came later.
+	approved := slices.IndexFunc(ops, func(o O) bool { return o.pending().Position > q.stopped })
+	for _, most := range []int{q.fewer, approved} {
+		if most <= 0 || most >= len(ops) {
+			continue
+		}
+		if first := order.Commit(ops[:most], maxCommitBytes, describe); len(first) > 0 {
 			ops = first
 		}
 	}

@@ -24,6 +24,7 @@ type Status struct {
 	Problems    []Problem `json:"problems"`
 
 	Unsynced []Problem `json:"unsynced,omitempty"` // The problems that Wait does not wait for.
+	Troubled bool      `json:"-"`                  // Some problem lasts, unlike one that says what has happened.
 
 	Unshared      int   `json:"unshared"` // Once ignored, and still only here. A directory counts as one.
 	Incoming      int   `json:"incoming"` // Files whose newest revision is not applied yet.
@@ -75,8 +76,9 @@ type Scrub struct {
 	Damaged  []Problem `json:"damaged"` // What could not be repaired.
 }
 
-// Add lists a problem.
+// Add lists a problem that lasts.
 func (s *Status) Add(path, format string, args ...any) {
+	s.Troubled = true
 	s.Problems = append(s.Problems, Problem{Path: path, Message: fmt.Sprintf(format, args...)})
 }
 
@@ -88,6 +90,6 @@ func (s *Status) AddHeld(path, format string, args ...any) {
 
 // AddUnsynced lists a problem that keeps a file from syncing.
 func (s *Status) AddUnsynced(path, format string, args ...any) {
-	problem := Problem{Path: path, Message: fmt.Sprintf(format, args...)}
-	s.Problems, s.Unsynced = append(s.Problems, problem), append(s.Unsynced, problem)
+	s.Add(path, format, args...)
+	s.Unsynced = append(s.Unsynced, s.Problems[len(s.Problems)-1])
 }

@@ -37,6 +37,7 @@ func (s *Syncer) onWelcome(welcome *wire.Welcome) {
 		s.reach.welcome()
 		s.doubtLocks(welcome.Grants)
 		s.followGranted()
+		s.noteAccess(welcome)
 		select {
 		case <-s.welcomed:
 		default:

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/clock"
@@ -53,6 +54,7 @@ type Syncer struct {
 	problems *problems
 	contact  contact
 	catchUps catchUps
+	access   atomic.Pointer[access]
 	welcomed chan struct{} // Closed once the device has been told its folders.
 
 	// switching makes Pause and Resume take turns.

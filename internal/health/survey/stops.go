@@ -47,8 +47,8 @@ func (s *Surveyor) describeDevices(ctx context.Context, stops []*wire.Brake) {
 			cleared = append(cleared, stop.Device)
 		}
 		asking.Go(func() error {
-			access, err := s.meta.Access(ctx, &wire.AccessRequest{Device: stop.Device})
-			stop.Revoked = access.GetDevice().GetRevoked()
+			list, err := s.meta.Devices(ctx, &wire.ListRequest{Prefix: stop.Device, Limit: 1})
+			stop.Revoked = slices.ContainsFunc(list.GetDevices(), func(d *wire.Device) bool { return d.Name == stop.Device && d.Revoked })
 			return err
 		})
 	}

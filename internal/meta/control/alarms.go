@@ -93,6 +93,7 @@ func record(r kv.Reader, device *wire.Device, nowNs int64) *wire.DeviceRecord {
 	if m := loadMassChange(r, device.Name, nowNs); len(m.GetFolders()) > 0 {
 		found.MassChange = nameFolders(r, m)
 	}
+	found.Held = heldSummary(r, device.Name)
 	return found
 }
 
@@ -123,6 +124,7 @@ func Overview(r kv.Reader, now time.Time) (_ *wire.Overview, err error) {
 	}
 	overview.Damaged = ranked
 	listFrozen(r, alarms)
+	listHolding(r, alarms)
 	alarms.UnkeptSinceNs = unkeptSince(r, now)
 	if rollback := loadRollback(r); rollback != nil && !rollback.Cleared && current(rollback.TimeNs, now.UnixNano()) {
 		alarms.Rollback = rollback

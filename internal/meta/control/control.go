@@ -19,6 +19,7 @@
 //	h device            DeviceHealth
 //	w device            MassChange
 //	z device            a device that is frozen
+//	H device            HeldFiles
 //	s device            Sighting
 //	t matter            the last decision on it, as a Restriction
 //	r folder n matter   a Restriction that its members keep
@@ -58,6 +59,7 @@ const (
 	healthTag         = 'h'
 	massChangeTag     = 'w'
 	frozenTag         = 'z'
+	heldTag           = 'H'
 	sightingTag       = 's'
 	decisionTag       = 't'
 	restrictionTag    = 'r'
@@ -115,6 +117,10 @@ func Apply(tx kv.Tx, command *wire.ControlCommand) (_ *Result, err error) {
 		m.recordMassChanges(command.MassChanges.Devices)
 	case command.Sightings != nil:
 		m.recordSightings(command.Sightings.Sightings)
+	case command.Held != nil:
+		m.recordHeld(command.Held)
+	case command.Accept != nil:
+		m.Refusal = m.accept(command.Accept)
 	case command.Note != nil:
 		m.note(command.Note)
 	}

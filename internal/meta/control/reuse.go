@@ -16,6 +16,7 @@ func keeps(keep wire.Change_Keep, old *wire.Device) bool {
 func (e *edit) forget(device string) {
 	e.decide(&wire.Restriction{Device: device, Kind: wire.Restriction_FREEZE}, false)
 	e.forgetCeilings(device)
+	e.forgetHeld(device)
 	e.deleteAll(grantsKey(device), func(key, _ []byte) kv.Key { return membersKey(kv.LastNumber(key)).Raw([]byte(device)) })
 	e.deleteAll(deviceIncidentsKey(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })
 	e.deleteAll(kv.Table(seenIncidentTag).Name(device), func(_, n []byte) kv.Key { return incidentKey(kv.LastNumber(n)) })

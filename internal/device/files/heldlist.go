@@ -1,0 +1,63 @@
+package files
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"vouch/internal/device/report"
+	"vouch/internal/wire"
+)
+
+// Held lists the files that Status counts as held, for the administrators.
+func (c *Core) Held() *wire.HeldFiles {
+	c.mu.Lock()
+	defer c.unlock()
+	var s report.Status
+	c.reportDrafts(&s)
+	for k := range c.refusals {
+		s.AddHeld(c.path(c.get(k)), "%s", c.get(k).Refused)
+	}
+	slices.SortFunc(s.Unsynced, func(a, b report.Problem) int { return strings.Compare(a.Path, b.Path) })
+	list := &wire.HeldFiles{Count: uint32(s.Held)}
+	for _, p := range s.Unsynced[:min(len(s.Unsynced), wire.MaxHeldFiles)] {
+		if e, err := c.findKnown(p.Path); err == nil {
+			size, version := c.heldVersion(e)
+			list.Files = append(list.Files, &wire.HeldFile{Path: []byte(p.Path), Reason: p.Message, Size: size, Version: version})
+		}
+	}
+	return list
+}
+
+// heldVersion outlasts a restart, but not a write.
+func (c *Core) heldVersion(e *file) (size, version uint64) {
+	size, attributes := e.Saved.GetContent().GetSize(), e.Saved.GetAttributes()
+	if n := c.byEntry[e.key]; n != nil && n.work != nil && n.work.draft != nil {
+		size, attributes = uint64(n.work.draft.Size()), n.work.Attributes
+	}
+	sum := wire.Sum(fmt.Append(nil, e.id, e.Draft.GetId(), size, attributes.GetMtimeNs()))
+	return size, binary.BigEndian.Uint64(sum[:])
+}
+
+// AcceptHeld publishes a file only as Held listed it. Unlike Accept, it shares nothing that was ignored.
+func (c *Core) AcceptHeld(listed *wire.HeldFile) (err error) {
+	var subjects []subject
+	c.locked(func() {
+		var e *file
+		if e, err = c.findKnown(string(listed.Path)); err != nil {
+			return
+		}
+		n := c.byEntry[e.key]
+		if _, version := c.heldVersion(e); version != listed.Version || n != nil && n.beingWritten() {
+			err = errors.New("it has changed since it was listed")
+		} else if err = c.acceptable(e); err == nil && (e.Draft != nil || c.isHeldDatabase(e)) {
+			subjects = []subject{{e.key, c.path(e)}}
+		} else if err == nil {
+			e.Refused = ""
+			c.save(e)
+		}
+	})
+	return errors.Join(err, c.actOn(subjects, "accept", c.accept))
+}

@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"context"
+
+	"vouch/internal/wire"
+)
+
+// folders goes to the control group, since `vouch wait` must not trust a cache.
+func (s *Server) folders(ctx context.Context, c *session, _ *wire.Empty) (*wire.FolderList, error) {
+	access, err := s.meta.Access(ctx, &wire.AccessRequest{Device: c.device.peer.Name})
+	list := &wire.FolderList{}
+	for _, grant := range access.GetGrants() {
+		list.Folders = append(list.Folders, &wire.Folder{Id: grant.Folder.Id})
+	}
+	return list, err
+}
+
+func (s *Server) tellHeld(ctx context.Context, c *session, held *wire.HeldFiles) (*wire.AcceptOrder, error) {
+	return s.meta.TellHeld(ctx, &wire.HeldFiles{Device: c.device.peer.Name, Count: held.Count, Files: held.Files})
+}

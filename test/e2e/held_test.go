@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/health"
+	"vouch/internal/testbed"
+)
+
+// hold has a program die as it writes a file.
+func hold(t *testing.T, d testbed.Device, name, content string) {
+	t.Helper()
+	require.Error(t, exec.CommandContext(t.Context(), "sh", "-c", `exec >"$0"; printf %s "$1"; kill -9 $$`, d.Path(name), content).Run())
+	waited := d.Run("wait", "--timeout", testbed.Patience.String())
+	waited.OK()
+	require.Contains(t, waited.Stderr, "held")
+}
+
+func heldOn(bed *testbed.Bed, device string) (files []health.HeldFile) {
+	bed.RunAdmin("device", "held", device, "--json").JSON(&files)
+	return files
+}
+
+func TestAnAdministratorSeesHeldFilesAndAcceptsThem(t *testing.T) {
+	t.Parallel()
+	const odd = "<b>frame\n2"
+	bed := testbed.Start(t, 2)
+	node, colleague := bed.Device(1), bed.Device(2)
+	hold(t, node, "frame1", "one")
+	hold(t, node, odd, "two")
+	require.Contains(t, node.Run("status").OK(), "dev1: holding 2 files")
+	soon(t, "both are listed", func() bool { return listDevices(bed)[0].Held == 2 })
+	require.Empty(t, heldOn(bed, "dev2"))
+	counted(t, bed, health.Holding, 1)
+	bed.RunAdmin("device", "held", "typo").Fails(1, "no device")
+	bed.RunAdmin("device", "clear", "dev1").Fails(1, "still holds files")
+	bed.RunAdmin("device", "accept", "dev1", "shared/frame").Fails(1, "lists no held file")
+
+	bed.RunAdmin("device", "accept", "dev1", "shared/frame1").OK()
+	colleague.Wait()
+	require.Equal(t, "one", colleague.Read("frame1"))
+	require.NoFileExists(t, colleague.Path(odd))
+	require.Contains(t, bed.RunAdmin("audit").OK(), `accept the held file "shared/frame1" on dev1`)
+
+	address, password, _ := startConsole(t, bed)
+	b := startBrowser(t)
+	b.logIn(address, password)
+	b.shows("dev1 holds 1 file")
+	require.Contains(t, b.visit(chromedp.Navigate(address+"/device?name=dev1")), "<b>frame")
+	b.keep("held")
+	b.visit(click("[name=version]"), click("#accept"))
+	counted(t, bed, health.Holding, 0)
+	bed.Sync()
+	require.Equal(t, "two", colleague.Read(odd))
+	require.Contains(t, node.Run("status").OK(), "dev1: up to date")
+}
+
+func TestHeldFilesStayListedWhileTheirDeviceIsAway(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 2)
+	node, colleague := bed.Device(1), bed.Device(2)
+	hold(t, node, "kept", "whole")
+	hold(t, node, "redone", "whole")
+	soon(t, "both are listed", func() bool { return len(heldOn(bed, "dev1")) == 2 })
+	node.Run("pause", "--persist").OK()
+	bed.Kill("dev1")
+	soon(t, "it is away", func() bool { return listDevices(bed)[0].Connection == "offline" })
+	bed.RunAdmin("cluster", "status").Fails(1, `dev1 holds 2 files`)
+	bed.RunAdmin("device", "accept", "dev1", "shared").OK()
+	bed.RunAdmin("device", "clear", "dev1").OK()
+	counted(t, bed, health.Holding, 0)
+	require.True(t, heldOn(bed, "dev1")[1].Accepted)
+
+	bed.Restart("dev1")
+	soon(t, "it runs", func() bool { return node.Run("status").Code == 0 })
+	require.Error(t, exec.CommandContext(t.Context(), "sh", "-c", `exec >"$0"; printf ha; kill -9 $$`, node.Path("redone")).Run())
+	node.Run("resume").OK()
+	soon(t, "only what was listed is sent", func() bool {
+		held := heldOn(bed, "dev1")
+		return len(held) == 1 && held[0].Path == "shared/redone" && held[0].Size == 2 && !held[0].Accepted
+	})
+	bed.Sync()
+	require.Equal(t, "whole", colleague.Read("kept"))
+	require.NoFileExists(t, colleague.Path("redone"))
+
+	bed.RunAdmin("device", "revoke", "dev1").OK()
+	bed.RunAdmin("cluster", "status").Fails(1, `dev1 holds 1 file`)
+	bed.RunAdmin("device", "accept", "dev1", "shared").Fails(1, "can send nothing")
+	bed.RunAdmin("device", "add", "dev1").OK()
+	require.Empty(t, heldOn(bed, "dev1"))
+	require.Equal(t, 2, strings.Count(bed.RunAdmin("audit").OK(), "give up the files that dev1 holds"))
+}
