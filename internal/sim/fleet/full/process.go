@@ -95,6 +95,7 @@ type process struct {
 	unread    sync.Map // The places of arrivals that wait for their turn to be read.
 	unshown   unshown
 	probes    chan probe
+	streams   streams
 	name      string
 	desk      *desk
 	racers    sync.Map // Applications that have read a file and will save it, by its name.
@@ -163,7 +164,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 
 func (p *process) boot() error {
 	p.rand, p.recorder.Offset = rand.New(rand.NewPCG(p.Seed, uint64(p.Number)<<16|uint64(p.Life))), p.Offset
-	p.processes.alive = map[files.Process]bool{}
+	p.processes.alive, p.streams.seen = map[files.Process]bool{}, map[stream]uint64{}
 	credentials, err := identity.LoadCredentials(p.Dir)
 	if err != nil {
 		return err
@@ -201,6 +202,9 @@ func (p *process) Learned(folder uint64, r *wire.Revision) {
 	p.saw(folder, check.Learned, r.Seq, check.Print(r))
 	if r.Device != p.name {
 		p.unshown.learned(folder, r)
+		if !r.Deleted && r.Content.GetSize() > check.SmallFile {
+			p.awaitStream(folder, r.CloneVT(), playAfter)
+		}
 	}
 }
 
@@ -215,6 +219,7 @@ func (p *process) Shown(folder uint64, r *wire.Revision) {
 	if r.Seq == 0 {
 		return // Its own save, not yet in the log.
 	}
+	p.streams.advance(stream{folder, r.File}, r.Seq, func() {})
 	p.saw(folder, check.Shown, r.Seq, check.Print(r))
 	if cause := p.unshown.shown(folder, r); cause != nil {
 		select {

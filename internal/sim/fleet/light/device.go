@@ -47,6 +47,7 @@ type Device struct {
 	connected bool
 	outbox    *outbox.Outbox[*op]
 	downloads fetch.Queue[*local]
+	begun     []*stage // The prefetches that have their first block.
 	apps      map[appKey]*app
 	unsaved   map[*check.Save]int // The saves that have no outcome yet, with their folders' numbers.
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,7 +43,13 @@ func (d *Device) download(l *local, inline fetch.Inline) {
 	if want == nil {
 		return
 	}
-	err := d.obtain(m.Folder, have.held(), want, inline)
+	err := d.obtain(m.Folder, have.held(), want, inline, func() {
+		d.locked(func() {
+			if m.locals[l.id] == l && len(l.ops) == 0 && l.shown == have && r != nil {
+				d.record(m, check.Streaming, r)
+			}
+		})
+	})
 	d.locked(func() {
 		switch {
 		case err != nil && m.removed():
@@ -72,14 +79,15 @@ func (d *Device) install(l *local, f *file, r *wire.Revision, fetched bool) {
 }
 
 // obtain gets the blocks in which a file differs from what the device has, checks them, and keeps none.
-func (d *Device) obtain(f *Folder, have *wire.Content, want *file, inline fetch.Inline) error {
+// If there are several, it calls streams once it has the first of them.
+func (d *Device) obtain(f *Folder, have *wire.Content, want *file, inline fetch.Inline, streams func()) error {
 	sent, all := inline.Between(have, want.content)
 	if inline != nil && !all {
 		return errNotInline
 	}
 	var staged *stage
 	if inline == nil {
-		staged, _ = d.prefetches.Claim(f.ID, want.content)
+		staged = d.claim(f, want.content, streams)
 	}
 	base := func(hash wire.Hash) []byte {
 		if entry.IndexOfBlock(have, hash) < 0 { // A real device has no older one.
@@ -112,7 +120,13 @@ func (d *Device) obtain(f *Folder, have *wire.Content, want *file, inline fetch.
 	var group errgroup.Group
 	group.SetLimit(content.DownloadWorkers)
 	for _, index := range changed {
-		group.Go(func() error { return get(int(index)) })
+		group.Go(func() error {
+			err := get(int(index))
+			if err == nil && index == changed[0] {
+				streams()
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }
@@ -153,11 +167,13 @@ type stage struct {
 	fetched sync.Map
 }
 
-func (s *stage) Fetch(ctx context.Context, _ int, hash wire.Hash, size int) error {
+func (s *stage) Fetch(ctx context.Context, index int, hash wire.Hash, size int) error {
 	data, err := s.device.fetchBlock(ctx, &wire.GetBlockRequest{Folder: s.folder.ID, Hash: hash[:], Size: uint32(size)}, nil)
 	if err == nil {
 		s.device.inspect(s.folder, "an upload", hash, data)
-		s.fetched.Store(hash, true)
+		if s.fetched.Store(hash, true); index == 0 {
+			s.device.locked(func() { s.device.begun = append(s.device.begun, s) })
+		}
 	}
 	return err
 }
@@ -169,12 +185,35 @@ func (s *stage) has(hash wire.Hash) (fetched bool) {
 	return fetched
 }
 
+// claim takes over a prefetch. That waits for all blocks under way, so it calls streams if the first is in sooner.
+func (d *Device) claim(f *Folder, want *wire.Content, streams func()) *stage {
+	if want.GetSize() > wire.BlockSize {
+		ctx, cancel := context.WithCancel(d.ctx)
+		defer cancel()
+		hasFirst := func(s *stage) bool { return s.has(want.BlockHash(0)) }
+		go func() {
+			if d.await(ctx, func() bool { return slices.ContainsFunc(d.begun, hasFirst) }) == nil {
+				streams()
+			}
+		}()
+	}
+	staged, _ := d.prefetches.Claim(f.ID, want)
+	if staged != nil {
+		d.dropStage(staged)
+	}
+	return staged
+}
+
+func (d *Device) dropStage(s *stage) {
+	d.locked(func() { d.begun = slices.DeleteFunc(d.begun, func(other *stage) bool { return other == s }) })
+}
+
 // Prefetch implements syncer.Sink.
 func (d *Device) Prefetch(block *wire.Incoming) {
 	if run := d.prefetches.Announce(block, func() bool { return true }); run != nil {
 		go run(d.ctx, fetch.Staging[*stage]{
 			New:     func() (*stage, error) { return &stage{device: d, folder: d.member(block.Folder).Folder}, nil },
-			Discard: func(*stage) {},
+			Discard: d.dropStage,
 			Room:    func() int64 { return math.MaxInt64 },
 		})
 	}
