@@ -57,7 +57,7 @@ contradicted it were on the same page. It now gives them to the content: whole u
 | When is a full device's commit acknowledged? | The checker cannot see that, so it takes the first moment at which any device knew of the revision. That can only be stricter where another member heard before the author |
 | Time a full device by its application's read? | No: reads wait for one of 16 seats, which would judge the simulator's queue. The client's own word is timed, and the read that follows must not get older content. A client that said "shown" of a small file before it had the bytes would still get by |
 | Excuse a device that cannot keep up? | The promise does so only if its status says so, and no status can yet. So there is no such excuse, and no code for one |
-| A large file that streams | A sighting of its own, `Streaming`, which counts for files over 1 MiB. No device reports it yet, so every large file is held to its whole download |
+| A large file that streams | A sighting of its own, `Streaming`, which counts for files over 1 MiB. At first no device reported it, so every large file was held to its whole download. [They now do](sites-and-zones-in-the-simulator.md#a-large-file-that-streams) |
 
 Two allowances remain that are wider than the promise's words. Any server's partition stops the clock for every device, as do several servers down at once. And with `--own-servers` the
 clock starts at the end of the run. The report counts what they let off as `late.excused`.

@@ -144,6 +144,7 @@ func TestTheCheckerCatchesABlockThatReachesARemovedMember(t *testing.T) {
 			require.Equal(t, len(edits), code, r.Violations)
 			require.Less(t, r.DeliveriesPerS, 4*r.CommitsPerS)
 			require.Zero(t, r.Undelivered)
+			require.Equal(t, edits != nil, strings.Contains(fmt.Sprint(r.Violations), "was given a block"), r.Violations)
 			for _, violation := range r.Violations {
 				require.Contains(t, violation, check.MembersOnly.String())
 			}
