@@ -79,7 +79,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	for _, c := range [][3]string{
 		{"devices = 20000", "device = 20000", `unknown key "device"`},
 		{"devices = 20000", "devices = 0", "devices is 0"},
-		{`"120s"`, "120", "missing unit"},
+		{`"120s"`, "120", "is not a duration such as 90s"},
 		{"touch = 1", "tuoch = 1", `unknown kind "tuoch"`},
 		{"power_cut", "flood", `event 1: the kind "flood" is unknown`},
 		{"power_cut", "kill", "kill needs a role"},
