@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"vouch/internal/meta/folder"
 	"vouch/internal/rpc"
 	"vouch/internal/sim/faultdisk"
+	"vouch/internal/testbed/apart"
 	"vouch/internal/wire"
 )
 
@@ -451,5 +453,5 @@ func settle(members ...*member) {
 func TestMain(m *testing.M) {
 	data := make([]byte, 1<<16)
 	_, _ = blockcodec.Decode(blockcodec.Encode(wire.Sum(data), data), nil)
-	m.Run()
+	os.Exit(apart.Run(m))
 }
