@@ -202,6 +202,11 @@ func (s *Server) reclaim(ctx context.Context, current *session, request *wire.Re
 	}
 	ctx, release := current.bind(ctx)
 	defer release()
+	if request.Erase != 0 {
+		number, freed, err := current.store.Erase(ctx, request.Erase, request.Erased, reply.LastPack)
+		reply.FreedBytes, reply.More, reply.Erased = uint64(freed), number != 0, &number
+		return reply, err
+	}
 	freed, more, err := current.store.Reclaim(ctx, eagerDeadShare, reply.LastPack)
 	reply.FreedBytes, reply.More = uint64(freed), more
 	return reply, err

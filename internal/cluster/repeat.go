@@ -93,6 +93,8 @@ func (a *Admin) repeatRestrictions(ctx context.Context, all []*wire.Restriction,
 // carryOut repeats an order that was first given at a time.
 func (a *Admin) carryOut(ctx context.Context, order *wire.Order, givenNs int64) (err error) {
 	switch {
+	case len(order.Purges) > 0:
+		return a.purge(ctx, order, func() string { return "" })
 	case order.Rewind == nil && !order.DropHistory:
 		return errors.New("only a later release can repeat it")
 	case order.Through == 0: // The folder has nothing from before it.
@@ -114,7 +116,7 @@ func (a *Admin) carryOut(ctx context.Context, order *wire.Order, givenNs int64) 
 func (a *Admin) history(ctx context.Context, folder uint64) (decisions.History, error) {
 	page, err := a.Meta.Snapshot(ctx, &wire.SnapshotRequest{Folder: folder})
 	return decisions.History{Head: page.GetCursor(), Expired: page.GetExpired(), Forks: page.GetForks(), TimeOf: func(seq uint64) (int64, error) {
-		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: seq - 1})
+		reply, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: folder, AfterSeq: seq - 1, WithPurged: true})
 		if len(reply.GetRevisions()) == 0 {
 			return 0, cmp.Or(err, errors.New("the folder's history has changed meanwhile"))
 		}

@@ -204,13 +204,20 @@ func randomID() []byte {
 	return id
 }
 
-// Collect runs one whole collection. The uploads that it takes stop counting against their folders' quotas.
+// Collect runs one whole collection, and erases what was purged. The uploads that it takes stop counting against their folders' quotas.
 func (a *Admin) Collect(ctx context.Context, grace time.Duration) (collect.Report, error) {
 	all, err := a.Meta.Usage(ctx, &wire.UsageRequest{})
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid { // A server that lacks the call has no quotas.
 		return collect.Report{}, err
 	}
+	var erased collect.Report
 	for _, f := range all.GetFolders() {
+		if f.Usage.Purges > f.Usage.Erased {
+			report, err := a.erasePurged(ctx, f)
+			if erased = erased.Plus(report); err != nil {
+				return erased, err
+			}
+		}
 		if f.Usage.UploadBytes == 0 {
 			continue
 		}
@@ -218,5 +225,6 @@ func (a *Admin) Collect(ctx context.Context, grace time.Duration) (collect.Repor
 			return collect.Report{}, err
 		}
 	}
-	return a.Collector().Whole(ctx, grace)
+	report, err := a.Collector().Whole(ctx, grace)
+	return report.Plus(erased), err
 }

@@ -113,6 +113,7 @@ type round struct {
 	shards []uint32
 	grace  time.Duration
 	only   uint64 // If set, the one folder to collect. Its garbage goes from every server, since full ones leave many copies away from home.
+	erase  uint64 // If set, the same folder. Every pack that has any of its garbage is rewritten.
 	floors map[uint32]floor
 	failed map[string]error // Servers are given up for the rest of the round.
 	slow   sync.Map         // The names of those that have run out of time in a check.
@@ -253,13 +254,16 @@ func (r *round) condemn(ctx context.Context, shard uint32, keys []wire.BlockKey)
 }
 
 func (r *round) reclaim(ctx context.Context, server *wire.Server) {
-	for request := (&wire.ReclaimRequest{}); r.failed[server.Name] == nil; {
+	for request := (&wire.ReclaimRequest{Erase: r.erase}); r.failed[server.Name] == nil; {
 		reply, err := r.Blocks.Reclaim(ctx, server, request)
+		if err == nil && r.erase != 0 && reply.Erased == nil {
+			err = errors.New("it has yet to be upgraded")
+		}
 		r.report.FreedBytes += reply.GetFreedBytes()
 		if r.note(server, err); !reply.GetMore() {
 			return
 		}
-		request = &wire.ReclaimRequest{LastPack: reply.LastPack}
+		request = &wire.ReclaimRequest{LastPack: reply.LastPack, Erase: r.erase, Erased: reply.GetErased()}
 	}
 }
 

@@ -97,6 +97,13 @@ func (c *cache) expire(ctx context.Context) {
 	}
 }
 
+// forget drops a folder's blocks, but for those whose commit is yet to be published.
+func (c *cache) forget(folder uint64) {
+	for _, s := range []*shelf{c.small, c.owed, c.passing, c.hot} {
+		s.forget(folder)
+	}
+}
+
 func keyOf(folder uint64, block *wire.Block) blockKey {
 	key := blockKey{folder: folder, hash: wire.Hash(block.Hash)}
 	copy(key.base[:], block.Patch.GetBase())

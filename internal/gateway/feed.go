@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"vouch/internal/gateway/homes"
@@ -57,7 +58,10 @@ func (f *feed) publish(revisions []*wire.Revision) bool {
 	f.cost += homes.Cost(revisions)
 	f.recent = append(f.recent, published{update.After, revisions, update.SizeVT(), time.Now()})
 	f.recentBytes += f.recent[len(f.recent)-1].bytes
-	f.forgetOld()
+	if f.forgetOld(); slices.ContainsFunc(revisions, func(r *wire.Revision) bool { return r.Purge != nil }) {
+		f.recent, f.recentBytes = nil, 0
+		s.cache.forget(f.folder)
+	}
 
 	delivered := f.fanOut(update, s.cache.takeInline(f.folder, revisions)) * len(revisions)
 	s.relay.published(revisions)

@@ -73,3 +73,13 @@ func (s *shelf) expire(unused time.Duration) {
 		s.blocks.RemoveOldest()
 	}
 }
+
+func (s *shelf) forget(folder uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range s.blocks.Keys() {
+		if key.folder == folder {
+			s.blocks.Remove(key)
+		}
+	}
+}

@@ -26,6 +26,9 @@ func (s *Server) registerUsageCalls(mux *rpc.Mux) {
 		}
 		return folder.Usage(r, request)
 	}))
+	wire.MetaPurge.Handle(mux, func(ctx context.Context, _ *rpc.Conn, command *wire.PurgeCommand) (*wire.Empty, error) {
+		return &wire.Empty{}, s.untilDone(ctx, wire.ShardOf(command.Folder), formats.Purges, &wire.ShardCommand{Purge: command})
+	})
 	wire.MetaAdmit.Handle(mux, s.admitUploads)
 	wire.MetaChangeUsage.Handle(mux, func(ctx context.Context, _ *rpc.Conn, command *wire.UsageCommand) (*wire.Empty, error) {
 		return &wire.Empty{}, s.changeUsage(ctx, command)
@@ -45,17 +48,21 @@ func (s *Server) admitUploads(ctx context.Context, _ *rpc.Conn, request *wire.Us
 	return &wire.AdmitReply{Unlimited: admission.Unlimited}, err
 }
 
-// changeUsage proposes a command until it is done.
 func (s *Server) changeUsage(ctx context.Context, command *wire.UsageCommand) error {
-	shard := wire.ShardOf(command.Folder)
+	return s.untilDone(ctx, wire.ShardOf(command.Folder), formats.Usage, &wire.ShardCommand{Usage: command})
+}
+
+// untilDone proposes a command as often as it takes.
+func (s *Server) untilDone(ctx context.Context, shard, format uint32, command *wire.ShardCommand) error {
 	if err := s.host.Barrier(ctx, shard); err != nil {
 		return redirect(err)
 	}
-	if s.commandFormat(shard) < formats.Usage {
+	if s.commandFormat(shard) < format {
 		return rpc.Errorf(rpc.Invalid, "every metadata server of shard %d must first be running, and upgraded", shard)
 	}
 	for {
-		result, err := s.command(ctx, shard, &wire.ShardCommand{Usage: command, TimeNs: s.now().UnixNano()})
+		command.TimeNs = s.commitTime().UnixNano()
+		result, err := s.command(ctx, shard, command)
 		if err != nil {
 			return err
 		} else if !result.More {

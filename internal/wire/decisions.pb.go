@@ -97,6 +97,7 @@ type Order struct {
 	// It did one of these.
 	Rewind        *RewindRequest `protobuf:"bytes,10,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	DropHistory   bool           `protobuf:"varint,11,opt,name=drop_history,json=dropHistory,proto3" json:"drop_history,omitempty"`
+	Purges        []*Purge       `protobuf:"bytes,14,rep,name=purges,proto3" json:"purges,omitempty"`
 	Empty         bool           `protobuf:"varint,12,opt,name=empty,proto3" json:"empty,omitempty"`           // With drop_history: it first deleted every file,
 	Spared        []uint64       `protobuf:"fixed64,13,rep,packed,name=spared,proto3" json:"spared,omitempty"` // but for these.
 	unknownFields protoimpl.UnknownFields
@@ -194,6 +195,13 @@ func (x *Order) GetDropHistory() bool {
 		return x.DropHistory
 	}
 	return false
+}
+
+func (x *Order) GetPurges() []*Purge {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
 }
 
 func (x *Order) GetEmpty() bool {
@@ -384,7 +392,7 @@ const file_decisions_proto_rawDesc = "" +
 	"\bDecision\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x03R\x06timeNs\x124\n" +
 	"\vrestriction\x18\x02 \x01(\v2\x12.vouch.RestrictionR\vrestriction\x12\"\n" +
-	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\"\xcb\x02\n" +
+	"\x05order\x18\x03 \x01(\v2\f.vouch.OrderR\x05order\"\xf1\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
 	"\x06folder\x18\x02 \x01(\v2\r.vouch.FolderR\x06folder\x12\x16\n" +
@@ -395,7 +403,8 @@ const file_decisions_proto_rawDesc = "" +
 	"\x06waived\x18\a \x01(\bR\x06waived\x12,\n" +
 	"\x06rewind\x18\n" +
 	" \x01(\v2\x14.vouch.RewindRequestR\x06rewind\x12!\n" +
-	"\fdrop_history\x18\v \x01(\bR\vdropHistory\x12\x14\n" +
+	"\fdrop_history\x18\v \x01(\bR\vdropHistory\x12$\n" +
+	"\x06purges\x18\x0e \x03(\v2\f.vouch.PurgeR\x06purges\x12\x14\n" +
 	"\x05empty\x18\f \x01(\bR\x05empty\x12\x16\n" +
 	"\x06spared\x18\r \x03(\x06R\x06spared\"L\n" +
 	"\x10DecisionsRequest\x12\x14\n" +
@@ -435,20 +444,22 @@ var file_decisions_proto_goTypes = []any{
 	(*Cursor)(nil),           // 7: vouch.Cursor
 	(*Fork)(nil),             // 8: vouch.Fork
 	(*RewindRequest)(nil),    // 9: vouch.RewindRequest
+	(*Purge)(nil),            // 10: vouch.Purge
 }
 var file_decisions_proto_depIdxs = []int32{
-	5, // 0: vouch.Decision.restriction:type_name -> vouch.Restriction
-	1, // 1: vouch.Decision.order:type_name -> vouch.Order
-	6, // 2: vouch.Order.folder:type_name -> vouch.Folder
-	7, // 3: vouch.Order.end:type_name -> vouch.Cursor
-	8, // 4: vouch.Order.forks:type_name -> vouch.Fork
-	9, // 5: vouch.Order.rewind:type_name -> vouch.RewindRequest
-	0, // 6: vouch.Decisions.all:type_name -> vouch.Decision
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: vouch.Decision.restriction:type_name -> vouch.Restriction
+	1,  // 1: vouch.Decision.order:type_name -> vouch.Order
+	6,  // 2: vouch.Order.folder:type_name -> vouch.Folder
+	7,  // 3: vouch.Order.end:type_name -> vouch.Cursor
+	8,  // 4: vouch.Order.forks:type_name -> vouch.Fork
+	9,  // 5: vouch.Order.rewind:type_name -> vouch.RewindRequest
+	10, // 6: vouch.Order.purges:type_name -> vouch.Purge
+	0,  // 7: vouch.Decisions.all:type_name -> vouch.Decision
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_decisions_proto_init() }

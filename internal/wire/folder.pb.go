@@ -284,6 +284,7 @@ type HistoryRequest struct {
 	AfterSeq           uint64                 `protobuf:"varint,5,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
 	WithConflictCopies bool                   `protobuf:"varint,6,opt,name=with_conflict_copies,json=withConflictCopies,proto3" json:"with_conflict_copies,omitempty"` // Merge the chains of the copies that lost to the file.
 	WithEarlierFiles   bool                   `protobuf:"varint,7,opt,name=with_earlier_files,json=withEarlierFiles,proto3" json:"with_earlier_files,omitempty"`       // Merge the chains of the deleted files that had the path.
+	WithPurged         bool                   `protobuf:"varint,110,opt,name=with_purged,json=withPurged,proto3" json:"with_purged,omitempty"`                         // Include the deletions that stand for purged revisions, to tell what is at a position.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -363,6 +364,13 @@ func (x *HistoryRequest) GetWithConflictCopies() bool {
 func (x *HistoryRequest) GetWithEarlierFiles() bool {
 	if x != nil {
 		return x.WithEarlierFiles
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetWithPurged() bool {
+	if x != nil {
+		return x.WithPurged
 	}
 	return false
 }
@@ -805,7 +813,7 @@ const file_folder_proto_rawDesc = "" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12'\n" +
 	"\aexpired\x18\x04 \x01(\v2\r.vouch.CursorR\aexpired\x12!\n" +
 	"\x05forks\x18Z \x03(\v2\v.vouch.ForkR\x05forks\x12$\n" +
-	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\"\xe9\x01\n" +
+	"\x06purges\x18n \x03(\v2\f.vouch.PurgeR\x06purges\"\x8a\x02\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x04R\x06folder\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
@@ -813,7 +821,9 @@ const file_folder_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\fR\brevision\x12\x1b\n" +
 	"\tafter_seq\x18\x05 \x01(\x04R\bafterSeq\x120\n" +
 	"\x14with_conflict_copies\x18\x06 \x01(\bR\x12withConflictCopies\x12,\n" +
-	"\x12with_earlier_files\x18\a \x01(\bR\x10withEarlierFiles\"g\n" +
+	"\x12with_earlier_files\x18\a \x01(\bR\x10withEarlierFiles\x12\x1f\n" +
+	"\vwith_purged\x18n \x01(\bR\n" +
+	"withPurged\"g\n" +
 	"\fHistoryReply\x12-\n" +
 	"\trevisions\x18\x01 \x03(\v2\x0f.vouch.RevisionR\trevisions\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x12\n" +

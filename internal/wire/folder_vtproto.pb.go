@@ -158,6 +158,7 @@ func (m *HistoryRequest) CloneVT() *HistoryRequest {
 	r.AfterSeq = m.AfterSeq
 	r.WithConflictCopies = m.WithConflictCopies
 	r.WithEarlierFiles = m.WithEarlierFiles
+	r.WithPurged = m.WithPurged
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -570,6 +571,9 @@ func (this *HistoryRequest) EqualVT(that *HistoryRequest) bool {
 		return false
 	}
 	if this.WithEarlierFiles != that.WithEarlierFiles {
+		return false
+	}
+	if this.WithPurged != that.WithPurged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1128,6 +1132,18 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithPurged {
+		i--
+		if m.WithPurged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.WithEarlierFiles {
 		i--
@@ -1716,6 +1732,9 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	}
 	if m.WithEarlierFiles {
 		n += 2
+	}
+	if m.WithPurged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2825,6 +2844,26 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithEarlierFiles = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPurged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPurged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4778,6 +4817,26 @@ func (m *HistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithEarlierFiles = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPurged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPurged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,7 +27,7 @@ func Command() *cobra.Command {
 		group("member", "Say who may read and write a folder", memberCommands()...),
 		group("device", "Enrol, list, freeze and revoke devices, and deal with their alarms", deviceCommands()...),
 		group("lock", "List and break locks on files", lockCommands()...),
-		gcCommand(), fsckCommand(), consoleCommand(), auditCommand(), authorityCommand(),
+		purgeCommand(), gcCommand(), fsckCommand(), consoleCommand(), auditCommand(), authorityCommand(),
 	)
 	cmd.AddCommand(backupCommands()...)
 	cmd.AddCommand(adminCommands()...)

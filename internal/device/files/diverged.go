@@ -51,7 +51,7 @@ func (c *Core) compareHistory(f *folder, known, head *wire.Cursor) (safe.History
 	if history := compareHeads(known, head); history != safe.Unknown {
 		return history, nil
 	}
-	reply, err := c.cfg.Remote.History(c.ctx, &wire.HistoryRequest{Folder: f.Id, AfterSeq: known.Seq - 1})
+	reply, err := c.cfg.Remote.History(c.ctx, &wire.HistoryRequest{Folder: f.Id, AfterSeq: known.Seq - 1, WithPurged: true})
 	if err != nil || len(reply.Revisions) == 0 {
 		return safe.Unknown, err
 	}

@@ -21,6 +21,7 @@ func (c *Core) Learn(update *wire.Update) error {
 	if err := wire.CheckRevisions(update.Revisions); err != nil {
 		return err
 	}
+	c.takePurges(update.Folder, purgesIn(update.Revisions))
 	var err error
 	arrived := &learning{inline: fetch.NewInline(update.Blocks)}
 	done := c.cfg.Kernel.Expect(c.cachedOf(update))
@@ -136,6 +137,7 @@ func (c *Core) LearnSnapshot(id uint64, pages func(page []byte) (*wire.SnapshotR
 	if err != nil {
 		return err
 	}
+	c.takePurges(id, first.Purges)
 	across := crossing{to: first.Cursor.GetSeq(), expired: first.Expired.GetSeq()}
 	c.locked(func() { across.parting = safe.Parting(forksOf(f.Forks), forksOf(first.Forks)) })
 	diverged, err := c.hasDiverged(f, across.parting, first, next)

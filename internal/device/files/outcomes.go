@@ -95,6 +95,10 @@ func (c *Core) reassign(ops []*op, to key) {
 func (c *Core) refused(o *op, e *file) {
 	reason := "the servers refused it: " + o.Outcome.Reason
 	switch {
+	case o.Outcome.Reason == wire.WasPurged:
+		if e != nil {
+			c.dropPurged(e)
+		}
 	case e != nil && e.Remote == nil && e.Place != nil && e.Saved != nil:
 		// It stays here, whole, until it is changed or accepted.
 		e.Agreed, e.Refused = nil, reason

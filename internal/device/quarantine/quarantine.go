@@ -306,6 +306,17 @@ func (s *Store) Drop(id string) error {
 	return s.disk.SyncDir(root)
 }
 
+// DropUntil deletes, for each path, the items that were set aside up to its time.
+func (s *Store) DropUntil(until map[string]time.Time) error {
+	items, err := s.List()
+	for _, item := range items {
+		if at, named := until[item.Path]; named && !item.Time.After(at) {
+			err = errors.Join(err, s.Drop(item.ID))
+		}
+	}
+	return err
+}
+
 func (s *Store) removeTree(dir string) error {
 	entries, err := s.disk.ReadDir(dir)
 	if err != nil {

@@ -56,6 +56,8 @@ func Apply(tx kv.Tx, command *wire.ShardCommand) (_ *Result, err error) {
 		s.forgetReleased(command.ForgetReleased)
 	case command.Usage != nil:
 		s.changeUsage(command.Usage, command.TimeNs)
+	case command.Purge != nil:
+		s.purge(command.Purge, command.TimeNs)
 	case command.Brake != nil:
 		s.voidTicket(command.Brake)
 		s.decideBrake(command.Brake, command.TimeNs)

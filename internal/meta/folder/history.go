@@ -18,7 +18,7 @@ func History(r kv.Reader, request *wire.HistoryRequest) (_ *wire.HistoryReply, e
 	names, reply := newPaths(v.head), &wire.HistoryReply{}
 	var p page
 	add := func(r *wire.Revision) bool {
-		if reply.More = p.full(); !reply.More {
+		if reply.More = p.full(); !reply.More && (r.Purge == nil || request.WithPurged) {
 			path := names.of(r)
 			p.add(r)
 			p.bytes += len(path)

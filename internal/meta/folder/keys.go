@@ -19,6 +19,7 @@
 //	B folder device            a device that is stopped
 //	D folder device            Brake, as it stopped: what got through has not been dealt with
 //	T folder device            Ticket
+//	P folder file              Purge
 //	L folder dir name          Lock
 //	H folder device            LockHolder
 //	q period folder [id]       a log, or a memo, that expiry has to visit
@@ -50,6 +51,7 @@ const (
 	stopTag     = 'B'
 	damageTag   = 'D'
 	ticketTag   = 'T'
+	purgeTag    = 'P'
 	lockTag     = 'L'
 	holderTag   = 'H'
 	queueTag    = 'q'

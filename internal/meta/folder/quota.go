@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
 )
@@ -118,6 +119,8 @@ func (s shard) changeUsage(command *wire.UsageCommand, nowNs int64) {
 		if !s.isRepeat(v, command.Id) {
 			state.Usage.Quota = *command.Quota
 		}
+	case command.Erased != 0 && s.format >= formats.Purges:
+		state.Usage.Erased = max(state.Usage.Erased, min(command.Erased, state.Usage.Purges))
 	case command.Count:
 		s.More = !e.count(v, state.Usage)
 	case command.DropThrough != 0:

@@ -107,6 +107,9 @@ func Snapshot(r kv.Reader, request *wire.SnapshotRequest) (_ *wire.SnapshotReply
 	}
 	reply := &wire.SnapshotReply{Cursor: cursor, Expired: &wire.Cursor{Seq: state.Expired.Seq, Revision: state.Expired.Revision, TimeNs: state.ExpiredTimeNs}}
 	reply.Forks = forksOf(shardState(r), state)
+	if len(request.Page) == 0 && state.Usage.GetPurges() > 0 {
+		reply.Purges = v.purges()
+	}
 	var p page
 	kv.Scan(v, v.nodeKey(from), v.table(nodeTag).End(), func(key, value []byte) bool {
 		file := kv.LastNumber(key)

@@ -44,6 +44,7 @@ const (
 	Jobs          = 6 // A deletion names the job that made it.
 	Peaks         = 6 // The log notes where a clock has gone back.
 	Doubts        = 6 // Revisions carry marks of doubt.
+	Purges        = 6
 )
 
 // The control group's rules.

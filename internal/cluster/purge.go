@@ -1,0 +1,217 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"vouch/internal/collect"
+	"vouch/internal/rpc"
+	"vouch/internal/wire"
+)
+
+// maxPurgedPaths of a file's latest are told to devices.
+const maxPurgedPaths = 16
+
+// Purged is what a purge removed, and where the same bytes may remain. Paths start with the folder's name.
+type Purged struct {
+	Path           string   `json:"path"`
+	Revisions      int      `json:"revisions"`
+	SharedWith     []string `json:"shared_with"` // Files, current or in history, that use some of its blocks.
+	ConflictCopies []string `json:"conflict_copies"`
+	Backups        []string `json:"backups"`
+}
+
+// Purge is the files that have a path, or had it when they were deleted.
+type Purge struct {
+	Purged
+	folder *wire.Folder
+	paths  map[uint64][][]byte // Each file's, oldest first.
+	blocks map[wire.Hash]bool
+}
+
+// PlanPurge changes nothing.
+func (a *Admin) PlanPurge(ctx context.Context, folder *wire.Folder, within string) (*Purge, error) {
+	p := &Purge{Purged: Purged{Path: folder.Name + "/" + within}, folder: folder, paths: map[uint64][][]byte{}, blocks: map[wire.Hash]bool{}}
+	files, isDirectory := []uint64(nil), false
+	err := a.eachFound(ctx, folder.Id, within, func(r *wire.Revision, at []byte) {
+		if string(at) == within && r.Kind == wire.Kind_DIRECTORY {
+			isDirectory = true
+		} else if string(at) == within {
+			files = append(files, r.File)
+		}
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(files) == 0 && isDirectory:
+		return nil, fmt.Errorf("%q is a directory: name the files in it", p.Path)
+	case len(files) == 0:
+		return nil, fmt.Errorf("no file has the path %q, or had it when it was deleted", p.Path)
+	}
+	for _, file := range files {
+		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: folder.Id, File: file}, func(r *wire.Revision, at []byte) {
+			earlier := slices.DeleteFunc(p.paths[file], func(other []byte) bool { return bytes.Equal(other, at) })
+			p.paths[file] = append(earlier[max(0, len(earlier)+1-maxPurgedPaths):], at)
+			p.Revisions++
+			for _, hash := range wire.SplitHashes(r.Content.GetHashes()) {
+				p.blocks[hash] = true
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// Purge removes the files and all their history. Their blocks go at the next collection.
+func (a *Admin) Purge(ctx context.Context, p *Purge) error {
+	order := &wire.Order{Folder: p.folder, Action: fmt.Sprintf("purge %.*s", longestError, strconv.Quote(p.Path))}
+	for file, paths := range p.paths {
+		purge := &wire.Purge{File: file, TimeNs: time.Now().UnixNano()}
+		for _, at := range paths {
+			if taken, err := a.isAnothers(ctx, p, at); err != nil {
+				return err
+			} else if !taken {
+				purge.Paths = append(purge.Paths, at)
+			}
+		}
+		order.Purges = append(order.Purges, purge)
+	}
+	var unknown error
+	err := a.purge(ctx, order, func() string {
+		outcome := fmt.Sprintf(": %d revisions", p.Revisions)
+		unknown = a.findRemains(ctx, p)
+		if remains := slices.Concat(p.SharedWith, p.ConflictCopies, p.Backups); len(remains) > 0 {
+			outcome += fmt.Sprintf(". Its bytes may remain in %.*s", longestError, fmt.Sprintf("%q", remains))
+		}
+		return outcome
+	})
+	if err == nil && unknown != nil {
+		return fmt.Errorf("it is purged, but what remains of it is not known: %w", unknown)
+	}
+	return err
+}
+
+func (a *Admin) purge(ctx context.Context, order *wire.Order, outcome func() string) error {
+	return a.audited(ctx, order.Action, func() (string, error) {
+		for _, purge := range order.Purges {
+			err := a.Meta.Purge(ctx, &wire.PurgeCommand{Folder: order.Folder.Id, Purge: purge, Device: a.Dialer.Credentials.Peer().Name + wire.AdministratorSuffix})
+			if rpc.CodeOf(err) == rpc.Invalid {
+				return "", fmt.Errorf("a purge needs every metadata server upgraded: %w", err)
+			} else if err != nil {
+				return "", err
+			}
+		}
+		if err := a.logOrder(ctx, order); err != nil { // Before the outcome, which can take long enough to be interrupted.
+			return "", fmt.Errorf("it is purged, but a restore would bring it back: %w", err)
+		}
+		return outcome(), nil
+	})
+}
+
+// isAnothers reports a former path that another file has had since, whose quarantined work must stay.
+func (a *Admin) isAnothers(ctx context.Context, p *Purge, at []byte) (bool, error) {
+	if p.folder.Name+"/"+string(at) == p.Path {
+		return false, nil
+	}
+	_, err := a.Meta.History(ctx, &wire.HistoryRequest{Folder: p.folder.Id, Path: at})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return false, nil
+	}
+	return true, err
+}
+
+// findRemains reads the folder's history only if some block is still in use.
+func (a *Admin) findRemains(ctx context.Context, p *Purge) error {
+	keeping, err := a.Meta.Keeping(ctx, &wire.Keeping{})
+	if err != nil {
+		return err
+	}
+	p.Backups = []string{}
+	for _, dir := range keeping.Directories {
+		p.Backups = append(p.Backups, string(dir))
+	}
+	shared, copies := map[string]bool{}, map[string]bool{}
+	for hashes := range slices.Chunk(slices.Collect(maps.Keys(p.blocks)), wire.MaxBlockBatch) {
+		keys := make([]wire.BlockKey, len(hashes))
+		for i, hash := range hashes {
+			keys[i] = wire.BlockKey{Folder: p.folder.Id, Hash: hash}
+		}
+		free, err := a.Meta.Unreferenced(ctx, wire.ShardOf(p.folder.Id), keys)
+		if err != nil {
+			return err
+		}
+		for _, key := range free {
+			delete(p.blocks, key.Hash)
+		}
+	}
+	if len(p.blocks) > 0 {
+		users := map[uint64][]byte{} // Each by its last path, which is the one to purge.
+		if err := a.eachRevision(ctx, &wire.HistoryRequest{Folder: p.folder.Id}, func(r *wire.Revision, at []byte) {
+			if users[r.File] != nil || slices.ContainsFunc(wire.SplitHashes(r.Content.GetHashes()), func(hash wire.Hash) bool { return p.blocks[hash] }) {
+				users[r.File] = at
+			}
+		}); err != nil {
+			return err
+		}
+		for _, at := range users {
+			shared[p.folder.Name+"/"+string(at)] = true
+		}
+	}
+	stem := path.Dir(p.Path) + "/" + cmp.Or(strings.TrimSuffix(path.Base(p.Path), path.Ext(p.Path)), path.Base(p.Path))
+	const mark = " (conflict from "
+	err = a.eachFound(ctx, p.folder.Id, mark, func(r *wire.Revision, at []byte) {
+		if name := p.folder.Name + "/" + string(at); p.paths[r.ConflictOf] != nil || strings.HasPrefix(name, stem+mark) && path.Ext(name) == p.Path[len(stem):] || strings.HasPrefix(name, p.Path+mark) {
+			copies[name] = true
+		}
+	})
+	p.SharedWith, p.ConflictCopies = sortedNames(shared), sortedNames(copies)
+	return err
+}
+
+func sortedNames(set map[string]bool) []string {
+	return append([]string{}, slices.Sorted(maps.Keys(set))...)
+}
+
+func (a *Admin) eachRevision(ctx context.Context, request *wire.HistoryRequest, visit func(r *wire.Revision, path []byte)) error {
+	for {
+		page, err := a.Meta.History(ctx, request)
+		request = request.CloneVT()
+		for i, r := range page.GetRevisions() {
+			visit(r, page.Paths[i])
+			request.AfterSeq = r.Seq
+		}
+		if !page.GetMore() {
+			return err
+		}
+	}
+}
+
+func (a *Admin) eachFound(ctx context.Context, folder uint64, text string, visit func(r *wire.Revision, path []byte)) error {
+	for next := []byte(nil); ; {
+		page, err := a.Meta.Find(ctx, &wire.FindRequest{Folder: folder, Text: text, Page: next})
+		for i, r := range page.GetRevisions() {
+			visit(r, page.Paths[i])
+		}
+		if next = page.GetNextPage(); len(next) == 0 {
+			return err
+		}
+	}
+}
+
+// erasePurged removes the bytes of a folder's purged files. A server that is not reached has it done again at the next collection.
+func (a *Admin) erasePurged(ctx context.Context, f *wire.FolderUsage) (collect.Report, error) {
+	report, err := a.Collector().Erase(ctx, f.Folder)
+	if err != nil || len(report.Unreachable) > 0 {
+		return report, err
+	}
+	return report, a.Meta.ChangeUsage(ctx, &wire.UsageCommand{Folder: f.Folder, Erased: f.Usage.Purges})
+}

@@ -1,0 +1,107 @@
+package files_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
+)
+
+func (s *servers) purge(p *wire.Purge) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, commit := range s.meta.Apply(&wire.ShardCommand{Purge: &wire.PurgeCommand{Folder: folderID, Device: "ana" + wire.AdministratorSuffix, Purge: p}}).Commits {
+		s.log = append(s.log, &wire.Update{Folder: folderID, Revisions: commit.Revisions})
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (m *member) purgeOf(name string) *wire.Purge {
+	info, err := m.Inspect("shared/" + name)
+	require.NoError(m.t, err)
+	return &wire.Purge{File: info.File, Paths: [][]byte{[]byte(name)}, TimeNs: time.Now().UnixNano()}
+}
+
+func (m *member) setHalfAside(name string) {
+	m.open(name, overwrite).write("half").die()
+	time.Sleep(time.Minute)
+	require.Positive(m.t, m.Status().Quarantined)
+}
+
+func TestAnAbsentDeviceKeepsNothingOfAPurgedFile(t *testing.T) {
+	for state, change := range map[string]func(m *member){
+		"unchanged":     func(*member) {},
+		"edited":        func(m *member) { m.write("pay", "edited") },
+		"renamed":       func(m *member) { m.rename("pay", "wages") },
+		"in quarantine": func(m *member) { m.setHalfAside("pay") },
+		"being written": func(m *member) { m.open("pay", overwrite).write("half") },
+	} {
+		for _, by := range []string{"log", "snapshot"} {
+			t.Run(state+"/"+by, func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					a, b := s.join("a"), s.join("b")
+					a.write("pay", "figures")
+					a.write("other", "work")
+					settle(a, b)
+					b.disconnect()
+					s.purge(a.purgeOf("pay"))
+					time.Sleep(time.Minute)
+					change(b)
+					if by == "snapshot" {
+						s.meta.Apply(&wire.ShardCommand{Usage: &wire.UsageCommand{Folder: folderID, DropThrough: 3}})
+					}
+					b.connect()
+					settle(a, b)
+					require.Equal(t, tree{"other": "work"}, requireSame(a, b))
+					require.Equal(t, tree{"other": "work"}, b.plainTree())
+					require.Zero(t, b.Status().Quarantined)
+					require.NoError(t, b.Audit())
+				})
+			})
+		}
+	}
+}
+
+func TestAPurgedFileIsNotSentAgainAfterARestore(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := s.join("a"), s.join("b")
+		a.write("first", "1")
+		settle(a, b)
+		restore := s.backUp()
+		a.write("pay", "figures")
+		a.write("other", "work")
+		settle(a, b)
+		a.disconnect()
+		b.disconnect()
+		restore()
+		s.restored++
+		s.meta.Fork(s.restored)
+		s.purge(a.purgeOf("pay"))
+		a.connect()
+		a.wait()
+		b.connect()
+		settle(a, b)
+		require.Equal(t, tree{"first": "1", "other": "work"}, requireSame(a, b))
+		require.Nil(t, s.blocks[wire.Sum([]byte("figures"))])
+		require.Empty(t, append(a.Status().Problems, b.Status().Problems...))
+	})
+}
+
+func TestAnOldPurgeSparesALaterFilesQuarantine(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("pay", "figures")
+		a.wait()
+		s.purge(a.purgeOf("pay"))
+		time.Sleep(time.Minute)
+		a.write("pay", "new")
+		a.setHalfAside("pay")
+		a.loseIndex()
+		a.comeBack()
+		require.Equal(t, "new", a.read("pay"))
+		require.Equal(t, 1, a.Status().Quarantined)
+	})
+}

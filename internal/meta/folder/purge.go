@@ -1,0 +1,72 @@
+package folder
+
+import (
+	"vouch/internal/meta/formats"
+	"vouch/internal/meta/kv"
+	"vouch/internal/wire"
+)
+
+// A purge leaves the log without gaps, so that every cursor still holds. It adds a deletion, and turns each earlier
+// revision of the file into one, oldest first as expiry would drop them. Its record is kept for good, since
+// a device may have the file for any length of time.
+
+func (v view) purgeKey(file uint64) kv.Key { return v.table(purgeTag).Number(file) }
+
+func (w *writer) wasPurged(s subject) bool {
+	return w.folder.Usage.GetPurges() > 0 && !s.alive() && kv.Get(w, w.purgeKey(s.file)) != nil
+}
+
+func (v view) purges() []*wire.Purge { return loadAll[wire.Purge](v, v.table(purgeTag)) }
+
+func (s shard) purge(command *wire.PurgeCommand, timeNs int64) {
+	v, purge := view{s.tx, command.Folder}, command.Purge
+	head := v.head(purge.GetFile())
+	if s.format < formats.Purges || purge.GetFile() <= wire.RootDirectory || head != nil && (isDirectory(head) || head.File != purge.File) {
+		return
+	}
+	state, e := s.keepUsage(v.state()), &expiry{shard: s, budget: expiryBudget, early: true}
+	defer kv.Save(s.tx, v.table(folderTag), state)
+	if s.More = !e.count(v, state.Usage); s.More {
+		return
+	}
+	kv.Save(s.tx, v.purgeKey(purge.File), purge)
+	if state.Usage.Purges++; head == nil {
+		return
+	}
+	if head.Purge == nil {
+		op := &wire.Op{Id: derive(v.purgeKey(head.File), 0)[:wire.IDSize], Verb: wire.Op_DELETE}
+		w := &writer{view: v, result: s.Result, tx: s.tx, format: s.format, folder: state, period: s.State.Period, device: command.Device, timeNs: timeNs, savedNs: timeNs, op: op}
+		w.add(head, &wire.Revision{Id: op.Id, File: head.File, Kind: head.Kind, Place: head.Place, Deleted: true, Purge: purge})
+		s.Commits = append(s.Commits, w.finish()...)
+	}
+	s.More = !e.blankChain(v, state.Usage, v.head(head.File))
+	e.release()
+}
+
+// blankChain reports whether it got to the end. Until then the file is found by its path, so that the purge can be given again.
+func (e *expiry) blankChain(v view, usage *wire.Usage, head *wire.Revision) (done bool) {
+	var chain []uint64
+	kv.Scan(v, v.chainKey(head.File), v.chainKey(head.File).End(), func(key, _ []byte) bool {
+		chain = append(chain, kv.LastNumber(key))
+		return len(chain) <= expiryBudget
+	})
+	for i, seq := range chain {
+		if e.budget--; e.budget < 0 {
+			return false
+		}
+		entry, next := v.entry(seq), head
+		if i+1 < len(chain) {
+			next = v.entry(chain[i+1]).Revision
+		}
+		r := entry.Revision
+		r.Attributes = nil
+		e.drop(v, usage, r, next)
+		entry.Look, entry.Revision = 0, &wire.Revision{
+			Seq: seq, Id: r.Id, Parent: r.Parent, File: r.File, Kind: r.Kind, Place: r.Place, Device: r.Device, TimeNs: r.TimeNs, SavedNs: r.SavedNs, Fork: r.Fork,
+			Deleted: true, Purge: &wire.Purge{File: r.File},
+		}
+		kv.Save(e.tx, v.logKey(seq), entry)
+	}
+	e.tx.Delete(v.placeKey(head))
+	return true
+}
