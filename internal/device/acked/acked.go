@@ -33,11 +33,12 @@ func (t Turn) Compare(other Turn) int {
 type Marks struct {
 	VersionControl bool
 	Half           bool // The deletion was half of a rename or a replacement, so it follows a directory's move.
+	Moved          bool // As in wire.Op.
 }
 
 // MarksOf takes nil for an op that is no longer known.
 func MarksOf(op *wire.Op) Marks {
-	return Marks{VersionControl: op.GetVersionControl(), Half: op.GetVerb() == wire.Op_DELETE && op.SavedAfter == 0}
+	return Marks{VersionControl: op.GetVersionControl(), Half: op.GetVerb() == wire.Op_DELETE && op.SavedAfter == 0, Moved: op.GetMoved()}
 }
 
 // Header is the part of an Op whose size is fixed.

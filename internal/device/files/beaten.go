@@ -36,10 +36,11 @@ func (c *Core) noteRival(e *file, revision *wire.Revision) {
 	if revision.Kind != wire.Kind_FILE || revision.Deleted {
 		return
 	}
-	if other := c.at(e.folder, revision.Place); other != nil && other.Remote == nil && other != e {
+	ops := c.queued[e.key]
+	isBase := len(ops) > 0 && bytes.Equal(ops[0].Op.Parent, revision.Id) // Of ops that are sent again, which allow for it.
+	if other := c.at(e.folder, revision.Place); other != nil && other.Remote == nil && other != e && !isBase {
 		c.noteDefeat(other)
 	}
-	ops := c.queued[e.key]
 	switch {
 	case !e.Alive() || !c.hasOwnChanges(e) || e.Agreed == nil && e.Place != nil:
 	case slices.ContainsFunc(ops, func(o *op) bool { return bytes.Equal(o.Op.Id, revision.Id) }):

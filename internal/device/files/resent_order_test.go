@@ -203,3 +203,21 @@ func TestADeletionFollowsItsAuthorsOwnOpsThroughThreeRestores(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileIsNoRivalOfOneThatItsAuthorHadDeletedFromItsName(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "another")
+		older := s.disaster(a)
+		a.play("rm doc;s;w new;s;mv new doc;s")
+		newer := s.disaster(a)
+		older()
+		a.planOnly()
+		a.play("w doc;s")
+		newer()
+		a.planOnly()
+		a.play("rm doc;s")
+		connectInTurn(a)
+		require.Empty(t, a.tree())
+	})
+}

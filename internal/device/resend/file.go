@@ -105,6 +105,18 @@ func (f *File) movedHere() bool {
 	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && (!f.isRegained(f.base) || f.Work.MovedSeq >= f.Parting)
 }
 
+// doubt returns the part of Last's mark that a device gives, or nil.
+func (f *File) doubt() *wire.Doubt {
+	if mark := f.Last.GetDoubt(); mark.GetReason() != "" || mark.GetUnread() {
+		return &wire.Doubt{Reason: mark.Reason, Unread: mark.Unread}
+	}
+	return nil
+}
+
+func (f *File) lostDoubt() bool {
+	return f.doubt() != nil && f.doubt().Reason != f.base.Doubt.GetReason()
+}
+
 // change is what is to be done about a File.
 type change struct {
 	*File
@@ -160,7 +172,7 @@ func (f *File) decide() change {
 	if alive(f.base) && alive(f.head) {
 		// A move made since the restore is the later one, and stands.
 		c.moves = f.movedHere() && !f.MovedThere()
-		c.setsAttributes = shared && !c.writes && f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes)
+		c.setsAttributes = shared && !c.writes && (f.Work.Attributes == sum(f.Last.Attributes) && f.Work.Attributes != sum(f.base.Attributes) || wrote && f.lostDoubt())
 	} else if alive(f.base) && f.DeletedThere() { // A deletion never beats a move. An edit brings the file back by itself.
 		c.moves = f.movedHere() && !c.writes
 	}

@@ -208,11 +208,11 @@ func (p *planner) send(c *change, op acked.Op, place *wire.Place) {
 }
 
 func (p *planner) step(c *change, was acked.Op, place *wire.Place, id []byte) {
-	op := &wire.Op{Id: id, Verb: was.Verb, File: c.ID, Parent: c.parent(), Kind: c.kind(), Place: place, VersionControl: was.VersionControl}
+	op := &wire.Op{Id: id, Verb: was.Verb, File: c.ID, Parent: c.parent(), Kind: c.kind(), Place: place, VersionControl: was.VersionControl, Moved: was.Moved && was.Verb == wire.Op_DELETE}
 	s := Step{Op: op, Base: c.Base(), TimeNs: was.SavedNs, Half: was.Half, Lost: c.Last}
 	switch op.Verb {
 	case wire.Op_CREATE, wire.Op_WRITE:
-		if op.Attributes, op.Content = c.Last.GetAttributes(), c.Last.GetContent(); c.Last == nil {
+		if op.Attributes, op.Content, op.Doubt = c.Last.GetAttributes(), c.Last.GetContent(), c.doubt(); c.Last == nil {
 			op.Attributes = &wire.Attributes{Mode: 0o755, MtimeNs: was.SavedNs}
 		}
 		if op.Verb == wire.Op_CREATE { // Another's file may pass through the same name.
@@ -225,7 +225,9 @@ func (p *planner) step(c *change, was acked.Op, place *wire.Place, id []byte) {
 			p.put(c, place)
 		}
 	case wire.Op_SET_ATTRIBUTES:
-		op.Attributes = c.Last.Attributes
+		if op.Attributes = c.Last.Attributes; c.lostDoubt() {
+			op.Doubt = c.doubt()
+		}
 	case wire.Op_MOVE:
 		if s.From = c.at; s.From == nil {
 			s.From = c.head.GetPlace()

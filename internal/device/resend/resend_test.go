@@ -78,3 +78,16 @@ func TestWorkOfTheLastReleaseIsSentAgainWithNoMarkerEarly(t *testing.T) {
 	}
 	require.Equal(t, []string{"CREATE moving-2", "CREATE frames", "MOVE done"}, told)
 }
+
+func TestAMarkOfDoubtIsSentAgain(t *testing.T) {
+	old, saved, marked := revision(5, 50, "a", "old"), revision(6, 60, "a", "half"), revision(7, 70, "a", "half")
+	marked.Doubt = &wire.Doubt{Reason: "its program failed"}
+	for verb, base := range map[wire.Op_Verb]*wire.Revision{wire.Op_WRITE: old, wire.Op_SET_ATTRIBUTES: saved} {
+		file := &resend.File{ID: 2, Work: resend.Work{}.After(old, saved).After(saved, marked), Last: marked, HasBytes: true}
+		file.See(base)
+		steps := resend.Make([]*resend.File{file}, resend.Tree{}).Steps
+		require.Len(t, steps, 1)
+		require.Equal(t, verb, steps[0].Op.Verb)
+		require.Equal(t, marked.Doubt.Reason, steps[0].Op.Doubt.GetReason())
+	}
+}
