@@ -204,9 +204,7 @@ func (d *Device) openCore(cfg Config) (err error) {
 	if d.state != "" && !cfg.Unmounted {
 		d.mount = mount.New(d.state, d.mountDir)
 		coreConfig.Kernel, coreConfig.Processes, coreConfig.Self, coreConfig.Boot = d.mount, d.mount, files.Process(os.Getpid()), bootID()
-		if coreConfig.Outside, err = d.openOutside(); err != nil {
-			d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
-		}
+		d.openOutside(&coreConfig)
 	}
 	if d.core, err = files.Open(coreConfig); err != nil {
 		return fmt.Errorf("open %s: %w", d.state, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"vouch/internal/device/files"
 	"vouch/internal/device/seenfile"
 	"vouch/internal/device/shm"
 	"vouch/internal/device/waiting"
@@ -21,31 +22,27 @@ func outsideOf(state string, credentials *identity.Credentials) shm.File {
 	return shm.For(state, credentials.Peer().Name+string(credentials.Cluster()))
 }
 
-// openOutside opens its directory in shared memory. While the client is stopped the notes of unsent work
-// are on a disk too, since the machine may restart before the state is put back from a backup.
-func (d *Device) openOutside() (disk.FS, error) {
-	outside := outsideOf(d.state, d.credentials)
-	path, err := outside.Directory()
-	if err != nil {
-		return nil, err
-	}
-	dir, err := disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	lasting := outside.Lasting()
-	if waiting.RestoreUnsent(dir, lasting.Left()) == nil {
-		lasting.Remove(nil)
-	}
-	d.closers = append(d.closers, func() error {
-		if notes := waiting.SaveUnsent(dir); notes == nil {
-			lasting.Remove(nil)
-		} else if err := lasting.Store(notes); err != nil {
-			d.log.Warn("cannot note the unsent work outside the state directory", "error", err)
+// openOutside gives a core what it can have of the directories beyond the state.
+func (d *Device) openOutside(cfg *files.Config) {
+	open := func(path string, err error) (disk.FS, error) {
+		if err != nil {
+			return nil, err
 		}
-		return dir.Close()
-	})
-	return dir, nil
+		dir, err := disk.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		d.closers = append(d.closers, dir.Close)
+		return dir, nil
+	}
+	outside := outsideOf(d.state, d.credentials)
+	var err error
+	if cfg.Outside, err = open(outside.Directory()); err != nil {
+		d.log.Warn("a crash will lose the record of what running programs have read", "error", err)
+	}
+	if cfg.Lasting, err = open(outside.Lasting(waiting.UnsentName)); err != nil {
+		d.log.Warn("cannot note the unsent work on a disk outside the state directory", "error", err)
+	}
 }
 
 // bootID differs after each start of the machine.
@@ -77,7 +74,9 @@ func FreeMemory(state string) error {
 		return err
 	}
 	outside := outsideOf(state, credentials)
-	outside.Lasting().Remove(nil)
+	if notes, err := outside.Lasting(waiting.UnsentName); err == nil {
+		_ = os.RemoveAll(notes)
+	}
 	path, err := outside.Directory()
 	if err != nil {
 		return err

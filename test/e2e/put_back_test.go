@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/shm"
+	"vouch/internal/device/waiting"
 	"vouch/internal/identity"
 	"vouch/internal/testbed"
 )
@@ -22,6 +23,13 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	credentials, err := identity.LoadCredentials(ana.State)
 	require.NoError(t, err)
 	outside := shm.For(ana.State, ana.Name+string(credentials.Cluster()))
+	notes := func() string {
+		dir, err := outside.Lasting(waiting.UnsentName)
+		require.NoError(t, err)
+		text, err := os.ReadFile(filepath.Join(dir, waiting.UnsentName))
+		require.NoError(t, err)
+		return string(text)
+	}
 	reboot := func(meanwhile func()) {
 		bed.Signal(ana.Name, syscall.SIGTERM) // Shutdown would kill a client that is slow to stop.
 		require.Eventually(t, func() bool { return syscall.Kill(bed.PID(ana.Name), 0) != nil }, testbed.Patience, 10*time.Millisecond)
@@ -35,7 +43,7 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	ana.Write("doc", "old")
 	ana.Wait()
 	reboot(func() {
-		require.Nil(t, outside.Lasting().Left())
+		require.NotContains(t, notes(), `"shared"`)
 		require.NoError(t, exec.Command("cp", "-a", ana.State, backup).Run())
 	})
 	ana.Run("pause", "--persist").OK()
@@ -49,5 +57,5 @@ func TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack(t *tes
 	})
 	ana.Wait()
 	require.Regexp(t, `shared/doc.*undone`, ana.Run("status").OK())
-	require.Nil(t, outside.Lasting().Left())
+	require.NotContains(t, notes(), `"shared"`)
 }

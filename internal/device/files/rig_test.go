@@ -159,6 +159,8 @@ type member struct {
 	name       string
 	disk       *faultdisk.Disk
 	outside    *faultdisk.Disk // Memory that lasts as long as programs do.
+	lasting    *faultdisk.Disk // Beyond the state, on a disk.
+	boots      uint64
 	fs         disk.FS
 	wrap       func(disk.FS) disk.FS
 	permission wire.Permission
@@ -228,6 +230,7 @@ func (editors) Describe(p files.Process) (files.ProcessInfo, bool) {
 
 func (s *servers) join(name string) *member {
 	m := &member{t: s.t, servers: s, name: name, enrolledNs: time.Now().UnixNano(), disk: faultdisk.New(faultdisk.Memory(), 1), outside: faultdisk.New(faultdisk.Memory(), 1), permission: wire.Permission_WRITE}
+	m.lasting = faultdisk.New(faultdisk.Memory(), 1)
 	m.start()
 	m.connect()
 	s.t.Cleanup(m.stop)
@@ -244,6 +247,9 @@ func (m *member) start() {
 	if m.outside != nil {
 		cfg.Outside = m.outside.Boot()
 	}
+	if cfg.Boot = m.boots; m.lasting != nil {
+		cfg.Lasting = m.lasting.Boot()
+	}
 	core, err := files.Open(cfg)
 	require.NoError(m.t, err)
 	m.Core, m.fs = core, fsys
@@ -258,6 +264,9 @@ func (m *member) kill() {
 	m.crashed = true
 	if m.disk.Kill(); m.outside != nil {
 		m.outside.Kill()
+	}
+	if m.lasting != nil {
+		m.lasting.Kill()
 	}
 	m.stop()
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Buffers content.Buffers // Nil means content.Pooled.
 	// Outside, if set, is a directory beyond the state's that need last only as long as running programs do.
 	Outside disk.FS
+	// Lasting, if set, is another, which outlasts the machine's next start too.
+	Lasting disk.FS
 	Boot    uint64  // Differs after each start of the machine.
 	Self    Process // The client's own, if Processes can describe it.
 	// Budget is the most bytes of content to keep. Zero means as many as fit.

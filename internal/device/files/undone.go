@@ -101,9 +101,13 @@ func isDone(w waiting.Op, at, from *file) bool {
 func (c *Core) undone() (problems []report.Problem) {
 	all := waiting.ReadUndone(c.cfg.Disk)
 	for _, u := range all[:min(len(all), maxProblems)] {
+		fate := "before that was sent, so it is undone"
+		if u.Unsure {
+			fate = "after a crash, so that may be undone"
+		}
 		problems = append(problems, report.Problem{Path: u.Path, Message: fmt.Sprintf(
-			"%s, but the index was lost or put back before that was sent, so it is undone. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
-			u.Deed, c.cfg.Disk.Path(waiting.UndoneName), len(all))})
+			"%s, but the index was lost or put back %s. Do it again if need be. Deleting %s, which lists all %d, ends this notice",
+			u.Deed, fate, c.cfg.Disk.Path(waiting.UndoneName), len(all))})
 	}
 	return problems
 }

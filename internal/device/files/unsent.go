@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 // A state that goes back takes its own record of unsent work with it. So that work is also noted outside it.
 
 type unsentWork struct {
-	unsentNotes *waiting.Unsent // Nil without Config.Outside.
+	unsentNotes *waiting.Unsent // Nil without Config.Lasting or Config.Outside.
 	lastNote    uint64
 }
 
@@ -61,9 +62,8 @@ func (c *Core) noteUnsent(e *file) {
 	if note.Serial = max(c.lastNote+1, uint64(c.now())); !c.unsentNotes.Add(note) {
 		return
 	}
-	if c.lastNote = note.Serial; note.Sum != 0 {
-		c.index.Put(notedTable.key(), encodeCount(note.Serial))
-	}
+	c.lastNote = note.Serial
+	c.index.Put(notedTable.key(), encodeCount(note.Serial))
 	c.afterwards(func() {
 		if c.index.Flush() {
 			c.unsentNotes.Write(note.Serial)
@@ -74,18 +74,20 @@ func (c *Core) noteUnsent(e *file) {
 // recallUnsent runs before recovery changes any entry. What the index never heard of is lost: a rebuild
 // finds out what became of it, and otherwise the whole state has gone back, and its bytes with it.
 func (c *Core) recallUnsent() {
-	if c.cfg.Outside == nil {
+	home := cmp.Or(c.cfg.Lasting, c.cfg.Outside)
+	if home == nil {
 		return
 	}
-	var notes []*waiting.Note
-	c.unsentNotes, notes = waiting.OpenUnsent(c.cfg.Outside)
+	unsent, run, notes := waiting.OpenUnsent(home, c.cfg.Boot)
 	known, lost := decodeCount(c.index.Get(notedTable.key())), map[string][]waiting.Op{}
-	c.lastNote = known
+	if c.unsentNotes, c.lastNote = unsent, max(known, run.Serial); run.Serial > known && run.Boot == c.cfg.Boot {
+		c.disownQueuedSaves()
+	}
 	for _, note := range notes {
-		c.lastNote = max(c.lastNote, note.Serial)
 		if f := c.folderWithID(note.Folder); f != nil && c.get(key{f, note.File}) != nil && c.unsentNote(c.get(key{f, note.File})).Sum == note.Sum {
 			c.unsentNotes.Add(note)
 		} else if note.Serial > known && (!note.OnlyHeld || !c.inDoubt()) { // A rebuild finds drafts by their journal.
+			note.Unsure = !run.Stopped && run.Boot != c.cfg.Boot
 			lost[note.FolderName] = append(lost[note.FolderName], note.Op)
 		}
 	}
@@ -101,6 +103,17 @@ func (c *Core) recallUnsent() {
 		}
 	}
 	c.unsentNotes.Write(c.lastNote)
+}
+
+// disownQueuedSaves runs when the state has gone back under running programs. What they did
+// meanwhile is unknown, so they must read a save that it brings back, as they would a colleague's.
+func (c *Core) disownQueuedSaves() {
+	for k, ops := range c.queued {
+		if e := c.get(k); e.exists() && e.Kind == wire.Kind_FILE && e.Saved != nil && slices.ContainsFunc(ops, (*op).savesContent) {
+			e.Saved.BuiltOn = uint64(entry.SumOf(e.Saved.Content))
+			c.saveQuietly(e)
+		}
+	}
 }
 
 // reportLostSaves names the unsent saves that left nothing for the quarantine. While the journal of drafts is sound, one may be there under a later name.

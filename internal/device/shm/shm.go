@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"vouch/internal/disk"
 	"vouch/internal/wire"
 )
 
@@ -27,8 +26,20 @@ func For(state, device string) File {
 }
 
 // Directory makes, or finds, a private directory beside the memory.
-func (f File) Directory() (string, error) {
-	path := f.path + ".views"
+func (f File) Directory() (string, error) { return privateDirectory(f.path + ".views") }
+
+// Lasting makes, or finds, one on a disk that outlasts the machine's next start, and that backups leave out.
+// The one file that the last release kept there is moved into it, under a name.
+func (f File) Lasting(name string) (string, error) {
+	earlier := filepath.Join("/var/tmp", filepath.Base(f.path))
+	path, err := privateDirectory(earlier + ".notes")
+	if err == nil && isOwn(earlier, 0o600) {
+		err = os.Rename(earlier, filepath.Join(path, name))
+	}
+	return path, err
+}
+
+func privateDirectory(path string) (string, error) {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err
 	}
@@ -37,12 +48,6 @@ func (f File) Directory() (string, error) {
 	}
 	return path, nil
 }
-
-// Lasting names the device's place on a disk that outlasts the machine's next start, and that backups leave out.
-func (f File) Lasting() File { return File{filepath.Join("/var/tmp", filepath.Base(f.path))} }
-
-// Store replaces the file, which is private.
-func (f File) Store(data []byte) error { return disk.WritePrivateFile(f.path, data) }
 
 // isOwn is asked because anyone can put something at a name in shared memory.
 func isOwn(path string, mode fs.FileMode) bool {

@@ -14,7 +14,12 @@ import (
 const UndoneName = "undone.txt"
 
 // Undone is a line of that file.
-type Undone struct{ Path, Deed string }
+type Undone struct {
+	Path, Deed string
+	Unsure     bool // As in Op.
+}
+
+const unsureEnding = ", and may not have been sent"
 
 // NoteUndone adds those of a folder's ops that the file lacks.
 func NoteUndone(fsys disk.FS, folder string, ops []Op) error {
@@ -28,7 +33,11 @@ func NoteUndone(fsys disk.FS, folder string, ops []Op) error {
 	}
 	var lines [][]byte
 	for _, op := range ops {
-		if line := fmt.Sprintf("%q: %s", folder+"/"+string(op.Path), op.deed(folder)); !known[line] {
+		line := fmt.Sprintf("%q: %s", folder+"/"+string(op.Path), op.deed(folder))
+		if op.Unsure {
+			line += unsureEnding
+		}
+		if !known[line] {
 			lines, known[line] = append(lines, []byte(line)), true
 		}
 	}
@@ -41,7 +50,8 @@ func ReadUndone(fsys disk.FS) (all []Undone) {
 	for _, line := range lines {
 		quoted, _ := strconv.QuotedPrefix(string(line))
 		name, _ := strconv.Unquote(quoted)
-		all = append(all, Undone{name, strings.TrimPrefix(string(line[len(quoted):]), ": ")})
+		deed, unsure := strings.CutSuffix(strings.TrimPrefix(string(line[len(quoted):]), ": "), unsureEnding)
+		all = append(all, Undone{name, deed, unsure})
 	}
 	return all
 }

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	unsentName = "unsent"
+	// UnsentName is the file of notes.
+	UnsentName = "unsent"
 	slackLines = 1024
-	maxNotes   = 8192 // Others need that memory too.
+	maxNotes   = 8192 // Others need that room too.
 )
 
 // Note says how one file differs from the servers' through changes made here. Without a Sum, it no longer does.
@@ -25,48 +26,49 @@ type Note struct {
 	Serial     uint64 // Grows with each note, across restarts and rollbacks.
 	Sum        uint64 // Tells this difference from any other.
 	OnlyHeld   bool   // It is of a held draft, and the content that it names is no unsent save.
+	Run        *Run   `json:",omitempty"` // If set, it is of no file.
+}
+
+// Run is the client's that wrote some notes.
+type Run struct {
+	Boot    uint64 // Differs after each start of the machine.
+	Stopped bool   // It wrote and synced all of them.
+	Serial  uint64 `json:"-"` // Of its last, though that may have been taken back.
 }
 
 type fileID struct{ folder, file uint64 }
 
-// Unsent keeps each file's last Note in memory beyond the state directory, where no loss or rollback of that
-// reaches it. It needs no sync, so it knows of a change at once. It is best effort: a failed write loses notes.
+// Unsent keeps each file's last Note beyond the state directory, where no loss or rollback of that reaches it.
+// It syncs only as it closes, so it knows of a change at once. It is best effort: a failed write loses notes.
 type Unsent struct {
-	memory disk.FS
+	home disk.FS
 
 	mu        sync.Mutex
 	live      map[fileID]*Note
 	unwritten []*Note
-	log       disk.File // Nil until the first write, and after one that failed.
-	size      int64
-	lines     int
-	rest      int // How many notes are still to go by after a failure, since the next try writes them all.
+
+	writing sync.Mutex // Taken before mu, so that Add never waits for the disk.
+	run     Run
+	log     disk.File // Nil until the first write, and after one that failed.
+	size    int64
+	lines   int
+	rest    int // How many notes are still to go by after a failure, since the next try writes them all.
 }
 
-// OpenUnsent returns the notes that the last run left, oldest first. None is live until it is added again.
-func OpenUnsent(memory disk.FS) (*Unsent, []*Note) {
+// OpenUnsent returns the last run and the notes that it left, oldest first. None is live until it is added again.
+func OpenUnsent(home disk.FS, boot uint64) (_ *Unsent, run Run, _ []*Note) {
 	last := &Unsent{live: map[fileID]*Note{}}
-	lines, _ := readLines(memory, unsentName)
+	lines, _ := readLines(home, UnsentName)
 	for _, line := range lines {
 		if note := new(Note); json.Unmarshal(line, note) == nil && note.Version == version {
-			last.Add(note)
+			if run.Serial = max(run.Serial, note.Serial); note.Run != nil {
+				run.Boot, run.Stopped = note.Run.Boot, note.Run.Stopped
+			} else {
+				last.Add(note)
+			}
 		}
 	}
-	return &Unsent{memory: memory, live: map[fileID]*Note{}}, last.all()
-}
-
-// SaveUnsent returns the notes that a run has left in memory, or nil.
-func SaveUnsent(memory disk.FS) (saved []byte) {
-	_, notes := OpenUnsent(memory)
-	return encodeNotes(notes)
-}
-
-// RestoreUnsent puts saved notes back, if the memory has been emptied.
-func RestoreUnsent(memory disk.FS, saved []byte) error {
-	if _, err := memory.Lstat(unsentName); len(saved) == 0 || !disk.IsAbsence(err) {
-		return nil
-	}
-	return appendLines(memory, unsentName, [][]byte{saved})
+	return &Unsent{home: home, live: map[fileID]*Note{}, run: Run{Boot: boot}}, run, last.all()
 }
 
 func encodeNotes(notes []*Note) (data []byte) {
@@ -102,39 +104,58 @@ func (u *Unsent) Add(note *Note) bool {
 
 // Write stores the notes up to a serial, which the index must have by then: a note that it lacks counts as lost.
 func (u *Unsent) Write(serial uint64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	due := 0
-	for due < len(u.unwritten) && u.unwritten[due].Serial <= serial {
-		due++
-	}
-	notes := u.unwritten[:due]
-	u.unwritten = u.unwritten[due:]
+	u.writing.Lock()
+	defer u.writing.Unlock()
+	u.run.Serial = max(u.run.Serial, serial)
+	u.write(u.log == nil)
+}
+
+func (u *Unsent) write(afresh bool) {
+	notes, live := u.takeDue()
 	if u.rest -= len(notes); u.rest > 0 {
 		return
 	}
-	if u.log == nil || u.lines > 2*len(u.live)+slackLines {
+	if afresh || u.lines > 2*live+slackLines {
 		u.close()
-		log, err := u.memory.OpenFile(unsentName, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		_ = u.home.Remove(UnsentName) // Some file systems would flush one that is truncated.
+		log, err := u.home.OpenFile(UnsentName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return
 		}
 		u.log, u.size, u.lines = log, 0, 0
-		notes = slices.DeleteFunc(u.all(), func(note *Note) bool { return note.Serial > serial })
+		u.mu.Lock()
+		notes = slices.DeleteFunc(u.all(), func(note *Note) bool { return note.Serial > u.run.Serial })
+		u.mu.Unlock()
+		notes = append(notes, &Note{Op: Op{Version: version}, Serial: u.run.Serial, Run: &u.run})
 	}
 	data := encodeNotes(notes)
 	if _, err := u.log.WriteAt(data, u.size); err != nil {
 		u.close()
-		u.rest = len(u.live)
-		_ = u.memory.Remove(unsentName) // It would go on naming what has been sent since.
+		u.rest = live
+		_ = u.home.Remove(UnsentName) // It would go on naming what has been sent since.
 	}
 	u.size, u.lines = u.size+int64(len(data)), u.lines+len(notes)
 }
 
-// Close leaves the notes for the next run.
-func (u *Unsent) Close() {
+func (u *Unsent) takeDue() (notes []*Note, live int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	due := 0
+	for due < len(u.unwritten) && u.unwritten[due].Serial <= u.run.Serial {
+		due++
+	}
+	notes, u.unwritten = u.unwritten[:due], u.unwritten[due:]
+	return notes, len(u.live)
+}
+
+// Close leaves the live notes for the next run, and no name of a file that has been sent.
+func (u *Unsent) Close() {
+	u.writing.Lock()
+	defer u.writing.Unlock()
+	u.run.Stopped = true
+	if u.write(true); u.log != nil {
+		_ = u.log.Sync()
+	}
 	u.close()
 }
 

@@ -33,6 +33,7 @@ type Op struct {
 	Size       uint64
 	Hashes     []byte // One hash for the whole content.
 	Target     []byte
+	Unsure     bool `json:",omitempty"` // The machine stopped with no word of what became of it.
 }
 
 // Append is durable on return.
