@@ -85,8 +85,8 @@ A device's own files never count, and a checkout's mark is kept.
 
 One random author, with more work during the outage, ended with the same tree in 1,000 of 1,000 seeds.
 
+Devices have since come to [keep their ops](sending-ops-again.md), and a restore to [repeat administrators' decisions](decisions.md).
+
 ## Limits
 
-- Servers put back from copies of their disks have no number. Devices still send their work again, but what was queued during the outage leaves first and may
-  become conflict copies, and a new folder may take a lost one's id.
 - A member that connects before the author keeps a copy in quarantine which turns out to be needless. Waiting for the author instead would leave it showing a file that the servers lack, perhaps for ever.

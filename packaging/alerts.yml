@@ -83,7 +83,12 @@ groups:
       - alert: VouchServersRolledBack
         expr: max(vouch_problems{kind="rollbacks"}) > 0
         annotations:
-          summary: "A device says that the servers have lost what they acknowledged, with no restore or recovery."
+          summary: "The servers have lost what they acknowledged, with no restore or recovery."
+      - alert: VouchDecisionsUnkept
+        expr: max(vouch_problems{kind="unkept_decisions"}) > 0
+        for: 5m
+        annotations:
+          summary: "Administrators' latest decisions are not beside the backups, so a restore would forget them."
       - alert: VouchWorkLost
         expr: max(vouch_problems{kind="lost_save_devices"}) > 0
         annotations:

@@ -39,12 +39,7 @@ func (r *Report) judgeAlarms(f Facts) {
 	r.Devices.Enrolled = Figure{totals.GetEnrolled(), known}
 	r.Devices.Incidents, r.Devices.Repaired = Figure{totals.GetIncidents(), known}, Figure{totals.GetRepaired(), known}
 
-	r.Counts[Rollbacks] = Figure{Exact: known}
-	if told := alarms.GetRollback(); told != nil {
-		r.Counts[Rollbacks] = Exactly(1)
-		r.add(Rollbacks, told.Device, "the servers have lost what they acknowledged at %s, says %s, as when all their disks are rolled back. "+
-			"Repeat what administrators did since, as after a restore, and then run 'vouch admin device clear %[2]s'", date(told.LostNs), told.Device)
-	}
+	r.judgeGoingBack(alarms, known)
 
 	changes, changing := alarms.GetMassChanges(), Figure{alarms.GetChanging(), true}
 	if !alarms.GetStored() {

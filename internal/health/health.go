@@ -34,8 +34,9 @@ const (
 	Unanswered          Kind = "unanswered" // Questions whose answers could hide a problem.
 	FailingServers      Kind = "failing_servers"
 	StoppedGroups       Kind = "stopped_groups"
-	ThinGroups          Kind = "thin_groups" // With too few voters to outlast one's loss.
-	Rollbacks           Kind = "rollbacks"   // Of the servers, with no restore or recovery.
+	ThinGroups          Kind = "thin_groups"      // With too few voters to outlast one's loss.
+	Rollbacks           Kind = "rollbacks"        // Of the servers, with no restore or recovery.
+	UnkeptDecisions     Kind = "unkept_decisions" // Not beside the backups.
 	BlockServersLacking Kind = "lacking_block_servers"
 	LostBlocks          Kind = "lost_blocks"
 	MissingCopies       Kind = "missing_copies"
@@ -48,7 +49,7 @@ const (
 )
 
 // Kinds lists every kind.
-var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, Holding, LostSaves, Sick, Behind}
+var Kinds = []Kind{Unanswered, FailingServers, StoppedGroups, ThinGroups, OneZoneGroups, Rollbacks, UnkeptDecisions, BlockServersLacking, LostBlocks, MissingCopies, OneZoneBlocks, InReserve, StoppedFolders, OverQuota, NearQuota, MassChanges, Braked, Frozen, Holding, LostSaves, Sick, Behind}
 
 // Problem is one thing that is wrong.
 type Problem struct {

@@ -129,14 +129,14 @@ func TestJudge(t *testing.T) {
 		},
 		"the control group is stopped": {
 			func(f *Facts) { f.down(meta); f.Fleet, f.FleetErr = nil, errDown },
-			counts{Unanswered: "1", FailingServers: "1", StoppedGroups: "1", Rollbacks: "unknown", MassChanges: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown"},
+			counts{Unanswered: "1", FailingServers: "1", StoppedGroups: "1", Rollbacks: "unknown", UnkeptDecisions: "unknown", MassChanges: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown"},
 			[]string{"the control group does not answer", "m: ", "no leader for groups 0,"},
 			0,
 		},
 		"nothing answers": {func(f *Facts) { *f = Facts{FleetErr: errDown} }, counts{
 			Unanswered: "1", FailingServers: "unknown", StoppedGroups: "unknown", ThinGroups: "unknown", BlockServersLacking: "unknown", LostBlocks: "unknown", MissingCopies: "unknown",
 			InReserve: "unknown", StoppedFolders: "unknown", NearQuota: "unknown", OverQuota: "unknown", OneZoneGroups: "unknown", OneZoneBlocks: "unknown",
-			Rollbacks: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
+			Rollbacks: "unknown", UnkeptDecisions: "unknown", MassChanges: "unknown", Braked: "unknown", Frozen: "unknown", Holding: "unknown", LostSaves: "unknown", Sick: "unknown", Behind: "unknown",
 		}, []string{"connection refused"}, 0},
 		"a device of an older build": {func(f *Facts) { f.Answers[gateway].Gateway.LagKnownDevices = 1 }, counts{Behind: "unknown"}, nil, 1},
 		"a control group of an older build": {func(f *Facts) {

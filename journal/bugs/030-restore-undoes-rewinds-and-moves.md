@@ -31,8 +31,8 @@ No one rule ends those. A member cannot know what followed a move, and the serve
 
 **So was the relay of rewinds,** after [a second attempt](stale-member-repeats-a-rewind.md) still let a stale member overwrite a file in silence.
 
-**Left.** The bug is open. An absent author's moves and deletions wait for it, and an administrator must repeat a rewind. Work that was built on the first rewind follows the repeated one.
+**In the end** a restore [repeats the rewind itself](../decisions.md). An absent author's moves and deletions wait for it, which is [a limit](../limits-of-going-back.md). Work that was built on the first rewind follows the repeated one.
 
 **Cost.** About 100 bytes in each member's index for each file that an administrator rewinds, for 90 days.
 
-**Tests.** `rewound_test.go` in `internal/device/files`. In `test/backup`, `TestWhatWasDecidedAfterABackupOutlastsItsRestore` marks both halves to fail.
+**Tests.** `rewound_test.go` in `internal/device/files`. In `test/backup`, `TestWhatWasDecidedAfterABackupOutlastsItsRestore` shows the limit, and `TestARestoreRepeatsDecisionsThatNoDeviceHeardOf` the rewind.

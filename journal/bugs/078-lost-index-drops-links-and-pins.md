@@ -24,10 +24,10 @@
 
 **No fix is possible** for the bytes: putting a backup over the only copy destroys it. Only a second copy of every unsent byte, outside the state, could keep them.
 
-**After a restart of the machine** nothing was said either. A client that stops with unsent work now copies its notes to a private file in `/var/tmp`, and the next start takes them back.
-Writing them there as it runs was rejected: after a power cut they could be ahead of the index or behind the servers, and name work that was not lost. So a crash followed by a restart still says nothing, nor does a snapshot of the whole disk.
-The cost is that those files' names lie outside the state while the client is stopped.
+**After a restart of the machine** nothing was said either. At first a clean stop copied the notes to `/var/tmp`, which missed a crash. Now they are written there from the start, unsynced.
+We had rejected that because after a power cut they can be ahead of the index or behind the servers. The answer is to say less: notes that a crash and a restart have left name their work as possibly undone.
+The cost is that those files' names lie on a disk outside the state. A snapshot of the whole disk [says nothing](../limits-of-going-back.md).
 
 **Cost.** A few writes to memory for each save, and about 300 bytes for each unsent file, up to 8,192. A second reader added that bound: a long queue would have filled `/dev/shm`, and every save would then have written all the notes again.
 
-**Tests.** `unsent_test.go` in `internal/device/files`, `TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack` in `test/e2e`, and for a crash `TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts`, marked to fail.
+**Tests.** `unsent_test.go` in `internal/device/files`, `TestUnsentWorkIsNamedThoughTheMachineRestartsBeforeTheStateIsPutBack` in `test/e2e`, and for a crash `TestAnUnsentEditIsReportedWhenTheStateIsPutBackAfterTheMachineRestarts`.

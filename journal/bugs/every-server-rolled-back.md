@@ -13,4 +13,5 @@
 
 A model testing the fix rolled the servers back to before a recovery, and no alarm came: the device's own fork seemed to explain the loss. A restore number lower than the one that the device knows now counts too. `TestTheOperatorHearsOfARollbackToBeforeARecovery` shows it.
 
-**Left.** If only the data directories go back to before a recovery, the settings keep the newer map. The servers then go on as after a recovery, which their log says, and no alarm comes. A first version of that test showed it.
+If only the data directories went back to before a recovery, the settings kept the newer map, and the servers went on as after a recovery with no alarm. A map that is newer than the stored one, with no new era, now raises it in the server's own name.
+That needs no device, and covers a rollback past any change of servers. `TestServersWhoseDataGoesBackPastARecoveryRaiseTheAlarmThemselves` shows it.

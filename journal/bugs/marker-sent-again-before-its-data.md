@@ -7,7 +7,6 @@
 - **Left:** Only a file's last state comes back, so data that was written again after its marker follows it. Going by its first write would put a status file that ends as "done" ahead of the work instead.
 - **What it broke:** A marker that was made early and renamed into place after its data went first. Two ops would need the earlier name, which is not kept and may be taken. So a file takes its move's turn if only larger ones changed between its content and its move. At first any larger one was enough, and a model testing that showed renamed data behind its marker again.
 - **Left too:** A marker of that kind that is no smaller than all that changed meanwhile, and a directory that is published by a rename, which shows before its contents.
-- **Tests:** `TestWorkIsSentAgainInTheOrderInWhichItWasSaved`, `TestAMarkerThatWasMadeByARenameIsSentAgainAfterItsData`, `TestDataThatIsRenamedLaterIsSentAgainBeforeItsMarker`, and `TestADirectoryThatWasPublishedByARenameIsSentAgainAfterItsContents`, marked to fail.
 
 ## Both were renamed, or the marker was a directory
 
@@ -18,4 +17,6 @@
 - **Rejected:** Letting a new directory stop a renamed file. A job makes directories between its status file and its data.
 - **Left:** The turn is still a guess: a marker comes first if a smaller file changed between its own content and its data. Moves of older directories still go first, since that is what keeps them from making a cycle.
   Sending every step again would end the guessing, but needs every earlier name kept, and free.
-- **Tests:** `TestMarkersAreSentAgainAfterTheirData`, which replaces a marked one. 1,020 more seeded stories of restores gave one failure, which is the same without this change.
+- **Tried:** 1,020 more seeded stories of restores gave one failure, which is the same without this change.
+
+Both rules guessed. Devices now [keep their ops](../sending-ops-again.md), and `TestLostOpsAreSentAgainAsTheyWere` has all of these cases.

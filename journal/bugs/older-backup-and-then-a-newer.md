@@ -11,10 +11,8 @@ Seen is not always built on: a colleague's content may have been lost and never 
 
 **Rejected.** Matching the ids of resent ops, and trusting the device's own revisions. That misses any colleague who saved twice.
 
-**Left.** If the first restore left a folder's log with nothing new, a device just follows the newer backup's log. A file that was made before that backup and deleted after it then comes back. That was 3 of the 300 stories. `TestADeletionOutlastsARestoreThatLeftNothingToSendAndThenANewerOne` shows it.
-
-**Left too.** If the newer backup is restored while the work for the older is still queued, those ops meet the newer one as offline work would. 30 of 40 seeded stories ended with conflict copies or wrong names, and so did 1 of 40 from a newer to an older. None of 450 lost content.
-Making the device take a snapshot did not help: the first plan has already replaced what it knew of the lost history, so a second cannot be made. That would need both kept until the queue drains. `TestAnEditThatWaitsToBeSentAgainFollowsANewerBackup` shows it.
+**Two cases outlasted that.** If the first restore left a folder's log with nothing new, the device's cursor was in the newer backup's log too, and a deleted file came back: 3 of the 300 stories.
+And if the newer backup came while the work for the older was still queued, 30 of 40 stories ended with conflict copies or wrong names, since the first plan had replaced what a second needed. [Both are fixed](../sending-ops-again.md).
 
 **Cost.** Two small tables in the index, and one more lookup for each revision in a folder that has ever been restored.
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +84,41 @@ func TestTheOperatorHearsOfARollbackToBeforeARecovery(t *testing.T) {
 	bed.Sync()
 	rollBack()
 	awaitRollbackAlarm(t, bed, author.Name)
+}
+
+func TestServersWhoseDataGoesBackPastARecoveryRaiseTheAlarmThemselves(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	bed.Sync()
+	bed.Shutdown(bed.Device(1).Name)
+	rollBack := snapshotServers(t, bed, false)
+	bed.Shutdown("meta3")
+	recoverFromMeta3(t, bed)
+	require.NotContains(t, bed.RunAdmin("cluster", "status").Stdout, "rolled back")
+	rollBack()
+	awaitRollbackAlarm(t, bed, "meta")
+	finder := regexp.MustCompile(`device clear (meta\d)`).FindStringSubmatch(bed.RunAdmin("cluster", "status").Stdout)
+	require.NotNil(t, finder)
+	bed.RunAdmin("device", "clear", finder[1]).OK()
+	require.NotContains(t, bed.RunAdmin("cluster", "status").Stdout, "rolled back")
+}
+
+func TestOfflineWorkOutlastsTheRollbackOfEveryServer(t *testing.T) {
+	t.Parallel()
+	bed := testbed.Start(t, 1)
+	author := bed.Device(1)
+	author.Write("doc", "in the copy")
+	bed.Sync()
+	rollBack := snapshotServers(t, bed, false)
+	author.Write("doc", "after the copy")
+	bed.Sync()
+	author.Run("pause").OK()
+	author.Write("doc", "offline")
+	rollBack()
+	author.Run("resume").OK()
+	bed.Sync()
+	require.Len(t, bed.RequireSame(), 1)
+	require.Equal(t, "offline", author.Read("doc"))
 }
 
 func TestARemovalOutlastsTheRollbackOfEveryServer(t *testing.T) {

@@ -1,0 +1,48 @@
+# Keeping what administrators decided
+
+**Problem.** A restore undid every rewind and dropped history since its backup, and let a revoked device in until a colleague who had heard of it connected.
+A recovery from before `folder empty` brought back files whose blocks were gone. The manual said to keep a note.
+
+## Where a decision can survive
+
+After the loss of every server, only the decider's machine, the backups' machine and the devices are left.
+
+| Option | Verdict |
+|---|---|
+| Members relay rewinds | [Built twice, and taken out](bugs/stale-member-repeats-a-rewind.md): each knows only a prefix |
+| Each command appends its own decision to a file | Misses the console's and colleagues', while looking complete. Each new command must remember to |
+| Refuse a decision that cannot be written beside the backups | A backup disk's fault would stop the revocation of a stolen laptop |
+| Servers write to the backups | They would need to reach them, and one intruder could then destroy both |
+| Block servers and gateways keep the log, as they do their witnesses | Helps a recovery, but may be lost with the rest. Each entry would need a signature, or a block server could order a folder emptied. Not built |
+| **The control group logs, and administrators copy the whole log** | Chosen |
+
+The command that applies a restriction logs it, so no route can leave one out. A new kind, such as a person's grant, needs only its place in `control/restrictions.go`.
+A new order on files needs a field in `wire.Order`, `Admin.ordered`, and a case in `carryOut`.
+
+The last decider's directory has everything, since each copies the whole log. The cluster knows the backups' paths, so a command on that machine writes there unasked.
+From another it waits for `decisions keep`, until the oldest uncopied decision is 3 s old. So a script of a thousand removals waits once if nothing is copying.
+
+No copy can prove that it is the last. So the cluster is unhealthy while one is overdue, `restore open` still asks, and devices still hand back what they know.
+
+## Repeating
+
+Restrictions go through the path that devices' lists use. Replaying the `Change`s was simpler, but each would count as new, and a replayed thaw would outrank a later freeze that only a device knows.
+
+An order is kept as its request, not its ops. A rewind of a million files is then 200 bytes, and its ops would name parents that the backup lacks.
+
+| Hazard | Answer |
+|---|---|
+| The control group is exported last, so a backup can log an order that its shard lacks | Each order has its folder's head and forks, and is judged against the folder |
+| After a recovery, devices are at work before the repeat | It reaches only as far as the two histories share |
+| A second rewind undid the first, whose repeat now lies past that reach | Repeated ops have their order's time of save. No other administrator's revision has one, and such revisions are always in reach |
+| `empty` spared a locked file, and a restore ends all locks | The order lists what it spared |
+| The restore is meant to undo a mistaken `empty` | `--except`, which is logged too. The backup itself never changes |
+| A rehearsal writes its decisions beside the real backups | A restore forgets their paths |
+
+## Left
+
+- An author who has been away since before a rewind or an `empty` sends again what it saved after the backup. Dropping those ops on the shard would lose revisions that the rewind had kept in history.
+- A repeated rewind also undoes a file that the first left for a lock, or for a colleague's save from after the backup. That save comes back as a conflict copy.
+- A repeated `empty` drops no history past the first revision that a device has added meanwhile. `fsck` then names the missing blocks until `drop-history` is run.
+- A recovery run from another machine than the decider's and the backups' must be given one of those directories.
+- The log is never trimmed, like the audit log.
