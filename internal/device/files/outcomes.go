@@ -95,7 +95,7 @@ func (c *Core) reassign(ops []*op, to key) {
 func (c *Core) refused(o *op, e *file) {
 	reason := "the servers refused it: " + o.Outcome.Reason
 	switch {
-	case o.Outcome.Reason == wire.WasPurged:
+	case o.Outcome.Reason == wire.WasPurged && o.Outcome.File == o.Entry:
 		if e != nil {
 			c.dropPurged(e)
 		}

@@ -1,6 +1,8 @@
 package folder
 
 import (
+	"errors"
+
 	"vouch/internal/meta/formats"
 	"vouch/internal/meta/kv"
 	"vouch/internal/wire"
@@ -14,6 +16,13 @@ func (v view) purgeKey(file uint64) kv.Key { return v.table(purgeTag).Number(fil
 
 func (w *writer) wasPurged(s subject) bool {
 	return w.folder.Usage.GetPurges() > 0 && !s.alive() && kv.Get(w, w.purgeKey(s.file)) != nil
+}
+
+// refusePurged has the next collection erase again, since the op's blocks were stored before it came.
+func (w *writer) refusePurged() error {
+	w.folder.Usage.Purges++
+	kv.Save(w.tx, w.table(folderTag), w.folder)
+	return errors.New(wire.WasPurged)
 }
 
 func (v view) purges() []*wire.Purge { return loadAll[wire.Purge](v, v.table(purgeTag)) }

@@ -64,7 +64,9 @@ func TestNothingBringsAPurgedFileBack(t *testing.T) {
 	for range 3 {
 		unheardOf.Id = w.id()
 		for _, op := range []*wire.Op{w.write(had, "edited"), w.move(had, w.place("moved")), unheardOf} {
+			w.changeUsage(&wire.UsageCommand{Erased: w.usage().Purges})
 			require.Equal(t, wire.WasPurged, w.do("dev2", op, wire.Outcome_REFUSED).Reason)
+			require.Greater(t, w.usage().Purges, w.usage().Erased, "the blocks that it brought are erased too")
 		}
 		w.wait(100 * day)
 	}
