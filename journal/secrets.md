@@ -26,3 +26,8 @@ A window of time ("sent in the last day") was dropped, since an old leak is no s
 Each change of a folder's top rules skims all of its entries in the background, and decodes those that match.
 
 **The limit.** A private `notes` whose rule never comes, and an ordinary `notes`: the same calls, by the same programs, with nothing later to part them.
+
+## The old signing key
+
+A cluster from before keys were listed gave its signing key to every administrator. A thief with a copy and an administrator who has yet to run a command present the same certificate, so only a person can say who stays.
+Rotating unasked would lock out the second, and every old device. It is marked instead: until the first rotation, `cluster status` and the console list it as a doubt, with the command.

@@ -81,6 +81,9 @@ func Judge(f Facts) Report {
 	if f.Fleet == nil {
 		r.unanswered("the control group does not answer, so devices' alarms are unknown: %s", Cause(f.FleetErr))
 	}
+	if f.Map != nil && !f.Map.Trust.GetClosed() {
+		r.Doubts = append(r.Doubts, "who can get in is unknown: an earlier release gave each administrator the signing key. 'vouch admin authority rotate' ends that")
+	}
 	r.judgeServers(f)
 	r.judgeGroups(f)
 	r.judgeBlocks(f)

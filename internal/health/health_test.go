@@ -25,7 +25,7 @@ var errDown = errors.New("connection refused")
 
 func well() Facts {
 	return Facts{
-		Map:   &wire.ClusterMap{Groups: []*wire.Group{{Id: 0}}, Servers: []*wire.Server{{Name: "m"}, {Name: "n"}, {Name: "o"}}},
+		Map:   &wire.ClusterMap{Trust: &wire.Trust{Closed: true}, Groups: []*wire.Group{{Id: 0}}, Servers: []*wire.Server{{Name: "m"}, {Name: "n"}, {Name: "o"}}},
 		Fleet: &wire.Overview{Totals: &wire.Totals{Enrolled: 9}, Alarms: &wire.Alarms{Stored: true, Holding: new(uint64(0))}},
 		Room:  Room{Usage: &wire.UsageReply{}, Names: map[uint64]string{7: "scratch"}},
 		Answers: []Answer{
@@ -212,4 +212,12 @@ func TestAMassChangeIsCountedAcrossFoldersAndOnlyGrows(t *testing.T) {
 
 func TestNumbersAreWrittenAsRanges(t *testing.T) {
 	require.Equal(t, "0 to 3, 7, 9 to 10", ranges([]uint32{7, 0, 1, 2, 3, 10, 9}))
+}
+
+func TestAClusterIsInDoubtWhileItsAdministratorsHaveTheSigningKey(t *testing.T) {
+	f := well()
+	require.Empty(t, Judge(f).Doubts)
+	f.Map.Trust = nil
+	require.Len(t, Judge(f).Doubts, 1)
+	require.Contains(t, Judge(f).Doubts[0], "authority rotate")
 }
