@@ -2,9 +2,8 @@ package doubt
 
 import (
 	"fmt"
-	"regexp"
-	"strings"
 
+	"vouch/internal/shellword"
 	"vouch/internal/wire"
 )
 
@@ -15,17 +14,7 @@ const shownIDBytes = 6
 func Advice(mark *wire.Doubt, path string) string {
 	undo := "There is no earlier revision to go back to: save it again, or delete it"
 	if len(mark.Before) == wire.IDSize {
-		undo = fmt.Sprintf("To undo that, run `vouch restore %s --revision %x`", forShell(path), mark.Before[:shownIDBytes])
+		undo = fmt.Sprintf("To undo that, run `vouch restore %s --revision %x`", shellword.Quote(path), mark.Before[:shownIDBytes])
 	}
-	return fmt.Sprintf("%s's save is doubted, because %s. %s. To keep it, run `vouch accept %s`", mark.Author, Words(mark), undo, forShell(path))
-}
-
-var plainWord = regexp.MustCompile(`^[\w./-]+$`)
-
-// forShell keeps a colleague's choice of name from becoming a command.
-func forShell(word string) string {
-	if plainWord.MatchString(word) {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	return fmt.Sprintf("%s's save is doubted, because %s. %s. To keep it, run `vouch accept %s`", mark.Author, Words(mark), undo, shellword.Quote(path))
 }

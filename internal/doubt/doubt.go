@@ -13,6 +13,9 @@ import (
 // Resumed is the reason for a held file that its own program has released.
 const Resumed = "it was unfinished, and was resumed when its program came back and appended to it"
 
+// Mixed is the reason for a stale patch whose own revision could not be had.
+const Mixed = "it is a colleague's save with changes that were meant for an earlier revision"
+
 // With adds a reason to a mark that is yet to be sent, which may be nil. A reason is a clause about "it", the file.
 func With(mark *wire.Doubt, reason string) *wire.Doubt {
 	if had := mark.GetReason(); strings.Contains(had, reason) {
@@ -22,6 +25,14 @@ func With(mark *wire.Doubt, reason string) *wire.Doubt {
 	}
 	reason = strings.ToValidUTF8(reason[:min(len(reason), wire.MaxReasonBytes)], "")
 	return &wire.Doubt{Reason: reason, Unread: mark.GetUnread()}
+}
+
+// IfUnread adds to such a mark that its save replaces a colleague's unread, if it does.
+func IfUnread(mark *wire.Doubt, unread bool) *wire.Doubt {
+	if !unread {
+		return mark
+	}
+	return &wire.Doubt{Reason: mark.GetReason(), Unread: true}
 }
 
 // OfContent returns the part of a mark that goes with its bytes to another file, or nil.

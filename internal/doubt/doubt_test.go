@@ -1,18 +1,17 @@
 package doubt
 
 import (
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/wire"
 )
 
-func TestAPathInAdviceIsOneWordToAShell(t *testing.T) {
-	for _, path := range []string{"shared/a.psd", "shared/a b", "shared/it's", "shared/$(echo x)", "shared/`echo x`;*", "shared/a\n", "shared/é!"} {
-		word, err := exec.Command("sh", "-c", "printf '[%s]' "+forShell(path)).Output()
-		require.NoError(t, err)
-		require.Equal(t, "["+path+"]", string(word))
-	}
+func TestAColleaguesChoiceOfNameIsNoCommand(t *testing.T) {
+	advice := Advice(&wire.Doubt{Reason: "it is cut", Before: make([]byte, wire.IDSize)}, "shared/$(rm a) b")
+	require.Contains(t, advice, "`vouch restore 'shared/$(rm a) b' --revision 000000000000`")
+	require.Contains(t, advice, "`vouch accept 'shared/$(rm a) b'`")
 }
 
 func TestEachReasonIsGivenOnce(t *testing.T) {

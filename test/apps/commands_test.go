@@ -81,7 +81,12 @@ func TestRewindUndoesOneDevice(t *testing.T) {
 	sh(t, b, "for f in d/*; do echo encrypted > $f; done; mv moved moved.locked; rm removed; echo pay > README")
 	a.Write("honest", "work")
 	want["honest"] = "work"
-	damaged, before := requireUntroubled(t, bed), commits(a)
+	damaged, before := settle(t, bed), commits(a)
+	var told struct{ Doubted, Held, Conflicts, Quarantined int }
+	a.Run("status", "--json").JSON(&told)
+	require.Equal(t, [2]int{1500, 0}, [2]int{told.Doubted, told.Held + told.Conflicts + told.Quarantined})
+	require.Contains(t, a.Run("status").OK(), "shared/d: and 997 or more others like that")
+	require.Empty(t, b.Status().Problems)
 
 	rewind := []string{"rewind", "shared", "--to", moment, "--device", "dev2"}
 	require.Contains(t, a.Run(append(rewind, "--dry-run")...).OK(), "shared/README")

@@ -127,14 +127,14 @@ func TestAPromptThatShowsGitsStatusHasReadNoFile(t *testing.T) {
 func TestAShellKnowsWhatItTakesInAndNotWhatItOnlyWrote(t *testing.T) {
 	const conflict = "six\nfive mine"
 	// Where descriptors are hidden, any of a script's commands may be reading for it, and none surely is.
-	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine", "only showed it": "six\ntwo", "runs another command": "six\ntwo"}
+	ifHidden := map[string]string{"takes turns": "six\nsix mine", "through a pipeline": "six\nsix mine"}
 	for name, c := range map[string]struct{ before, after, want string }{
 		"regenerates":              {"echo one >f", "echo two >f", "two"},
 		"takes turns":              {`x=$(cat f); echo "$x" more >f`, `x=$(cat f); echo "$x" mine >f`, "six mine"},
 		"through a pipeline":       {"read x <f", `x=$(sort f | uniq); echo "$x" mine >f`, "six mine"},
-		"only showed it":           {"cat f >/dev/null", "echo two >f", "two"},
+		"only showed it":           {"cat f >/dev/null", "echo two >f", "six\ntwo"},
 		"hands it to a command":    {"x=$(cat f)", `echo "$x" mine | dd status=none of=f`, conflict},
-		"runs another command":     {"cat f >/dev/null", "echo two | dd status=none of=f", "two"},
+		"runs another command":     {"cat f >/dev/null", "echo two | dd status=none of=f", "six\ntwo"},
 		"saves what it had taken":  {"x=$(cat f)", `echo "$x" mine >f`, conflict},
 		"and only showed the next": {"x=$(cat f)", `cat f >/dev/null; echo "$x" mine >f`, conflict},
 	} {

@@ -27,15 +27,20 @@ const (
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "status",
-		Short:   "Show what is syncing and what needs attention",
-		Example: "  vouch status\n  vouch status --watch\n  vouch status --json",
-		Args:    cobra.NoArgs,
+		Use:     "status [PATH]",
+		Short:   "Show what is syncing and what needs attention, or the state of one file",
+		Example: "  vouch status\n  vouch status --watch\n  vouch status cover.psd --json",
+		Args:    cobra.MaximumNArgs(1),
 	}
 	asJSON := cliutil.JSONFlag(cmd)
 	watch := cmd.Flags().BoolP("watch", "w", false, "keep showing progress, rate and time left")
 	all := cmd.Flags().Bool("all", false, "list every problem, and not just a few of each kind")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 && (*watch || *all) {
+			return cliutil.Usagef("--watch and --all are for the whole device, and take no PATH")
+		} else if len(args) > 0 {
+			return printState(cmd, args[0], *asJSON)
+		}
 		found, err := findDevice(cmd)
 		if err != nil {
 			return err
@@ -193,6 +198,7 @@ func printStatus(out io.Writer, s device.Status, activity string) {
 		{"open", s.Open, "still being written"},
 		{"held", s.Held, "not uploaded: see `vouch accept` and `vouch discard`"},
 		{"braked", s.Braked, "not uploaded: see `vouch approve` and `vouch discard`"},
+		{"doubted", s.Doubted, "shared, but may be wrong: see `vouch restore`, and `vouch accept`, which also takes a directory"},
 		{"unshared", s.Unshared, "once ignored, so only here: see `vouch accept`"},
 		{"conflicts", s.Conflicts, "see `vouch conflicts`"},
 		{"quarantined", s.Quarantined, "see `vouch quarantine list`"},

@@ -215,10 +215,10 @@ func (c *crowd) requireConverged(s *servers) {
 	require.Len(c.t, s.revisions(), ops, "commits go on")
 	for _, m := range c.members {
 		status := m.Status()
-		resumed := func(p report.Problem) bool {
-			return c.unfinished && strings.Contains(p.Message, "came back and appended")
+		expected := func(p report.Problem) bool {
+			return c.unfinished && strings.Contains(p.Message, "came back and appended") || strings.Contains(p.Message, "because it replaced a save by")
 		}
-		require.Len(c.t, slices.DeleteFunc(status.Problems, resumed), status.Quarantined, m.name)
+		require.Len(c.t, slices.DeleteFunc(status.Problems, expected), status.Quarantined, m.name)
 		require.True(c.t, c.unfinished || status.Quarantined == 0, "%s: %+v", m.name, status)
 		require.Zero(c.t, status.Incoming+status.Repaired+status.Open, "%s: %+v", m.name, status)
 		require.Equal(c.t, modes(c.members[0], shown), modes(m, shown))

@@ -24,7 +24,6 @@ type work struct {
 
 	author     *seen.Program // Whose save it is. Nil if it only appends.
 	lastWriter Process
-	makers     seen.Makers
 
 	begunBy uint64 // When the program that first wrote it started. Zero if that is not known.
 	writers []Process
@@ -46,6 +45,8 @@ type work struct {
 	plain    bool    // It had a write that was not of mapped pages.
 	ending   bool    // conclude is at work on it, with the core unlocked.
 	isSealed bool
+	// mixes is a stale patch on other bytes than its program knows.
+	mixes bool
 	// lacksJournal is the copy of a database that was in mid-transaction.
 	lacksJournal bool
 	// isUnheld was made from a held file, and only its being ignored keeps it from being held too.
@@ -81,7 +82,10 @@ func (c *Core) change(ctx context.Context, p Process, n *node, h *handle, change
 		if err = c.keepSaves(h, change); err != nil {
 			w = n.work
 		} else {
-			w, err = c.workFor(n, p, h, change)
+			mixes := c.beginStalePatch(ctx, n, p, change)
+			if w, err = c.workFor(n, p, h, change); mixes && w != nil {
+				w.mixes = true
+			}
 		}
 		c.unlock()
 		switch {
@@ -162,9 +166,6 @@ func (c *Core) workFor(n *node, p Process, h *handle, change edit) (*work, error
 	private := c.editsPrivately(n, p)
 	if record = c.judgeEdit(n, p, h, change) || record; private != isPrivate(w.Parent) {
 		w.Parent, record = parentFor(private, w.Parent), true
-	}
-	if p != 0 && !slices.Contains(w.writers, p) {
-		w.makers = c.seen.Program(p).Join(w.makers)
 	}
 	w.noteRepeated(change)
 	w.noteWriter(p, h)

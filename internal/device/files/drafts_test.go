@@ -248,7 +248,7 @@ func TestFullDiskRecoversOnceFilesAreDeleted(t *testing.T) {
 		_, err := a.tryOpen("new", overwrite)
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		a.mkdir("d")
-		b.write("doc", "newer")
+		b.rewrite("doc", "newer")
 		time.Sleep(time.Minute)
 		require.Equal(t, tree{"doc": "saved", "d": "/"}, a.tree())
 		require.NotEmpty(t, a.Status().Problems)

@@ -30,7 +30,6 @@ type handle struct {
 	written     held.Span // In the current draft.
 	harm        seen.Harm // The most that it has done to the last save, in the current draft.
 	overwriting seen.Overwriting
-	intake      seen.Intake // Of its last write.
 }
 
 func (h *handle) access() int    { return h.flags & (os.O_WRONLY | os.O_RDWR) }

@@ -74,7 +74,7 @@ func (c *Core) transfer(from, to *file, judged placing) {
 		if from.Unsent != nil || from.Agreed == nil {
 			known = to.Saved.GetContent()
 		}
-		from.Saved.Doubt = doubt.OfContent(from.Doubt())
+		from.Saved.Doubt = doubt.IfUnread(doubt.OfContent(from.Doubt()), judged.unread)
 		copies := from.Copies()
 		to.Earlier = append(to.Earlier, to.keepForFallback()...)
 		for _, earlier := range copies[:len(copies)-1] {

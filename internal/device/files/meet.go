@@ -46,11 +46,18 @@ func (c *Core) noteSuccessor(program *seen.Program, e *file) {
 	}
 }
 
-// meetToChange is meet for a call that may destroy the file's content.
+// meetToChange is meet for a call that may write over the file's content.
 func (c *Core) meetToChange(program *seen.Program, e *file) {
 	program.BeginChange(e.id)
 	c.meet(program, e)
-	program.TraceChange(c.targetOf(e), func() string { return c.path(e) })
+	program.BeginOverwrite(c.targetOf(e))
+}
+
+// meetToRemove is meet for a call that takes the file from its place.
+func (c *Core) meetToRemove(program *seen.Program, e *file) {
+	program.BeginChange(e.id)
+	c.meet(program, e)
+	program.BeginRemoval(c.targetOf(e))
 }
 
 // descend runs before a process finds or writes the file at a place.

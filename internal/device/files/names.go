@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"vouch/internal/device/entry"
+	"vouch/internal/doubt"
 	"vouch/internal/wire"
 )
 
@@ -126,7 +127,7 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 	if source.Saved != nil {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		saved := source.Saved.CloneVT()
-		saved.Beginning = isBeginning(source)
+		saved.Beginning, saved.Doubt = isBeginning(source), doubt.IfUnread(doubt.OfContent(source.Doubt()), judged.unread)
 		c.noteSaveBy(judged.program, e, saved, c.newOpID(), judged.staleParent, nil)
 	}
 	if n.kind == wire.Kind_FILE && !judged.settled {

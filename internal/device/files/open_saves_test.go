@@ -15,26 +15,6 @@ import (
 	"vouch/internal/testbed/known"
 )
 
-func TestTextThatPassesBetweenChildrenOverwritesNothingUnread(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		b.write("doc", "first")
-		settle(b, a)
-		script := a.as(newEditor())
-		reader := script.child()
-		outside := reader.read("doc") // As in a file under /tmp.
-		ended.Store(reader.process, true)
-		b.write("doc", unread)
-		settle(b, a)
-		script.child().write("doc", outside+" and mine")
-		var fault error
-		if !slices.Contains(contents(requireSame(a, b)), unread) {
-			fault = errors.New("the colleague's save was overwritten")
-		}
-		known.Fails(t, "was overwritten", fault)
-	})
-}
-
 func TestASlowMoveAwaySaveShowsNoGap(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")

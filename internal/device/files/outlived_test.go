@@ -2,12 +2,12 @@ package files_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"vouch/internal/testbed/known"
+	"vouch/internal/doubt"
 )
 
 func TestAnEditorThatOutlivesTheStateAndTheMemoryOverwritesNothingUnread(t *testing.T) {
@@ -28,12 +28,28 @@ func TestAnEditorThatOutlivesTheStateAndTheMemoryOverwritesNothingUnread(t *test
 }
 
 func TestAStalePatchIsMadeToWhatItsProgramRead(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b, _ := stage(s, "u d/A|p d/A")
-		var fault error
-		if slices.Contains(contents(requireSame(a, b)), "P"+unread[1:]) {
-			fault = errors.New("the conflict copy is a file that nobody wrote")
-		}
-		known.Fails(t, "nobody wrote", fault)
-	})
+	for _, online := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a, b := s.join("a"), s.join("b")
+			b.write("doc", "the first")
+			settle(b, a)
+			editor := a.as(newEditor())
+			editor.read("doc")
+			b.write("doc", "a longer one of theirs")
+			if settle(b, a); !online {
+				a.disconnect()
+			}
+			editor.patchDoc(4, "F")
+			if !online {
+				a.connect()
+				require.ElementsMatch(t, []string{"a longer one of theirs", "a loFger one of theirs"}, contents(requireSame(a, b)))
+				require.Equal(t, doubt.Mixed, s.revisions()[2].Doubt.GetReason())
+				return
+			}
+			time.Sleep(time.Minute)
+			require.ElementsMatch(t, []string{"a longer one of theirs", "the First"}, contents(requireSame(a, b)))
+			editor.patchDoc(0, "T")
+			require.ElementsMatch(t, []string{"a longer one of theirs", "the First", "The First"}, contents(requireSame(a, b)))
+		})
+	}
 }

@@ -38,7 +38,6 @@ func (c *Core) noteOpen(number Handle, h *handle) Handle {
 			c.sources.Note(program, key{e.folder, e.Place.Directory}, string(e.Place.Name))
 		}
 		c.takeIn(program, e)
-		program.TraceOpen(t, func() string { return c.path(e) })
 		stale := program.Stale(t, seen.Replace)
 		switch {
 		case c.isPartOfOfficeSave(h, e, stale), stale && n.hidesLastSave():
@@ -113,23 +112,11 @@ func (c *Core) endRereadings() {
 	})
 }
 
-// takeIn hears of a file that a program opens or moves. Whoever puts a conflict copy in place has chosen it.
+// takeIn hears of a file that a program opens or moves.
 func (c *Core) takeIn(program *seen.Program, e *file) {
-	if e.ConflictOf != 0 {
-		return
-	}
-	var drafters seen.Makers
-	content := entry.VersionOf(e.Saved).Content
-	if e.Saved.GetContent().GetSize() == 0 && !c.seen.HasMakers(e.id, content) { // One empty file is no copy of another.
-		content = 0
-	}
+	var drafter *seen.Program
 	if n := c.byEntry[e.key]; n != nil && n.work != nil { // Its save may be closed, and not yet judged.
-		if drafters = n.work.makers; n.work.author != nil && n.work.Parent == nil {
-			drafters = n.work.author.Join(drafters)
-		}
-		if n.work.Truncated {
-			content = 0
-		}
+		drafter = n.work.author
 	}
-	program.TakeIn(e.id, content, drafters)
+	program.TakeIn(entry.VersionOf(e.Saved).Content, drafter, e.ConflictOf)
 }

@@ -117,7 +117,7 @@ func (c *Core) exchange(p Process, e, other *file) {
 // move puts e's inode at a place, in the stead of whatever is there.
 func (c *Core) move(p Process, e *file, place *wire.Place) {
 	mover := c.seen.Program(p)
-	c.meetToChange(mover, e)
+	c.meetToRemove(mover, e)
 	from, fromName, carried := c.targetOf(e), string(e.Place.Name), c.carryKnowledge(p, e, place)
 	backsUp, evidence := settle.IsBackup(e.Place, place), settle.Evidence{Step: settle.OfMove(e.Place, place), Knew: mover.Knows(from)}
 	c.noteLeaver(p, e)

@@ -161,7 +161,7 @@ func TestDamageIsForgottenOnceTheFileIsKeptOnDemand(t *testing.T) {
 		a.online.Store(false) // It hears of revisions, but cannot fetch.
 		require.Len(t, a.scrub().Damaged, 1)
 		time.Sleep(100 * time.Millisecond)
-		b.write("doc", noise(1, megabyte))
+		b.rewrite("doc", noise(1, megabyte))
 		time.Sleep(100 * time.Millisecond)
 		a.online.Store(true)
 		a.wait()

@@ -128,12 +128,11 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 			c.want(e.key, stored.Content)
 			c.noteStarved()
 		}
-		changed := entry.VersionOf(e.Saved).Content
-		if w.Truncated || e.Saved.GetContent().GetSize() == 0 {
-			changed = 0
-		}
-		if c.noteSaveBy(w.author, e, stored.CloneVT(), op, parent, e.Saved.GetContent()); parent == nil && !w.author.IsVersionControl() {
-			c.seen.Credit(entry.SumOf(stored.Content), changed, w.makers)
+		saved := stored.CloneVT()
+		saved.Doubt = doubt.IfUnread(saved.Doubt, w.Unread)
+		c.noteSaveBy(w.author, e, saved, op, parent, e.Saved.GetContent())
+		if w.mixes && !w.Truncated {
+			c.markDoubt(e, doubt.Mixed)
 		}
 		if w.Appended {
 			c.markDoubt(e, doubt.Resumed)
@@ -163,6 +162,7 @@ func (c *Core) noteSave(e *file, saved *entry.Stored, op, staleParent []byte, kn
 		if staleParent == nil {
 			staleParent = e.Unsent.GetParent()
 		}
+		saved.Doubt = doubt.IfUnread(saved.Doubt, e.Unsent != nil && e.Saved.GetDoubt().GetUnread())
 		e.Unsent = &entry.Unsent{Op: op, Parent: staleParent, Blocks: entry.ChangedBlocks(known, saved.Content)}
 	}
 	entry.InheritOrigin(saved, e.Saved, e.Unsent != nil && (e.Unsent.Parent != nil || bytes.Equal(e.Agreed.GetParent(), noRevision)))

@@ -67,6 +67,7 @@ func TestALikelySecretLeavesOnlyIfItIsAcceptedByName(t *testing.T) {
 		b.rename("app/.env", ".env")
 		settle(a, b)
 		require.Equal(t, "3", a.read(".env"))
+		require.NoError(t, a.Accept("shared/.env")) // The last save replaced its own, unread.
 		require.Empty(t, append(a.problemPaths(), b.problemPaths()...))
 
 		b.write(".ssh/deploy", "key")

@@ -47,15 +47,19 @@ func (c *Core) isOrdinary(e *file) bool {
 		!settle.IsTemporary(string(e.Place.Name)) && !settle.IsTemporary(string(e.Agreed.Place.Name)) // An exchange parks it under another.
 }
 
-// judgeEdit runs with each edit, once the draft is there. It reports whether the draft's parent changed.
+func (e edit) asSeen() seen.Edit {
+	return seen.Edit{Offset: e.offset, End: e.end, HasData: e.data != nil, Empties: e.empties}
+}
+
+// judgeEdit runs with each edit, once the draft is there. It reports whether the draft's record changed.
 func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 	if !h.wrote {
-		h.harm, h.overwriting, h.intake = seen.Append, seen.Overwriting{}, seen.Intake{}
+		h.harm, h.overwriting = seen.Append, seen.Overwriting{}
 	}
-	isNewText := change.data != nil && p != 0 && c.drawsOnNewText(n.work, c.seen.Program(p), h)
-	harm := h.overwriting.Add(seen.Edit{Offset: change.offset, End: change.end, HasData: change.data != nil, Empties: change.empties}, int64(c.savedOf(n).GetContent().GetSize()))
+	harm := h.overwriting.Add(change.asSeen(), int64(c.savedOf(n).GetContent().GetSize()))
+	n.work.mixes = n.work.mixes && harm != seen.Replace
 	isAdopted := n.work.author == nil && n.work.Parent != nil // Whatever it does to an orphan makes a conflict copy, for its next save to continue.
-	if harm <= h.harm && !isAdopted && (n.work.author == nil || p == 0 || p == n.work.lastWriter && !isNewText) {
+	if harm <= h.harm && !isAdopted && (n.work.author == nil || p == 0 || p == n.work.lastWriter) {
 		return false
 	}
 	if r := c.rereadings[h]; p == 0 && r != nil {
@@ -64,19 +68,10 @@ func (c *Core) judgeEdit(n *node, p Process, h *handle, change edit) bool {
 	return c.judgeWriter(n, cmp.Or(p, h.opener), h, max(harm, h.harm))
 }
 
-// drawsOnNewText reports whether a write draws on other text than the handle's last. A program may open its output before its inputs.
-func (c *Core) drawsOnNewText(w *work, program *seen.Program, h *handle) bool {
-	if h.intake == program.Intake() {
-		return false
-	}
-	h.intake, w.makers = program.Intake(), program.Write(w.makers)
-	return true
-}
-
 func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
-	w, program, parent := n.work, c.seen.Program(p), n.work.Parent
+	w, program, parent, wasUnread := n.work, c.seen.Program(p), n.work.Parent, n.work.Unread
 	e := c.entryOf(n)
-	if e != nil {
+	if program.BeginWriting(); e != nil {
 		c.descend(p, e.folder, cmp.Or(e.Intended, e.Place))
 	}
 	if e != nil && e.Saved == nil {
@@ -92,6 +87,7 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 		} else if harm == seen.Replace && parent == nil && c.hasShownFallback(e) { // As in keepBothRevisions.
 			parent = noRevision
 		} else if harm != seen.Append {
+			w.Unread = w.Unread || !program.HasRead(t)
 			program.Take(t)
 			program.Refill(t)
 		}
@@ -106,7 +102,7 @@ func (c *Core) judgeWriter(n *node, p Process, h *handle, harm seen.Harm) bool {
 		born.author = program
 		c.births.Add(n.inode, born)
 	}
-	return changed
+	return changed || w.Unread != wasUnread
 }
 
 // parentForLink judges a save for a name that only shares its inode with the one that was judged as it was written.
@@ -175,7 +171,7 @@ func (c *Core) noteSaveBy(program *seen.Program, e *file, saved *entry.Stored, o
 
 // guardDeletion runs before a program takes a file away. It reports whether the file will come back.
 func (c *Core) guardDeletion(p Process, e *file) bool {
-	if c.meetToChange(c.seen.Program(p), e); e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
+	if c.meetToRemove(c.seen.Program(p), e); e.Kind != wire.Kind_FILE || e.Agreed == nil || !c.seen.Program(p).Delete(c.targetOf(e)) {
 		return false
 	}
 	e.Agreed = &entry.Agreed{Parent: noRevision, Place: e.Agreed.Place}
@@ -208,6 +204,7 @@ func markAsCopy(e *file) *file {
 type placing struct {
 	program     *seen.Program // Whose save that is. Nil if it is none.
 	staleParent []byte
+	unread      bool // Nothing shows that it is made from the colleague's content that it replaces.
 	settled     bool // What the program knows at the new name follows from this, and not from what it knew at the old.
 }
 
@@ -244,6 +241,8 @@ func (c *Core) judgePlacing(p Process, source, heir *file, place *wire.Place) pl
 		return placing{}
 	}
 	judged := placing{program: seen.Responsible(author, mover, t), settled: isKnown}
+	written, _ := c.births.Peek(source.inode())
+	judged.unread = replaces && placed.Theirs != t.Theirs && !mover.HasRead(t) && !written.author.HasRead(t)
 	// A file that is older than the program's last save here is no later version of that, so it may not replace it.
 	continues := isSave && (!c.isOrdinary(source) || judged.program.KnewBefore(t, born.tick))
 	switch {
@@ -266,6 +265,9 @@ func (c *Core) placeDraft(e *file, judged placing) {
 	if n := c.byEntry[e.key]; n != nil && n.work != nil && judged.program != nil {
 		if n.work.author = judged.program; judged.staleParent != nil {
 			n.work.Parent = judged.staleParent
+			c.saveWork(n)
+		} else if judged.unread {
+			n.work.Unread = true
 			c.saveWork(n)
 		}
 	}

@@ -92,7 +92,7 @@ func TestAStaleQueueThatCannotBeSentYetShowsTheNewestSave(t *testing.T) {
 	}{
 		"nothing else happened": {"doc", func(*member) {}, large, 0},
 		"a touch":               {"doc", touchDoc, large, 0},
-		"an edit":               {"doc", func(b *member) { b.write("doc", "newer") }, "newer", 1},
+		"an edit":               {"doc", func(b *member) { b.rewrite("doc", "newer") }, "newer", 1},
 		"a rival":               {"new", func(b *member) { b.write("new", "newer") }, "newer", 1},
 	} {
 		t.Run(name, func(t *testing.T) {

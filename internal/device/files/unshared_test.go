@@ -131,7 +131,7 @@ func TestRulesRemovedWhileTheIndexWasLostStillKeepFiles(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := withSecrets(s)
 		a.loseIndex()
-		b.write(rulesName, "other\n")
+		b.rewrite(rulesName, "other\n")
 		b.wait()
 		a.comeBack()
 		a.write("private/new", "secret")
@@ -386,7 +386,7 @@ func TestNewFilesWaitForFirstRulesThatCannotBeRead(t *testing.T) {
 		a.startAgain()
 		requireNoLeak(a, b)
 		require.Contains(t, a.Status().Problems[0].Message, "New files stay on this device")
-		b.write(rulesName, "key\n")
+		b.rewrite(rulesName, "key\n")
 		requireNoLeak(a, b)
 		require.Equal(t, "work", b.read("ordinary"))
 		require.Empty(t, a.Status().Problems)

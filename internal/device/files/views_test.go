@@ -387,7 +387,7 @@ func TestOpeningAFileToSaveItIsNotReadingIt(t *testing.T) {
 			require.NoError(editor.t, editor.tryRename("doc.tmp", "doc", files.Exchange))
 			editor.remove("doc.tmp")
 		}, []string{"666666", "mine"}},
-		"patch":                     {func(_ *member, f *openFile) { f.write("mine") }, []string{"666666", "mine66"}},
+		"patch":                     {func(_ *member, f *openFile) { f.write("mine") }, []string{"666666", "mine"}},
 		"append":                    {func(_ *member, f *openFile) { f.seek(6).write("mine") }, []string{"666666mine"}},
 		"header last":               {func(_ *member, f *openFile) { f.seek(6).write("mine").seek(0).write("H") }, []string{"666666", "H66666mine"}},
 		"glance and patch":          {func(_ *member, f *openFile) { f.glance().write("mine") }, []string{"mine66"}},

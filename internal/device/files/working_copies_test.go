@@ -106,7 +106,7 @@ func TestADirectoryWhoseFilesWereAllIgnoredKeepsNewOnes(t *testing.T) {
 			a.mkdir("mine")
 			a.write("mine/old", "secret")
 			settle(a, b)
-			b.write(rulesName, "other\n")
+			b.rewrite(rulesName, "other\n")
 			requireNoLeak(b, a)
 			a.startAgain()
 			a.write("mine/new", "secret")

@@ -50,6 +50,11 @@ var editorsThatBackUp = regexp.MustCompile(`^([gn]?vim?|nano)([.]\w+)?$`)
 // backsUp reports an editor that may copy a file just before it saves that.
 func backsUp(executable string) bool { return editorsThatBackUp.MatchString(path.Base(executable)) }
 
+var copiers = regexp.MustCompile(`^(cp|mv|install|rsync|scp|dd|sort|(bsd)?tar|zip|7z[az]?|convert|magick|ffmpeg)$`)
+
+// copies reports a program that writes what it reads to a file that it names.
+func copies(executable string) bool { return copiers.MatchString(nameOf(executable)) }
+
 var wrappers = regexp.MustCompile(`^(timeout|xargs|find|time|flock|sudo|doas)$`)
 
 // isWrapper reports a program that stays while the command that it was given runs, and hands that its own input and output.

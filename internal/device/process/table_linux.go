@@ -17,7 +17,6 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
-	"vouch/internal/device/seen"
 )
 
 // Outsider stands for every program outside this pid namespace, to which the kernel gives no id here.
@@ -40,12 +39,11 @@ type Table struct {
 	// forgets says that nothing is known to keep a status once the parent has collected it.
 	forgets bool
 	vigils  int
-	mount   []string
 }
 
-// NewTable returns a Table that watches nothing yet. It takes each spelling of the mount's path.
-func NewTable(mount ...string) *Table {
-	t := &Table{forgets: !pidfdsKeepStatus(), mount: mount, known: map[files.Process]*watch{}}
+// NewTable returns a Table that watches nothing yet.
+func NewTable(_ ...string) *Table {
+	t := &Table{forgets: !pidfdsKeepStatus(), known: map[files.Process]*watch{}}
 	t.stats, _ = simplelru.NewLRU(remembered, func(_ uint32, fd int) { t.close(fd) })
 	t.owners, _ = simplelru.NewLRU[uint32, files.Process](16*remembered, nil)
 	t.recent, _ = simplelru.NewLRU(remembered, func(w *watch, _ struct{}) { w.release() })
@@ -171,9 +169,8 @@ func (t *Table) Describe(p files.Process) (info files.ProcessInfo, alive bool) {
 		info.OnlyLooks = hgOnlyLooks(argumentsOf(p))
 	}
 	info.BacksUp, info.IsViewer = backsUp(executable), isViewer(executable)
-	info.ShowsText, info.OnlyCopies = showsText(executable), nameOf(executable) == "rsync"
+	info.ShowsText, info.Copies, info.Compares = showsText(executable), copies(executable), nameOf(executable) == "rsync"
 	info.Descriptors = func() map[int]string { return descriptorsOf(p) }
-	info.Outside = func() seen.Outside { return t.outsideOf(p, info.Parent) }
 	return info, true
 }
 

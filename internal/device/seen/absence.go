@@ -137,10 +137,8 @@ func (p *Program) Create(t Target) {
 
 // hasCommandRead reports whether p is a shell, one of whose commands has read what the target now holds.
 func (p *Program) hasCommandRead(t Target) bool {
-	traces, _ := p.table.traces.Peek(t.Path)
-	return p.info.IsShell && slices.ContainsFunc(traces, func(old trace) bool {
-		known, knows := old.reader.own(t)
-		return knows && known.covers(t.Version, Replace) && old.reader.isCommandOf(p)
+	return p.info.IsShell && slices.ContainsFunc(p.readingsOf(t).both(), func(old reading) bool {
+		return old.isCurrent(t) && old.reader.isCommandOf(p)
 	})
 }
 

@@ -40,7 +40,7 @@ func (p *Program) BuildsOn(path uint64) (theirs Sum, arrived int64) {
 	return 0, 0
 }
 
-// Succeeds runs before p meets a file that was made here. If p, or an earlier reader, knew another file at its path and missed
+// Succeeds runs before p meets a file that was made here. If p, or the last program to copy from there, knew another file at its path and missed
 // a colleague's content in that, this one may be made from it. It returns what the file then counts as built on, or zero.
 // That is no real content: theirs would make its writer current on that, and its own may be what a stale program has read.
 // Whoever knows this file, or had read theirs, may replace it.
@@ -51,11 +51,12 @@ func (p *Program) Succeeds(t Target, isUnsent bool) Sum {
 		return 0
 	}
 	informant, _ := p.informant(Target{Path: t.Path})
-	traces, _ := p.table.traces.Peek(t.Path)
-	theirs := informant.missed(t)
-	for _, old := range traces {
-		theirs = cmp.Or(theirs, old.reader.missed(t))
+	if p.table.left.Contains(t.Path) {
+		for _, q := range p.table.programs {
+			q.missed(t) // Each must know before this file leaves the path too.
+		}
 	}
+	theirs := cmp.Or(informant.missed(t), p.readingsOf(t).copied.reader.missed(t))
 	if theirs == 0 {
 		return 0
 	}
@@ -105,9 +106,11 @@ func (t *Table) Relabel(target Target) {
 
 func (t *Table) relabel(target Target, theirs Sum) {
 	programs := slices.Collect(maps.Values(t.programs))
-	traces, _ := t.traces.Peek(target.Path)
-	for _, old := range traces {
-		programs = append(programs, old.reader)
+	all, _ := t.readings.Peek(target.Path)
+	for _, old := range all.now.both() {
+		if old.reader != nil {
+			programs = append(programs, old.reader)
+		}
 	}
 	for _, p := range programs {
 		if d := p.byFile[target.File]; d != nil && d.Theirs != theirs && (target.Theirs == 0 || d.covers(target.Version, Replace)) {

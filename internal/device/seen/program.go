@@ -20,17 +20,14 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
-	lastRead     *Rereading // See Program.BeginChange.
-	readFile     uint64     // The last that it read.
-	readsSeveral bool
-	isSketch     bool // It was described for a lookup.
+	lastRead *Rereading // See Program.BeginChange.
+	isSketch bool       // It was described for a lookup.
 
-	output    *outlets         // Nil until it reads.
-	input     Makers           // Of the last file that it took in.
-	intakes   uint64           // How often that has changed.
-	from      *sources         // Nil until it has made anything.
-	source    *Program         // The reader that its latest change draws on. See Program.TraceChange.
-	descended map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
+	inlet, output stream
+	input         saver            // Of the file that it has last taken in, until its next save.
+	chosen        uint64           // The file whose conflict copy it last took in.
+	source        *Program         // The reader that its latest change works for. See Program.BeginOverwrite.
+	descended     map[uint64]int64 // The time of the search that each path was last given. See Table.Descend.
 
 	gaps   Gaps
 	byPath map[uint64]*dated
@@ -116,15 +113,12 @@ func recordOf(t Target, source Source) Record {
 // what the other reads itself. It never outdates the document that one holds: an editor runs git diff too.
 func (p *Program) Read(t Target) {
 	p.table.noteShown(t)
-	p.lastRead = nil
-	p.readsSeveral, p.readFile = p.readsSeveral || p.readFile != 0 && p.readFile != t.File, t.File
+	if p.lastRead = nil; !p.noteReading(t) {
+		return
+	}
 	p.put(t, recordOf(t, ByReading))
 	p.noteViewing(t)
-	p.noteTrace(t)
 	for _, l := range p.listeners() {
-		if l.substitutes && len(p.input) > 0 {
-			l.setInput(p.input)
-		}
 		switch old, knows := l.own(t); {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
 			l.put(t, recordOf(t, ByReading))
@@ -169,7 +163,8 @@ func (p *Program) Unread(t Target, known Record) { p.put(t, known) }
 // and so is a stale save, whose text it may still hold when its informant has moved on.
 // A shell keeps no document, so it has not known a file that it only wrote.
 func (p *Program) Save(replaced, saved Target) {
-	p.noteMade(replaced, saved)
+	p.table.savers.Add(saved.Content, saver{p, p.table.now()})
+	p.input = saver{}
 	informant, old := p.informant(replaced)
 	r, isOwn := recordOf(saved, old.Source), replaced.Content == 0 || p.Stale(replaced, Replace)
 	if informant != nil {
@@ -205,12 +200,6 @@ func (p *Program) Take(t Target) {
 	} else if informant != nil && informant.byPath[t.Path] == nil {
 		informant.put(t, r)
 	}
-}
-
-// hasOnlyTaken reports whether p knows the target from Take alone, which says nothing of where its text comes from.
-func (p *Program) hasOnlyTaken(t Target) bool {
-	r, knows := p.own(t)
-	return knows && r == Record{Path: t.Path, File: t.File, Version: t.Version}
 }
 
 // Refill runs as p writes over a target on which it is current. If p has just moved or deleted that file, its history has stayed

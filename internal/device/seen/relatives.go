@@ -30,13 +30,17 @@ func (t *Table) kinOf(p *Program) (kin []*Program) {
 	return kin
 }
 
-// isShell asks again before it says yes: a shell's fork opens a command's files, and then becomes the command.
-func (p *Program) isShell() bool {
+// refresh asks again about a shell: its fork opens a command's files, and then becomes the command.
+func (p *Program) refresh() {
 	if p.info.IsShell {
 		if info, alive := p.table.describe(p.process); info.Stamp != 0 && p.is(info, alive) {
 			p.info = info
 		}
 	}
+}
+
+func (p *Program) isShell() bool {
+	p.refresh()
 	return p.info.IsShell
 }
 

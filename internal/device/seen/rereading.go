@@ -26,8 +26,7 @@ type Rereading struct {
 
 // Reread follows an open of a target on which p is stale. name is the last in its path.
 func (p *Program) Reread(t Target, name string, size int64) *Rereading {
-	compares := p.info.OnlyCopies && p.source != nil // With the old copy that it is about to put there.
-	return &Rereading{program: p, target: t, name: name, size: size, known: p.Known(t), isBackup: compares}
+	return &Rereading{program: p, target: t, name: name, size: size, known: p.Known(t)}
 }
 
 // Reach hears where a read of a version ended. One into the kernel's cache may be filling a mapping.
@@ -81,7 +80,9 @@ func (r *Rereading) record() {
 	case r.isGlance(r.readTo):
 		r.program.Glance(r.target)
 	default:
-		r.program.Read(r.target)
+		if r.program.Read(r.target); r.program.outlet() == hidden { // It may have been for a backup, so its save is marked.
+			r.program.Glance(r.target)
+		}
 		if r.program.info.BacksUp && len(r.program.descriptors()) == 0 {
 			r.program.lastRead, r.readAt = r, r.program.table.now()
 		}

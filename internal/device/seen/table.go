@@ -29,7 +29,8 @@ type ProcessInfo struct {
 	BacksUp          bool    // It is an editor that may copy a file just before it saves that.
 	IsViewer         bool    // It puts what it reads before a person, as a pager does.
 	ShowsText        bool    // It is a viewer, an editor or diff.
-	OnlyCopies       bool    // What it reads of its destination goes into nothing that it writes.
+	Copies           bool    // It writes what it reads to a file that it names, as cp and tar do.
+	Compares         bool    // It also reads what it is about to replace, and keeps nothing of that.
 	IsFork           bool    // It still runs the program of the process that started it.
 	Image            uint64  // The same in a process and its forks. Zero if that is unknown.
 	Group            Process // The leader of its process group. Zero if that is hidden.
@@ -39,8 +40,6 @@ type ProcessInfo struct {
 	Rests func() bool
 	// Descriptors returns what it has open just now, by number: a path, or the name of a pipe. It may be nil.
 	Descriptors func() map[int]string
-	// Outside returns what it uses beyond the mount just now. It may be nil.
-	Outside func() Outside
 }
 
 const (
@@ -60,14 +59,13 @@ type Table struct {
 
 	programs  map[Process]*Program
 	pruneAt   int
-	searching bool                             // See searcher.
-	ownSaves  *simplelru.LRU[uint64, Version]  // By file.
-	ways      *simplelru.LRU[uint64, []Way]    // By the path that they lead to.
-	misses    *simplelru.LRU[uint64, []*miss]  // By path.
-	traces    *simplelru.LRU[uint64, []trace]  // By path, oldest first.
-	makers    *simplelru.LRU[product, *Makers] // The last first.
-	piped     *simplelru.LRU[batch, Makers]    // Of the last file that went into one of its pipes.
-	left      *simplelru.LRU[uint64, origin]   // By path, and by file.
+	searching bool                                 // See searcher.
+	ownSaves  *simplelru.LRU[uint64, Version]      // By file.
+	ways      *simplelru.LRU[uint64, []Way]        // By the path that they lead to.
+	misses    *simplelru.LRU[uint64, []*miss]      // By path.
+	readings  *simplelru.LRU[uint64, pathReadings] // By path.
+	savers    *simplelru.LRU[Sum, saver]
+	left      *simplelru.LRU[uint64, origin] // By path, and by file.
 }
 
 // NewTable returns an empty table. now gives nanoseconds that only grow, and log hears each change.
@@ -75,13 +73,12 @@ func NewTable(describe func(Process) (ProcessInfo, bool), now func() int64, log 
 	ownSaves, _ := simplelru.NewLRU[uint64, Version](maxOwnSaves, nil) // It only fails for a bad size.
 	ways, _ := simplelru.NewLRU[uint64, []Way](maxLinkedPaths, nil)
 	misses, _ := simplelru.NewLRU[uint64, []*miss](maxMissedPaths, nil)
-	traces, _ := simplelru.NewLRU[uint64, []trace](maxTracedPaths, nil)
-	makers, _ := simplelru.NewLRU[product, *Makers](2*maxTracedPaths, nil)
-	piped, _ := simplelru.NewLRU[batch, Makers](maxTracedPaths, nil)
+	readings, _ := simplelru.NewLRU[uint64, pathReadings](maxReadPaths, nil)
+	savers, _ := simplelru.NewLRU[Sum, saver](maxOwnSaves, nil)
 	left, _ := simplelru.NewLRU[uint64, origin](2*maxOwnSaves, nil)
 	return &Table{
 		describe: describe, now: now, log: log, programs: map[Process]*Program{},
-		ownSaves: ownSaves, ways: ways, misses: misses, traces: traces, makers: makers, piped: piped, left: left,
+		ownSaves: ownSaves, ways: ways, misses: misses, readings: readings, savers: savers, left: left,
 	}
 }
 

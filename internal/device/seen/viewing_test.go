@@ -1,6 +1,7 @@
 package seen_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,15 +36,16 @@ func TestAPersonWhoHasViewedAFileMayReplaceIt(t *testing.T) {
 
 func TestOnlyShowingAFileEndsTheHoldOfAnOldCopy(t *testing.T) {
 	const copier, typed, restorer = 21, 22, 23
-	uses := func(o seen.Outside) func() seen.Outside { return func() seen.Outside { return o } }
 	for _, showsText := range []bool{true, false} {
 		m := newMachine()
-		m.processes[copier] = seen.ProcessInfo{Stamp: 1, Group: copier, Outside: uses(seen.Outside{To: []string{"/tmp/x"}})}
+		m.processes[copier] = seen.ProcessInfo{Stamp: 1, Group: copier, Copies: true}
 		m.processes[typed] = seen.ProcessInfo{Stamp: 1, Group: typed, HasTerminal: true, ShowsText: showsText}
-		m.processes[restorer] = seen.ProcessInfo{Stamp: 1, Group: restorer, Outside: uses(seen.Outside{From: []string{"/tmp/x"}})}
+		m.processes[restorer] = seen.ProcessInfo{Stamp: 1, Group: restorer}
 		m.Program(copier).Read(first)
+		theirs := theirs
+		theirs.Arrived = math.MaxInt64
 		m.Program(typed).Read(theirs)
-		m.Program(restorer).TraceChange(theirs, func() string { return "shared/f" })
+		m.Program(restorer).BeginOverwrite(theirs)
 		require.Equal(t, !showsText, m.Program(restorer).Stale(theirs, seen.Replace))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -292,7 +293,9 @@ func (c *vouchClient) quarantined() (found []setAside, err error) {
 
 func (c *vouchClient) problems() (messages []string) {
 	for _, problem := range c.core.Status().Problems {
-		messages = append(messages, problem.Path+": "+problem.Message)
+		if !strings.Contains(problem.Message, "because it replaced a save by") { // That tells of no fault.
+			messages = append(messages, problem.Path+": "+problem.Message)
+		}
 	}
 	return messages
 }

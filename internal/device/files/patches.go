@@ -1,0 +1,71 @@
+package files
+
+import (
+	"context"
+	"time"
+
+	"vouch/internal/device/content"
+	"vouch/internal/device/entry"
+	"vouch/internal/device/seen"
+	"vouch/internal/wire"
+)
+
+// A patch means something only on the bytes that its program knows. So a stale program's draft begins as
+// a copy of those, from the servers. Failing that it begins as the colleague's, and its conflict copy is marked.
+
+// rebasePatience is how long a write waits for that copy.
+const rebasePatience = 10 * time.Second
+
+// beginStalePatch runs before an edit. It may unlock the core, and reports whether the edit will mix two revisions.
+func (c *Core) beginStalePatch(ctx context.Context, n *node, p Process, change edit) (mixes bool) {
+	e := c.entryOf(n)
+	if n.work != nil || e == nil || p == 0 || entry.VersionOf(e.Saved).Theirs == 0 {
+		return false
+	}
+	size := int64(e.Saved.Content.GetSize())
+	if new(seen.Overwriting).Add(change.asSeen(), size) != seen.Patch {
+		return false
+	}
+	program, t := c.seen.Program(p), c.targetOf(e)
+	known, name := program.Known(t), c.nameOf(e)
+	if !program.Stale(t, seen.Patch) {
+		return false
+	}
+	c.unlock()
+	draft := c.draftOf(ctx, name, known)
+	c.mu.Lock()
+	if draft == nil {
+		return true
+	} else if n.work != nil || c.entryOf(n) == nil {
+		draft.Discard()
+		return true
+	}
+	c.endCopy(c.entryOf(n))
+	c.beginWork(n, draft, c.attributesOf(n))
+	n.work.baseSize, n.work.Parent = size, noRevision
+	c.cfg.Kernel.InvalidateNode(n.id)
+	return false
+}
+
+// draftOf returns a copy of the revision that a program knows, or nil if that cannot be had.
+func (c *Core) draftOf(ctx context.Context, name content.Name, known seen.Record) *content.Draft {
+	ctx, cancel := context.WithTimeout(ctx, rebasePatience)
+	defer cancel()
+	reply, _ := c.cfg.Remote.History(ctx, &wire.HistoryRequest{Folder: name.Folder, Revision: known.Revision[:]})
+	if len(reply.GetRevisions()) != 1 || entry.SumOf(reply.Revisions[0].Content) != known.Content {
+		return nil
+	}
+	old := reply.Revisions[0].Content
+	draft, err := c.store.Create(name)
+	if err != nil {
+		return nil
+	}
+	for i := range wire.BlockCount(old.GetSize()) {
+		data, err := c.fetch(ctx, name, old.BlockHash(i), old.BlockLength(i))
+		if err != nil || wire.Sum(data) != old.BlockHash(i) || draft.WriteAt(ctx, data, int64(i)*wire.BlockSize) != nil {
+			draft.Discard()
+			return nil
+		}
+	}
+	return draft
+}

@@ -1,0 +1,104 @@
+package seen
+
+// Text passes between programs in ways that cannot be followed, such as the clipboard. So a program
+// that has not known a file works for the last one on its device that read it, which may have ended long ago.
+
+// maxReadPaths is how many paths have their readers remembered.
+const maxReadPaths = 16384
+
+// reading is the device's knowledge of a path. Its reader's record has the rest.
+type reading struct {
+	reader *Program
+	at     int64
+}
+
+// readings are a path's last, and the last that took its text somewhere. A mere look, as by a search, does not outdate a copy.
+type readings struct{ last, copied reading }
+
+// pathReadings allows for rsync, which reads a file alike to copy it and to replace it. Its own writes go by those before its reading.
+type pathReadings struct{ now, before readings }
+
+func (r readings) both() []reading { return []reading{r.copied, r.last} }
+
+// behind returns a reader who has missed the colleague's content in the target, or nil.
+func (r readings) behind(t Target) *Program {
+	for _, old := range r.both() {
+		if old.isBehind(t) {
+			return old.reader
+		}
+	}
+	return nil
+}
+
+// isBehind is false of content that was on the device already, and that a program there has only moved to the path.
+func (r reading) isBehind(t Target) bool {
+	known, knows := r.reader.own(t)
+	return knows && t.Theirs != 0 && t.Arrived > r.at && !known.covers(t.Version, Replace)
+}
+
+func (r reading) isCurrent(t Target) bool {
+	known, knows := r.reader.own(t)
+	return knows && known.covers(t.Version, Replace)
+}
+
+// readingsOf returns those by which p is judged.
+func (p *Program) readingsOf(t Target) readings {
+	all, _ := p.table.readings.Peek(t.Path)
+	if last := all.now.last.reader; p.info.Compares && last != nil && last.info.Compares && last.info.Image == p.info.Image {
+		return all.before
+	}
+	return all.now
+}
+
+// noteReading reports whether p itself counts as having read the target. A person who has
+// it shown on a terminal chooses what replaces it, so that ends the hold of an old copy.
+func (p *Program) noteReading(t Target) (counts bool) {
+	if p.refresh(); p.info.OnlyLooks {
+		return true
+	}
+	before := p.readingsOf(t)
+	all := pathReadings{now: readings{reading{p, p.table.now()}, before.copied}}
+	if p.isFilter() || p.info.Copies {
+		all.now.copied = all.now.last
+	} else if p.info.ShowsText && p.info.HasTerminal && before.copied.isBehind(t) && !p.isInJobOf(before.copied.reader) {
+		all.now.copied = reading{}
+	}
+	if p.info.Compares {
+		all.before = before
+	}
+	p.table.readings.Add(t.Path, all)
+	return !p.info.Compares || before.behind(t) == nil
+}
+
+// noteRelay has a filter's output hold what a child has read for it, as that of diff3 does.
+func (l listener) noteRelay(t Target) {
+	if r, _ := l.own(t); r.Source == ByChild && !l.isShell() && !l.info.IsWrapper && l.isFilter() {
+		l.noteReading(t)
+	}
+}
+
+// BeginOverwrite runs before p's write over the target is judged. Version control keeps what it replaces, so it works for nobody.
+func (p *Program) BeginOverwrite(t Target) {
+	if p.source = nil; t.Theirs == 0 {
+		return
+	} else if p.refresh(); p.IsVersionControl() || p.Knows(t) {
+		return
+	}
+	if r := p.readingsOf(t); p.chosen == t.File {
+		p.table.readings.Remove(t.Path)
+	} else if p.source = r.behind(t); p.info.Compares {
+		p.table.readings.Add(t.Path, pathReadings{now: r})
+	}
+}
+
+// BeginRemoval runs before p's deletion or move of the target is judged. That brings no old text
+// back, so it only counts on a copy that its own job has made, as in `tar cf /tmp/a.tar d && rm -r d`.
+func (p *Program) BeginRemoval(t Target) {
+	all, _ := p.table.readings.Peek(t.Path)
+	p.source = nil
+	for _, old := range all.now.both() {
+		if old.isBehind(t) && (old.reader.info.Copies || old.reader.outlet() != kept) && old.reader.batch() == p.batch() && !p.Knows(t) {
+			p.source = old.reader
+		}
+	}
+}
