@@ -25,6 +25,7 @@ var lateEndings = map[string]string{
 	"make into a filter":         `printf 'a:\n\t@echo half; sleep 0.2; kill -9 $$$$' >$OUTSIDE/rules; make -sf $OUTSIDE/rules | cat >$f`,
 	"a script's own pipeline":    `bash -c 'perl -e "print 1; die" | sort; echo end' >$f`,
 	"a script's own step":        `bash -c 'perl -e "print 1; die"; echo end' >$f`,
+	"a quick step in a loop":     `for i in 1; do sleep 0.2; sh -c 'echo half; kill -9 $$'; echo end; done | cat >$f`,
 	"a step inside its producer": `bash -c 'perl -e "print 1; sleep 1; die" | cat' | cat >$f`,
 }
 
@@ -55,6 +56,7 @@ func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 			if under != nil {
 				bed.Shutdown("dev1")
 				bed.RestartUnder("dev1", under...)
+				a.Wait()
 			}
 			names := slices.Sorted(maps.Keys(lateEndings))
 			for i := range names {
@@ -68,7 +70,6 @@ func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 			bed.Sync()
 			for i, name := range names {
 				file := fmt.Sprint("f", i)
-				t.Logf("%s: kept %v, mark %q", name, b.Read(file) == goodText, markOn(b, file))
 				assert.True(t, b.Read(file) == goodText || markOn(b, file) != "", name)
 			}
 		})

@@ -180,3 +180,24 @@ func TestAReleaseDoesNotWaitForAnArchiveToBeInflated(t *testing.T) {
 		require.Equal(t, 1, a.Status().Held)
 	})
 }
+
+func TestACutFileThatSpoilsNothingIsMarked(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("claimed", "")
+		a.write("cut", cutPicture+"p")
+		a.wait()
+		for _, name := range strings.Fields("new claimed cut .#download pic.001") {
+			a.write(name, cutPicture)
+		}
+		a.wait()
+		require.NotContains(t, a.problemPaths(), ".#download")
+		a.rename(".#download", "download")
+		a.wait()
+		for _, name := range strings.Fields("new claimed cut download") {
+			require.Contains(t, s.markOn(name), "lacks the end that every PNG", name)
+		}
+		require.Empty(t, s.markOn("pic.001"))
+		require.Zero(t, a.Status().Held)
+	})
+}

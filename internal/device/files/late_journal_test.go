@@ -1,24 +1,22 @@
 package files_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"vouch/internal/testbed/known"
+	"github.com/stretchr/testify/require"
 )
 
-func TestACopiedDatabaseLeavesIfItsJournalComesLate(t *testing.T) {
+func TestACopiedDatabaseIsMarkedIfItsJournalComesLate(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a := s.join("a")
 		a.write("db", databaseHeader+noise(1, 512-len(databaseHeader)))
 		time.Sleep(time.Minute) // Its source cannot be seen, as in an archive.
+		a.write("db-journal", "")
+		a.wait()
+		require.Empty(t, s.markOn("db"))
 		a.write("db-journal", journalHeader+"old")
 		a.wait()
-		var fault error
-		if len(s.story()) > 0 {
-			fault = errors.New("the database left without its journal")
-		}
-		known.Fails(t, "without its journal", fault)
+		require.Contains(t, s.markOn("db"), "before its SQLite journal came")
 	})
 }

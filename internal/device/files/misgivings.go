@@ -39,9 +39,12 @@ func (c *Core) followAftermath() {
 // markSave runs once a draft has become a save.
 func (c *Core) markSave(n *node, w *work) {
 	w.isSealed = true
-	c.held.Holds.NoteSave(n.inode)
 	shape, entries := w.survey.Found(), c.entriesOf(n)
-	if len(entries) == 0 || shape.ProvesWhole {
+	if len(entries) == 0 {
+		return
+	}
+	w.marks.Add(c.held.Holds.Misgiving(entries[0].id, &w.Record, int64(c.savedOf(n).GetContent().GetSize())))
+	if c.held.Holds.NoteSave(n.inode, entries[0].id); shape.ProvesWhole {
 		return
 	}
 	mark, name := c.doubter(n), string(entries[0].Place.Name)
@@ -63,8 +66,11 @@ func (c *Core) isScript(p Process) bool {
 // noteHold runs as a draft is held.
 func (c *Core) noteHold(n *node, writer *seen.Program) {
 	lasts := func() bool { return n.work != nil && n.work.Held != "" && c.sharedName(n) != nil }
-	if writer != nil && n.work.Held != held.ForJournal {
-		c.held.Holds.Note(held.Hold{Inode: n.inode, Name: string(c.entryOf(n).Place.Name), Writer: writer, Lasts: lasts})
+	if e := c.entryOf(n); writer != nil && n.work.Held != held.ForJournal {
+		c.held.Holds.Note(held.Hold{
+			Inode: n.inode, Name: string(e.Place.Name), Writer: writer, Lasts: lasts,
+			Record: &n.work.Record, File: e.id, SizeBefore: int64(e.Saved.GetContent().GetSize()),
+		})
 	}
 }
 

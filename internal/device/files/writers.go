@@ -116,16 +116,16 @@ func (c *Core) noteWrite(p Process, h *handle, data []byte) {
 }
 
 // judgeUse says how a released handle's programs left its node's draft.
-func (c *Core) judgeUse(h *handle, waited time.Duration) finished.Verdict {
-	u, w := h.use, h.node.work
-	if u != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < finished.Limit {
-		return finished.Verdict{Outcome: finished.Undecided}
-	} else if !h.isJudged() {
-		return finished.Verdict{}
+func (c *Core) judgeUse(h *handle, waited time.Duration) (verdict finished.Verdict) {
+	if h.isJudged() {
+		save := c.describeSave(h)
+		save.Waited = waited
+		verdict = h.use.Judge(save, c.cfg.Stopwatch())
 	}
-	save := c.describeSave(h)
-	save.Waited = waited
-	return u.Judge(save, c.cfg.Stopwatch())
+	if w := h.node.work; h.use != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < finished.Limit && verdict.Outcome == finished.Finished {
+		verdict.Outcome = finished.Undecided
+	}
+	return verdict
 }
 
 // isJudged reports a handle whose programs' ends bear on its node's draft.

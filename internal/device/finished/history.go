@@ -29,6 +29,7 @@ type history struct {
 	presumes bool
 	inScript bool // That writer did not open the file.
 	stumbled bool // A program that is now forgotten did.
+	missed   bool // A producer that is now forgotten was.
 
 	heldReaders  []ID
 	heldParents  []ID // Of those.
@@ -135,6 +136,7 @@ func (h *history) carriesOn(p, gone *program) bool {
 func (h *history) forget(needless func(*program) bool) {
 	if slices.ContainsFunc(h.programs[1:], needless) {
 		h.stumbled = h.stumbled || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return p.stumbled() && needless(p) })
+		h.missed = h.missed || slices.ContainsFunc(h.programs[1:], func(p *program) bool { return h.isMissedProducer(p) && needless(p) })
 		kept := slices.DeleteFunc(slices.Clone(h.programs[1:]), needless)
 		h.programs = append(h.programs[:1], kept...)
 	}

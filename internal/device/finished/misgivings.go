@@ -45,19 +45,23 @@ func (h *history) Misgiving(save Save) string {
 	switch {
 	case h.hasItsOwnEnd(save), !h.written && !save.shrank():
 	case some(func(p *program) bool {
-		return p.status.Missed && h.isResponsible(p) && p.mayHaveUnwound(save) && !p.carriedOn
+		return p.status.Missed && h.isResponsible(p) && p.mayHaveUnwound(save)
 	}):
 		return endMissed
 	case h.stopsReading:
 	case h.presumed.Stumbled() && (save.shrank() || h.presumed.Overlapped && !h.inScript):
 		return producerFailed
 	case !save.shrank():
-	case h.stumbled, some(func(p *program) bool { return h.wasExcused(p, save) }):
+	case h.stumbled, h.presumed.ExcusedStep, some(func(p *program) bool { return h.wasExcused(p, save) }):
 		return stepFailed
-	case h.presumed.Missed && !save.Synced, some(func(p *program) bool { return p.feeds && !p.directs && p.status.Missed && !h.presumes }):
+	case h.presumed.Missed && !save.Synced, h.missed, some(h.isMissedProducer):
 		return producerMissed
 	}
 	return ""
+}
+
+func (h *history) isMissedProducer(p *program) bool {
+	return p.feeds && !p.directs && !p.mergesErrors && p.status.State != Running && (p.status.Missed && !h.presumes || p.status.MissedSteps)
 }
 
 // mayHaveUnwound reports a program that gave no sign of having closed the file on purpose.

@@ -67,7 +67,8 @@ type Status struct {
 	ClosedOutput bool
 	FailedStep   bool // It runs commands, and the last that was seen of them IsFailure.
 	BrokenStep   bool // The last that was seen of them was a pipeline that wrote its output, and an earlier step of that WasStruck.
-	ExcusedStep  bool // Any of them that was seen Stumbled.
+	ExcusedStep  bool // Any of them Stumbled.
+	MissedSteps  bool // It runs commands, and the system does not tell how each ends.
 	Overlapped   bool // It is Presumed, and surely ran beside the writer.
 
 	LostProducer bool // A shell gave it a pipe whose producer had gone before that could be seen.

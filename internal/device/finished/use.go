@@ -323,13 +323,13 @@ func (u *Use) watchWriter(id ID) {
 	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
 		if feeder == Presumed {
-			u.stumbled = u.stumbled || u.presumed.Stumbled()
+			u.stumbled = u.stumbled || u.presumes && u.unseen.Status().Stumbled()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
 			continue
 		}
 		// A script's output has many pipelines, and one that ended as "ls absent | wc -l" does is no fault of the whole.
 		if id != u.opener().id && u.find(feeder) == nil && watch.Status().failed() {
-			u.stumbled = u.stumbled || watch.Status().Stumbled()
+			u.stumbled = u.stumbled || watch.Status().Stumbled() || watch.Status().Forked // It was last seen before it became its command.
 			watch.Close()
 			continue
 		}

@@ -104,7 +104,7 @@ const Small = 64 << 10
 // Telling is a length at which every format but tar can be told. A file that is cut any shorter has none.
 const Telling = 16
 
-var firstPiece = regexp.MustCompile(`([^a-z]a*|^xa*|part)aa$|([^0-9]0*00|\.001)$`)
+var firstPiece = regexp.MustCompile(`([^a-z]a*|^xa*|part)aa$|([^0-9]0*00|\.001)(\.tmp)?$`)
 
 // NamesPiece reports a name that split or an archiver gives to the first piece of a file, which is cut on purpose.
 func NamesPiece(name string) bool { return firstPiece.MatchString(name) }

@@ -127,7 +127,7 @@ func TestTextHasNoFormat(t *testing.T) {
 }
 
 func TestFirstPiecesAreToldByName(t *testing.T) {
-	for _, name := range strings.Fields("xaa x00 a.zip.001 a.tar.gz.aa a.tgz.partaa a.part-aaa a.part00") {
+	for _, name := range strings.Fields("xaa x00 a.zip.001 a.7z.001.tmp a.tar.gz.aa a.tgz.partaa a.part-aaa a.part00") {
 		require.True(t, NamesPiece(name), name)
 	}
 	for _, name := range strings.Fields("a.png frame.001.exr take100 sanaa") {

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -26,6 +27,10 @@ type Hold struct {
 	Name   string
 	Writer *seen.Program
 	Lasts  func() bool
+	Record *Record
+	// File is its name's history, and SizeBefore that of the last save there.
+	File       uint64
+	SizeBefore int64
 
 	markers []func(reason string, holds bool)
 }
@@ -35,7 +40,8 @@ func (h *Hold) reason() string { return "its job had saved " + h.Name + " before
 // Note runs as a file is held.
 func (s *Holds) Note(h Hold) {
 	if i := slices.IndexFunc(*s, func(old *Hold) bool { return old.Inode == h.Inode }); i >= 0 {
-		(*s)[i].Writer, (*s)[i].Lasts = h.Writer, h.Lasts
+		h.Name, h.markers = (*s)[i].Name, (*s)[i].markers
+		(*s)[i] = &h
 	} else {
 		*s = append((*s)[max(0, len(*s)+1-maxHolds):], &h)
 	}
@@ -57,9 +63,20 @@ func (s *Holds) NoteMarker(writer *seen.Program, isScript func(seen.Process) boo
 	}
 }
 
+// Misgiving is the reason to mark a save that may be a held file come back changed, if there is one. A second run of its program is not.
+func (s *Holds) Misgiving(file uint64, save *Record, size int64) string {
+	if slices.ContainsFunc(*s, func(h *Hold) bool {
+		isRerun := makesAfresh(string(save.Writer)) && bytes.Equal(h.Record.Writer, save.Writer)
+		return h.File == file && h.Record != save && h.Record.wasRead && size < h.SizeBefore && !isRerun
+	}) {
+		return "it is shorter than before, and may be made from the unfinished file that it replaced"
+	}
+	return ""
+}
+
 // NoteSave takes back the marks that a file has caused.
-func (s *Holds) NoteSave(inode uint64) {
-	if i := slices.IndexFunc(*s, func(h *Hold) bool { return h.Inode == inode }); i >= 0 {
+func (s *Holds) NoteSave(inode, file uint64) {
+	if i := slices.IndexFunc(*s, func(h *Hold) bool { return h.Inode == inode || h.File == file }); i >= 0 {
 		for _, mark := range (*s)[i].markers {
 			mark((*s)[i].reason(), false)
 		}

@@ -20,10 +20,13 @@ import (
 const (
 	procConnector = 1 // CN_IDX_PROC and CN_VAL_PROC.
 	listen        = 1
+	forkEvent     = 1
 	exitEvent     = 0x80000000
 	onlyFailures  = 0x20000000 // PROC_EVENT_NONZERO_EXIT.
 	// firstNamespace is the inode of the pid namespace whose ids the connector uses.
 	firstNamespace = 0xeffffffc
+	// gathering spares a busy machine's client a wake-up for each event. Whoever needs news reads it at once.
+	gathering = 10 * time.Millisecond
 	// announcing is how long after its parent's wait an exit may still be announced.
 	announcing = 50 * time.Millisecond
 )
@@ -34,13 +37,26 @@ type connectorHeader struct {
 	Length, Flags               uint16
 }
 
+type event struct {
+	Header           connectorHeader
+	Event, Processor uint32
+	Time             uint64
+}
+
+type forkMessage struct {
+	event
+	_, Parent, Thread, Process uint32
+}
+
 type exitMessage struct {
-	Header                  connectorHeader
-	Event, Processor        uint32
-	Time                    uint64
+	event
 	Thread, Process, Status uint32
 	_, _, Parent            uint32
 }
+
+type birth struct{ id, parent uint32 }
+
+const maxBirths = 1 << 14
 
 // exits is the connector's socket, if file is not nil.
 type exits struct {
@@ -48,8 +64,9 @@ type exits struct {
 	socket int
 	works  bool // Something has come. The kernel ignores some listeners without a word.
 
-	failures []failure // The latest, oldest first.
-	deafAt   uint64    // When one was last lost or forgotten, in ticks.
+	births   *[maxBirths]birth // An exit names no parent if that was quick to collect it.
+	failures []failure         // The latest, oldest first.
+	deafAt   uint64            // When one was last lost or forgotten, in ticks.
 }
 
 func (t *Table) listenForExits() {
@@ -66,10 +83,11 @@ func (t *Table) listenForExits() {
 		return
 	}
 	_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, 4<<20) // The kernel grants what it may.
-	t.exits = exits{file: os.NewFile(uintptr(socket), "process connector"), socket: socket}
+	t.exits = exits{file: os.NewFile(uintptr(socket), "process connector"), socket: socket, births: new([maxBirths]birth)}
 	connection, _ := t.exits.file.SyscallConn() // It only fails for nil.
 	go func() {
 		_ = connection.Read(func(uintptr) bool { // Until the file is closed.
+			time.Sleep(gathering)
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.hearExits()
@@ -82,7 +100,7 @@ func subscribe(socket int, events uint32) error {
 	request := struct {
 		Header            connectorHeader
 		Operation, Events uint32
-	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, events}
+	}{connectorHeader{Index: procConnector, Value: procConnector, Length: 8}, listen, events | forkEvent}
 	request.Header.Netlink = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.NLMSG_DONE}
 	message, _ := binary.Append(nil, binary.NativeEndian, request) // It only fails for a type of no fixed size.
 	return unix.Sendto(socket, message, 0, &unix.SockaddrNetlink{})
@@ -107,6 +125,13 @@ func (t *Table) hearExits() {
 			continue
 		} else if err != nil {
 			return
+		}
+		var fork forkMessage
+		if _, err := binary.Decode(buffer[:size], binary.NativeEndian, &fork); err == nil && fork.Event == forkEvent {
+			if fork.Thread == fork.Process {
+				t.exits.births[fork.Process%maxBirths] = birth{fork.Process, fork.Parent}
+			}
+			continue
 		}
 		var m exitMessage
 		if _, err := binary.Decode(buffer[:size], binary.NativeEndian, &m); err != nil || m.Event != exitEvent {

@@ -179,6 +179,7 @@ func (w *watch) addFeeder(feeder *watch, pipe string) *watch {
 	w.feeders, w.lostProducer = append(w.feeders, feeder), false
 	isNew := feeder.feeds == ""
 	if feeder.feeds = pipe; isNew {
+		feeder.feedsSince = StartedIn(-headStart)
 		feeder.identifySoon(firstLook)
 	}
 	return feeder

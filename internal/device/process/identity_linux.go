@@ -69,12 +69,17 @@ func (w *watch) named(status finished.Status) finished.Status {
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	status.BrokenStep = status.State != finished.Running && slices.ContainsFunc(w.stepFeeders, func(step *watch) bool { return step.status().WasStruck() })
 	status.ExcusedStep = status.State != finished.Running && w.hasStumbled()
+	status.MissedSteps = w.feeds != "" && w.command.RunsSteps() && !w.table.exits.works
 	return status
 }
 
-// hasStumbled reports a feeder of which any step that was seen has failed.
+// hasStumbled reports a feeder of which any step has failed.
 func (w *watch) hasStumbled() bool {
 	failed := func(step *watch) bool { return step != nil && step.status().Stumbled() }
+	if w.feeds != "" && w.command.RunsSteps() {
+		w.table.hearExits()
+		w.stumbled = w.stumbled || w.table.hasFailedSince(w.feedsSince, w.id)
+	}
 	return w.stumbled || failed(w.step) || slices.ContainsFunc(w.stepFeeders, failed)
 }
 

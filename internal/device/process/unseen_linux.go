@@ -20,8 +20,6 @@ const (
 	maxFailures = 4096
 	// headStart is how long before the writer's start its producer may have ended.
 	headStart = 100 * time.Millisecond
-	// nearIDs is how far apart the ids of a pipeline are taken to be, if a parent was too quick for the kernel to name it.
-	nearIDs = 64
 	// wrapped is a difference of ids which means that they have begun again. There are at least twice as many.
 	wrapped = 1 << 14
 )
@@ -30,20 +28,36 @@ type failure struct {
 	id, parent files.Process
 	at         uint64 // In ticks.
 	status     unix.WaitStatus
-	command    finished.Command // If it ever called.
 }
 
 func (t *Table) noteFailure(m exitMessage) {
+	if born := t.exits.births[m.Process%maxBirths]; m.Parent == 0 && born.id == m.Process {
+		m.Parent = born.parent
+	}
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Cannot fail.
 	f := failure{id: files.Process(m.Process), parent: files.Process(m.Parent), at: StartedIn(time.Duration(int64(m.Time) - now.Nano())), status: unix.WaitStatus(m.Status)}
+	status := ended(f.status)
 	if w := t.known[f.id]; w != nil && !w.forked {
-		f.command = w.command
+		status.Command = w.command
+	}
+	if !status.Stumbled() {
+		return
 	}
 	e := &t.exits
 	if e.failures = append(e.failures, f); len(e.failures) > maxFailures {
 		e.failures, e.deafAt = e.failures[1:], max(e.deafAt, e.failures[0].at)
 	}
+}
+
+// hasFailedSince reports a failure of any child of some programs.
+func (t *Table) hasFailedSince(since uint64, parents ...files.Process) bool {
+	for i := len(t.exits.failures) - 1; i >= 0 && t.exits.failures[i].at >= since; i-- {
+		if slices.Contains(parents, t.exits.failures[i].parent) {
+			return true
+		}
+	}
+	return false
 }
 
 // presumed is the watch of finished.Presumed.
@@ -53,17 +67,21 @@ type presumed struct {
 	writer, parent files.Process
 	started        uint64
 	seen           []files.Process // Feeders that are judged by themselves.
+	hidden         []files.Process // Earlier siblings whose steps cannot be followed.
 	isScripted     bool            // Its parent lays pipelines. Any other may only be the producer itself.
 }
 
 func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
-	_, err := os.Readlink(descriptorPath(w.id, 0))
+	_, err := os.Readlink(descriptorPath(w.id, 0)) // It may be hidden, or closed as sort's is.
 	isUnwatched := func(feeder *watch) bool { return feeder.pidfd < 0 }
-	if !w.lostProducer && !errors.Is(err, fs.ErrPermission) && !slices.ContainsFunc(w.feeders, isUnwatched) {
+	if !w.lostProducer && err == nil && !slices.ContainsFunc(w.feeders, isUnwatched) {
 		return
 	}
 	stat, _ := w.table.stat(uint32(w.id))
 	p := presumed{table: w.table, writer: w.id, parent: stat.parent, started: stat.started, isScripted: isShell(stat.parent) || isInterpreter(stat.parent)}
+	if errors.Is(err, fs.ErrPermission) {
+		p.hidden, _ = w.table.siblingsOf(w.id)
+	}
 	for _, feeder := range w.feeders {
 		if feeders[finished.ID(feeder.id)] != nil && !isUnwatched(feeder) {
 			p.seen = append(p.seen, feeder.id)
@@ -81,20 +99,17 @@ func (p presumed) Status() finished.Status {
 	for _, f := range slices.Backward(t.exits.failures) {
 		if f.at+uint64(headStart/tick) < p.started {
 			break
-		} else if !p.mayBe(f) {
-			continue
-		}
-		status := ended(f.status)
-		status.Command, status.Overlapped = f.command, f.at > p.started+uint64(announcing/tick)
-		if status.Stumbled() && !worst.WasStruck() && (status.WasStruck() || status.Code > worst.Code) {
-			worst = status
+		} else if p.mayBe(f) && !worst.WasStruck() && (ended(f.status).WasStruck() || ended(f.status).Code > worst.Code) {
+			worst = ended(f.status)
+			worst.Overlapped = f.at > p.started+uint64(announcing/tick)
 		}
 	}
+	worst.ExcusedStep = p.isScripted && t.hasFailedSince(p.started, p.hidden...)
 	return worst
 }
 
 func (p presumed) mayBe(f failure) bool {
 	before := int(p.writer) - int(f.id)
-	isSibling := f.parent == p.parent && (before > 0 || before < -wrapped) || f.parent == 0 && before > 0 && before <= nearIDs
+	isSibling := f.parent == p.parent && (before > 0 || before < -wrapped)
 	return !slices.Contains(p.seen, f.id) && (p.isScripted && isSibling || !p.isScripted && f.id == p.parent)
 }

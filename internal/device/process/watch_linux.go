@@ -34,6 +34,7 @@ type watch struct {
 	step         *watch   // Of a feeder: its child that was seen last.
 	stepFeeders  []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
 	stumbled     bool     // An earlier step failed.
+	feedsSince   uint64   // In ticks.
 	searches     int
 	starter      *watch // The one of its feeders that started it.
 	startersPipe string
