@@ -82,3 +82,16 @@ func (c *Core) noteLateJournal(journal *file) {
 		c.markDoubt(owner, held.LeftItsJournal)
 	}
 }
+
+// dropOwnStump runs before a program removes a name. What it has only just closed there was not meant to last.
+func (c *Core) dropOwnStump(p Process, directory Node, name string) {
+	c.locked(func() {
+		for _, h := range c.awaited {
+			if n := h.node; h.opener == p && n.work != nil && !n.work.synced && len(n.names) == 1 {
+				if e, _ := c.child(directory, name); e == c.entryOf(n) {
+					n.work.ended = n.work.ended.Worse(held.Deleted)
+				}
+			}
+		}
+	})
+}

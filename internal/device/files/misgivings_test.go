@@ -88,6 +88,21 @@ func TestProgramsThatADesktopStartedAreNoJob(t *testing.T) {
 	})
 }
 
+func TestAStumpThatItsWriterDeletesIsInNoRevision(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "good")
+		a.wait()
+		gunzip := a.program()
+		gunzip.open("doc", overwrite).write("half").close()
+		gunzip.remove("doc")
+		fates.Store(gunzip.process, finished.ExitedWith(1))
+		a.wait()
+		require.Equal(t, []string{"doc=good", "-doc"}, s.story())
+		require.Empty(t, a.problemPaths())
+	})
+}
+
 func TestAHeldFilesBytesAreHeldWheneverTheyComeBack(t *testing.T) {
 	for name, meanwhile := range map[string]func(a *member){
 		"still there": func(*member) {},

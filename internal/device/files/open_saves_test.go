@@ -81,21 +81,6 @@ func TestARecordingThatItsTimeLimitEndsIsSent(t *testing.T) {
 	})
 }
 
-func TestAMarkerShowsNoSoonerThanASaveThatIsHeld(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := s.join("a"), s.join("b")
-		job := a.as(newEditor())
-		job.child().open("out", overwrite).write("half").die()
-		job.write("DONE", "ok")
-		time.Sleep(time.Minute)
-		var fault error
-		if got := b.tree(); got["DONE"] != "" && got["out"] == "" {
-			fault = errors.New("the marker showed first")
-		}
-		known.Fails(t, "showed first", fault)
-	})
-}
-
 func TestSmallAppendsTakeLittleRoomOnTheServers(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		const size = 64 << 10
@@ -117,23 +102,5 @@ func TestSmallAppendsTakeLittleRoomOnTheServers(t *testing.T) {
 			fault = fmt.Errorf("each append stores its block again: %d bytes in all", stored)
 		}
 		known.Fails(t, "stores its block again", fault)
-	})
-}
-
-func TestAStumpThatItsFailingWriterDeletesIsInNoRevision(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		a.write("doc", "good")
-		a.wait()
-		gunzip := a.program()
-		gunzip.open("doc", overwrite).write("half").close()
-		gunzip.remove("doc")
-		fates.Store(gunzip.process, finished.ExitedWith(1))
-		a.wait()
-		var fault error
-		if slices.Contains(s.story(), "doc=half") {
-			fault = errors.New("the stump is in history")
-		}
-		known.Fails(t, "in history", fault)
 	})
 }

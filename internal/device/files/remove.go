@@ -17,6 +17,7 @@ func (c *Core) Rmdir(p Process, directory Node, name string) error {
 }
 
 func (c *Core) remove(p Process, directory Node, name string, isDir bool) error {
+	c.dropOwnStump(p, directory, name)
 	c.decideBeforeName(c.moverByDeletion(p), directory, name)
 	c.mu.Lock()
 	defer c.unlock()
