@@ -36,7 +36,6 @@ func (c *Core) Learn(update *wire.Update) error {
 			c.saveFolder(f)
 			return
 		}
-		c.historyConfirmed(f)
 		c.learning = arrived
 		for _, revision := range update.Revisions {
 			if revision.Seq <= f.Cursor.Seq {
@@ -51,6 +50,9 @@ func (c *Core) Learn(update *wire.Update) error {
 			c.cfg.Observer.Learned(f.Id, revision)
 			c.notePassed(f, revision.File)
 			c.takeRemote(f, revision)
+		}
+		if !f.isAtFork() {
+			c.historyConfirmed(f)
 		}
 		c.saveFolder(f)
 		c.finishAnswered(f)

@@ -188,20 +188,30 @@ func TestAnEditOfALostEditIsNoConflictCopyThoughItWaits(t *testing.T) {
 	})
 }
 
-func TestADeletionFollowsItsAuthorsOwnOpsThroughThreeRestores(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		var strikes []func()
-		for _, steps := range []string{"w doc", "w 1;w 2;w 3;s;rm 1;rm 2;rm 3;s;w doc", "rm doc"} {
-			a.play(steps + ";s")
-			strikes = append(strikes, s.disaster(a))
-		}
-		for _, backup := range []int{0, 2, 1} {
-			strikes[backup]()
-			connectInTurn(a)
-			require.Empty(t, a.tree(), backup)
-		}
-	})
+func TestAChangeFollowsItsAuthorsOwnOpsThroughThreeRestores(t *testing.T) {
+	const filler = "w 1;w 2;w 3;s;rm 1;rm 2;rm 3;s;" // So that what is sent again has earlier positions than it had.
+	for story, backups := range map[string][]int{
+		"w doc|" + filler + "w doc|rm doc":                 {0, 2, 1},
+		"w other|" + filler + "w other|w doc|mv doc filed": {0, 1, 2},
+	} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			a := s.join("a")
+			var strikes []func()
+			for steps := range strings.SplitSeq(story, "|") {
+				a.play(steps + ";s")
+				strikes = append(strikes, s.disaster(a))
+			}
+			want := a.tree()
+			for i, backup := range backups {
+				if strikes[backup](); i == 1 {
+					a.planOnly()
+				} else {
+					connectInTurn(a)
+				}
+				require.Equal(t, want, a.tree(), story)
+			}
+		})
+	}
 }
 
 func TestAFileIsNoRivalOfOneThatItsAuthorHadDeletedFromItsName(t *testing.T) {

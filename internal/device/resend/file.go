@@ -102,7 +102,8 @@ func (f *File) MovedThere() bool {
 func (f *File) DeletedThere() bool { return f.head.GetDeleted() && f.head.Device != f.Device }
 
 func (f *File) movedHere() bool {
-	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && (!f.isRegained(f.base) || f.Work.MovedSeq >= f.Parting)
+	_, lost := f.lostOps().Last(wire.Op_MOVE)
+	return f.Work.Took(f.Last.Place) && !f.Last.Place.EqualVT(f.base.Place) && (lost || !f.isRegained(f.base) || f.Work.MovedSeq >= f.Parting)
 }
 
 // doubt returns the part of Last's mark that a device gives, or nil.
