@@ -127,7 +127,7 @@ func TestADecisionIsOverdueUntilTheBackupsMachineHasCopiedIt(t *testing.T) {
 	t.Parallel()
 	bed := testbed.Start(t, 2)
 	archive := backUpElsewhere(t, bed)
-	isOverdue := func() bool { return strings.Contains(bed.RunAdmin("cluster", "status").Stdout, "decisions keep") }
+	isOverdue := func() bool { return strings.Contains(bed.RunAdmin("cluster", "status").Stderr, "decisions keep") }
 	require.False(t, isOverdue())
 	removal := bed.RunAdmin("member", "remove", "shared", "dev1")
 	removal.OK()

@@ -94,13 +94,13 @@ func TestServersWhoseDataGoesBackPastARecoveryRaiseTheAlarmThemselves(t *testing
 	rollBack := snapshotServers(t, bed, false)
 	bed.Shutdown("meta3")
 	recoverFromMeta3(t, bed)
-	require.NotContains(t, bed.RunAdmin("cluster", "status").Stdout, "rolled back")
+	require.NotContains(t, bed.RunAdmin("cluster", "status").Stderr, "rolled back")
 	rollBack()
 	awaitRollbackAlarm(t, bed, "meta")
-	finder := regexp.MustCompile(`device clear (meta\d)`).FindStringSubmatch(bed.RunAdmin("cluster", "status").Stdout)
+	finder := regexp.MustCompile(`device clear (meta\d)`).FindStringSubmatch(bed.RunAdmin("cluster", "status").Stderr)
 	require.NotNil(t, finder)
 	bed.RunAdmin("device", "clear", finder[1]).OK()
-	require.NotContains(t, bed.RunAdmin("cluster", "status").Stdout, "rolled back")
+	require.NotContains(t, bed.RunAdmin("cluster", "status").Stderr, "rolled back")
 }
 
 func TestOfflineWorkOutlastsTheRollbackOfEveryServer(t *testing.T) {
