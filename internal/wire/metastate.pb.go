@@ -394,7 +394,7 @@ type FolderState struct {
 	Locks         *FolderLocks           `protobuf:"bytes,60,opt,name=locks,proto3" json:"locks,omitempty"` // Unset until the first is taken.
 	Brakes        *FolderBrakes          `protobuf:"bytes,80,opt,name=brakes,proto3" json:"brakes,omitempty"`
 	Forks         []*Fork                `protobuf:"bytes,90,rep,name=forks,proto3" json:"forks,omitempty"`                              // Those that a revision has followed, oldest first.
-	PeakNs        int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`            // As in the head's LogEntry.
+	PeakNs        int64                  `protobuf:"varint,130,opt,name=peak_ns,json=peakNs,proto3" json:"peak_ns,omitempty"`            // The latest time from which the clock that dates its revisions has gone back.
 	HasTickets    bool                   `protobuf:"varint,81,opt,name=has_tickets,json=hasTickets,proto3" json:"has_tickets,omitempty"` // Until some device's has been voided, all are zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

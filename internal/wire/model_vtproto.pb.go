@@ -280,6 +280,7 @@ func (m *Op) CloneVT() *Op {
 	r.VersionControl = m.VersionControl
 	r.Surroundings = m.Surroundings
 	r.Crossed = m.Crossed
+	r.Job = m.Job
 	r.ShownAsCopy = m.ShownAsCopy
 	r.Remade = m.Remade
 	r.Moved = m.Moved
@@ -811,6 +812,9 @@ func (this *Op) EqualVT(that *Op) bool {
 		return false
 	}
 	if this.Moved != that.Moved {
+		return false
+	}
+	if this.Job != that.Job {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1633,6 +1637,14 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Job != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Job))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.Moved {
 		i--
@@ -2469,6 +2481,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Moved {
 		n += 3
+	}
+	if m.Job != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4654,6 +4669,16 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Moved = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
+			}
+			m.Job = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Job = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7479,6 +7504,16 @@ func (m *Op) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Moved = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
+			}
+			m.Job = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Job = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

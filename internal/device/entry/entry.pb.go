@@ -215,6 +215,7 @@ type Entry struct {
 	Sharing          Sharing                `protobuf:"varint,45,opt,name=sharing,proto3,enum=vouch.entry.Sharing" json:"sharing,omitempty"`
 	Turn             uint64                 `protobuf:"varint,70,opt,name=turn,proto3" json:"turn,omitempty"`                                                   // While a change waits to become an op: the position that it keeps in the queue.
 	OpenedNs         int64                  `protobuf:"fixed64,71,opt,name=opened_ns,json=openedNs,proto3" json:"opened_ns,omitempty"`                          // While saved is coming: arrived_ns of the newest revision opened here, if that is newer than the last whole one.
+	RemovedBy        uint64                 `protobuf:"fixed64,130,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`                      // The job of the deletion that no op carries yet.
 	ByVersionControl bool                   `protobuf:"varint,80,opt,name=by_version_control,json=byVersionControl,proto3" json:"by_version_control,omitempty"` // Such a program made the change that no op carries yet.
 	SettledDoubt     *wire.Doubt            `protobuf:"bytes,51,opt,name=settled_doubt,json=settledDoubt,proto3" json:"settled_doubt,omitempty"`                // On disk only, with settled: that of remote.
 	unknownFields    protoimpl.UnknownFields
@@ -443,6 +444,13 @@ func (x *Entry) GetTurn() uint64 {
 func (x *Entry) GetOpenedNs() int64 {
 	if x != nil {
 		return x.OpenedNs
+	}
+	return 0
+}
+
+func (x *Entry) GetRemovedBy() uint64 {
+	if x != nil {
+		return x.RemovedBy
 	}
 	return 0
 }
@@ -1241,7 +1249,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\x97\b\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xb7\b\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -1276,7 +1284,9 @@ const file_entry_proto_rawDesc = "" +
 	"\x06height\x18) \x01(\rR\x06height\x12.\n" +
 	"\asharing\x18- \x01(\x0e2\x14.vouch.entry.SharingR\asharing\x12\x12\n" +
 	"\x04turn\x18F \x01(\x04R\x04turn\x12\x1b\n" +
-	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12,\n" +
+	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12\x1e\n" +
+	"\n" +
+	"removed_by\x18\x82\x01 \x01(\x06R\tremovedBy\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
 	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtJ\x04\b\x14\x10\x15\"\xc0\x04\n" +
 	"\x06Stored\x121\n" +

@@ -49,6 +49,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Sharing = m.Sharing
 	r.Turn = m.Turn
 	r.OpenedNs = m.OpenedNs
+	r.RemovedBy = m.RemovedBy
 	r.ByVersionControl = m.ByVersionControl
 	if rhs := m.Place; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Place }); ok {
@@ -529,6 +530,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.ByVersionControl != that.ByVersionControl {
 		return false
 	}
+	if this.RemovedBy != that.RemovedBy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -946,6 +950,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovedBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RemovedBy))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.ByVersionControl {
 		i--
@@ -2370,6 +2382,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ByVersionControl {
 		n += 3
 	}
+	if m.RemovedBy != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3470,6 +3485,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByVersionControl = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedBy", wireType)
+			}
+			m.RemovedBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -268,10 +268,13 @@ func (c *Core) takeBack(f *folder, ops []*op) int {
 	return len(files)
 }
 
-// takeVersionControl passes to an op whether such a program made the change.
-func (c *Core) takeVersionControl(k key) (is bool) {
-	if e := c.get(k); e != nil {
-		is, e.ByVersionControl = e.ByVersionControl, false
+// takeMaker passes to an op what is known of the program that made the change.
+func (c *Core) takeMaker(k key, op *wire.Op) {
+	e := c.get(k)
+	if op.VersionControl = e != nil && e.ByVersionControl; e == nil {
+		return
+	} else if op.Verb == wire.Op_DELETE && op.Job == 0 {
+		op.Job = e.RemovedBy
 	}
-	return is
+	e.ByVersionControl, e.RemovedBy = false, 0
 }

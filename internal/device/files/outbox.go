@@ -66,7 +66,7 @@ func (c *Core) push(f *folder, queued *entry.Queued, turn uint64) {
 			position = kept
 		}
 	}
-	queued.Op.VersionControl = c.takeVersionControl(key{f, queued.Entry})
+	c.takeMaker(key{f, queued.Entry}, queued.Op)
 	o := &op{Pending: outbox.Pending{Queued: queued, Position: position}, folder: f, pushed: c.lastPosition, saved: time.Now()}
 	c.stampOp(o)
 	if e := c.get(o.key()); o.leavesName() && (e == nil || !e.Alive()) {

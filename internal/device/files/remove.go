@@ -45,6 +45,9 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	c.noteUnlink(p, e)
 	c.noteArchived(p, e)
 	e.ByVersionControl = e.Agreed != nil && !isDir && c.seen.Program(p).IsVersionControl()
+	if e.Agreed != nil {
+		e.RemovedBy = c.seen.Program(p).Run()
+	}
 	c.lingerIfLastChance(e)
 	c.unlink(e)
 	if e.Agreed != nil {

@@ -194,10 +194,14 @@ func (w *writer) add(previous, next *wire.Revision) *wire.Memo {
 	if saved := max(w.savedNs, previous.SaveTimeNs()); saved < w.timeNs {
 		next.SavedNs = saved
 	}
+	entry := &wire.LogEntry{Revision: next, Replaces: previous.GetSeq(), Period: w.period, PeakNs: w.peak()}
+	if w.format >= formats.Jobs && next.Deleted {
+		entry.Job = w.op.GetJob()
+	}
 	if w.folder.Head = next.Cursor(); w.format < formats.TimedCursors {
 		w.folder.Head.TimeNs = 0
 	}
-	w.log(w.describe(&wire.LogEntry{Revision: next, Replaces: previous.GetSeq(), Period: w.period}, previous))
+	w.log(w.describe(entry, previous))
 
 	node := &wire.TreeNode{Seq: next.Seq, Directory: next.Place.Directory, IsDirectory: isDirectory(next), Deleted: next.Deleted}
 	if previous != nil {

@@ -3,6 +3,7 @@ package folder
 import (
 	"sort"
 
+	"vouch/internal/meta/formats"
 	"vouch/internal/wire"
 )
 
@@ -16,4 +17,13 @@ func (v view) lastBy(timeNs int64) uint64 {
 	state := v.state()
 	first := state.Expired.Seq
 	return first + uint64(sort.Search(int(state.Head.Seq-first), func(i int) bool { return peakOf(v.entry(first+uint64(i)+1)) > timeNs }))
+}
+
+// peak notes a clock that has gone back since the folder's last revision, and returns the PeakNs of its next.
+func (w *writer) peak() int64 {
+	if w.format < formats.Peaks || max(w.folder.PeakNs, w.folder.Head.TimeNs) <= w.timeNs {
+		return 0
+	}
+	w.folder.PeakNs = max(w.folder.PeakNs, w.folder.Head.TimeNs)
+	return w.folder.PeakNs
 }

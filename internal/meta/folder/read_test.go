@@ -157,7 +157,9 @@ func TestRestoringADeletedTreeLeavesOlderDeletionsAlone(t *testing.T) {
 	w.remove("d/long gone")
 	w.now = w.now.Add(time.Hour)
 	w.remove("d/sub/a", "other", "d/sub", "d")
-	require.Len(t, w.rewind(&wire.RewindRequest{Path: []byte("d")}), 3)
+	steps := w.rewind(&wire.RewindRequest{Path: []byte("d")})
+	require.Len(t, steps, 4)
+	require.Contains(t, reasons(steps)["d/long gone"], "deleted earlier")
 	require.Equal(t, map[string]string{"d": "/", "d/sub": "/", "d/sub/a": "a"}, w.tree())
 }
 

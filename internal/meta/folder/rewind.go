@@ -2,8 +2,8 @@ package folder
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"vouch/internal/meta/folder/undo"
@@ -13,7 +13,7 @@ import (
 )
 
 // sweepGap is the longest pause within what counts as one act of deleting a
-// tree. A device removes the children first, over many commits.
+// tree, unless one job made it. A device removes the children first, over many commits.
 const sweepGap = 2 * time.Minute
 
 // change is what a rewind wants of one file.
@@ -42,19 +42,30 @@ func Rewind(r kv.Reader, request *wire.RewindRequest, seed wire.ID) (_ *wire.Rew
 	return &wire.RewindReply{Steps: t.plan(seed), DeviceSeen: seen}, nil
 }
 
-// changesIn searches by the time of commit, which grows along the log and is never before the save.
+// changesIn searches by the time of commit, which is never before the save.
 func (v view) changesIn(scope undo.Scope) (map[uint64]*change, error) {
 	state := v.state()
 	if scope.AfterNs != 0 && scope.AfterNs < state.ExpiredTimeNs {
 		oldest := time.Unix(0, state.ExpiredTimeNs).UTC().Format(time.RFC3339)
 		return nil, rpc.Errorf(rpc.NotFound, "the folder's history before %s has expired", oldest)
 	}
-	first := state.Expired.Seq
-	kept := sort.Search(int(state.Head.Seq-first), func(i int) bool {
-		return v.entry(first+uint64(i)+1).Revision.TimeNs > scope.AfterNs
-	})
+	first, floorNs := v.lastBy(scope.AfterNs), int64(0)
+	if first > state.Expired.Seq {
+		floorNs = v.entry(first).Revision.TimeNs
+	}
 	chains := map[uint64][]*wire.Revision{} // Each starts with the file's earlier revision, or nil.
-	v.scanLog(first+uint64(kept), func(entry *wire.LogEntry) bool {
+	misdated := map[uint64]bool{}
+	v.scanLog(first, func(entry *wire.LogEntry) bool {
+		// One that is dated by then is believed if it agrees with what went before the time, and otherwise those between are.
+		if r := entry.Revision; r.TimeNs < floorNs && scope.Concerns(r) {
+			misdated[r.File] = true
+		} else if r.TimeNs >= floorNs && r.TimeNs <= scope.AfterNs {
+			for file := range chains {
+				misdated[file] = true
+			}
+			clear(chains)
+			return true
+		}
 		switch r := entry.Revision; {
 		case chains[r.File] != nil:
 			chains[r.File] = append(chains[r.File], outline(r))
@@ -71,7 +82,21 @@ func (v view) changesIn(scope undo.Scope) (map[uint64]*change, error) {
 		changes[file] = &change{now, result}
 		delete(chains, file)
 	}
+	for file := range misdated {
+		v.leave(changes, file, "the servers' clocks have gone back, so it may have been changed before that time or after")
+	}
 	return changes, nil
+}
+
+// leave has a plan name a file, whether or not it changes that.
+func (v view) leave(changes map[uint64]*change, file uint64, why string) {
+	if changes[file] == nil {
+		changes[file] = &change{now: v.head(file)}
+		if c := changes[file]; !c.now.Deleted {
+			c.Want = asItIs(c.now)
+		}
+	}
+	changes[file].Left = cmp.Or(changes[file].Left, why)
 }
 
 // outline puts a hash in place of a revision's extended attributes, since a rewind holds whole chains and only compares those.
@@ -114,16 +139,28 @@ func (v view) lastSweep(top []byte) (map[uint64]*change, error) {
 	changes, taken := map[uint64]*change{}, map[string]bool{}
 	expired := v.state().Expired.Seq
 	var later *wire.Revision
+	var newest uint64 // The position of the last save of any file that is taken.
 	for _, r := range graves {
 		if r.Seq <= expired {
 			break
 		}
-		before := v.replacedBy(v.entry(r.Seq))
+		entry := v.entry(r.Seq)
+		before := v.replacedBy(entry)
 		if r.SavedNs != before.SaveTimeNs() { // One that was held to its parent's time says nothing of a pause.
 			if later != nil && time.Duration(later.SaveTimeNs()-r.SaveTimeNs()).Abs() > sweepGap {
-				break
+				// A deletion that pauses goes on to the file's directory, and nothing is saved in the tree meanwhile.
+				above := changes[r.Place.Directory]
+				if above == nil || above.now.Device != r.Device || newest > r.Seq {
+					break
+				} else if entry.Job == 0 || entry.Job != v.entry(above.now.Seq).Job {
+					v.leave(changes, r.File, fmt.Sprintf("it was deleted earlier, at %s. For it and any before it, rewind to a time", time.Unix(0, r.SaveTimeNs()).UTC().Format(time.RFC3339)))
+					break
+				}
 			}
 			later = r
+		}
+		if !isDirectory(r) {
+			newest = max(newest, before.Seq)
 		}
 		if path := string(names.of(r)); !taken[path] {
 			taken[path] = true
