@@ -41,12 +41,16 @@ func OnSave(said *wire.Doubt, device string, previous *wire.Revision, latest ite
 	return mark
 }
 
-// Later returns the mark on a file's newest revision once a device has spoken of it. latest begins with head.
+// Later returns the mark on a file's newest revision once a device has given its reasons anew. latest begins with head.
 func Later(said *wire.Doubt, device string, head *wire.Revision, latest iter.Seq[*wire.Revision]) *wire.Doubt {
-	if Settles(said) {
+	switch {
+	case Settles(said):
 		return nil
-	} else if said.Reason == "" {
+	case said.Reason != "":
+	case head.Doubt.GetAuthor() != device:
 		return head.Doubt
+	case !head.Doubt.Unread:
+		return nil
 	}
 	mark := With(nil, said.Reason)
 	if had := head.Doubt; had != nil {

@@ -36,7 +36,7 @@ func (c *Core) doubter(n *node) func(reason string, holds bool) {
 				if holds {
 					c.markDoubt(e, reason)
 				} else if rest := doubt.Without(e.Doubt(), reason); rest.Reason != e.Doubt().GetReason() {
-					c.sendDoubt(e, rest)
+					c.sendDoubt(e, doubt.IfUnread(rest, e.Remote.GetDoubt().GetUnread() && e.Remote.Doubt.Author == c.cfg.Device))
 				}
 			}
 		}

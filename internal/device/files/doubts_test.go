@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/report"
+	"vouch/internal/device/watch"
 )
 
 // overwritten has a replace b's save of d/doc unread, with c looking on.
@@ -150,4 +151,26 @@ func (m *member) rewrite(name, text string) {
 	program := m.as(newEditor())
 	program.read(name)
 	program.write(name, text)
+}
+
+func TestWatchTellsOfEachChangeOfAMark(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := overwritten(s, func(*member) {})
+		here, there := watch.NewQueue("shared"), watch.NewQueue("shared")
+		defer a.Watch(here)()
+		defer b.Watch(there)()
+		a.write("d/doc", "mine")
+		settle(a, b)
+		require.NoError(t, b.Accept("shared/d/doc"))
+		settle(b, a)
+		for queue, want := range map[*watch.Queue]string{here: "write false, attributes true, attributes false, ", there: "write true, attributes false, "} {
+			changes, err := queue.Next(t.Context())
+			require.NoError(t, err)
+			got := ""
+			for _, change := range changes {
+				got += fmt.Sprint(change.Verb, " ", change.Doubt != "", ", ")
+			}
+			require.Equal(t, want, got)
+		}
+	})
 }

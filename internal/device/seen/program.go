@@ -123,7 +123,9 @@ func (p *Program) Read(t Target) {
 		case l.substitutes && (knows || len(l.byPath) < MaxRecords/2): // It may hand that to its next command.
 			l.put(t, recordOf(t, ByReading))
 		case !knows && len(l.byPath) < MaxRecords/2:
-			l.put(t, recordOf(t, ByChild))
+			if l.put(t, recordOf(t, ByChild)); l.isGuess {
+				l.Glance(t)
+			}
 		case knows && old.Source == ByChild && !l.isGuess:
 			l.put(t, recordOf(t, old.Source))
 		}

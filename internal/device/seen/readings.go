@@ -81,7 +81,7 @@ func (l listener) noteRelay(t Target) {
 func (p *Program) BeginOverwrite(t Target) {
 	if p.source = nil; t.Theirs == 0 {
 		return
-	} else if p.refresh(); p.IsVersionControl() || p.Knows(t) {
+	} else if p.refresh(); p.IsVersionControl() || p.Knows(t) || p.hasFreshInput(t) {
 		return
 	}
 	if r := p.readingsOf(t); p.chosen == t.File {

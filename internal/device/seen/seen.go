@@ -80,7 +80,7 @@ type Record struct {
 	// Revision is what its next save there follows if it is stale. If that became a conflict copy, the save continues it.
 	Revision   ID
 	RevisionOf uint64 // Its file, which is another if the path has changed hands.
-	Glanced    Sum    // The colleague's content of which it has read only the start, or perhaps only for a backup.
+	Glanced    Sum    // The colleague's content of which it has read only the start, or which it only may have taken in.
 	Deleted    Sum    // The colleague's content whose deletion by it has been undone.
 	Source     Source
 }

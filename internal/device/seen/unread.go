@@ -25,8 +25,11 @@ func (p *Program) HasRead(t Target) bool {
 	if t.Theirs == 0 || p == nil {
 		return t.Theirs == 0
 	}
-	return p.IsVersionControl() || p.chosen == t.File || p.hasText(t) ||
-		p.input.program != nil && p.input.at > t.Arrived && !p.info.Compares && p.input.program.hasText(t)
+	return p.IsVersionControl() || p.chosen == t.File || p.hasText(t) || p.hasFreshInput(t)
+}
+
+func (p *Program) hasFreshInput(t Target) bool {
+	return p.input.program != nil && p.input.at > t.Arrived && !p.info.Compares && p.input.program.hasText(t)
 }
 
 // hasText reports whether p or a program that it works for has read the target, or its job has piped that to it.

@@ -13,13 +13,13 @@ import (
 
 // playDoubts has devices take steps on a file that dev1 made, and describes its last mark. Revisions are numbered by step.
 func playDoubts(w *world, steps string) string {
-	said := map[string]*wire.Doubt{"blind": {Unread: true}, "cut": {Reason: "cut"}, "late": {Reason: "late"}, "accept": {}, "restore": {}}
+	said := map[string]*wire.Doubt{"blind": {Unread: true}, "cut": {Reason: "cut"}, "late": {Reason: "late"}, "accept": {}, "recant": {Unread: true}, "restore": {}}
 	numbers := map[string]int{"": -1, string(w.put("f", "first").Id): 0}
 	for i, step := range strings.Split(steps, ", ") {
 		device, deed, _ := strings.Cut(step, " ")
 		op := w.write(w.at("f"), fmt.Sprint(i))
 		switch deed {
-		case "late", "accept", "touch":
+		case "late", "recant", "accept", "touch":
 			op = w.on(w.at("f"), wire.Op_SET_ATTRIBUTES)
 		case "same":
 			op.Content = w.at("f").Content
@@ -39,6 +39,7 @@ func TestAMarkSaysWhomItConcernsAndWhatUndoesIt(t *testing.T) {
 		"dev2 blind":                          `"" unread=true by dev2 over dev1, back to 0`,
 		"dev2 blind, dev2 save, dev2 blind":   `"" unread=true by dev2 over dev1, back to 0`,
 		"dev2 blind, dev3 touch, dev3 same":   `"" unread=true by dev2 over dev1, back to 0`,
+		"dev2 blind, dev2 late, dev2 recant":  `"" unread=true by dev2 over dev1, back to 0`,
 		"dev2 save, dev2 blind":               `"" unread=true by dev2 over dev1, back to 1`,
 		"dev2 blind, dev2 late":               `"late" unread=true by dev2 over dev1, back to 0`,
 		"dev1 cut, dev1 cut":                  `"cut" unread=false by dev1 over , back to 0`,
