@@ -26,6 +26,7 @@ import (
 	"vouch/internal/device/content"
 	"vouch/internal/device/database"
 	"vouch/internal/device/index"
+	"vouch/internal/device/locks"
 	"vouch/internal/device/mirror"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/search"
@@ -44,6 +45,7 @@ type Core struct {
 
 	mirror *mirror.Mirror
 	space  *space.Keeper
+	locks  *locks.Guard
 
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelFunc
@@ -109,7 +111,7 @@ func Open(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the stored files: %w", err)
 	}
-	c.mirror, c.space = c.newMirror(), c.newSpace()
+	c.mirror, c.space, c.locks = c.newMirror(), c.newSpace(), c.newLocks()
 	if err := c.recover(condition, recovered); err != nil {
 		return nil, errors.Join(fmt.Errorf("recover unsent saves: %w", err), c.store.Close())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/mirror"
+	"vouch/internal/device/locks"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/tree"
@@ -24,7 +25,7 @@ type folder struct {
 	vacated map[uint64]map[string]uint64
 
 	ruleFiles
-	folderLocks
+	locks *locks.Table // To read. The core's locks.Guard changes it.
 
 	queue         *outbox.Queue[*op]
 	savedDeferral *wire.Deferral // As in deferralTable.
@@ -53,6 +54,7 @@ func newFolders() folders { return folders{gate: new(sync.Map), undecided: map[k
 func (c *Core) newFolder(stored *entry.Folder, slot uint64) *folder {
 	f := &folder{Folder: stored, vacated: map[uint64]map[string]uint64{}}
 	f.view = tree.Folder{Folder: stored, Slot: slot, Owner: f}
+	f.locks = c.locks.Table(f.shared())
 	c.all, c.views = append(c.all, f), append(c.views, f.shared())
 	return f
 }
@@ -120,7 +122,6 @@ func (c *Core) loadFolders() {
 		f := c.newFolder(new(entry.Folder), slot)
 		_ = f.UnmarshalVT(value) // It passed the index's checksum.
 		c.recallRules(f)
-		c.recallLocks(f)
 		f.names = decodeCount(c.index.Get(countTable.in(f)))
 		f.queue = c.outbox.AddFolder(f.Folder)
 		c.recallDeferral(f)

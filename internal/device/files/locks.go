@@ -2,82 +2,52 @@ package files
 
 import (
 	"cmp"
-	"fmt"
 	"os"
-	"slices"
 	"strings"
-	"syscall"
 
 	"vouch/internal/device/locks"
+	"vouch/internal/device/report"
+	"vouch/internal/device/tree"
 	"vouch/internal/wire"
 )
 
-// folderLocks is what a device knows of the locks that hold across devices.
-type folderLocks struct {
-	locks   locks.Table
-	refused map[uint64]bool // The locks, by id, that have kept a program out.
+// forLocks is the core as a locks.Core.
+type forLocks struct{ view }
 
-	unlisted        bool // It is known to have no file of patterns.
-	patterns        *locks.Patterns
-	patternsRead    *wire.Content
-	patternsProblem error
+func (c *Core) newLocks() *locks.Guard {
+	return locks.NewGuard(forLocks{view{c}}, c.index, locks.Tables{Locks: tree.Table(lockTable), Patterns: tree.Table(patternsTable)}, c.cfg.Device)
 }
 
-func lockKey(f *folder, place *wire.Place) []byte {
-	return append(lockTable.in(f, place.Directory), place.Name...)
-}
-
-func (c *Core) recallLocks(f *folder) {
-	for _, value := range c.index.From(lockTable.in(f), lockTable.in(f)) {
-		lock := new(wire.Lock)
-		_ = lock.UnmarshalVT(value) // It passed the index's checksum.
-		f.locks.Recall(lock)
+func (v forLocks) ShowLock(k tree.Key) {
+	if n := v.c.byEntry[ownKey(k)]; n != nil {
+		v.c.cfg.Kernel.InvalidateAttributes(n.id)
 	}
+}
+
+func (v forLocks) Standing(subject locks.File) locks.Standing { return v.c.standing(subject) }
+
+func (v forLocks) ReadSettings(f *tree.Folder, place *wire.Place) ([]byte, *wire.Content, error) {
+	return v.c.readSettings(ownFolder(f), place)
 }
 
 // ReviseLocks implements locks.Files. A folder that this device has left has none.
 func (c *Core) ReviseLocks(folder uint64, revise func(*locks.Table) []locks.Change) {
+	c.locked(func() {
+		if f := c.folderWithID(folder); f != nil && f.Member {
+			c.locks.Revise(f.shared(), revise)
+		}
+	})
+}
+
+// LockSubject finds what a path names, which may be a name without a file.
+func (c *Core) LockSubject(path string) (locks.File, error) {
 	c.mu.Lock()
 	defer c.unlock()
-	f := c.folderWithID(folder)
-	if f == nil || !f.Member {
-		return
-	}
-	for _, change := range revise(&f.locks) {
-		if change.After == nil {
-			c.index.Delete(lockKey(f, change.Before.Place))
-		} else {
-			value, _ := change.After.MarshalVT()
-			c.index.Put(lockKey(f, change.After.Place), value)
-		}
-		delete(f.refused, change.Before.GetId())
-		for _, lock := range []*wire.Lock{change.Before, change.After} {
-			for _, e := range c.filesOf(f, lock.GetFile(), lock.GetPlace()) {
-				if n := c.byEntry[e.key]; n != nil && c.foreign(lock) != nil {
-					c.cfg.Kernel.InvalidateAttributes(n.id)
-				}
-			}
-		}
-	}
+	return c.locks.Subject(path)
 }
 
-// filesOf returns the entry with an id, and those that have a name or have just left it.
-func (c *Core) filesOf(f *folder, id uint64, place *wire.Place) (files []*file) {
-	if id != 0 {
-		files = append(files, c.get(key{f, id}))
-	}
-	if place != nil {
-		files = append(files, c.at(f, place), c.leaver(f, place))
-	}
-	return slices.DeleteFunc(files, func(e *file) bool { return e == nil })
-}
-
-func (c *Core) foreign(lock *wire.Lock) *wire.Lock {
-	if lock.GetDevice() == c.cfg.Device {
-		return nil
-	}
-	return lock
-}
+// Locks lists every folder's locks as this device last heard of them, and what a person should know about those.
+func (c *Core) Locks() ([]report.Lock, []report.Problem) { return c.locks.List() }
 
 // lockAgainst returns another device's lock on a file, under any of its names, or nil.
 func (c *Core) lockAgainst(n *node) *wire.Lock {
@@ -85,34 +55,8 @@ func (c *Core) lockAgainst(n *node) *wire.Lock {
 		return nil
 	}
 	for _, e := range c.entriesOf(n) {
-		if lock := c.foreign(e.folder.locks.Of(e.id, e.Place)); lock != nil {
+		if lock := c.locks.Against(e.view()); lock != nil {
 			return lock
-		}
-	}
-	return nil
-}
-
-// refuse returns the error for a change that another device's lock forbids, or nil if lock is not one.
-func (c *Core) refuse(f *folder, lock *wire.Lock) error {
-	if c.foreign(lock) == nil {
-		return nil
-	}
-	if f.refused == nil {
-		f.refused = map[uint64]bool{}
-	}
-	f.refused[lock.Id] = true
-	return fmt.Errorf("%w: %w", &locks.TakenError{Lock: lock}, syscall.EACCES)
-}
-
-// checkUnlocked runs before an entry loses its name.
-func (c *Core) checkUnlocked(e *file) error {
-	f := e.folder
-	if !e.isDir() {
-		return c.refuse(f, f.locks.Of(e.id, e.Place))
-	}
-	for lock := range f.locks.In(func(directory uint64) bool { return c.within(c.get(key{f, directory}), e) }) {
-		if err := c.refuse(f, lock); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -126,3 +70,6 @@ func (c *Core) noteLockedOut(o *op) {
 }
 
 func opensForWriting(flags int) bool { return flags&(os.O_WRONLY|os.O_RDWR|os.O_TRUNC) != 0 }
+
+func (c *Core) refuse(f *folder, lock *wire.Lock) error { return c.locks.Refuse(f.shared(), lock) }
+func (c *Core) checkUnlocked(e *file) error             { return c.locks.CheckDeparture(e.view()) }

@@ -1,14 +1,11 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"syscall"
 
-	"vouch/internal/device/entry"
-	"vouch/internal/device/ignore"
 	"vouch/internal/device/locks"
 	"vouch/internal/wire"
 )
@@ -21,15 +18,13 @@ type Locker interface {
 	Opened(locks.File)
 }
 
-var patternsPlace = placeIn(wire.RootDirectory, ignore.LocksFileName)
-
 // lockToOpen takes the lock of a listed file that is about to be opened, and opened must follow the open. The core is not locked.
 func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {
 	var f *folder
 	var n *node
 	if opensForWriting(flags) && c.cfg.Locker != nil {
 		c.mu.Lock()
-		if n = c.byNumber[number]; n != nil && n.kind == wire.Kind_FILE && !n.folder.unlisted {
+		if n = c.byNumber[number]; n != nil && n.kind == wire.Kind_FILE && c.locks.MayList(n.folder.shared()) {
 			f = n.folder
 		}
 		c.mu.Unlock()
@@ -37,12 +32,12 @@ func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {
 	if f == nil {
 		return func() {}, nil
 	}
-	c.readPatterns(f)
+	c.locks.ReadPatterns(f.shared())
 	var listed *locks.File
 	c.locked(func() {
 		entries := c.entriesOf(n)
 		if n.orphan.where() != nil { // The open will be repeated on the new revision, and the kernel does that only once.
-			entries = c.filesOf(f, n.orphan.entry, nil)
+			entries = []*file{c.get(key{f, n.orphan.entry})}
 		}
 		if i := slices.IndexFunc(entries, c.isListed); i >= 0 && c.lockAgainst(n) == nil {
 			listed = &locks.File{Folder: f.Id, ID: entries[i].id}
@@ -72,14 +67,14 @@ func (c *Core) lockToOpen(number Node, flags int) (opened func(), _ error) {
 func (c *Core) lockCreated(number Node) {
 	var f *folder
 	c.mu.Lock()
-	if n := c.byNumber[number]; n != nil && c.cfg.Locker != nil && !n.folder.unlisted {
+	if n := c.byNumber[number]; n != nil && c.cfg.Locker != nil && c.locks.MayList(n.folder.shared()) {
 		f = n.folder
 	}
 	c.mu.Unlock()
 	if f == nil {
 		return
 	}
-	c.readPatterns(f)
+	c.locks.ReadPatterns(f.shared())
 	c.locked(func() {
 		if n := c.byNumber[number]; n != nil && c.isListed(c.entryOf(n)) {
 			listed := locks.File{Folder: f.Id, ID: n.names[0]}
@@ -88,42 +83,4 @@ func (c *Core) lockCreated(number Node) {
 	})
 }
 
-func (c *Core) isListed(e *file) bool {
-	return e.exists() && e.Agreed != nil && e.folder.Writer && e.folder.patterns.Match(c.pathWithin(e.folder, e.Place, whereabouts))
-}
-
-// readPatterns brings a folder's patterns up to date. The last good ones stay if it cannot. The core is not locked.
-func (c *Core) readPatterns(f *folder) {
-	var current bool
-	c.locked(func() {
-		switch e := c.at(f, patternsPlace); {
-		case e != nil && e.Kind != wire.Kind_FILE:
-			current, f.patternsRead, f.patternsProblem = true, nil, errors.New(ignore.LocksFileName+" is not a regular file")
-		case e != nil && e.Saved != nil:
-			current = f.patternsRead != nil && entry.SameContent(e.Saved.Content, f.patternsRead)
-		case e != nil || c.leaver(f, patternsPlace) != nil: // It is being saved.
-			current = true
-		default:
-			current, f.unlisted, f.patterns, f.patternsRead, f.patternsProblem = true, true, nil, nil, nil
-			if c.index.Get(patternsTable.in(f)) != nil {
-				c.index.Delete(patternsTable.in(f))
-			}
-		}
-	})
-	if current {
-		return
-	}
-	text, read, err := c.readSettings(f, patternsPlace)
-	patterns, parseErr := locks.Parse(text)
-	c.locked(func() {
-		if f.patternsProblem, f.patternsRead = cmp.Or(err, parseErr), nil; err == nil {
-			f.patternsRead = read
-		}
-		if f.patternsProblem == nil {
-			f.patterns = patterns
-			c.index.Put(patternsTable.in(f), append([]byte{}, text...))
-		} else if f.patterns == nil {
-			f.patterns, _ = locks.Parse(c.index.Get(patternsTable.in(f))) // It was good when it was stored.
-		}
-	})
-}
+func (c *Core) isListed(e *file) bool { return c.locks.IsListed(e.view()) }

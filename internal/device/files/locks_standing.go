@@ -3,40 +3,15 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"strings"
-	"syscall"
-	"time"
 
 	"vouch/internal/device/database"
 	"vouch/internal/device/entry"
-	"vouch/internal/device/ignore"
 	"vouch/internal/device/locks"
-	"vouch/internal/device/report"
 	"vouch/internal/wire"
 )
 
-// What the keeper of locks, and a person, are told of the files.
-
-// LockSubject finds what a path names, which may be a name without a file.
-func (c *Core) LockSubject(path string) (locks.File, error) {
-	c.mu.Lock()
-	defer c.unlock()
-	e, err := c.findKnown(path)
-	if cut := strings.LastIndexByte(path, '/'); errors.Is(err, syscall.ENOENT) && cut > 0 {
-		if directory, err := c.findKnown(path[:cut]); err == nil {
-			return locks.File{Folder: directory.folder.Id, Place: placeIn(directory.id, path[cut+1:])}, nil
-		}
-	}
-	switch {
-	case errors.Is(err, syscall.EISDIR), err == nil && e.isDir():
-		return locks.File{}, errors.New("it is a directory, and only files have locks")
-	case err != nil:
-		return locks.File{}, err
-	}
-	return locks.File{Folder: e.folder.Id, ID: e.id, Place: e.Place}, nil
-}
+// What the keeper of locks is told of the files.
 
 // Standing implements locks.Files.
 func (c *Core) Standing(subject locks.File) locks.Standing {
@@ -49,7 +24,8 @@ func (c *Core) standing(subject locks.File) (s locks.Standing) {
 	f := c.folderWithID(subject.Folder)
 	s.Path, s.Lock, s.Deferred = c.pathAt(f, subject.Place), f.locks.Of(subject.ID, subject.Place), f.queue.Deferral.Last().GetMessage()
 	s.Unsent = len(c.queued[key{f, subject.ID}]) > 0 || len(c.queued[key{f, s.Lock.GetFile()}]) > 0 // A deletion outlives its entry.
-	for _, e := range c.filesOf(f, subject.ID, subject.Place) {
+	for _, found := range c.locks.FilesOf(f.shared(), subject.ID, subject.Place) {
+		e := c.get(key{f, found.ID})
 		if e.exists() && !s.Exists {
 			s.Path, s.Exists, s.Known, s.Lock = c.path(e), true, e.Alive(), cmp.Or(s.Lock, f.locks.At(e.Place))
 			s.Moving = c.hasUnsentPath(e)
@@ -113,33 +89,4 @@ func (c *Core) AwaitHead(ctx context.Context, head *wire.AwaitRequest, whole boo
 		return true
 	})
 	return cmp.Or(err, keptBack)
-}
-
-// Locks lists every folder's locks as this device last heard of them, and what a person should know about those.
-func (c *Core) Locks() (list []report.Lock, problems []report.Problem) {
-	for _, f := range c.allFolders() {
-		c.readPatterns(f)
-		var all []*wire.Lock
-		c.locked(func() {
-			if f.patternsProblem != nil {
-				problems = append(problems, report.Problem{Path: f.Name + "/" + ignore.LocksFileName, Message: f.patternsProblem.Error() + ". The previous list, if there was one, applies until it is mended"})
-			}
-			if f.Member {
-				all = slices.Collect(f.locks.All())
-			}
-		})
-		inChunks(c, all, func(lock *wire.Lock) {
-			s := c.standing(locks.File{Folder: f.Id, ID: lock.File, Place: lock.Place})
-			list = append(list, report.Lock{Path: s.Path, Device: lock.Device, Since: time.Unix(0, lock.TimeNs).UTC(), Automatic: lock.Automatic})
-			switch taken := (&locks.TakenError{Lock: lock}).Error(); {
-			case c.foreign(lock) == nil:
-			case s.Open || s.Drafted || s.Unsent:
-				problems = append(problems, report.Problem{Path: s.Path, Message: taken + ". Changes made here will become a conflict copy"})
-			case f.refused[lock.Id]:
-				problems = append(problems, report.Problem{Path: s.Path, Message: taken + ", so a program here was refused a change to it"})
-			}
-		})
-	}
-	slices.SortFunc(list, func(a, b report.Lock) int { return strings.Compare(a.Path, b.Path) })
-	return list, problems
 }

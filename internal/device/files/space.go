@@ -24,16 +24,12 @@ func (c *Core) spaceLoop() {
 	c.space.Run(c.ctx)
 }
 
-func (v forSpace) Connected() bool          { return v.c.connected.Load() }
-func (v forSpace) Download(e tree.File)     { v.c.want(ownKey(e.Key), e.Saved.Content) }
-func (v forSpace) ForgetFailure(k tree.Key) { delete(v.c.stalled, ownKey(k)) }
-func (v forSpace) IsQueued(k tree.Key) bool { return len(v.c.queued[ownKey(k)]) > 0 }
-func (v forSpace) IsSaving() bool           { return len(v.c.tracked) > 0 }
-func (v forSpace) IsLockedHere(e tree.File) bool {
-	lock := ownFolder(e.Folder).locks.Of(e.ID, e.Place)
-	return lock != nil && v.c.foreign(lock) == nil && !lock.Automatic
-}
-
+func (v forSpace) Connected() bool                     { return v.c.connected.Load() }
+func (v forSpace) Download(e tree.File)                { v.c.want(ownKey(e.Key), e.Saved.Content) }
+func (v forSpace) ForgetFailure(k tree.Key)            { delete(v.c.stalled, ownKey(k)) }
+func (v forSpace) IsQueued(k tree.Key) bool            { return len(v.c.queued[ownKey(k)]) > 0 }
+func (v forSpace) IsSaving() bool                      { return len(v.c.tracked) > 0 }
+func (v forSpace) IsLockedHere(e tree.File) bool       { return v.c.locks.IsLockedHere(e) }
 func (v forSpace) Settle(tidying bool) error           { return v.c.settle(tidying) }
 func (v forSpace) ConfirmHistory(f *tree.Folder) error { return v.c.confirmHistory(ownFolder(f)) }
 

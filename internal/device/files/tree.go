@@ -45,7 +45,7 @@ func (c *Core) relist(e *file) {
 		c.wakeBlocked(key{e.folder, e.listed.Directory})
 	}
 	if e.listed = e.Place; e.Place != nil {
-		e.folder.unlisted = e.folder.unlisted && !e.Place.EqualVT(patternsPlace)
+		c.locks.Named(e.folder.shared(), e.Place)
 		if c.oddName(e) != "" {
 			c.index.Put(oddNameTable.in(e.folder, e.id), present)
 		}
