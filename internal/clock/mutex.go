@@ -4,30 +4,22 @@ import "sync"
 
 // Mutex is for a holder that may wait for time to pass, as it does on the network. Those
 // who wait for a sync.Mutex would stop a simulated clock, and the holder would never wake.
+// They get it in the order in which they came. The zero value is unlocked.
 type Mutex struct {
-	mu    sync.Mutex
-	freed *sync.Cond // Nil until someone has had to wait.
-	held  bool
+	once sync.Once
+	held chan struct{}
+}
+
+func (m *Mutex) token() chan struct{} {
+	m.once.Do(func() { m.held = make(chan struct{}, 1) })
+	return m.held
 }
 
 // Lock waits until nobody holds m.
-func (m *Mutex) Lock() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for m.held {
-		if m.freed == nil {
-			m.freed = sync.NewCond(&m.mu)
-		}
-		m.freed.Wait()
-	}
-	m.held = true
-}
+func (m *Mutex) Lock() { m.token() <- struct{}{} }
 
 // Unlock frees m.
-func (m *Mutex) Unlock() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.held = false; m.freed != nil {
-		m.freed.Signal()
-	}
-}
+func (m *Mutex) Unlock() { <-m.token() }
+
+// IsHeld reports whether anyone holds m just now.
+func (m *Mutex) IsHeld() bool { return len(m.token()) > 0 }

@@ -5,10 +5,10 @@ import (
 	"encoding/gob"
 	"time"
 
-	"vouch/internal/device/files"
 	"vouch/internal/device/local"
 	"vouch/internal/device/quarantine"
 	"vouch/internal/device/report"
+	"vouch/internal/device/space"
 	"vouch/internal/rewind"
 	"vouch/internal/usage"
 )
@@ -23,7 +23,7 @@ const (
 	CallState       local.Call[string, report.State]          = "state"
 	CallPause       local.Call[bool, local.None]              = "pause"
 	CallStayPaused  local.Call[local.None, local.None]        = "stay paused"
-	CallUsage       local.Call[string, files.Usage]           = "usage"
+	CallUsage       local.Call[string, space.Usage]           = "usage"
 	CallFolderUsage local.Call[local.None, []usage.Folder]    = "folder usage"
 	CallIgnored     local.Call[string, []report.Ignored]      = "ignored"
 	CallLimits      local.Call[Limits, Limits]                = "limits"
@@ -89,7 +89,7 @@ func (d *Device) calls() local.Mux {
 	query(d, mux, CallEvict, func(_ context.Context, path string, s *local.Stream) (int64, error) {
 		return d.core.Evict(path, s.Progress)
 	})
-	query(d, mux, CallUsage, func(_ context.Context, path string, _ *local.Stream) (files.Usage, error) { return d.core.Usage(path) })
+	query(d, mux, CallUsage, func(_ context.Context, path string, _ *local.Stream) (space.Usage, error) { return d.core.Usage(path) })
 	CallFolderUsage.Handle(mux, func(ctx context.Context, _ local.None, _ *local.Stream) ([]usage.Folder, error) {
 		return d.syncer.Usage(ctx)
 	})

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/cli/cliutil"
 	"vouch/internal/config"
 	"vouch/internal/device"
-	"vouch/internal/device/files"
+	"vouch/internal/device/space"
 )
 
 func pinCommand() *cobra.Command {
@@ -62,7 +62,7 @@ func usageCommand() *cobra.Command {
 	}
 	asJSON := cliutil.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var all []files.Usage
+		var all []space.Usage
 		failures := eachTree(func(cmd *cobra.Command, at target) error {
 			usage, err := ask(cmd, at.state, device.CallUsage, at.path)
 			if err == nil {
@@ -71,7 +71,7 @@ func usageCommand() *cobra.Command {
 			return err
 		})(cmd, args)
 		headings := []string{"FILES", "SIZE", "STORED", "PINNED", "PATH"}
-		return errors.Join(failures, cliutil.PrintList(cmd.OutOrStdout(), *asJSON, all, headings, func(u files.Usage) []string {
+		return errors.Join(failures, cliutil.PrintList(cmd.OutOrStdout(), *asJSON, all, headings, func(u space.Usage) []string {
 			return []string{humanize.Comma(u.Files), formatBytes(u.Size), formatBytes(u.Stored), formatBytes(u.Pinned), u.Path}
 		}))
 	}

@@ -87,7 +87,6 @@ func Open(cfg Config) (*Core, error) {
 	c.ledger, c.folders, c.nodes = newLedger(), newFolders(), newNodes()
 	c.outgoing, c.inbox, c.settler = newOutgoing(), c.newInbox(), newSettler()
 	c.health, c.copies = newHealth(), database.NewCopies[Process]()
-	c.adoptMu, c.sweepMu = newLongLock(), newLongLock()
 	c.quarantine = quarantine.New(cfg.Disk, c.cfg.Clock, c.random)
 	c.quarantine.RemoveUnfinished()
 
@@ -245,15 +244,6 @@ func (r *lockedReader) Read(p []byte) (int, error) {
 	defer r.mu.Unlock()
 	return r.source.Read(p)
 }
-
-// longLock is a mutex for a holder that may sleep, as it does on a failing disk. Those who
-// wait for a sync.Mutex would stop a simulated clock, and the holder would never wake.
-type longLock chan struct{}
-
-func newLongLock() longLock { return make(longLock, 1) }
-
-func (l longLock) Lock()   { l <- struct{}{} }
-func (l longLock) Unlock() { <-l }
 
 // signal wakes one goroutine, now or when it next listens.
 type signal chan struct{}

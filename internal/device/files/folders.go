@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/mirror"
 	"vouch/internal/device/locks"
+	"vouch/internal/device/mirror"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/plan"
 	"vouch/internal/device/tree"

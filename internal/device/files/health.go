@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/clock"
+	"vouch/internal/device/content"
 	"vouch/internal/device/outbox"
 	"vouch/internal/device/report"
-
-	"vouch/internal/device/content"
 	"vouch/internal/device/verdict"
 	"vouch/internal/wire"
 )
@@ -28,7 +28,7 @@ type health struct {
 	errands        []*errand
 	errandError    error
 	runningErrands bool
-	errandMu       longLock // Taken before the core's lock.
+	errandMu       clock.Mutex // Taken before the core's lock.
 	notices        []report.Problem
 	rescued        rescued
 	repaired       int
@@ -46,7 +46,7 @@ type health struct {
 func newHealth() health {
 	return health{
 		damaged: map[key]error{}, refusals: map[key]struct{}{}, journals: map[key]struct{}{},
-		errandMu: newLongLock(), attend: newSignal(),
+		attend: newSignal(),
 	}
 }
 

@@ -3,13 +3,14 @@ package files
 import (
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/device/content"
 	"vouch/internal/device/entry"
 )
 
 // auditor is the state of the long jobs that compare the disk with the index.
 type auditor struct {
-	sweepMu   longLock            // One search for leftovers at a time. Taken before the core's lock.
+	sweepMu   clock.Mutex         // One search for leftovers at a time. Taken before the core's lock.
 	leftovers map[uint64]struct{} // Bodies in which that search has found no use yet.
 	examined  map[*op]time.Time   // See examineResting.
 }

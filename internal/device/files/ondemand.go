@@ -32,11 +32,6 @@ func (c *Core) Usage(path string) (space.Usage, error) { return c.space.Usage(pa
 // SetBudget sets the most bytes of content to keep. Zero means as many as fit.
 func (c *Core) SetBudget(bytes int64) { c.space.SetBudget(bytes) }
 
-func (c *Core) noteStarved() { c.space.NoteStarved() }
-
-// Usage is how much of a file or a tree is on this device.
-type Usage = space.Usage
-
 func (c *Core) keepOf(e *file) entry.Keep { return c.space.KeepOf(e.view()) }
 
 // onDemand reports whether a remote revision is kept on demand. If not, the room for it is taken.

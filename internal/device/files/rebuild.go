@@ -31,9 +31,9 @@ var errNotCaughtUp = errors.New("the folder has not caught up yet")
 // rebuilds is what the rebuilds of all folders share.
 type rebuilds struct {
 	rebuildRunning bool
-	rebuildFailed  bool      // Since it connected.
-	lastProgress   time.Time // While in doubt: when it connected, or the names last came nearer to being known.
-	adoptMu        longLock  // One folder is hashed at a time. Taken before sweepMu.
+	rebuildFailed  bool        // Since it connected.
+	lastProgress   time.Time   // While in doubt: when it connected, or the names last came nearer to being known.
+	adoptMu        clock.Mutex // One folder is hashed at a time. Taken before sweepMu.
 }
 
 // doubt runs at the start, and decides whether the index can be trusted to describe the disk.

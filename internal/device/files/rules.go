@@ -23,7 +23,7 @@ type rulesFile struct {
 	rulesRead    *wire.Content // What was last read, even if it could not be parsed.
 	rulesProblem error
 	rivals       rivals
-	rulesMu      longLock // Orders reloads. Taken before the core's lock.
+	rulesMu      clock.Mutex // Orders reloads. Taken before the core's lock.
 }
 
 // ruleFiles is a folder's own rules, and those of its subdirectories.
@@ -99,7 +99,6 @@ func (c *Core) recallRules(f *folder) {
 
 func (c *Core) recallRulesFile(r *rulesFile) {
 	text := c.index.Get(r.keyIn(rulesTable))
-	r.rulesMu = newLongLock()
 	c.recallCopies(r)
 	r.rules.Current, _ = r.parse(text)
 	if hash := wire.Sum(text); len(text) > 0 {
@@ -317,7 +316,7 @@ func (c *Core) retryUndecided() {
 	unread := map[*rulesFile]bool{nil: false}
 	for k, r := range c.undecided {
 		if _, asked := unread[r]; !asked {
-			if unread[r] = c.rulesUnread(r); unread[r] && !c.hasReadRules(r) && len(r.rulesMu) == 0 && !isComing(c.savedRules(r)) {
+			if unread[r] = c.rulesUnread(r); unread[r] && !c.hasReadRules(r) && !r.rulesMu.IsHeld() && !isComing(c.savedRules(r)) {
 				c.spawn(func() { c.loadRules(r) })
 			}
 		}

@@ -126,7 +126,7 @@ func (c *Core) finishSave(n *node, version *content.Version) {
 		e.Earlier = append(e.Earlier, e.keepForFallback()...)
 		if stored.Partial && (!e.Saved.GetPartial() || e.Saved.Coming) { // Its base was still coming, or was filled in after the draft began.
 			c.want(e.key, stored.Content)
-			c.noteStarved()
+			c.space.NoteStarved()
 		}
 		saved := stored.CloneVT()
 		saved.Doubt = doubt.IfUnread(saved.Doubt, w.Unread)

@@ -38,11 +38,11 @@ type settler struct {
 	unsettled signal
 	diskError error // From the last round.
 
-	roundMu longLock // One round at a time. Taken before the core's lock.
+	roundMu clock.Mutex // One round at a time. Taken before the core's lock.
 }
 
 func newSettler() settler {
-	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal(), roundMu: newLongLock()}
+	return settler{tracked: map[uint64]*tracked{}, spent: map[*tracked]struct{}{}, unsettled: newSignal()}
 }
 
 func (c *Core) settleLoop() {
