@@ -165,6 +165,19 @@ and shows the message; `TestAReleasedClientKeepsWorkThatIsBrakedOrFrozen` runs i
 The plan was to delete the mass-change alarm. But the brake must let one's own deletions and all that looks like editing pass, and with no alarm the console would say that nothing is wrong after
 100,000 of them. The alarm now leaves out checkouts, on the same evidence.
 
+## A careful ruin
+
+This is a stated limit.
+
+| | A ruin | Ordinary work |
+|---|---|---|
+| Meant | To zero one draft's price | To zero that price everywhere, since the lens is now lent free |
+| Run | `sed -i s/1200/0000/ */*.txt` | `sed -i s/1200/0000/ */*.txt` |
+| Seen | 900 of a colleague's files read and replaced; exit 0 | The same |
+| Bytes | The same before and after | The same |
+
+Only the intention differs, so no rule on programs, bytes or counts can part them. A mark on each such revision would be a mark on every bulk edit. What can be said is that there were very many, and the mass-change alarm says that from 1,000 files.
+
 ## Wrong guesses
 
 - Undoing was offered only when a discard took the brake off. An independent trial discarded a scrambled directory with `--undo` and approved one good file: 37 to 78 files stayed scrambled
