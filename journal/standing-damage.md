@@ -20,6 +20,8 @@ So a rewind, a restore, a new save and a file that is made anew all end the alar
 
 Harm that follows a discard with no pause of 10 seconds prolongs the episode. An approval takes back only its own stop's episode. A cleared stop is an alarm whenever its device is connected.
 
+With a program deleting 50 files a second through `discard --undo`, 305 files stayed deleted and nothing was wrong. Now 306 did, and the alarm counted 306.
+
 ## Options
 
 These were reasoned through, and only the last was built.
@@ -40,11 +42,20 @@ A count stops at 2,000 files, since the console asks every 2 seconds. A record w
 exempting directories would hide 1,000 renames. So the count looks at the revision before, for attribute changes only: one that follows the same device's within an hour is no change.
 A rewind now takes the files that it undoes out of the count, and what an administrator approved is forgotten. A device's own approval still raises the alarm, since no administrator has seen it.
 
-@FIGURES@
+Importing 1,050 directories, each with a file and a link, once with each program:
+
+| Program | Counted before | Alarm now |
+|---|---|---|
+| `cp -a` | 2,101 changed | None |
+| `tar` | 2,101 changed, 921 deleted | None |
+| `rsync -a` | 1,100 changed | None |
+| `unzip` | 1,051 changed | None |
+| Python's `copytree` | 1,759 changed | None |
 
 ## Wrong guesses
 
 - That the console and the metrics must agree, since they share the code. Metadata servers compute the metric with fewer rights, so they could not learn that a device was revoked, and their alarm stayed. The test that compares the two found it.
+- That an import only sets attributes. `tar` makes an empty file for each link that leads upwards, and deletes it at the end. The first rule passed the trial only because 921 is under 1,000.
 
 ## Left
 

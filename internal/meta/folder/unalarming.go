@@ -25,8 +25,9 @@ func WithoutFinishing(r kv.Reader, commit *wire.FolderCommit) (_ *wire.FolderCom
 }
 
 // finishes reports a change only to the attributes of what its device has just saved, or only to a directory's time.
+// tar also holds a link's place with an empty file that nobody may open.
 func (v view) finishes(r *wire.Revision) bool {
-	if len(r.Parent) == 0 || r.Deleted || r.Origin != nil || bytes.Equal(r.ContentId, r.Id) {
+	if len(r.Parent) == 0 || r.Origin != nil || !r.Deleted && bytes.Equal(r.ContentId, r.Id) {
 		return false
 	}
 	entry := v.entry(r.Seq) // The news may be abridged.
@@ -34,8 +35,12 @@ func (v view) finishes(r *wire.Revision) bool {
 	if before == nil || before.Deleted || !before.Place.EqualVT(r.Place) {
 		return false
 	}
+	isNew := before.Device == r.Device && time.Duration(r.TimeNs-before.TimeNs) <= finishingTime
+	if r.Deleted {
+		return isNew && before.Kind == wire.Kind_FILE && before.Content.GetSize() == 0 && before.Attributes.GetMode() == 0
+	}
 	retimed := &wire.Attributes{Mode: before.Attributes.GetMode(), Xattrs: before.Attributes.GetXattrs(), MtimeNs: entry.Revision.Attributes.GetMtimeNs()}
-	return before.Device == r.Device && time.Duration(r.TimeNs-before.TimeNs) <= finishingTime || isDirectory(r) && retimed.EqualVT(entry.Revision.Attributes)
+	return isNew || isDirectory(r) && retimed.EqualVT(entry.Revision.Attributes)
 }
 
 // ApprovedUntil returns when a device last sent changes that an administrator had approved, or zero.

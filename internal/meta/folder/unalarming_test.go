@@ -45,3 +45,15 @@ func TestFinishingANewEntryIsNoChange(t *testing.T) {
 		require.Equal(t, c.counts, len(rest.Revisions) == 3, name)
 	}
 }
+
+func TestReplacingAnUnpackersPlaceholderIsNoChange(t *testing.T) {
+	for mode, want := range map[uint32]int{0: 1, 0o644: 2} {
+		w := newWorld(t)
+		op := w.create(w.place("link"), "")
+		op.Content, op.Attributes = &wire.Content{}, &wire.Attributes{Mode: mode}
+		w.apply(w.on(w.apply(op), wire.Op_DELETE))
+		rest, err := WithoutFinishing(w.View(), &wire.FolderCommit{Folder: testFolder, Revisions: w.log})
+		require.NoError(t, err)
+		require.Len(t, rest.Revisions, want)
+	}
+}
