@@ -12,5 +12,5 @@
 
 **Test.** "an exception beside a thread" in `TestOnlyWhatAProgramEndedOnPurposeSyncs`.
 
-**Still open, past 2 s** (`TestAStumpReplacesNothingThoughItsProgramTakesLongToEnd`). A main thread that joins its workers on the way out sleeps on the same kind of futex as one that has saved and waits for its next
+**Past 2 s** the save is [marked](../late-endings.md). A main thread that joins its workers on the way out sleeps on the same kind of futex as one that has saved and waits for its next
 result, with the same handlers and descriptors. Its traceback is no sign either, since healthy programs log. Only the exit tells them apart, and waiting for that would never send a threaded server's saves.

@@ -29,6 +29,12 @@ var lateEndings = map[string]string{
 	"a step inside its producer": `bash -c 'perl -e "print 1; sleep 1; die" | cat' | cat >$f`,
 }
 
+// Without the process connector, nothing tells of a program that was never seen. Of a hidden pipeline, fewer are.
+var (
+	neverSeen         = []string{"a quick step in a loop"}
+	neverSeenIfHidden = []string{"killed before a sponge", "a filter before a sponge", "a quick failure", "a script's own pipeline"}
+)
+
 func markOn(d testbed.Device, name string) string {
 	var log []struct{ Doubt string }
 	d.Run("log", d.Path(name), "--json").JSON(&log)
@@ -38,9 +44,12 @@ func markOn(d testbed.Device, name string) string {
 func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 	need(t, "python3", "perl", "gcc", "make", "setpriv")
 	for name, client := range map[string]struct {
-		linux    int
-		isHidden bool
-	}{"as it is": {}, "fewer rights": {0, true}, "Linux 6.8": {8, false}, "Linux 6.1": {1, false}, "Linux 6.1 with fewer rights": {1, true}} {
+		linux            int
+		isHidden, isDeaf bool
+	}{
+		"as it is": {}, "fewer rights": {0, true, false}, "no connector": {0, false, true}, "Linux 6.8": {8, false, false},
+		"Linux 6.1": {1, false, true}, "Linux 6.1 with fewer rights": {1, true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			var under []string
 			if name != "as it is" && os.Geteuid() != 0 {
@@ -53,12 +62,20 @@ func TestNoHalfFileReplacesAGoodOneInSilence(t *testing.T) {
 			if client.isHidden {
 				under = append(under, fewerRights...)
 			}
+			if client.isDeaf {
+				under = append(under, "setpriv", "--bounding-set", "-net_admin")
+			}
 			if under != nil {
 				bed.Shutdown("dev1")
 				bed.RestartUnder("dev1", under...)
 				a.Wait()
 			}
 			names := slices.Sorted(maps.Keys(lateEndings))
+			if client.isDeaf || os.Geteuid() != 0 || lackedWithConnector() != 0 {
+				names = slices.DeleteFunc(names, func(name string) bool {
+					return slices.Contains(neverSeen, name) || (client.isHidden || testbed.AsUser()) && slices.Contains(neverSeenIfHidden, name)
+				})
+			}
 			for i := range names {
 				sh(t, a, fmt.Sprintf(`perl -MIO::Handle -e 'open F, ">f%d"; syswrite F, %q; F->sync; close F'`, i, goodText))
 			}

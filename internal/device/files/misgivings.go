@@ -89,7 +89,7 @@ func (c *Core) dropOwnStump(p Process, directory Node, name string) {
 		for _, h := range c.awaited {
 			if n := h.node; h.opener == p && n.work != nil && !n.work.synced && len(n.names) == 1 {
 				if e, _ := c.child(directory, name); e == c.entryOf(n) {
-					n.work.ended = n.work.ended.Worse(held.Deleted)
+					n.work.ended, h.use.consumed = n.work.ended.Worse(held.Deleted), nil // It may be a mere lock, which stands in for nothing.
 				}
 			}
 		}

@@ -112,16 +112,18 @@ func TestAHeldFilesBytesAreHeldWheneverTheyComeBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
-				a, b := withStump(s)
+				a, b := s.join("a"), s.join("b")
 				a.write("other", "good")
+				a.program().open("doc", overwrite).write("the first half of it").closeAndExit(1)
+				a.wait()
 				stump := a.program().read("doc")
 				time.Sleep(time.Minute)
 				meanwhile(a)
 				a.program().write("other", stump)
-				a.program().write("alike", "hale")
+				a.program().write("alike", "the other half of it")
 				settle(a, b)
 				require.Equal(t, "good", b.read("other"))
-				require.Equal(t, "hale", b.read("alike"))
+				require.Equal(t, "the other half of it", b.read("alike"))
 				require.NoError(t, a.Accept("shared/other"))
 				a.program().write("again", stump)
 				settle(a, b)
@@ -177,4 +179,18 @@ func TestAShorterSaveOverAHeldFileThatWasReadIsMarked(t *testing.T) {
 			require.Equal(t, c.isMarked, s.markOn("doc") != "", c)
 		})
 	}
+}
+
+func TestALockThatItsWriterDeletesUndoesNoDeletion(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("ref", "loose")
+		a.wait()
+		packer := a.program()
+		packer.write("refs-lock", packer.read("ref"))
+		packer.remove("ref")
+		packer.remove("refs-lock")
+		a.wait()
+		require.Empty(t, a.tree())
+	})
 }

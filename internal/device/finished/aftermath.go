@@ -42,7 +42,7 @@ func (a *Aftermath) Follow(u *Use, save Save, now time.Time, mark func(reason st
 	}
 	save.Waited = Limit
 	a.saves = append(a.saves, &followed{*u, save, now.Add(lateness), mark})
-	u.programs, u.watches = slices.Clone(u.programs), map[ID]Watch{}
+	u.programs, u.watches, u.unseen = slices.Clone(u.programs), map[ID]Watch{}, Steady{}
 	begins, a.isPolled = !a.isPolled, true
 	return begins
 }

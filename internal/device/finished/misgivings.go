@@ -69,7 +69,7 @@ func (p *program) mayHaveUnwound(save Save) bool { return !p.movedOn && !p.vouch
 
 func (p *program) stumbled() bool {
 	isFalse := p.feeds && p.isSubshell() && p.status.failed()
-	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep || isFalse || p.status.failed() && p.command.relays())
+	return !p.mergesErrors && !p.directs && (p.status.Stumbled() || p.status.ExcusedStep || isFalse)
 }
 
 func (h *history) wasExcused(p *program, save Save) bool {

@@ -104,7 +104,7 @@ type Use struct {
 	history
 	watch   func(ID) Watch
 	watches map[ID]Watch
-	unseen  Watch // That of Presumed, which needs no closing.
+	unseen  Watch // That of Presumed.
 	opened  time.Time
 	inode   uint64
 	// saidBefore is one more than what the opener had written when it emptied the file, if it did.
@@ -117,7 +117,7 @@ type Use struct {
 // Open watches the opener from the start: one that writes through a mapping may be gone before its pages arrive.
 // watch is only asked about a program that is making a call.
 func Open(inode uint64, opener ID, watch func(ID) Watch, now time.Time) *Use {
-	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, opened: now, inode: inode}
+	u := &Use{history: history{programs: []*program{{id: opener}}}, watch: watch, watches: map[ID]Watch{}, unseen: Steady{}, opened: now, inode: inode}
 	u.watchWriter(opener)
 	status := u.watches[opener].Status()
 	u.opener().catches, u.orphaned = status.Catches, u.isOrphan(status)
@@ -309,6 +309,8 @@ func (u *Use) End() {
 		watch.Close()
 	}
 	clear(u.watches)
+	u.unseen.Close()
+	u.unseen = Steady{}
 }
 
 func (u *Use) isDirected(id ID) bool {
@@ -324,6 +326,7 @@ func (u *Use) watchWriter(id ID) {
 	for feeder, watch := range watch.Feeders() {
 		if feeder == Presumed {
 			u.stumbled = u.stumbled || u.presumes && u.unseen.Status().Stumbled()
+			u.unseen.Close()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
 			continue
 		}

@@ -25,7 +25,11 @@ type Imprint struct {
 	Writer uint64 // A sum of its name.
 }
 
-const maxImprints = 64
+const (
+	maxImprints = 64
+	// byChance is the size below which unrelated files are often equal.
+	byChance = 16
+)
 
 // MadeAgain is the reason to mark what may be a second run's own result.
 const MadeAgain = "it has the same bytes as a file that was held"
@@ -62,10 +66,10 @@ func (s Imprints) HasSize(size int64) bool {
 	return slices.ContainsFunc(s, func(imprint Imprint) bool { return imprint.Size == size })
 }
 
-// Match reports a save with an imprint's bytes, and whether the program that left those may have made them again.
+// Match reports a save with an imprint's bytes, and whether those may well have been made again.
 func (s Imprints) Match(save Imprint) (matches, mayBeAfresh bool) {
 	i := slices.IndexFunc(s, save.Equals)
-	return i >= 0, i >= 0 && save.Writer != 0 && s[i].Writer == save.Writer
+	return i >= 0, i >= 0 && (save.Size < byChance || save.Writer != 0 && s[i].Writer == save.Writer)
 }
 
 // Encode never fails, since each has a fixed size.

@@ -13,7 +13,7 @@ import (
 )
 
 // Before Linux 6.15 a pidfd forgets how its process ended. From 6.6 the kernel's process
-// connector tells any user of each thread's exit, so the table listens to that instead.
+// connector tells of each thread's exit, where the system lets a user listen, so the table listens to that instead.
 // On any kernel that is also the only news of a program that was never seen.
 // An exit that finds the socket full is lost, and the status stays unknown.
 

@@ -177,12 +177,16 @@ func (w *watch) addFeeder(feeder *watch, pipe string) *watch {
 		return feeder
 	}
 	w.feeders, w.lostProducer = append(w.feeders, feeder), false
-	isNew := feeder.feeds == ""
-	if feeder.feeds = pipe; isNew {
-		feeder.feedsSince = StartedIn(-headStart)
-		feeder.identifySoon(firstLook)
-	}
+	feeder.noteFeeding(pipe)
 	return feeder
+}
+
+func (w *watch) noteFeeding(pipe string) {
+	isNew := w.feeds == ""
+	if w.feeds = pipe; isNew {
+		w.feedsSince = StartedIn(-headStart)
+		w.identifySoon(firstLook)
+	}
 }
 
 // childrenOf lists those of each thread in turn, oldest first. Linux keeps a child under the thread that started it.

@@ -25,6 +25,7 @@ type identity struct {
 	feeds                      string // The pipe by which it was last found to be a feeder.
 	mergesErrors, closedOutput bool   // Asked only of a feeder.
 	lostProducer               bool
+	lacksProducer              bool // One is surely lost.
 }
 
 // nameOf drops the dash that a login puts before its shell's name.
@@ -69,7 +70,7 @@ func (w *watch) named(status finished.Status) finished.Status {
 	status.FailedStep = w.step != nil && status.State != finished.Running && w.step.status().IsFailure()
 	status.BrokenStep = status.State != finished.Running && slices.ContainsFunc(w.stepFeeders, func(step *watch) bool { return step.status().WasStruck() })
 	status.ExcusedStep = status.State != finished.Running && w.hasStumbled()
-	status.MissedSteps = w.feeds != "" && w.command.RunsSteps() && !w.table.exits.works
+	status.MissedSteps = w.feeds != "" && w.command.RunsSteps() && w.table.forgets && !w.table.exits.works
 	return status
 }
 
@@ -129,6 +130,11 @@ func (w *watch) findStep() {
 
 // findStepFeeders adds to what earlier looks found, since the shell lays the pipes one by one.
 func (w *watch) findStepFeeders(earlier []files.Process) {
+	for _, near := range earlier {
+		if w.feeds == hiddenPipe && !slices.ContainsFunc(w.stepFeeders, func(known *watch) bool { return known.id == near }) {
+			w.stepFeeders = append(w.stepFeeders, w.table.watch(near))
+		}
+	}
 	first := w.step
 	if found := len(w.stepFeeders); found > 0 {
 		first = w.stepFeeders[found-1]

@@ -10,12 +10,13 @@ type output struct {
 	pipe        string
 	parent      files.Process
 	takesErrors bool
+	isFed       bool // It read a pipe itself.
 }
 
 func (w *watch) noteOutput(stat threadStat) {
 	if pipe := pipeOf(w.id, 1); pipe != "" && !stat.exiting {
 		w.identify(stat)
-		w.output = output{pipe, stat.parent, targetOf(w.id, 2) == pipe}
+		w.output = output{pipe, stat.parent, targetOf(w.id, 2) == pipe, pipeOf(w.id, 0) != "" && pipeOf(w.id, 0) != pipeOf(stat.parent, 0)}
 	}
 }
 
@@ -28,9 +29,11 @@ func (w *watch) noteRedirection(stat threadStat) {
 
 // recallProducer runs if no child of a shell writes a pipe any longer. What is recalled may have had a producer too, so one is lost either way.
 func (w *watch) recallProducer(shell files.Process, pipe string) {
+	w.lacksProducer = pipe != ""
 	for _, producer := range w.table.known {
 		if pipe != "" && producer.output.pipe == pipe && producer.output.parent == shell {
 			producer.references++
+			w.lacksProducer = producer.output.isFed
 			w.addFeeder(producer, pipe).mergesErrors = producer.output.takesErrors
 		}
 	}

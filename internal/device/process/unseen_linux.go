@@ -18,6 +18,7 @@ import (
 
 const (
 	maxFailures = 4096
+	hiddenPipe  = "hidden"
 	// headStart is how long before the writer's start its producer may have ended.
 	headStart = 100 * time.Millisecond
 	// wrapped is a difference of ids which means that they have begun again. There are at least twice as many.
@@ -50,10 +51,10 @@ func (t *Table) noteFailure(m exitMessage) {
 	}
 }
 
-// hasFailedSince reports a failure of any child of some programs.
-func (t *Table) hasFailedSince(since uint64, parents ...files.Process) bool {
+// hasFailedSince reports a failure of any child of a program.
+func (t *Table) hasFailedSince(since uint64, parent files.Process) bool {
 	for i := len(t.exits.failures) - 1; i >= 0 && t.exits.failures[i].at >= since; i-- {
-		if slices.Contains(parents, t.exits.failures[i].parent) {
+		if t.exits.failures[i].parent == parent {
 			return true
 		}
 	}
@@ -66,9 +67,10 @@ type presumed struct {
 	table          *Table
 	writer, parent files.Process
 	started        uint64
-	seen           []files.Process // Feeders that are judged by themselves.
-	hidden         []files.Process // Earlier siblings whose steps cannot be followed.
+	seen           []files.Process // Those that have watches of their own.
+	neighbours     []*watch        // Started just before a writer whose pipes are hidden.
 	isScripted     bool            // Its parent lays pipelines. Any other may only be the producer itself.
+	isSure         bool            // There was a producer that no watch follows.
 }
 
 func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
@@ -79,15 +81,34 @@ func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
 	}
 	stat, _ := w.table.stat(uint32(w.id))
 	p := presumed{table: w.table, writer: w.id, parent: stat.parent, started: stat.started, isScripted: isShell(stat.parent) || isInterpreter(stat.parent)}
-	if errors.Is(err, fs.ErrPermission) {
-		p.hidden, _ = w.table.siblingsOf(w.id)
+	p.isSure = w.lostProducer && w.lacksProducer || slices.ContainsFunc(w.feeders, isUnwatched) || err != nil && w.command.Name == "sponge"
+	if errors.Is(err, fs.ErrPermission) && p.isScripted {
+		p.neighbours = w.watchNeighbours(stat.started)
 	}
-	for _, feeder := range w.feeders {
-		if feeders[finished.ID(feeder.id)] != nil && !isUnwatched(feeder) {
-			p.seen = append(p.seen, feeder.id)
+	for _, known := range slices.Concat(w.feeders, p.neighbours) {
+		if !isUnwatched(known) && (feeders[finished.ID(known.id)] != nil || p.neighbours != nil) {
+			p.seen = append(p.seen, known.id)
 		}
 	}
 	feeders[finished.Presumed] = p
+}
+
+func (w *watch) watchNeighbours(started uint64) (neighbours []*watch) {
+	earlier, _ := w.table.siblingsOf(w.id)
+	for _, id := range earlier {
+		if stat, _ := w.table.stat(uint32(id)); stat.started+uint64(headStart/tick) >= started {
+			neighbour := w.table.watch(id)
+			neighbour.noteFeeding(hiddenPipe)
+			neighbours = append(neighbours, neighbour)
+		}
+	}
+	return neighbours
+}
+
+func (p presumed) Close() {
+	for _, neighbour := range p.neighbours {
+		neighbour.Close()
+	}
 }
 
 func (p presumed) Status() finished.Status {
@@ -95,17 +116,27 @@ func (p presumed) Status() finished.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.hearExits()
-	worst := finished.Status{State: finished.Unknown, Missed: p.isScripted && (!t.exits.works || t.exits.deafAt >= p.started)}
+	worst := finished.Status{State: finished.Unknown, Missed: p.isSure && (!t.exits.works || t.exits.deafAt >= p.started)}
 	for _, f := range slices.Backward(t.exits.failures) {
 		if f.at+uint64(headStart/tick) < p.started {
 			break
-		} else if p.mayBe(f) && !worst.WasStruck() && (ended(f.status).WasStruck() || ended(f.status).Code > worst.Code) {
+		} else if p.mayBe(f) && isWorse(ended(f.status), worst) {
 			worst = ended(f.status)
 			worst.Overlapped = f.at > p.started+uint64(announcing/tick)
 		}
 	}
-	worst.ExcusedStep = p.isScripted && t.hasFailedSince(p.started, p.hidden...)
+	for _, neighbour := range p.neighbours {
+		status := neighbour.status()
+		if status.Forked = false; status.Stumbled() && isWorse(status, worst) { // It may have been seen only before it became its command.
+			worst = status
+		}
+		worst.ExcusedStep, worst.Missed = worst.ExcusedStep || status.ExcusedStep, worst.Missed || status.Missed && t.forgets && !t.exits.works
+	}
 	return worst
+}
+
+func isWorse(status, than finished.Status) bool {
+	return !than.WasStruck() && (status.WasStruck() || status.Code > than.Code)
 }
 
 func (p presumed) mayBe(f failure) bool {

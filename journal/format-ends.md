@@ -1,0 +1,45 @@
+# A known format must have its end
+
+## The problem
+
+The rule for finished saves knows only how programs end. Twelve real failures were tried, and all twelve spread half a file: `urllib` takes a short body for a whole one and
+exits with 0, `sponge` opens its file when its producer has gone, and so on. Most of a studio's bytes are in formats that say where they end, which needs no evidence about programs.
+
+## The check
+
+| Option | Result |
+|---|---|
+| A decoder for each format | Not tried. They read whole files, and call other damage a fault too |
+| The prototype: look for a closing mark in the last 4 KiB | By reading, it calls a motion photo, a padded PDF and SoX's streamed WAV cut, and takes a thumbnail's end for its JPEG's |
+| Look at the end, and walk the structure only if that is not it | Chosen. A whole file costs one to three pages |
+
+Of 134,796 files from Debian's packages, Go's modules and Python's tests, 33,927 had a known format. 24 were called cut. 22 are fixtures that are malformed on purpose
+or lack a tar's closing blocks, and two are Docker's exported contexts, which lack those too. They stay cut, since Python's `tarfile` leaves just that after an exception.
+
+| Format | Files | Median | Random cuts found |
+|---|---|---|---|
+| gzip | 26,098 | 53 µs, and 252 ms at most | 115,405 of 115,405 |
+| PNG | 6,263 | 3 µs | 16,390 of 16,390 |
+| zip | 1,151 | 5 µs | 5,068 of 5,070 |
+| tar | 64 | 6 µs | 220 of 255 |
+| Eleven others | 351 | 3 to 9 µs | 1,410 of 1,410 |
+
+The misses were not looked into; a tar that is cut in its padding lacks nothing. Files were in the page cache, on a busy machine.
+66 more, of up to 1,500 pixels a side, were written by ffmpeg, Blender, GIMP, LibreOffice, OpenImageIO, ImageMagick, SoX, Ghostscript, qpdf and the archivers. None was called cut.
+Cutting small ones at every byte found two faults that random cuts had not: an RF64 cut inside its length, and a linearized PDF cut just after its first `%%EOF`.
+Five minutes of fuzzing, 2.7 million inputs, found nothing.
+
+Only some ends prove a save whole. A library closes a zip, a gzip or a WAV properly as an exception unwinds it, and ffmpeg does so for a film on Ctrl-C.
+`Finding.ProvesWhole` is for the formats whose extent is settled before they are written.
+
+## The hold
+
+- **How it ends.** The prototype's never did, so a clip joined from parts stayed held. Treating it as a resumed file would have marked each such clip, and allowed only one program to finish it.
+  Instead the next edit clears the hold, and the draft is judged afresh. That needs no stored field.
+- **Renames.** The source is read only if the name has content to lose, and not at all if it was checked here as it was saved. A rename can overtake the sealing of its own file, so it waits for that if the file is cut.
+- **An empty file** is the commonest stump, and has no format. It counts as cut when it replaces a whole file of a known one.
+- **A wrong guess:** that the check could simply run in the release. Every open on the mount waits for earlier releases, so inflating would have stalled all programs, 93 ms for 17 MB of text.
+  A gzip of over 64 KiB is now inflated in the background, while its save keeps its turn.
+- **Split archives** are cut on purpose. `7z -v` writes `a.7z.001.tmp`, which the first list of names missed.
+
+[Late and unseen endings](late-endings.md) counts what both changes hold or mark in healthy work.
