@@ -325,7 +325,8 @@ func (u *Use) watchWriter(id ID) {
 	isFed := u.fedChild != 0 && (id == u.fedChild || watch.Status().Parent == u.fedChild) // It may be a shell.
 	for feeder, watch := range watch.Feeders() {
 		if feeder == Presumed {
-			u.stumbled = u.stumbled || u.presumes && u.unseen.Status().Stumbled()
+			earlier := u.unseen.Status()
+			u.stumbled = u.stumbled || u.presumes && (earlier.Stumbled() || earlier.ExcusedStep)
 			u.unseen.Close()
 			u.unseen, u.presumes, u.inScript = watch, true, id != u.opener().id
 			continue

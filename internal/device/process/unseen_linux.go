@@ -68,9 +68,9 @@ type presumed struct {
 	writer, parent files.Process
 	started        uint64
 	seen           []files.Process // Those that have watches of their own.
-	neighbours     []*watch        // Started just before a writer whose pipes are hidden.
-	isScripted     bool            // Its parent lays pipelines. Any other may only be the producer itself.
-	isSure         bool            // There was a producer that no watch follows.
+	neighbours     []*watch
+	isScripted     bool // Its parent lays pipelines. Any other may only be the producer itself.
+	isSure         bool // There was a producer that no watch follows.
 }
 
 func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
@@ -83,7 +83,11 @@ func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
 	p := presumed{table: w.table, writer: w.id, parent: stat.parent, started: stat.started, isScripted: isShell(stat.parent) || isInterpreter(stat.parent)}
 	p.isSure = w.lostProducer && w.lacksProducer || slices.ContainsFunc(w.feeders, isUnwatched) || err != nil && w.command.Name == "sponge"
 	if errors.Is(err, fs.ErrPermission) && p.isScripted {
-		p.neighbours = w.watchNeighbours(stat.started)
+		w.findNeighbours(stat.started)
+	}
+	for _, neighbour := range w.neighbours {
+		neighbour.references++
+		p.neighbours = append(p.neighbours, neighbour)
 	}
 	for _, known := range slices.Concat(w.feeders, p.neighbours) {
 		if !isUnwatched(known) && (feeders[finished.ID(known.id)] != nil || p.neighbours != nil) {
@@ -93,16 +97,15 @@ func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
 	feeders[finished.Presumed] = p
 }
 
-func (w *watch) watchNeighbours(started uint64) (neighbours []*watch) {
+func (w *watch) findNeighbours(started uint64) {
 	earlier, _ := w.table.siblingsOf(w.id)
 	for _, id := range earlier {
-		if stat, _ := w.table.stat(uint32(id)); stat.started+uint64(headStart/tick) >= started {
+		if stat, _ := w.table.stat(uint32(id)); stat.started+uint64(headStart/tick) >= started && !slices.Contains(w.neighbours, w.table.known[id]) {
 			neighbour := w.table.watch(id)
 			neighbour.noteFeeding(hiddenPipe)
-			neighbours = append(neighbours, neighbour)
+			w.neighbours = append(w.neighbours, neighbour)
 		}
 	}
-	return neighbours
 }
 
 func (p presumed) Close() {

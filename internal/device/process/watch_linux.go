@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,6 +32,7 @@ type watch struct {
 	identity
 
 	feeders      []*watch
+	neighbours   []*watch // Started just before it, if its pipes are hidden.
 	step         *watch   // Of a feeder: its child that was seen last.
 	stepFeeders  []*watch // The pipeline before that, nearest first, if it writes the feeder's output.
 	stumbled     bool     // An earlier step failed.
@@ -71,7 +73,7 @@ func (w *watch) release() {
 		delete(w.table.known, w.id)
 	}
 	w.table.close(w.pidfd)
-	for _, feeder := range w.feeders {
+	for _, feeder := range slices.Concat(w.feeders, w.neighbours) {
 		feeder.release()
 	}
 	w.dropStep()
