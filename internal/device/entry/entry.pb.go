@@ -216,6 +216,8 @@ type Entry struct {
 	Turn             uint64                 `protobuf:"varint,70,opt,name=turn,proto3" json:"turn,omitempty"`                                                   // While a change waits to become an op: the position that it keeps in the queue.
 	OpenedNs         int64                  `protobuf:"fixed64,71,opt,name=opened_ns,json=openedNs,proto3" json:"opened_ns,omitempty"`                          // While saved is coming: arrived_ns of the newest revision opened here, if that is newer than the last whole one.
 	RemovedBy        uint64                 `protobuf:"fixed64,130,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`                      // The job of the deletion that no op carries yet.
+	StillNeeded      bool                   `protobuf:"varint,81,opt,name=still_needed,json=stillNeeded,proto3" json:"still_needed,omitempty"`                  // Its deletion, which no op carries yet, is to be undone.
+	UnsyncedIn       *uint64                `protobuf:"fixed64,82,opt,name=unsynced_in,json=unsyncedIn,proto3,oneof" json:"unsynced_in,omitempty"`              // That deletion may have begun a save, in this run of the machine.
 	ByVersionControl bool                   `protobuf:"varint,80,opt,name=by_version_control,json=byVersionControl,proto3" json:"by_version_control,omitempty"` // Such a program made the change that no op carries yet.
 	SettledDoubt     *wire.Doubt            `protobuf:"bytes,51,opt,name=settled_doubt,json=settledDoubt,proto3" json:"settled_doubt,omitempty"`                // On disk only, with settled: that of remote.
 	unknownFields    protoimpl.UnknownFields
@@ -451,6 +453,20 @@ func (x *Entry) GetOpenedNs() int64 {
 func (x *Entry) GetRemovedBy() uint64 {
 	if x != nil {
 		return x.RemovedBy
+	}
+	return 0
+}
+
+func (x *Entry) GetStillNeeded() bool {
+	if x != nil {
+		return x.StillNeeded
+	}
+	return false
+}
+
+func (x *Entry) GetUnsyncedIn() uint64 {
+	if x != nil && x.UnsyncedIn != nil {
+		return *x.UnsyncedIn
 	}
 	return 0
 }
@@ -714,8 +730,9 @@ func (x *Agreed) GetPlace() *wire.Place {
 type Unsent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Op            []byte                 `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
-	Parent        []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`         // Set if the writer started from something older than Agreed.parent.
-	Blocks        []uint32               `protobuf:"varint,3,rep,packed,name=blocks,proto3" json:"blocks,omitempty"` // Those that the servers may lack.
+	Parent        []byte                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`            // Set if the writer started from something older than Agreed.parent.
+	Blocks        []uint32               `protobuf:"varint,3,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`    // Those that the servers may lack.
+	Overwritten   bool                   `protobuf:"varint,4,opt,name=overwritten,proto3" json:"overwritten,omitempty"` // A new link took it from beneath a draft, so it is sent only if that is given up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +786,13 @@ func (x *Unsent) GetBlocks() []uint32 {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *Unsent) GetOverwritten() bool {
+	if x != nil {
+		return x.Overwritten
+	}
+	return false
 }
 
 // Draft is a save in progress, or one that never finished.
@@ -1249,7 +1273,7 @@ var File_entry_proto protoreflect.FileDescriptor
 
 const file_entry_proto_rawDesc = "" +
 	"\n" +
-	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\xb7\b\n" +
+	"\ventry.proto\x12\vvouch.entry\x1a\vmodel.proto\"\x90\t\n" +
 	"\x05Entry\x12\x1f\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\v.vouch.KindR\x04kind\x12\"\n" +
 	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\x12)\n" +
@@ -1286,9 +1310,13 @@ const file_entry_proto_rawDesc = "" +
 	"\x04turn\x18F \x01(\x04R\x04turn\x12\x1b\n" +
 	"\topened_ns\x18G \x01(\x10R\bopenedNs\x12\x1e\n" +
 	"\n" +
-	"removed_by\x18\x82\x01 \x01(\x06R\tremovedBy\x12,\n" +
+	"removed_by\x18\x82\x01 \x01(\x06R\tremovedBy\x12!\n" +
+	"\fstill_needed\x18Q \x01(\bR\vstillNeeded\x12$\n" +
+	"\vunsynced_in\x18R \x01(\x06H\x00R\n" +
+	"unsyncedIn\x88\x01\x01\x12,\n" +
 	"\x12by_version_control\x18P \x01(\bR\x10byVersionControl\x121\n" +
-	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtJ\x04\b\x14\x10\x15\"\xc0\x04\n" +
+	"\rsettled_doubt\x183 \x01(\v2\f.vouch.DoubtR\fsettledDoubtB\x0e\n" +
+	"\f_unsynced_inJ\x04\b\x14\x10\x15\"\xc0\x04\n" +
 	"\x06Stored\x121\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x11.vouch.AttributesR\n" +
@@ -1315,11 +1343,12 @@ const file_entry_proto_rawDesc = "" +
 	"was_shared\x18Z \x01(\bR\twasShared\"D\n" +
 	"\x06Agreed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\fR\x06parent\x12\"\n" +
-	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"H\n" +
+	"\x05place\x18\x02 \x01(\v2\f.vouch.PlaceR\x05place\"j\n" +
 	"\x06Unsent\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\fR\x02op\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\fR\x06parent\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\rR\x06blocks\"\x93\x03\n" +
+	"\x06blocks\x18\x03 \x03(\rR\x06blocks\x12 \n" +
+	"\voverwritten\x18\x04 \x01(\bR\voverwritten\"\x93\x03\n" +
 	"\x05Draft\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\n" +
@@ -1460,6 +1489,7 @@ func file_entry_proto_init() {
 	if File_entry_proto != nil {
 		return
 	}
+	file_entry_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

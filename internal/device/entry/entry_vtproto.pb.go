@@ -50,6 +50,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Turn = m.Turn
 	r.OpenedNs = m.OpenedNs
 	r.RemovedBy = m.RemovedBy
+	r.StillNeeded = m.StillNeeded
 	r.ByVersionControl = m.ByVersionControl
 	if rhs := m.Place; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Place }); ok {
@@ -83,6 +84,10 @@ func (m *Entry) CloneVT() *Entry {
 		} else {
 			r.Intended = proto.Clone(rhs).(*model.Place)
 		}
+	}
+	if rhs := m.UnsyncedIn; rhs != nil {
+		tmpVal := *rhs
+		r.UnsyncedIn = &tmpVal
 	}
 	if rhs := m.SettledDoubt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *model.Doubt }); ok {
@@ -196,6 +201,7 @@ func (m *Unsent) CloneVT() *Unsent {
 		return (*Unsent)(nil)
 	}
 	r := new(Unsent)
+	r.Overwritten = m.Overwritten
 	if rhs := m.Op; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -530,6 +536,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.ByVersionControl != that.ByVersionControl {
 		return false
 	}
+	if this.StillNeeded != that.StillNeeded {
+		return false
+	}
+	if p, q := this.UnsyncedIn, that.UnsyncedIn; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	if this.RemovedBy != that.RemovedBy {
 		return false
 	}
@@ -674,6 +686,9 @@ func (this *Unsent) EqualVT(that *Unsent) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Overwritten != that.Overwritten {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -958,6 +973,26 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.UnsyncedIn != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.UnsyncedIn))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x91
+	}
+	if m.StillNeeded {
+		i--
+		if m.StillNeeded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ByVersionControl {
 		i--
@@ -1614,6 +1649,16 @@ func (m *Unsent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overwritten {
+		i--
+		if m.Overwritten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Blocks) > 0 {
 		var pksize2 int
@@ -2382,6 +2427,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ByVersionControl {
 		n += 3
 	}
+	if m.StillNeeded {
+		n += 3
+	}
+	if m.UnsyncedIn != nil {
+		n += 10
+	}
 	if m.RemovedBy != 0 {
 		n += 10
 	}
@@ -2523,6 +2574,9 @@ func (m *Unsent) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Overwritten {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3485,6 +3539,37 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByVersionControl = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillNeeded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StillNeeded = bool(v != 0)
+		case 82:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsyncedIn", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.UnsyncedIn = &v
 		case 130:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedBy", wireType)
@@ -4300,6 +4385,26 @@ func (m *Unsent) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwritten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overwritten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,9 +69,6 @@ func together(a, b func() error) error {
 	return errors.Join(a(), <-done)
 }
 
-// SyncDir makes every change of names durable.
-func (c *Core) SyncDir(Node) error { return content.AsErrno(c.index.Sync()) }
-
 // Flush is each close of a descriptor. It waits for the disk only after a Sync,
 // to mark the draft as a finished save.
 func (c *Core) Flush(number Handle, closer Closer) error {

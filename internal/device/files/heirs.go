@@ -38,7 +38,11 @@ func (c *Core) reclaim(p Process, f *folder, place *wire.Place, kind wire.Kind) 
 		c.publish(e, true)
 		return nil
 	case e.Place != nil:
-		if moved := c.split(e); kind == wire.Kind_FILE && c.seen.Program(p).Stale(c.targetOf(e), seen.Replace) {
+		stranded, moved := e.strandsSave(), c.split(e)
+		if stranded {
+			defer c.publish(moved, true) // Its last save needs a name at once, in case it moves on.
+		}
+		if kind == wire.Kind_FILE && c.seen.Program(p).Stale(c.targetOf(e), seen.Replace) {
 			markAsCopy(moved)
 		}
 	}

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"vouch/internal/device/content"
 	"vouch/internal/device/finished"
@@ -21,28 +20,31 @@ func (c *Core) noteArchived(p Process, e *file) {
 	c.noteConsumed(p, e)
 	n := c.byEntry[e.key]
 	if n != nil && slices.ContainsFunc(c.entriesOf(n), func(link *file) bool {
-		return link != e && link.Saved.GetBeginning() && !e.Saved.GetBeginning() && !c.staysHere(link) && c.strandsSave(e, link.Place)
+		return link != e && link.Saved.GetBeginning() && !e.Saved.GetBeginning() && !c.staysHere(link) && e.strandsSave()
 	}) {
-		c.archived.Add(e.key, struct{}{})
+		e.StillNeeded = true
 	}
 	if e.Agreed == nil || n == nil || n.work == nil || !n.work.MayHaveReached(c.place(p), true) {
 		return
 	}
 	for output := range c.working {
 		if output != n && c.sharedName(output) != nil && c.isDerivedBy(p, output) {
-			c.archived.Add(e.key, struct{}{})
+			e.StillNeeded = true
 			return
 		}
 	}
 }
 
 // strandsSave reports a held file whose last save others still need under its old name, if a new one takes that for a mere beginning.
-func (c *Core) strandsSave(e *file, to *wire.Place) bool {
-	if e.Agreed == nil || e.Draft.GetHeld() == "" {
-		return false
+func (e *file) strandsSave() bool { return e.Agreed != nil && e.Draft.GetHeld() != "" }
+
+// keepStranded runs before another file is moved to the name that was to keep such a save, as in a swap.
+func (c *Core) keepStranded(e *file) {
+	if e.StillNeeded && e.Saved != nil {
+		e.Place = c.freePlace(e.folder, e.Agreed.Place)
+		c.invalidate(e, e.Place)
+		markAsCopy(c.split(e)).ConflictOf = e.id
 	}
-	sent := string(e.Agreed.Place.Name) // People keep real files as .bashrc and report.new.
-	return !c.putsDraftInPlace(e, to) || !sharing.IsWorkingName(sent, false) || strings.HasSuffix(sent, ".new")
 }
 
 // noteConsumed ties the deletion of a program's input to the outputs that it has closed, and that await its fate. A file of its own making is no input.
@@ -71,11 +73,17 @@ func (c *Core) keepConsumed(h *handle) {
 	}
 }
 
-// undoDeletion brings a file back if its deletion has yet to be queued, and its place is still there and free.
+// undoDeletion brings a file back if its deletion has yet to be queued.
 func (c *Core) undoDeletion(k key) {
-	if e := c.get(k); e != nil && e.Place == nil && e.Agreed != nil && c.get(key{k.folder, e.Agreed.Place.Directory}).exists() && c.at(k.folder, e.Agreed.Place) == nil {
-		c.archived.Add(k, struct{}{})
+	if e := c.get(k); e != nil && c.couldComeBack(e) {
+		e.StillNeeded = true
+		c.saveQuietly(e)
 	}
+}
+
+// couldComeBack reports whether the place that an entry has left is still there, and free.
+func (c *Core) couldComeBack(e *file) bool {
+	return e.Vacated() && c.get(key{e.folder, e.Agreed.Place.Directory}).exists() && c.at(e.folder, e.Agreed.Place) == nil
 }
 
 // isDerivedBy reports a draft that is held, or will be, for what a program has read. That may have left the writing to a child, as tar does to gzip.

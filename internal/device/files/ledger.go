@@ -222,6 +222,9 @@ func (c *Core) record(e *file) {
 	if !e.exists() && e.Agreed == nil {
 		e.Saved, e.Earlier, e.Unsent, e.AttributesUnsent, e.Ignored, e.Refused = nil, nil, nil, false, false, ""
 	}
+	if !e.Vacated() {
+		e.StillNeeded, e.UnsyncedIn = false, nil
+	}
 	forgotten := !e.exists() && e.Agreed == nil && !e.Alive()
 	if forgotten {
 		c.index.Delete(entryTable.in(e.folder, e.id))

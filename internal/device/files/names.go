@@ -129,6 +129,9 @@ func (c *Core) Link(p Process, number, directory Node, name string) (Attr, error
 		saved := source.Saved.CloneVT()
 		saved.Beginning, saved.Doubt = isBeginning(source), doubt.IfUnread(doubt.OfContent(source.Doubt()), judged.unread)
 		c.noteSaveBy(judged.program, e, saved, c.newOpID(), judged.staleParent, nil)
+		if e.Unsent != nil {
+			e.Unsent.Overwritten = e.Draft != nil
+		}
 	}
 	if n.kind == wire.Kind_FILE && !judged.settled {
 		c.seen.Program(p).Move(c.targetOf(source), c.targetOf(e), false)

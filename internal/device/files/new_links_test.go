@@ -1,19 +1,15 @@
 package files_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/finished"
-	"vouch/internal/testbed/known"
 )
 
 func TestANewLinkIsNotSentWithBytesThatItNeverHeld(t *testing.T) {
-	var fault error
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := s.join("a"), s.join("b")
 		a.write("doc", "old")
@@ -23,11 +19,8 @@ func TestANewLinkIsNotSentWithBytesThatItNeverHeld(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		saving.close()
 		require.Equal(t, tree{"doc": "new", "link": "new"}, requireSame(a, b))
-		if slices.Contains(s.story(), "link=old") {
-			fault = errors.New("it was sent with the old bytes")
-		}
+		require.NotContains(t, s.story(), "link=old")
 	})
-	known.Fails(t, "with the old bytes", fault)
 }
 
 func TestALinkKeepsTheLastSaveOfAFileThatIsDeletedInMidSave(t *testing.T) {

@@ -1,16 +1,12 @@
 package files_test
 
 import (
-	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/finished"
-	"vouch/internal/testbed/known"
 )
 
 func TestAnInputStaysIfWhatItsProgramMadeOfItIsHeld(t *testing.T) {
@@ -80,19 +76,6 @@ func TestAHeldFileThatTakesAnotherNameLeavesOthersItsLastSave(t *testing.T) {
 	}
 }
 
-func TestAHeldFileThatSwapsNamesLeavesOthersItsLastSave(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a, b := withHeldEdit(s)
-		a.play("mv final t;mv new final;mv t new")
-		settle(a, b)
-		var fault error
-		if !slices.Contains(slices.Collect(maps.Values(b.tree())), "good") {
-			fault = fmt.Errorf("the good save is in no file: %v", b.tree())
-		}
-		known.Fails(t, "the good save is in no file", fault)
-	})
-}
-
 func TestAHeldFileThatReplacesItsEqualLeavesOthersOne(t *testing.T) {
 	inBubble(t, func(t *testing.T, s *servers) {
 		a, b := withHeldEdit(s)
@@ -107,7 +90,7 @@ func TestAHeldFileThatReplacesItsEqualLeavesOthersOne(t *testing.T) {
 }
 
 func TestATemporaryFileThatAColleagueLeftShowsNoBeginningUnderItsFinalName(t *testing.T) {
-	for rewrites, leaves := range map[bool]tree{true: {}, false: {"out.tmp": "theirs"}} {
+	for rewrites, leaves := range map[bool]tree{true: {"out.tmp": "header"}, false: {"out.tmp": "theirs"}} {
 		inBubble(t, func(t *testing.T, s *servers) {
 			a, b := s.join("a"), s.join("b")
 			b.write("out.tmp", "theirs")
@@ -123,4 +106,30 @@ func TestATemporaryFileThatAColleagueLeftShowsNoBeginningUnderItsFinalName(t *te
 			require.Equal(t, leaves, requireSame(a, b))
 		})
 	}
+}
+
+func TestAHeldFileThatSwapsNamesLeavesOthersItsLastSave(t *testing.T) {
+	for _, steps := range []string{"mv final t;mv new final;mv t new", "mv new t;mv final new;mv t final", "mv new t.tmp;mv final new;mv t.tmp final", "mv final t.tmp;mv new final;mv t.tmp new", "x new final", "x final new"} {
+		t.Run(steps, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a, b := withHeldEdit(s)
+				a.play(steps)
+				settle(a, b)
+				require.Subset(t, contents(b.tree()), []string{"good", "older"})
+				require.NoError(t, a.Discard("shared"))
+				require.Subset(t, contents(requireSame(a, b)), []string{"good", "older"})
+			})
+		})
+	}
+}
+
+func TestAHeldFilesOldNameKeepsItsLastSaveThroughAKill(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b := withHeldEdit(s)
+		a.play("mv new final")
+		a.kill()
+		a.comeBack()
+		settle(a, b)
+		require.Equal(t, tree{"new": "good", "final": "older"}, b.tree())
+	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/sim/faultdisk"
-	"vouch/internal/testbed/known"
 )
 
 func TestADeviceStartsWithABrokenDatabaseBesideItsSealedLog(t *testing.T) {
@@ -52,8 +51,43 @@ func TestAPowerCutJustAfterASaveByUnlinkDeletesNothing(t *testing.T) {
 		a.open("notes", overwrite).write("unrelated").sync().close()
 		saver.write("doc", "second")
 		a.cutPower(faultdisk.LoseEverything)
+		a.boots++
 		a.comeBack()
 		_, err := s.join("b").tryRead("doc")
-		known.Fails(t, "no such file", err)
+		require.NoError(t, err)
 	})
+}
+
+func TestAPowerCutUndoesOnlyADeletionThatMayHaveBegunASave(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps, synced string
+		stays         bool
+	}{
+		"another directory was synced": {"rm d/doc", "shared", true},
+		"it was moved to a backup":     {"mv d/doc d/doc~", "shared", true},
+		"its directory was synced":     {"rm d/doc", "shared/d", false},
+		"it had settled":               {"rm d/doc;s", "shared", false},
+		"it was renamed over another":  {"mv d/doc other", "shared", false},
+		"its directory went too":       {"rm d", "shared", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				a := s.join("a")
+				a.write(".vouchignore", "*~\n")
+				a.play("md d;w d/doc;w other")
+				time.Sleep(time.Minute)
+				a.play(c.steps)
+				directory, err := a.Resolve(c.synced)
+				require.NoError(t, err)
+				require.NoError(t, a.SyncDir(directory.Node))
+				a.cutPower(faultdisk.LoseEverything)
+				a.boots++
+				a.comeBack()
+				b := s.join("b")
+				settle(a, b)
+				_, stays := b.tree()["d/doc"]
+				require.Equal(t, c.stays, stays)
+			})
+		})
+	}
 }

@@ -34,8 +34,6 @@ type recent struct {
 	unread map[key]uint64
 	// copiers has the latest programs that a waiting step names.
 	copiers *simplelru.LRU[Process, Watch]
-	// archived has the files whose deletion is to be undone.
-	archived *simplelru.LRU[key, struct{}]
 	// unheld has the inodes of ignored saves that were made from a held file.
 	unheld *simplelru.LRU[uint64, struct{}]
 	// crossings has the entries that programs were told to copy to another folder, by where to.
@@ -50,7 +48,6 @@ func newRecent() (r recent) {
 	r.privatelySavedBy, _ = simplelru.NewLRU[key, *seen.Program](maxRecent, nil)
 	r.provisional, _ = simplelru.NewLRU[uint64, *step](maxProvisional, nil)
 	r.lookedUpBy, _ = simplelru.NewLRU[Process, key](maxRecent, nil)
-	r.archived, _ = simplelru.NewLRU[key, struct{}](maxRecent, nil)
 	r.copiers, _ = simplelru.NewLRU(maxCopiers, func(_ Process, w Watch) { w.Close() })
 	r.unheld, _ = simplelru.NewLRU[uint64, struct{}](maxRecent, nil)
 	r.crossings, _ = simplelru.NewLRU[spot, key](maxRecent, nil)
@@ -281,7 +278,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
 	c.noteVacating(e)
-	if c.archived.Remove(e.key); e.Agreed != nil {
+	if e.StillNeeded, e.UnsyncedIn = false, nil; e.Agreed != nil {
 		c.leftBy.Add(e.key, c.seen.Program(p))
 	}
 }

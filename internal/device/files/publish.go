@@ -95,6 +95,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 // detach deletes a file or a tree for everyone else, and keeps it here.
 func (c *Core) detach(e *file) {
 	children := c.children(e.key)
+	c.leaveToLinks(e)
 	twin := c.split(e)
 	if twin.Ignored = true; twin.Saved != nil {
 		twin.Saved.WasShared = true
@@ -158,9 +159,11 @@ func (c *Core) enqueue(e *file, verb wire.Op_Verb) {
 		}
 		if request.Place, queued.From = e.Agreed.Place, e.Agreed.Place; bytes.Equal(request.Parent, noRevision) {
 			c.notify(c.path(e), undoneDeletion)
-		} else if c.archived.Remove(e.key) {
+		} else if e.StillNeeded {
 			request.Parent = noRevision
 			c.notify(c.pathAt(e.folder, request.Place), undoneArchiving)
+		} else if e.UnsyncedIn != nil && *e.UnsyncedIn != c.cfg.Boot && c.couldComeBack(e) {
+			request.Parent = noRevision // As if the power cut had taken the whole save, and not only its new file.
 		}
 	case wire.Op_MOVE:
 		queued.From = e.Agreed.Place

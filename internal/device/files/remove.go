@@ -3,6 +3,7 @@ package files
 import (
 	"syscall"
 
+	"vouch/internal/device/content"
 	"vouch/internal/device/settle"
 )
 
@@ -42,7 +43,9 @@ func (c *Core) remove(p Process, directory Node, name string, isDir bool) error 
 	clears := e.Saved.GetContent().GetSize() > 0 && c.clearsItsWay(p, e) // tar archives an empty file unread.
 	c.guardDeletion(p, e)
 	c.noteLeaver(p, e)
-	c.noteUnlink(p, e)
+	if c.noteUnlink(p, e); !isDir {
+		e.UnsyncedIn = new(c.cfg.Boot)
+	}
 	c.noteArchived(p, e)
 	e.ByVersionControl = e.Agreed != nil && !isDir && c.seen.Program(p).IsVersionControl()
 	if e.Agreed != nil {
@@ -77,8 +80,38 @@ func (c *Core) removable(e *file, isDir bool) error {
 // published, in case this is the first step of saving it anew.
 func (c *Core) unlink(e *file) {
 	c.endCopy(e)
+	c.leaveToLinks(e)
 	c.disown(e)
 	e.Place = nil
 	c.supersede(e)
 	c.save(e)
+}
+
+// leaveToLinks runs before a name leaves sync. Links that were made in mid-save must then carry its last save.
+func (c *Core) leaveToLinks(e *file) {
+	if n := c.byEntry[e.key]; n != nil && e.Link != 0 && !e.Unsent.GetOverwritten() {
+		for _, link := range c.entriesOf(n) {
+			if link.Unsent.GetOverwritten() {
+				link.Unsent.Overwritten = false
+				c.save(link)
+			}
+		}
+	}
+}
+
+// SyncDir makes every change of names durable, and a directory's own deletions final.
+func (c *Core) SyncDir(number Node) error {
+	c.locked(func() {
+		directory, err := c.directory(number)
+		if err != nil {
+			return
+		}
+		for _, id := range directory.folder.vacated[directory.id] {
+			if e := c.get(key{directory.folder, id}); e.UnsyncedIn != nil {
+				e.UnsyncedIn = nil
+				c.saveQuietly(e)
+			}
+		}
+	})
+	return content.AsErrno(c.index.Sync())
 }

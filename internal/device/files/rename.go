@@ -89,8 +89,8 @@ func (c *Core) Rename(p Process, from Node, fromName string, to Node, toName str
 // exchange swaps two names. Files of one kind swap their contents, since history follows
 // the name. Anything else takes three moves, which order.Commit keeps in one commit.
 func (c *Core) exchange(p Process, e, other *file) {
-	// The one that moves aside is judged as a new file. That suits neither a saved file nor a conflict copy.
-	if e.ConflictOf == other.id || !settle.IsTemporary(string(e.Place.Name)) && (other.Agreed == nil || settle.IsTemporary(string(other.Place.Name))) {
+	// The one that moves aside is judged as a new file. That suits no saved file, held file or conflict copy.
+	if e.ConflictOf == other.id || e.strandsSave() || !other.strandsSave() && !settle.IsTemporary(string(e.Place.Name)) && (other.Agreed == nil || settle.IsTemporary(string(other.Place.Name))) {
 		e, other = other, e
 	}
 	c.noteMoved(e) // A swap is no save, unless it puts a temporary file in place.
@@ -160,10 +160,11 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 	if heir != nil {
 		c.births.Remove(e.inode())
 		defer c.passOn(e.key)
-		if heir.Saved != nil && c.strandsSave(e, place) {
+		c.keepStranded(heir)
+		if heir.Saved != nil && e.strandsSave() {
 			defer c.undoDeletion(e.key)
 		}
-		if e.Agreed != nil && from.Theirs != 0 { // A save that fills its name next is built on what it holds.
+		if e.Agreed != nil && from.Theirs != 0 || e.strandsSave() { // A save that fills its name next is built on what it holds.
 			e = c.split(e)
 		}
 		e.Place, heir.Place = nil, place
@@ -173,7 +174,7 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		if c.noteMoved(e); born.unique {
 			c.births.Add(e.inode(), birth{tick: born.tick, author: born.author, inPlace: sharing.IsDrawnFor(fromName, string(place.Name))})
 		}
-		if c.strandsSave(e, place) && (replacesEqual || c.mayPutDraftInPlace(e, place)) {
+		if e.strandsSave() && (replacesEqual || c.mayPutDraftInPlace(e, place)) {
 			defer c.undoDeletion(e.key)
 			e = c.split(e)
 		} else if replacesEqual && !e.isDir() || c.putsDraftInPlace(e, place) {
@@ -199,6 +200,9 @@ func (c *Core) move(p Process, e *file, place *wire.Place) {
 		c.noteStep(e, mover, evidence)
 	}
 	if heir == nil {
+		if evidence.Step == settle.Backup {
+			e.UnsyncedIn = new(c.cfg.Boot) // Should its new name be ignored.
+		}
 		c.publish(e, replacesEqual)
 	}
 }

@@ -114,7 +114,8 @@ func lacksContent(e *entry.Entry) bool {
 func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, wait time.Duration) {
 	// A file that was emptied and is being written again is mid-save, however long it takes.
 	empty := e.Kind == wire.Kind_FILE && e.Unsent != nil && e.Saved.GetContent().GetSize() == 0
-	written := e.Unsent != nil && (!empty || e.Draft == nil) && !e.Saved.GetNeedsJournal() && !e.Saved.GetBeginning()
+	overwritten := e.Unsent.GetOverwritten() && e.Draft != nil && e.Draft.Held == ""
+	written := e.Unsent != nil && (!empty || e.Draft == nil) && !overwritten && !e.Saved.GetNeedsJournal() && !e.Saved.GetBeginning()
 	if written && empty {
 		wait = settle.Long
 	}
