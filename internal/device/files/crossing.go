@@ -6,7 +6,7 @@ import "vouch/internal/wire"
 
 // noteCrossing runs as such a move is refused.
 func (c *Core) noteCrossing(e *file, to *folder, place *wire.Place) {
-	if e.isPrivate() && !c.renaming(e, place).Frees() || !e.isPrivate() && e.isDir() {
+	if !e.isPrivate() || !c.renaming(e, place).Frees() {
 		c.crossings.Add(spotOf(to, place), e.key)
 	} else {
 		c.crossings.Remove(spotOf(to, place))

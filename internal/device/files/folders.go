@@ -25,6 +25,7 @@ type folder struct {
 	vacated map[uint64]map[string]uint64
 
 	ruleFiles
+	moves
 	locks *locks.Table // To read. The core's locks.Guard changes it.
 
 	queue         *outbox.Queue[*op]

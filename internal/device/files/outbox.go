@@ -106,6 +106,10 @@ func (c *Core) admit(o *op) {
 		c.awaitHashes(t)
 		return
 	}
+	if c.parks(o) {
+		o.State = outbox.Parked
+		return
+	}
 	c.describeBlocks(o)
 	c.outbox.Offer(o)
 }

@@ -61,16 +61,21 @@ func (c *Core) resumeOwed(f *folder) {
 	}
 }
 
-// keptForBytes reports whether the deletion of a file, or of a directory above it, waits for such a download.
+// keptForBytes reports whether the deletion of a file, or of a directory above it, waits for such a download, or for its copy in another folder.
 func (c *Core) keptForBytes(e *file) bool {
 	owed := c.owedFrom(e)
-	if owed != nil {
+	if owed != nil && owed.folder != e.folder {
+		wakeOnCopy(e, owed.key)
+	} else if owed != nil {
 		c.wakeOnChange(e, owed.key)
 	}
 	return owed != nil
 }
 
 func (c *Core) owedFrom(e *file) *file {
+	if copied := c.awaitedCopy(e); copied != nil {
+		return copied
+	}
 	if e.Place == nil && e.Saved.GetPartial() {
 		for owed := range c.owed(e.folder, e.Saved.Body) {
 			return owed
@@ -90,9 +95,12 @@ func (c *Core) owedFrom(e *file) *file {
 	return nil
 }
 
-// fetchesOwed reports whether such a download is under way, and so may have a deletion to follow.
+// fetchesOwed reports whether such a download or a move is under way, and so may have a deletion to follow.
 func (c *Core) fetchesOwed() bool {
 	for _, f := range c.all {
+		if c.hasMovesUnderWay(f) {
+			return true
+		}
 		for e := range c.owed(f) {
 			if c.filling(e.key) {
 				return true

@@ -278,6 +278,7 @@ func (c *Core) noteUnlink(p Process, e *file) {
 // noteLeaver runs as a program takes an entry's name away.
 func (c *Core) noteLeaver(p Process, e *file) {
 	c.noteVacating(e)
+	c.forgetCopy(e)
 	if e.StillNeeded, e.UnsyncedIn = false, nil; e.Agreed != nil {
 		c.leftBy.Add(e.key, c.seen.Program(p))
 	}

@@ -24,6 +24,7 @@ func (c *Core) publish(e *file, force bool) {
 			e.folder.queue.Bar(e.Turn)
 		}
 	}
+	c.reviewMove(e)
 }
 
 func (e *file) onlySetsAttributes() bool {

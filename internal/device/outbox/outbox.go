@@ -17,10 +17,11 @@ import (
 // State is how far an op has got.
 type State int
 
-// The states. A core sets Unhashed, Failing and Gone itself.
+// The states. A core sets Unhashed, Parked, Failing and Gone itself.
 const (
 	Ready    State = iota
 	Unhashed       // Its content has stand-ins for hashes.
+	Parked         // It waits for an op in another folder.
 	NeedsUpload
 	Uploading
 	Uploaded

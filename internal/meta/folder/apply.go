@@ -259,10 +259,10 @@ func (w *writer) log(entry *wire.LogEntry) {
 	if !joins {
 		w.parts, w.partBytes = append(w.parts, &wire.FolderCommit{Folder: w.id}), 0
 	}
-	entry.Continues, entry.VersionControl = w.opsLeft > 0, w.format >= formats.Forks && w.op.GetVersionControl()
+	entry.Continues, entry.VersionControl = w.opsLeft > 0, w.format >= formats.Forks && w.isKeptElsewhere(w.op)
 	kv.Save(w.tx, w.logKey(entry.Revision.Seq), entry)
 	part := w.parts[len(w.parts)-1]
-	part.Revisions, part.VersionControl = append(part.Revisions, w.result.announce(entry.Revision, size)), part.VersionControl || w.op.GetVersionControl()
+	part.Revisions, part.VersionControl = append(part.Revisions, w.result.announce(entry.Revision, size)), part.VersionControl || w.isKeptElsewhere(w.op)
 	w.last, w.partBytes = entry, w.partBytes+size
 }
 

@@ -85,6 +85,11 @@ func (w *writer) rewinds(op *wire.Op) bool {
 	return op.GetOrigin() != nil && (len(hashes) < wire.HashSize || w.references(wire.Hash(hashes)) > 0)
 }
 
+// isKeptElsewhere reports an op that destroys only what version control has, or another folder.
+func (w *writer) isKeptElsewhere(op *wire.Op) bool {
+	return op.GetVersionControl() || op.GetMoved() && op.Verb == wire.Op_DELETE && w.format >= formats.MovesOut
+}
+
 // events returns what the brake takes an interest in, and the device's sweep after the commit.
 func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []brake.Event, _ *wire.Sweep) {
 	formatted := map[string]bool{} // The names at which the commit has so far created a known format.
@@ -105,7 +110,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 				continue
 			}
 		}
-		if op.VersionControl {
+		if w.isKeptElsewhere(op) {
 			_, sweep = w.sweep(sweep, op, false)
 			continue
 		}
@@ -146,7 +151,7 @@ func (w *writer) events(commit *wire.ShardCommit, sweep *wire.Sweep) (events []b
 // A directory's times change with each removal in it, and say nothing.
 func (w *writer) sweep(before *wire.Sweep, op *wire.Op, spared bool) (leading, after *wire.Sweep) {
 	empties := op.GetVerb() == wire.Op_WRITE && op.Content != nil && op.Content.Size == 0
-	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !op.GetVersionControl() && !w.rewinds(op)
+	removes := (spared || empties || op.GetVerb() == wire.Op_DELETE) && !w.isKeptElsewhere(op) && !w.rewinds(op)
 	if w.format < formats.WeighedHarm || op == nil || before == nil && !removes {
 		return nil, nil
 	}

@@ -1,0 +1,214 @@
+package files_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/files"
+	"vouch/internal/meta/folder"
+	"vouch/internal/wire"
+)
+
+const archiveID = folderID + 1
+
+// mover is a member of a second folder too, whose commits wait until it is open.
+type mover struct {
+	*member
+	archiveIsOpen atomic.Bool
+}
+
+func (s *servers) moverOf(names ...string) (_ *mover, colleague *member) {
+	m, colleague := &mover{member: s.join("a")}, s.join("b")
+	colleague.mkdir("job")
+	for _, name := range names {
+		colleague.write("job/"+name, name[1:])
+	}
+	settle(colleague, m.member)
+	m.disconnect()
+	m.connectToBoth(wire.Permission_WRITE)
+	return m, colleague
+}
+
+func (m *mover) connectToBoth(inArchive wire.Permission) {
+	s, core := m.servers, m.Core
+	ctx, cancel := context.WithCancel(context.Background())
+	var loops sync.WaitGroup
+	m.online.Store(true)
+	m.hangUp = func() { cancel(); loops.Wait() }
+	core.SetFolders([]*wire.Grant{
+		{Folder: &wire.Folder{Id: folderID, Name: "shared"}, Permission: wire.Permission_WRITE},
+		{Folder: &wire.Folder{Id: archiveID, Name: "archive"}, Permission: inArchive},
+	})
+	core.SetConnected(true)
+	require.NoError(m.t, core.LearnSnapshot(archiveID, func([]byte) (*wire.SnapshotReply, error) {
+		return folder.Snapshot(s.meta.View(), &wire.SnapshotRequest{Folder: archiveID})
+	}))
+	answer := func(request *wire.CommitRequest) *wire.CommitReply {
+		for time.Sleep(time.Millisecond); request.Folder == archiveID && !m.archiveIsOpen.Load(); time.Sleep(time.Second) {
+			if ctx.Err() != nil {
+				return nil
+			}
+		}
+		if request.Folder == folderID {
+			return s.commit(m.name, request)
+		}
+		outcomes, added := s.meta.Commit(archiveID, m.name, request.Ops...)
+		assert.NoError(m.t, core.Learn(&wire.Update{Folder: archiveID, Revisions: added}))
+		return &wire.CommitReply{Outcomes: outcomes}
+	}
+	loops.Go(func() { m.follow(ctx, core) })
+	loops.Go(func() {
+		for {
+			request, err := core.NextCommit(ctx)
+			if err != nil {
+				return
+			} else if ctx.Err() != nil {
+				core.FinishCommit(request, nil)
+				return
+			}
+			loops.Go(func() { core.FinishCommit(request, answer(request)) })
+		}
+	})
+}
+
+// copyJob copies and then deletes, as mv does after a rename has failed.
+func (m *mover) copyJob(renamesFirst bool) {
+	if renamesFirst {
+		require.ErrorIs(m.t, m.tryRename("job", "../archive/job", files.NoReplace), syscall.EXDEV)
+	}
+	m.mkdir("../archive/job")
+	for _, name := range m.names("job") {
+		m.write("../archive/"+name, m.read(name))
+	}
+	m.remove("job")
+}
+
+func TestAMoveToAnotherFolderDeletesNothingUntilItsCopyIsAcknowledged(t *testing.T) {
+	for way, interrupt := range map[string]func(*mover){
+		"running": nil,
+		"stopped": func(m *mover) { m.stop() },
+		"killed":  func(m *mover) { time.Sleep(time.Second); m.kill() },
+	} {
+		for _, renamesFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(way, "/", renamesFirst), func(t *testing.T) {
+				inBubble(t, func(t *testing.T, s *servers) {
+					names := []string{"a1", "b2"}
+					if renamesFirst {
+						names = append(names, "e") // It is empty.
+					}
+					m, colleague := s.moverOf(names...)
+					before := colleague.tree()
+					if m.copyJob(renamesFirst); interrupt != nil {
+						interrupt(m)
+						m.start()
+						m.connectToBoth(wire.Permission_WRITE)
+					}
+					m.write("later", "work")
+					time.Sleep(time.Minute)
+					before["later"] = "work"
+					require.Equal(t, before, colleague.tree())
+
+					m.archiveIsOpen.Store(true)
+					m.wait()
+					colleague.wait()
+					require.Equal(t, tree{"later": "work"}, colleague.tree())
+					require.Empty(t, m.Status().Problems)
+				})
+			})
+		}
+	}
+}
+
+func TestWhatTakesAMovedFilesNameWaitsForItsCopyToo(t *testing.T) {
+	for way, fill := range map[string]func(*mover){
+		"a link": func(m *mover) { require.NoError(m.t, m.trySymlink("../archive/job", "job")) },
+		"a file": func(m *mover) { m.mkdir("job"); m.write("job/a1", "next") },
+	} {
+		t.Run(way, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, s *servers) {
+				m, colleague := s.moverOf("a1", "b2")
+				before := colleague.tree()
+				m.copyJob(true)
+				fill(m)
+				time.Sleep(time.Minute)
+				m.stop()
+				m.start()
+				m.connectToBoth(wire.Permission_WRITE)
+				time.Sleep(time.Minute)
+				require.Equal(t, before, colleague.tree())
+				m.archiveIsOpen.Store(true)
+				settle(m.member, colleague)
+				require.Equal(t, m.tree(), colleague.tree())
+				require.NotContains(t, m.tree(), "job/b2")
+			})
+		})
+	}
+}
+
+func TestAMovedFileComesBackIfItsCopyIsDiscardedButNotIfThatIsDeleted(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		m, colleague := s.moverOf("a1", "b2")
+		m.copyJob(true)
+		require.NoError(t, m.in("../archive/job/b2", func(in files.Node, name string) error { return m.Unlink(m.pid(), in, name) }))
+		time.Sleep(time.Minute)
+		m.disconnect()
+		m.connectToBoth(wire.Permission_READ)
+		require.Contains(t, m.problemPaths(), "job/a1")
+		_, err := m.DiscardBraked(t.Context(), "archive")
+		require.NoError(t, err)
+		settle(m.member, colleague)
+		require.Equal(t, []string{"job/a1"}, colleague.names("job"))
+		require.Equal(t, "1", m.read("job/a1"))
+	})
+}
+
+func TestAMoveToAnotherFolderDoesNotTripTheBrake(t *testing.T) {
+	for _, arrivesFirst := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			s.meta.Apply(&wire.ShardCommand{Brake: &wire.BrakeRequest{Folder: folderID, Verb: wire.BrakeRequest_SET_THRESHOLD, Threshold: 2}})
+			m, colleague := s.moverOf("a1", "b2", "c3", "d4", "e5")
+			if m.archiveIsOpen.Store(true); arrivesFirst {
+				for _, name := range m.names("job") {
+					m.write("../archive/"+name[len("job/"):], m.read(name))
+				}
+				m.wait()
+				m.remove("job")
+			} else {
+				m.copyJob(true)
+			}
+			settle(m.member, colleague)
+			require.Empty(t, colleague.tree())
+		})
+	}
+}
+
+func TestADeletionStandsThoughAColleagueChangesTheCopyThatHasArrived(t *testing.T) {
+	for _, deletesFirst := range []bool{true, false} {
+		inBubble(t, func(t *testing.T, s *servers) {
+			m, colleague := s.moverOf("a1")
+			m.archiveIsOpen.Store(true)
+			m.write("../archive/a1", "1")
+			if m.wait(); deletesFirst {
+				m.remove("job/a1")
+			}
+			info, err := m.Inspect("archive/a1")
+			require.NoError(t, err)
+			_, added := s.meta.Commit(archiveID, "b", &wire.Op{
+				Id: make([]byte, wire.IDSize), Verb: wire.Op_WRITE, File: info.File, Parent: info.Shown.Id, Place: info.Shown.Place, Content: &wire.Content{},
+			})
+			if require.NoError(t, m.Learn(&wire.Update{Folder: archiveID, Revisions: added})); !deletesFirst {
+				m.remove("job/a1")
+			}
+			settle(m.member, colleague)
+			require.Empty(t, colleague.names("job"))
+		})
+	}
+}
