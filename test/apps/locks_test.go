@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -141,7 +140,9 @@ func TestASignalEndsTheWaitForALock(t *testing.T) {
 	eachKindOfLock(t, func(t *testing.T, bed *testbed.Bed, kind string, first, second *session) {
 		require.Equal(t, "ok", first.take(kind, "f"))
 		wait := fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind)
-		require.Equal(t, "EINTR", second.do("signal.setitimer(signal.ITIMER_REAL, 0.1); "+wait))
+		second.begin(wait)
+		require.NoError(t, second.cmd.Process.Signal(unix.SIGALRM))
+		require.Equal(t, "EINTR", second.do(""))
 		doomed := startLocker(t, bed.Device(1))
 		doomed.begin(wait)
 		require.NoError(t, doomed.cmd.Process.Kill())
@@ -164,18 +165,16 @@ func TestADeadlockOfTwoProcessesIsRefused(t *testing.T) {
 	require.ElementsMatch(t, []string{"ok", "EDEADLOCK"}, []string{second.do(fmt.Sprintf(ask, "f")), first.do("")})
 }
 
-// requireUnlessHidden expects the known wrong answer if programs are hidden from the client.
-func requireUnlessHidden(t *testing.T, right, wrong, got string) {
-	t.Helper()
-	if !testbed.AsUser() {
-		require.Equal(t, right, got)
-		return
-	}
-	var fault error
-	if got != right {
-		fault = errors.New("the answer was " + got)
-	}
-	known.Fails(t, "the answer was "+wrong, fault)
+func TestADeadlockWithinOneFileIsRefused(t *testing.T) {
+	_, a, _ := pair(t)
+	sh(t, a, "touch f")
+	first, second := startLocker(t, a), startLocker(t, a)
+	const hold = `os.close(ro("f")); fd = rw("f"); print(take("posix", fd, start=%d, size=1))` // A close tells whose lock a hidden program's is.
+	const ask = `print(take("posix", fd, wait=True, start=%d, size=1)); os.close(fd)`
+	require.Equal(t, "ok", first.do(fmt.Sprintf(hold, 0)))
+	require.Equal(t, "ok", second.do(fmt.Sprintf(hold, 1)))
+	first.begin(fmt.Sprintf(ask, 1))
+	require.ElementsMatch(t, []string{"ok", "EDEADLOCK"}, []string{second.do(fmt.Sprintf(ask, 0)), first.do("")})
 }
 
 func TestLocksOfOpenFilesAreInNoDeadlock(t *testing.T) {
@@ -187,8 +186,11 @@ func TestLocksOfOpenFilesAreInNoDeadlock(t *testing.T) {
 	// A signal's handler stands for the other thread that lets go.
 	first.do(`signal.signal(signal.SIGALRM, lambda *_: take("ofd", f, UN, size=1))`)
 	first.begin(`print(take("ofd", f, wait=True, start=1, size=1))`)
-	time.AfterFunc(time.Second, func() { _ = first.cmd.Process.Signal(unix.SIGALRM) })
-	requireUnlessHidden(t, "ok", "EDEADLOCK", second.do(`print(take("ofd", f, wait=True, size=1))`))
+	second.begin(`print(take("ofd", f, wait=True, size=1)); os.close(f)`)
+	require.Equal(t, "EAGAIN", startLocker(t, a).try("ofd", "f"))
+	require.NoError(t, first.cmd.Process.Signal(unix.SIGALRM))
+	require.Equal(t, "ok", second.do(""))
+	require.Equal(t, "ok", first.do(""))
 }
 
 func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
@@ -199,13 +201,6 @@ func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
 		require.NoError(t, err)
 		defer unix.Kill(child, unix.SIGKILL) //nolint:errcheck // It may have ended.
 		require.Equal(t, "EAGAIN", second.try(kind, "f"))
-		if kind == "posix" && testbed.AsUser() { // A waiter would hang.
-			require.NoError(t, first.cmd.Process.Kill())
-			_, err = first.cmd.Process.Wait()
-			require.NoError(t, err)
-			requireUnlessHidden(t, "ok", "EAGAIN", second.try(kind, "f"))
-			return
-		}
 		second.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
 		require.NoError(t, first.cmd.Process.Kill())
 		if kind != "posix" {
@@ -216,6 +211,64 @@ func TestAChildKeepsOnlyTheReadLocksOfOpenFiles(t *testing.T) {
 		}
 		require.Equal(t, "ok", second.do(""))
 	})
+}
+
+// endIfHidden is for a program that has closed a dead descriptor, which the client cannot see a hidden one do.
+func (s *session) endIfHidden() {
+	if testbed.AsUser() {
+		require.NoError(s.t, s.cmd.Process.Kill())
+		require.Error(s.t, s.cmd.Wait())
+	}
+}
+
+func TestAProgramTakesItsOwnLockAgainAfterARestart(t *testing.T) {
+	eachKindOfLock(t, func(t *testing.T, bed *testbed.Bed, kind string, first, _ *session) {
+		d := bed.Device(1)
+		require.Equal(t, "ok", first.take(kind, "f"))
+		bed.Kill(d.Name)
+		bed.Restart(d.Name)
+		d.Wait()
+		first.do("os.closerange(fd, fd+1)")
+		require.Equal(t, "ok", first.try(kind, d.Path("f")))
+		require.Equal(t, "ok", startLocker(t, d).try(kind, "f"))
+	})
+}
+
+func TestADaemonKeepsItsLockThroughARestart(t *testing.T) {
+	bed, a, _ := pair(t)
+	parent := startLocker(t, a)
+	sh(t, a, "touch f")
+	require.Equal(t, "ok", parent.take("flock", "f"))
+	daemon, err := strconv.Atoi(parent.do(`import subprocess as s; print(s.Popen(["sleep", "inf"], pass_fds=[fd], stdout=s.DEVNULL, stderr=s.DEVNULL, start_new_session=True).pid); os.close(fd)`))
+	require.NoError(t, err)
+	defer unix.Kill(daemon, unix.SIGKILL) //nolint:errcheck // It cannot fail.
+	require.NoError(t, parent.cmd.Process.Kill())
+	require.Error(t, parent.cmd.Wait())
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	var fault error
+	if startLocker(t, a).try("flock", "f") != "EAGAIN" {
+		fault = errors.New("a second holder got in")
+	}
+	if testbed.AsUser() { // Nothing shows a hidden process's descriptors, or where one in a new session came from.
+		known.Fails(t, "a second holder", fault)
+		return
+	}
+	require.NoError(t, fault)
+}
+
+func TestAJobsLockEndsWithItThoughItsScriptGoesOn(t *testing.T) {
+	bed, a, _ := pair(t)
+	script, pipe := startSession(t, a, "bash", "echo answered"), filepath.Join(t.TempDir(), "pipe")
+	script.do(fmt.Sprintf("mkfifo %q; flock job cat %[1]q & exec 8>%[1]q", pipe))
+	bed.Kill(a.Name)
+	bed.Restart(a.Name)
+	a.Wait()
+	try := fmt.Sprintf("flock -n %q echo free || echo taken", a.Path("job"))
+	require.Equal(t, "taken", script.do(try))
+	script.do("exec 8>&-; wait")
+	require.Equal(t, "free", script.do(try))
 }
 
 func TestALockOnAWholeFileOutlastsTheClient(t *testing.T) {
@@ -231,15 +284,13 @@ func TestALockOnAWholeFileOutlastsTheClient(t *testing.T) {
 			bed.Restart(d.Name)
 			d.Wait()
 			next = startLocker(t, d)
-			requireUnlessHidden(t, "EAGAIN", "ok", next.try(kind, "f"))
+			require.Equal(t, "EAGAIN", next.try(kind, "f"))
 			require.Equal(t, "ok", next.try(kind, "released"))
 			require.Equal(t, "ok", next.try("posix", "part"))
 		}
-		if testbed.AsUser() {
-			return // No lock is left to wait for.
-		}
 		next.begin(fmt.Sprintf(`print(take(%q, rw("f"), wait=True))`, kind))
 		first.do("os.closerange(fd, fd+1)")
+		first.endIfHidden()
 		require.Equal(t, "ok", next.do(""))
 	})
 }
@@ -251,23 +302,46 @@ func TestAShellKeepsItsFlockThroughARestart(t *testing.T) {
 	bed.Kill(a.Name)
 	bed.Restart(a.Name)
 	a.Wait()
-	requireUnlessHidden(t, "taken", "free", sh(t, a, "flock -n job echo free || echo taken"))
+	require.Equal(t, "taken", sh(t, a, "flock -n job echo free || echo taken"))
 	shell.do("exec 9>&-")
+	shell.endIfHidden()
 	require.Equal(t, "free", sh(t, a, "flock -n job echo free || echo taken"))
 }
 
 func TestALockOnADirectoryOutlastsTheClient(t *testing.T) {
-	bed, a, _ := pair(t)
-	startSession(t, a, "bash", "echo answered").do("mkdir jobs; exec 9<jobs; flock 9")
-	require.Equal(t, "taken", sh(t, a, "flock -n jobs echo free || echo taken"))
-	bed.Kill(a.Name)
-	bed.Restart(a.Name)
-	a.Wait()
-	var fault error
-	if sh(t, a, "flock -n jobs echo free || echo taken") != "taken" {
-		fault = errors.New("a second holder got in")
+	bed, a, b := pair(t)
+	shell := startSession(t, a, "bash", "echo answered")
+	shell.do("mkdir -p a/jobs read other; exec 9<a/jobs 8<read 7<..; flock 9; flock -s 8; flock 7")
+	bed.Sync()
+	try := func(what string) string { return sh(t, a, "flock -n "+what+" echo free || echo taken") }
+	name := "a"
+	for _, stop := range []func(string){bed.Kill, bed.Shutdown} {
+		stop(a.Name)
+		sh(t, b, "mv "+name+" "+name+"a")
+		name += "a"
+		b.Wait()
+		bed.Restart(a.Name)
+		a.Wait()
+		for what, want := range map[string]string{"-s " + name + "/jobs": "taken", "..": "taken", "read": "taken", "-s read": "free", "other": "free"} {
+			require.Equal(t, want, try(what), what)
+		}
 	}
-	known.Fails(t, "a second holder", fault)
+	shell.do("flock -u 9")
+	sh(t, a, "flock "+name+"/jobs true")
+	require.Equal(t, "taken", try("read"))
+	shell.do("exec 8<&-")
+	sh(t, a, "flock read true")
+}
+
+func TestNobodyGetsALockedDirectoryAsTheClientStarts(t *testing.T) {
+	bed, a, _ := pair(t)
+	startSession(t, a, "bash", "echo answered").do("mkdir -p d{1..300} jobs/a/b; exec 9<jobs/a/b; flock 9")
+	a.Wait()
+	eager := startLocker(t, a)
+	eager.do("") // It cannot start in a dead mount.
+	bed.Shutdown(a.Name)
+	bed.Restart(a.Name)
+	require.Equal(t, "EAGAIN", eager.do(fmt.Sprintf(`any(iter(lambda: os.path.isdir(%q), None)); print(take("flock", ro(%[1]q)))`, a.Path("jobs/a/b"))))
 }
 
 func TestLocksKeepACounterWhole(t *testing.T) {

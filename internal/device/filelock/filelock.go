@@ -32,8 +32,8 @@ type Lock struct {
 	// Node and Handle are the revision and the open file that it came through.
 	Node, Handle uint64
 	Process      uint32
-	// OfOpenFile is set on an fcntl lock that is known not to be a process's. Any thread may end it, so its waiters are in no deadlock.
-	OfOpenFile bool
+	// OfProcess is set on an fcntl lock that is known not to be an open file's. Any thread may end one of those, so they are in no deadlock.
+	OfProcess bool
 }
 
 // IsWhole reports whether it covers all that its file could ever hold.
@@ -44,6 +44,11 @@ func (l Lock) overlaps(other Lock) bool { return l.First <= other.Last && other.
 func (l Lock) blocks(wanted Lock) bool {
 	return l.Owner != wanted.Owner && l.Owner.Flock == wanted.Owner.Flock && l.overlaps(wanted) &&
 		wanted.Mode != None && max(l.Mode, wanted.Mode) == Exclusive
+}
+
+// holdsUp reports whether a process's wait for l keeps it from ending a lock. No open file has two handles.
+func (l Lock) holdsUp(held Lock) bool {
+	return l.Owner == held.Owner && (l.OfProcess || l.Handle != held.Handle)
 }
 
 // joins reports whether two locks of one owner can be told as one.
@@ -167,7 +172,7 @@ func (t *Table) wake(id uint64) {
 
 // Wait keeps a request that Try has just refused, unless its owner would be waiting for itself.
 func (t *Table) Wait(request uint64, wanted Lock) (deadlock bool) {
-	if !wanted.Owner.Flock && !wanted.OfOpenFile && t.waitsFor(wanted, wanted.Owner, map[Owner]bool{}) {
+	if !wanted.Owner.Flock && t.waitsFor(wanted, wanted, map[uint64]bool{}) {
 		return true
 	}
 	f := t.files[wanted.File]
@@ -175,16 +180,18 @@ func (t *Table) Wait(request uint64, wanted Lock) (deadlock bool) {
 	return false
 }
 
-func (t *Table) waitsFor(wanted Lock, owner Owner, visited map[Owner]bool) bool {
+func (t *Table) waitsFor(wanted, first Lock, visited map[uint64]bool) bool {
 	for _, held := range t.files[wanted.File].held {
-		if !held.blocks(wanted) || visited[held.Owner] {
+		if !held.blocks(wanted) {
 			continue
-		}
-		if visited[held.Owner] = true; held.Owner == owner {
+		} else if first.holdsUp(held) {
 			return true
 		}
-		for _, next := range t.waiting {
-			if next.Owner == held.Owner && !next.OfOpenFile && t.waitsFor(next, owner, visited) {
+		for request, next := range t.waiting {
+			if !next.holdsUp(held) || visited[request] {
+				continue
+			}
+			if visited[request] = true; t.waitsFor(next, first, visited) {
 				return true
 			}
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 func lock(owner uint64, mode Mode, first, last uint64) Lock {
-	return Lock{File: 1, Owner: Owner{ID: owner}, Handle: owner, Mode: mode, First: first, Last: last}
+	return Lock{File: 1, Owner: Owner{ID: owner}, Handle: owner, Mode: mode, First: first, Last: last, OfProcess: true}
 }
 
 func flock(owner uint64, mode Mode) Lock {
@@ -92,4 +92,14 @@ func TestOnlyACircleIsADeadlock(t *testing.T) {
 	require.False(t, wait(t, table, 2, lock(2, Exclusive, 3, 3)))
 	require.False(t, wait(t, table, 4, lock(4, Exclusive, 1, 3)))
 	require.True(t, wait(t, table, 3, lock(3, Exclusive, 1, 1)))
+}
+
+func TestACircleIsADeadlockOnlyIfAllAreKnownToBeProcesses(t *testing.T) {
+	for handles, want := range map[[2]uint64]bool{{1, 2}: false, {11, 2}: false, {1, 12}: false, {11, 12}: true} {
+		table := holding(t, lock(1, Exclusive, 1, 1), lock(2, Exclusive, 2, 2))
+		first, second := lock(1, Exclusive, 2, 2), lock(2, Exclusive, 1, 1)
+		first.OfProcess, first.Handle, second.OfProcess, second.Handle = false, handles[0], false, handles[1]
+		require.False(t, wait(t, table, 1, first))
+		require.Equal(t, want, wait(t, table, 2, second), handles)
+	}
 }

@@ -32,11 +32,13 @@ func handleOf(number uint64) vfs.Handle {
 	return vfs.Handle(number &^ (directHandle | readingHandle))
 }
 
-func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle) {
+func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle, untraced bool) {
 	// A node's content changes only through the mount, so its pages stay good.
 	out.Fh, out.OpenFlags = uint64(handle), fuse.FOPEN_KEEP_CACHE
 	if flags&unix.O_ACCMODE == unix.O_RDONLY && flags&(unix.O_TRUNC|unix.O_CREAT) == 0 {
-		out.Fh, out.OpenFlags = out.Fh|readingHandle, out.OpenFlags|fuse.FOPEN_NOFLUSH
+		if out.Fh |= readingHandle; !untraced { // Or only a FLUSH can tell that its read locks have ended.
+			out.OpenFlags |= fuse.FOPEN_NOFLUSH
+		}
 	}
 	// The core's own writes fill a page cache already. Skipping this one saves a copy.
 	// Databases read what they write, but never open with O_TRUNC.
@@ -51,8 +53,9 @@ func (a *adapter) opened(out *fuse.OpenOut, flags uint32, handle vfs.Handle) {
 }
 
 func (a *adapter) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	attr, handle, err := a.core.Create(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
-	a.opened(&out.OpenOut, in.Flags, handle)
+	opener := a.processes.Owner(in.Pid)
+	attr, handle, err := a.core.Create(opener, vfs.Node(in.NodeId), name, int(in.Flags)&openFlags, permissions(in.Mode))
+	a.opened(&out.OpenOut, in.Flags, handle, err == nil && a.untraced.opens(opener, in.Pid, handle))
 	return a.entry(&out.EntryOut, attr, err)
 }
 
@@ -60,8 +63,9 @@ func (a *adapter) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fu
 	if node, _ := a.retrying.Load(in.Pid); node == in.NodeId {
 		a.core.AllowReopening(vfs.Node(in.NodeId))
 	}
-	handle, err := a.core.OpenFile(a.processes.Owner(in.Pid), vfs.Node(in.NodeId), int(in.Flags)&openFlags)
-	a.opened(out, in.Flags, handle)
+	opener := a.processes.Owner(in.Pid)
+	handle, err := a.core.OpenFile(opener, vfs.Node(in.NodeId), int(in.Flags)&openFlags)
+	a.opened(out, in.Flags, handle, err == nil && a.untraced.opens(opener, in.Pid, handle))
 	if errors.Is(err, unix.ESTALE) {
 		a.retrying.Store(in.Pid, in.NodeId)
 	} else {
@@ -129,10 +133,19 @@ func (a *adapter) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 }
 
 func (a *adapter) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	return status(a.core.Flush(handleOf(in.Fh), a.processes.Closer(in.Pid)))
+	if in.Fh&readingHandle != 0 {
+		a.untraced.owners.Add(a.processes.Owner(in.Pid), in.LockOwner)
+		return fuse.OK
+	}
+	closer := a.processes.Closer(in.Pid)
+	a.untraced.owners.Add(closer.Process, in.LockOwner)
+	return status(a.core.Flush(handleOf(in.Fh), closer))
 }
 
-func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { a.core.Release(handleOf(in.Fh)) }
+func (a *adapter) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	a.core.Release(handleOf(in.Fh))
+	a.untraced.openers.Delete(handleOf(in.Fh))
+}
 
 // Ioctl answers as a disk does when asked whether a file is a terminal.
 func (a *adapter) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {

@@ -34,6 +34,8 @@ type adapter struct {
 	owner     fuse.Owner
 	names     lifetimes
 	send      func(message []byte) // To the kernel, at once.
+	untraced  *untraced
+	admitted  chan struct{} // Closed once other programs may use the mount.
 	// retrying holds the threads whose last open met a stale node, and that node.
 	retrying sync.Map
 	// minorVersion is the kernel's version of the protocol.
@@ -44,7 +46,7 @@ func newAdapter(ctx context.Context, core vfs.FileSystem, processes *process.Tab
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
 	return &adapter{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, core: core, processes: processes, notices: notices,
-		owner: owner, names: lifetimesOn(kernelRelease()),
+		owner: owner, names: lifetimesOn(kernelRelease()), untraced: newUntraced(), admitted: make(chan struct{}),
 	}
 }
 
@@ -130,7 +132,7 @@ func (a *adapter) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 func (a *adapter) Forget(node, lookups uint64) { a.core.Forget(vfs.Node(node), lookups) }
 
 func (a *adapter) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if a.notices.isExpected(in.NodeId) {
+	if !a.awaitAdmission(in.Pid) || a.notices.isExpected(in.NodeId) {
 		defer out.SetTimeout(0)
 	}
 	attr, err := a.core.GetAttr(vfs.Node(in.NodeId))

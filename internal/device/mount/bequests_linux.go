@@ -8,14 +8,18 @@ import (
 	"slices"
 
 	"vouch/internal/device/filelock"
-	"vouch/internal/device/process"
 )
 
 // A lock on a whole file often guards something else, and its holder does not notice if the client stops. So each has an empty
-// file in shared memory, and the next client keeps it for as long as the holder's session has the dead descriptor open.
+// file in shared memory, and the next client keeps it for as long as some process has the dead descriptor open.
+// If that is hidden, it is kept while the opener or a process from it runs, or until the opener asks for the lock again.
 // A lock on some bytes guards those, which can no longer be written through that descriptor.
 
-const bequestName = "lock-%x-%x-%t-%d-%x-%x-%d" // Lineage, owner, flock, mode, device, inode, session.
+const (
+	bequestName = "lock-%x-%x-%t-%d-%x-%x-%d-%d-%d-%d" // Lineage, owner, flock, mode, device, inode, and the opener.
+	// leastFields end with the session, as the last release's names do.
+	leastFields = 7
+)
 
 // bequeath brings the files up to date. One that cannot be made only leaves its lock to end with the client.
 func (s *locks) bequeath() {
@@ -23,7 +27,8 @@ func (s *locks) bequeath() {
 		var names []string
 		for _, held := range s.table.Held(file) {
 			if t, known := s.tenants[held.Handle][held.Owner]; known && held.IsWhole() && s.memory != "" {
-				names = append(names, fmt.Sprintf(bequestName, file, held.Owner.ID, held.Owner.Flock, held.Mode, t.file.Device, t.file.Inode, t.session))
+				names = append(names, fmt.Sprintf(bequestName, file, held.Owner.ID, held.Owner.Flock, held.Mode, t.file.Device, t.file.Inode,
+					t.opener.Session, t.opener.Group, t.opener.Process, t.opener.Started))
 			}
 		}
 		for _, name := range names {
@@ -47,11 +52,14 @@ func (s *locks) inherit() {
 	left, _ := os.ReadDir(s.memory)
 	for i, item := range left {
 		held, t := filelock.Lock{Last: math.MaxInt64}, tenancy{}
-		if _, err := fmt.Sscanf(item.Name(), bequestName, &held.File, &held.Owner.ID, &held.Owner.Flock, &held.Mode, &t.file.Device, &t.file.Inode, &t.session); err != nil {
+		if n, _ := fmt.Sscanf(item.Name(), bequestName, &held.File, &held.Owner.ID, &held.Owner.Flock, &held.Mode, &t.file.Device, &t.file.Inode,
+			&t.opener.Session, &t.opener.Group, &t.opener.Process, &t.opener.Started); n < leastFields {
 			continue
 		}
-		t.isOver = func() bool { return !process.AnyHasOpen(t.session, t.file) }
-		if t.file.Device == s.device || t.isOver() { // A device's number is not used again while anything of it is open.
+		t.isOver = func(rival int) bool {
+			return !deviceOf(t.file.Device).Outlives(deviceOf(s.device)) || !t.opener.StillHas(t.file, rival)
+		}
+		if t.isOver(os.Getpid()) {
 			_ = os.Remove(filepath.Join(s.memory, item.Name()))
 			continue
 		}

@@ -68,10 +68,10 @@ func (l *loop) serveLock(in fuse.LkIn) {
 	l.workers.Go(func() {
 		holding := slices.DeleteFunc(l.transfers.of(blocker.Node), func(t *transfer) bool { return uint64(t.handle) != blocker.Handle })
 		_ = l.awaitReleasesAfter(context.Background(), holding) // It fails only once unmounted.
-		l.dropDeserted(wanted.File)
-		wanted.OfOpenFile = in.Opcode == opSetlkw && !wanted.Owner.Flock && process.LockKindOf(in.Pid) == process.OpenFileLock
+		l.dropDeserted(wanted)
+		wanted.OfProcess = in.Opcode == opSetlkw && !wanted.Owner.Flock && l.adapter.untraced.isOfProcess(wanted, in.Pid)
 		l.withLocks(func() { l.decideLock(in, wanted, true) })
-		l.watchHolders(in.Unique, wanted.File)
+		l.watchHolders(in.Unique, wanted)
 	})
 }
 

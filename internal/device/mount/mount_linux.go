@@ -71,7 +71,8 @@ func (m *Mount) Serve(core vfs.FileSystem, memory string) error {
 	m.cancel = cancel
 	m.paths = newWalker(m.dir, core)
 	m.guards.Go(func() { m.paths.run(ctx) }) // Only the end of the connection is sure to end its call.
-	// This first use also tells the kernel the root's mode. A notice would make it drop that answer, and refuse all but root.
+	m.inheritDirectoryLocks(ctx, memory)
+	// This use also tells the kernel the root's mode. A notice would make it drop that answer, and refuse all but root.
 	err = declinePolling(m.dir)
 	m.loop.workers.Go(func() { m.sendNotices(m.loop, m.paths) })
 	if err != nil {

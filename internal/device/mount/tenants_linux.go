@@ -21,8 +21,8 @@ const holderPoll = 200 * time.Millisecond
 type tenancy struct {
 	file    process.File
 	process uint32
-	session int
-	isOver  func() bool // Nil if the kernel will say.
+	opener  process.Opener
+	isOver  func(rival int) bool // Nil if the kernel will say. It takes the opener that wants the lock.
 }
 
 // noteTenant runs before a request is decided, while its thread waits.
@@ -40,9 +40,12 @@ func (l *loop) noteTenant(wanted filelock.Lock, thread uint32, unflushed bool) {
 		return
 	}
 	t = tenancy{process: wanted.Process, file: process.File{Device: l.locks.device, Inode: attr.Inode}}
-	t.session, _ = unix.Getsid(int(wanted.Process))
+	t.opener = process.OpenerOf(l.adapter.untraced.openerOf(wanted))
+	if session, _ := unix.Getsid(int(wanted.Process)); session != t.opener.Session { // The opener has ended, or the taker has left it.
+		t.opener = process.OpenerOf(int(wanted.Process))
+	}
 	if mayDesert && process.LockKindOf(thread) == process.ProcessLock {
-		t.isOver = func() bool {
+		t.isOver = func(int) bool {
 			has, sure := process.HasOpen(wanted.Process, t.file)
 			return sure && !has
 		}
@@ -58,10 +61,11 @@ func (s *locks) addTenant(of filelock.Lock, t tenancy) {
 }
 
 // dropDeserted ends those of a file's locks whose holders have gone without a word.
-func (l *loop) dropDeserted(file uint64) {
+func (l *loop) dropDeserted(wanted filelock.Lock) {
+	file, rival := wanted.File, l.adapter.untraced.openerOf(wanted)
 	type suspect struct {
 		filelock.Lock
-		isOver func() bool
+		isOver func(int) bool
 	}
 	var suspects []suspect
 	l.withLocks(func() {
@@ -71,7 +75,7 @@ func (l *loop) dropDeserted(file uint64) {
 			}
 		}
 	})
-	for _, gone := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.isOver() }) {
+	for _, gone := range slices.DeleteFunc(suspects, func(s suspect) bool { return !s.isOver(rival) }) {
 		l.withLocks(func() {
 			l.locks.table.Drop(file, func(held filelock.Lock) bool { return held == gone.Lock })
 		})
@@ -79,8 +83,8 @@ func (l *loop) dropDeserted(file uint64) {
 }
 
 // watchHolders returns once a request is answered.
-func (l *loop) watchHolders(request, file uint64) {
-	for waits := true; ; l.dropDeserted(file) {
+func (l *loop) watchHolders(request uint64, wanted filelock.Lock) {
+	for waits := true; ; l.dropDeserted(wanted) {
 		if l.withLocks(func() { _, waits = l.locks.patient[request] }); !waits {
 			return
 		}

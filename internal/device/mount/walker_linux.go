@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -96,20 +97,28 @@ func (w *walker) reach(directory vfs.Node) error {
 	if names == nil {
 		return nil
 	}
-	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC // Such a descriptor needs no request to open or close.
-	fd, err := unix.Open(w.dir, flags, 0)
+	fd, err := openDirectory(w.dir, names, inode, unix.O_PATH)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+// openDirectory follows no link, and fails unless it finds the inode. A directory's descriptor needs no request to close.
+func openDirectory(root string, names []string, inode uint64, flags int) (int, error) {
+	flags |= unix.O_DIRECTORY | unix.O_CLOEXEC
+	fd, err := unix.Open(root, flags, 0)
 	for i := 0; err == nil && i < len(names); i++ {
 		parent := fd
 		fd, err = unix.Openat(parent, names[i], flags|unix.O_NOFOLLOW, 0)
 		_ = unix.Close(parent)
 	}
 	if err != nil {
-		return err
+		return -1, err
 	}
-	defer unix.Close(fd)
 	var stat unix.Stat_t
-	if err = unix.Fstat(fd, &stat); err == nil && stat.Ino != inode {
-		return unix.ENOENT
+	if err = unix.Fstat(fd, &stat); err != nil || stat.Ino != inode {
+		return -1, cmp.Or(err, unix.Close(fd), error(unix.ENOENT))
 	}
-	return err
+	return fd, nil
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,18 +74,4 @@ func HasOpen(process uint32, file File) (has, sure bool) {
 		}
 	}
 	return false, sure
-}
-
-// AnyHasOpen reports whether some process of a session is seen to have a descriptor of a file.
-func AnyHasOpen(session int, file File) bool {
-	all, _ := filepath.Glob("/proc/[0-9]*")
-	for _, directory := range all {
-		id, _ := strconv.Atoi(strings.TrimPrefix(directory, "/proc/"))
-		if own, err := unix.Getsid(id); err == nil && own == session {
-			if has, _ := HasOpen(uint32(id), file); has {
-				return true
-			}
-		}
-	}
-	return false
 }
