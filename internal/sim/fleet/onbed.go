@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -90,6 +91,8 @@ func (l Layout) bedMachines() (machines []bed.Machine) {
 
 // RunBed plays a whole run that OnBed laid out. When it returns, dir holds the records.
 func RunBed(ctx context.Context, kit *Kit, dir string, progress io.Writer) (err error) {
+	// The heap is otherwise so small that every few megabytes of packets start a collection, which holds them all up.
+	defer runtime.KeepAlive(make([]byte, 256<<20))
 	sites, devices := kit.bedSites()
 	plan := kit.Workload.Bed
 	b, err := bed.New(append(kit.bedMachines(), devices...), bed.Network{
