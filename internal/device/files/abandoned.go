@@ -61,7 +61,7 @@ func (c *Core) noteGaps(f *folder, heads []*wire.Revision) {
 
 // fillGaps runs as an entry takes a revision.
 func (c *Core) fillGaps(k key, revision *wire.Revision) {
-	if len(k.folder.Forks) == 0 {
+	if len(k.folder.Forks) == 0 && !k.folder.RolledBack {
 		return
 	}
 	gaps := c.gapsIn(k)

@@ -63,24 +63,3 @@ func TestAnAuthorWhoMissedARewindSendsNothingAgainThatItUndid(t *testing.T) {
 		known.Fails(t, "is back", fault)
 	})
 }
-
-func TestADeletionOfALostEditOutlastsTwoRestoresWithNothingSentBetween(t *testing.T) {
-	inBubble(t, func(t *testing.T, s *servers) {
-		a := s.join("a")
-		older := s.disaster(a)
-		a.write("doc", "first")
-		newer := s.disaster(a)
-		a.write("doc", "second")
-		a.wait()
-		older()
-		a.play("rm doc;s")
-		a.planOnly()
-		newer()
-		connectInTurn(a)
-		var fault error
-		if len(a.tree()) > 0 {
-			fault = errors.New("the deleted file is back")
-		}
-		known.Fails(t, "is back", fault)
-	})
-}

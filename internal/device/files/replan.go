@@ -5,9 +5,30 @@ import (
 	"context"
 	"slices"
 
+	"vouch/internal/device/entry"
 	"vouch/internal/device/outbox"
+	"vouch/internal/device/resend"
 	"vouch/internal/wire"
 )
+
+// noteFollowers has a new op remember how its file stood, where a plan has no step to do so.
+func (c *Core) noteFollowers(f *folder, files []*resend.File, plan resend.Plan) {
+	planned := map[uint64]bool{}
+	for _, step := range plan.Steps {
+		planned[step.Op.File] = true
+	}
+	for _, file := range files {
+		k := key{f, file.ID}
+		if ops := c.queued[k]; !planned[file.ID] && file.Last != nil && len(ops) > 0 && ops[0].Resent == nil && bytes.Equal(ops[0].Op.Parent, file.Last.Id) {
+			c.changeOp(ops[0], func() { ops[0].Resent = &entry.Resent{Revision: file.Last, Work: c.workOn(k).Encode()} })
+			if slices.ContainsFunc(ops, (*op).replacesContent) {
+				c.fillGaps(k, file.Last) // What replaces that content was built on it.
+			}
+		}
+	}
+}
+
+func (o *op) replacesContent() bool { return o.savesContent() || o.Op.Verb == wire.Op_DELETE }
 
 // withdrawResent takes back the ops that were queued for a history which is now lost as well.
 // Their files stand as they did before that, so the next plan is made from the work itself.
@@ -22,22 +43,26 @@ func (c *Core) withdrawResent(f *folder) error {
 	defer c.unlock()
 	for _, last := range slices.Clone(f.queue.Ops) {
 		k, was := last.key(), last.Resent
-		if !was.GetIsLast() || k.id != last.Op.File || last.State == outbox.Failing || bytes.Equal(c.peek(k).GetRemote().GetId(), last.Op.Id) {
+		if !was.GetIsLast() && was.GetRevision() == nil || k.id != last.Op.File || last.State == outbox.Failing || bytes.Equal(c.peek(k).GetRemote().GetId(), last.Op.Id) {
 			continue
 		}
 		e := c.get(k)
 		if e == nil {
 			e = c.add(k, last.Op.Kind)
 		}
+		standIn := last.Op.Id // For the lost revision.
+		if !last.SendsAgain() {
+			c.changeOp(last, func() { standIn, last.Resent = last.Op.Parent, nil })
+		}
 		if e.Remote = was.Revision; e.Remote != nil {
-			c.rebase(e, last.Op.Id, e.Remote.Id)
+			c.rebase(e, standIn, e.Remote.Id)
 			c.fillGaps(k, e.Remote)
 		} else {
 			e.Remote = &wire.Revision{Id: last.Op.Id, File: k.id, Kind: e.Kind, Place: last.Op.Place, Deleted: true}
 		}
 		c.index.Put(workTable.in(f, k.id), was.Work)
 		for _, o := range slices.Clone(c.queued[k]) {
-			if o.Resent != nil {
+			if o.SendsAgain() {
 				c.drop(o)
 			}
 		}

@@ -41,7 +41,7 @@ func (c *Core) noteWork(e *file, revision *wire.Revision) {
 		work := c.workOn(e.key).After(e.Remote, revision)
 		made := c.maker(e.key, revision)
 		marks := acked.MarksOf(made.GetOp())
-		if work.VersionControl, work.Half = marks.VersionControl, marks.Half; made.GetResent() == nil {
+		if work.VersionControl, work.Half = marks.VersionControl, marks.Half; !made.SendsAgain() {
 			work.Ops = work.Ops.Add(e.Remote, revision, marks)
 		}
 		c.index.Put(workTable.in(e.folder, e.id), work.Encode())
@@ -201,7 +201,9 @@ func (c *Core) sendAgain(f *folder, across crossing, own, deletions []*wire.Revi
 		if !f.Rebuilding { // Its index cannot say what is this device's.
 			c.findMissedMoves(f, &across, own, files)
 			worked := slices.DeleteFunc(slices.Clone(files), func(file *resend.File) bool { return file.Work.Seq == 0 })
-			c.queueFirst(f, across, c.planResending(f, worked, absent, blocksOf(own)))
+			plan := c.planResending(f, worked, absent, blocksOf(own))
+			c.noteFollowers(f, worked, plan)
+			c.queueFirst(f, across, plan)
 			for _, file := range worked {
 				c.index.Delete(rewoundKey(key{f, file.ID}))
 				c.index.Put(workTable.in(f, file.ID), file.Remaining(c.workOn(key{f, file.ID})).Encode())
@@ -285,7 +287,7 @@ func (c *Core) queueFirst(f *folder, across crossing, plan resend.Plan) {
 	for id, parent := range plan.Parents {
 		e := c.get(key{f, id})
 		c.rebase(e, e.Remote.Id, parent.Id)
-		if slices.ContainsFunc(c.queued[e.key], (*op).savesContent) {
+		if slices.ContainsFunc(c.queued[e.key], (*op).replacesContent) {
 			assumeContent(e, parent.Content)
 		}
 	}
@@ -368,7 +370,7 @@ func (c *Core) queueStep(f *folder, across crossing, step resend.Step) {
 	}
 }
 
-// assumeContent is for a file with a queued save. Only content that differs from its base is then a rival.
+// assumeContent is for a file with a queued save or deletion. Only content that differs from its base is then a rival.
 func assumeContent(e *file, base *wire.Content) {
 	e.Remote = e.Remote.CloneVT()
 	e.Remote.Content = base

@@ -231,3 +231,52 @@ func TestAFileIsNoRivalOfOneThatItsAuthorHadDeletedFromItsName(t *testing.T) {
 		require.Empty(t, a.tree())
 	})
 }
+
+func TestADeletionOfALostEditOutlastsTwoRestoresWithNothingSentBetween(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		older := s.disaster(a)
+		a.write("doc", "first")
+		newer := s.disaster(a)
+		a.write("doc", "second")
+		a.wait()
+		older()
+		a.play("rm doc;s")
+		a.planOnly()
+		newer()
+		connectInTurn(a)
+		require.Empty(t, a.tree())
+	})
+}
+
+func TestAnEditOfALostEditFollowsItWhenANewerBackupBringsItBack(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "first")
+		older := s.disaster(a)
+		a.write("doc", "second")
+		newer := s.disaster(a)
+		older()
+		a.write("doc", "third")
+		connectInTurn(a)
+		newer()
+		connectInTurn(a)
+		require.Equal(t, tree{"doc": "third"}, a.tree())
+	})
+}
+
+func TestADeletionOfALostEditShowsThoughItWaits(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		a.write("doc", "first")
+		strike := s.disaster(a)
+		a.write("doc", "lost")
+		a.write("large", noise(1, 2*megabyte))
+		a.wait()
+		strike()
+		a.remove("doc")
+		a.connectWithoutUploads()
+		time.Sleep(time.Minute)
+		require.NotContains(t, brief(a.tree()), "doc")
+	})
+}
