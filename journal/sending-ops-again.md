@@ -27,6 +27,7 @@ make a directory when it is needed, clear a name when it is needed, and pass ove
 ## A second restore
 
 A file's last queued op carries how the file stood before the plan. If that history is lost too, the ops are withdrawn and planned afresh.
+That left 7 of 500 stories wrong. Most had new work queued on a lost edit, which the plan rightly left out. The new op now carries the record, and counts as built on that edit.
 
 A cursor at a fork is in both histories. The next revision tells them apart, since the first after a fork names it. Our first version let any update confirm the history, and its test failed 11 times in 300.
 
@@ -38,13 +39,14 @@ Seeded stories of random creations, edits, moves and deletions among four names,
 |---|---|---|
 | 19 pipelines, whose log must come out as it first was | 17 | 0 |
 | 40 with a second restore before anything was sent | 16 | 0 |
-| 500 with three restores in any order, and work between | 100 | 6 |
-| 500 with three authors, whose tree must come out the same | 72 | 79 |
+| 500 with three restores in any order, and work between | 100 | 0 |
+| 1,000 more of those, with seeds that we had not worked on | Not run | 5 |
+| 500 with three authors, whose tree must come out the same | 72 | 72 to 79 |
 
-None of the last row lost content: they end with a conflict name or an empty directory. We expected that row to improve. Authors still send independently, and passing names add a few collisions.
+None of the last row lost content. Those that we read end with a conflict name or an empty directory. We expected that row to improve. Authors still send independently, and passing names add a few collisions.
 
 ## Left
 
-- The six have a needless conflict copy, or a deletion that is dropped. In the three that we traced, a change was queued on top of lost work for which one plan had nothing to send. That plan winds the summary back, and leaves no op to carry the old one.
-  `TestADeletionOfALostEditOutlastsTwoRestoresWithNothingSentBetween` is marked. Keeping the old summary until the file's queue drains should end them.
+- In the five, a deleted file is back. We traced two. In one, the deletion met servers that lacked the file, so it became no revision and was not recorded: `TestADeletionOfAFileThatARestoreLackedOutlastsANewerOne` is marked.
+  In the other, an edit that waited through two plans became a conflict copy, and the deletion followed it there.
 - A member who connects before an author keeps a needless copy in quarantine. Dropping it when the content returns is wrong: a second restore can make it the only one.

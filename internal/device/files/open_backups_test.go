@@ -63,3 +63,22 @@ func TestAnAuthorWhoMissedARewindSendsNothingAgainThatItUndid(t *testing.T) {
 		known.Fails(t, "is back", fault)
 	})
 }
+
+func TestADeletionOfAFileThatARestoreLackedOutlastsANewerOne(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a := s.join("a")
+		older := s.disaster(a)
+		a.write("doc", "work")
+		newer := s.disaster(a)
+		older()
+		a.play("rm doc;s")
+		connectInTurn(a)
+		newer()
+		connectInTurn(a)
+		var fault error
+		if len(a.tree()) > 0 {
+			fault = errors.New("the deleted file is back")
+		}
+		known.Fails(t, "is back", fault)
+	})
+}
