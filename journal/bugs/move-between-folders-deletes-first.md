@@ -1,0 +1,25 @@
+# A move between folders deleted before it copied
+
+**How it showed.** After `mv job ../archive/` at 10 Mbit, with the laptop shut 5 s later, colleagues had 0 of 12 files. Moving 600 of a colleague's frames tripped the brake.
+
+**Cause.** The rename fails with EXDEV, so `mv` copies and deletes. Order holds only within a folder, and a deletion is small.
+
+**Fix.** A folder remembers its last hour's saves, by content, or by their original if a failed rename named it. That also covers empty files, directories and a copy whose end is still being judged.
+A deletion that finds one stores that in the index, in its own transaction, and waits for it. Its op then says that it was a move, which the shard treats as it does version control.
+
+| Option | Why not |
+|---|---|
+| One order for all of a device's folders | Any large upload would stop every folder |
+| Queue the deletion, and hold its folder's queue | A destination over its quota would stop the source for as long. It is kept for one case: the name is needed again, as in `mv job ../archive; ln -s ../archive/job` |
+| Only after EXDEV | It misses `cp; rm` and `rsync --remove-source-files` |
+| Have the gateway check the other folder | Blocks belong to a folder, so that is a read of another shard for each deletion |
+
+**A wrong first try.** A copy that had arrived, and that a colleague then edited, looked lost, so the original could not be deleted for an hour. Arrival is now recorded once.
+
+**Result.** 12 of 12 files. With `mv`, `shutil.move`, `rsync` and `cp; rm`, 600 of a colleague's files each moved with none braked.
+
+**Cost.** A device with several folders keeps 16 bytes and a map's overhead for each save of the last hour or two. A marker can show before such a deletion does.
+
+**Still open.** If the client restarts after a copy has arrived and before its `rm`, the deletion counts for the brake. The content is sent again.
+
+**Tests.** `TestAMoveToAnotherFolderDeletesNothingUntilItsCopyIsAcknowledged` and those beside it.
