@@ -25,6 +25,8 @@ Counting zones was not enough. Three things would each have stalled a save for 3
 
 - Two quick answers from one zone filled the poll's width. It now keeps a question open outside that zone.
 - The one hedge could go to the silent zone again. It now adds a zone that has no open question. `TestAPollOutlastsAnyOneZoneInAnyOrder` plays 3,000 orders.
+
+With twelve servers in three zones and ten saves a second, the slowest save took 0.14 s when a zone was killed, 2.2 s when it was paused and 4.5 s when it was cut off. That is one run each, on a busy machine.
 - A reused block was copied rather than waited for only if *one* server was silent. Now one zone may be.
 
 ## A slow link

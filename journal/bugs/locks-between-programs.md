@@ -10,7 +10,7 @@
 
 **Rejected.** A FLUSH for every read-only close would be exact for hidden programs too. It costs a round trip for each file that is read, and lets a reader's close consume a writer's error. Keeping locks on some bytes across a restart would keep everyone out of a database until its old program exits, and that program is told by its next write anyway.
 
-**Left.** All three need `/proc`, so a hidden program keeps the old faults, and the last two need the right to trace. Keeping a hidden holder's lock for as long as its process lives was rejected: a program that closes its dead descriptor and carries on would shut everyone out. Under `-as-user` those tests are marked to fail. A model testing the client found that `flock` on a directory still ends with the client: the kernel keeps those locks and tells FUSE nothing. `TestALockOnADirectoryOutlastsTheClient` is marked to fail. An inherited lock does not follow a colleague's later revision.
+**Left.** All three needed `/proc`, so a hidden program kept the old faults. Keeping its lock for as long as its process lives was rejected then: a program that closes its dead descriptor and carries on would shut everyone out. [Two](locks-end-with-the-client.md) [later](lock-kind-is-guessed.md) entries take those up, and locks on directories. An inherited lock does not follow a colleague's later revision.
 
 **Cost.** A file is made and removed in shared memory for each lock on a whole file. The first read lock through a read-only descriptor reads `/proc`. A waiter wakes five times a second. A program that keeps its dead descriptor after unlocking, which fails, keeps the lock.
 
