@@ -174,3 +174,29 @@ func TestWatchTellsOfEachChangeOfAMark(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandAndAStaleEditorKeepTheirConflictCopiesApart(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := overwritten(s, func(*member) {})
+		editor := a.as(newEditor())
+		editor.read("d/doc")
+		b.rewrite("d/doc", unread)
+		for i, writer := range []*member{editor, a, editor, a} {
+			time.Sleep(time.Minute)
+			settle(b, a)
+			writer.write("d/doc", fmt.Sprint(i))
+		}
+		require.ElementsMatch(t, []string{"/", unread, "2", "3"}, contents(requireSame(a, b)))
+	})
+}
+
+func TestAFileThatIsMovedAsideMayBeMadeAnew(t *testing.T) {
+	inBubble(t, func(t *testing.T, s *servers) {
+		a, b, _ := overwritten(s, func(a *member) { a.read("d/doc") })
+		b.rewrite("d/doc", unread)
+		settle(b, a)
+		a.rename("d/doc", "d/kept")
+		a.write("d/doc", "new")
+		require.Equal(t, tree{"d": "/", "d/doc": "new", "d/kept": unread}, requireSame(a, b))
+	})
+}

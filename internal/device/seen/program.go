@@ -20,8 +20,9 @@ type Program struct {
 	kin     []*Program // Those that may have started it, if its parent has only adopted it.
 	heardBy []listener // Nil until it reads.
 
-	lastRead *Rereading // See Program.BeginChange.
-	isSketch bool       // It was described for a lookup.
+	lastRead  *Rereading // See Program.BeginChange.
+	isSketch  bool       // It was described for a lookup.
+	isStandIn bool
 
 	inlet, output stream
 	input         saver            // Of the file that it has last taken in, until its next save.
@@ -241,6 +242,7 @@ func (p *Program) Holds(t Target) bool {
 // Move records that p has given a file another path. Unless that was recorded as a save, it knows as much there as it did before.
 func (p *Program) Move(from, to Target, saved bool) {
 	p.table.Leave(from)
+	p.table.noteMovedAway(from)
 	informant, r := p.informant(from)
 	if informant == nil { // What it knew of the path does not make it stale on a file that it brought there itself.
 		if informant, r = p.informant(to); informant != nil && !saved && p.Stale(to, Replace) {

@@ -86,8 +86,34 @@ func (p *Program) BeginOverwrite(t Target) {
 	}
 	if r := p.readingsOf(t); p.chosen == t.File {
 		p.table.readings.Remove(t.Path)
-	} else if p.source = r.behind(t); p.info.Compares {
+	} else if reader := r.behind(t); reader != nil {
+		p.source = reader.standIn(t)
+		for _, old := range []*reading{&r.copied, &r.last} {
+			if old.reader == reader {
+				old.reader = p.source
+			}
+		}
 		p.table.readings.Add(t.Path, pathReadings{now: r})
+	}
+}
+
+// standIn returns a reader with p's knowledge of the target alone. Those who work for it share a conflict copy, which is not p's own.
+func (p *Program) standIn(t Target) *Program {
+	if p.isStandIn {
+		return p
+	}
+	q := &Program{table: p.table, process: p.process, info: p.info, parent: p.parent, output: p.output, isStandIn: true}
+	known, _ := p.own(t)
+	known.Path, q.info.Stamp, q.info.IsShell = t.Path, gone, false
+	known.endCopy()
+	q.list(&dated{Record: known})
+	return q
+}
+
+// noteMovedAway ends a mere look's hold on a path, if the content that it missed is kept elsewhere.
+func (t *Table) noteMovedAway(from Target) {
+	if all, _ := t.readings.Peek(from.Path); all.now.last.isBehind(from) {
+		t.readings.Add(from.Path, pathReadings{now: readings{copied: all.now.copied}})
 	}
 }
 
