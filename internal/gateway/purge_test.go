@@ -1,0 +1,24 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vouch/internal/gateway"
+	"vouch/internal/rpc/rpctest"
+	"vouch/internal/wire"
+)
+
+func TestADeviceThatReturnsJustAfterAPurgeIsSentNothingOfTheFile(t *testing.T) {
+	rpctest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, gateway.Limits{})
+		author := c.join("author", wire.Permission_WRITE, 0)
+		op := author.save(random(100))
+		require.NoError(t, c.admin.Purge(c.ctx, &wire.PurgeCommand{Folder: c.folder, Device: "admin", Purge: &wire.Purge{File: op.File}}))
+		author.hears(2)
+		late := c.join("late", wire.Permission_READ, 0)
+		require.Nil(t, late.hears(2)[0].Content)
+		late.locked(func() { require.Empty(t, late.inline) })
+	})
+}
