@@ -64,7 +64,7 @@ func (s *Size) UnmarshalText(raw []byte) error {
 	case bitsOrBytes.MatchString(text):
 		return fmt.Errorf("the size %q is ambiguous: write MB for megabytes, or Mbit for megabits", text)
 	case size < leastBare && strings.ContainsAny(text, "123456789") && !strings.ContainsFunc(text, unicode.IsLetter):
-		return fmt.Errorf("the size %q needs a unit, as in \"%[1]s MiB\"", text)
+		return fmt.Errorf("the size %q is ambiguous: give a unit, as in \"%[1]s MiB\"", text)
 	case inBits:
 		size = size/8 + min(size%8, 1)
 	}
