@@ -44,7 +44,7 @@ type Mount struct {
 
 // New prepares a mount on dir for the device in state. Both paths are absolute.
 func New(state, dir string) *Mount {
-	return &Mount{invalidator: newInvalidator(), Table: process.NewTable(dir, realPath(dir)), state: state, dir: dir, closed: make(chan struct{})}
+	return &Mount{invalidator: newInvalidator(), Table: process.NewTable(), state: state, dir: dir, closed: make(chan struct{})}
 }
 
 // Serve mounts the core, and returns once applications can use it. memory is a directory that lasts until the machine stops, or is empty.

@@ -42,7 +42,7 @@ type Table struct {
 }
 
 // NewTable returns a Table that watches nothing yet.
-func NewTable(_ ...string) *Table {
+func NewTable() *Table {
 	t := &Table{forgets: !pidfdsKeepStatus(), known: map[files.Process]*watch{}}
 	t.stats, _ = simplelru.NewLRU(remembered, func(_ uint32, fd int) { t.close(fd) })
 	t.owners, _ = simplelru.NewLRU[uint32, files.Process](16*remembered, nil)

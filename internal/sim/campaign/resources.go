@@ -92,6 +92,9 @@ func (r *round) filesHeldOpen() error {
 	if err := r.catchUp(); err != nil {
 		return err
 	}
+	if f, err := r.client.open(r.processes.brief(), name, os.O_RDONLY); err == nil { // Or the device would be stale.
+		f.release()
+	}
 	r.mustWork(name, allPatterns)
 	return r.catchUp()
 }
