@@ -71,7 +71,7 @@ func Standing(b *wire.Brake) string {
 
 func describeStop(b *wire.Brake) string {
 	if b.Revoked || b.State == wire.Brake_DISCARDED {
-		return fmt.Sprintf("has left damage: in %q the %s that got through have not been undone. Rewind them, or clear the alarm", cmp.Or(b.FolderName, "a folder"), Standing(b))
+		return fmt.Sprintf("has left damage that passed the brake: in %q the %s that got through have not been undone. Rewind them, or clear the alarm", cmp.Or(b.FolderName, "a folder"), Standing(b))
 	}
 	text := fmt.Sprintf("is stopped by the brake in %q for %s. That began at %s, and %d got through",
 		cmp.Or(b.FolderName, "a folder"), brake.Deed(b), date(b.BeganNs), brake.Through(b))

@@ -106,7 +106,10 @@ func (c *Core) acceptable(e *file) error {
 }
 
 // accept publishes a draft as it stands, or a database whose journal has been taken away.
-func (c *Core) accept(n *node) (err error) {
+func (c *Core) accept(n *node) error { return errors.Join(c.lift(n), c.conclude(n, true)) }
+
+// lift ends what would hold a file again once it is accepted.
+func (c *Core) lift(n *node) (err error) {
 	c.locked(func() {
 		if w := n.work; w != nil {
 			if w.draft != nil && !w.ending {
@@ -126,7 +129,7 @@ func (c *Core) accept(n *node) (err error) {
 			}
 		}
 	})
-	return errors.Join(err, c.conclude(n, true))
+	return err
 }
 
 // Discard quarantines a held file and goes back to its last save, or does so for those in a directory that status lists as held.

@@ -43,21 +43,29 @@ func (c *Core) heldVersion(e *file) (size, version uint64) {
 
 // AcceptHeld publishes a file only as Held listed it. Unlike Accept, it shares nothing that was ignored.
 func (c *Core) AcceptHeld(listed *wire.HeldFile) (err error) {
-	var subjects []subject
-	c.locked(func() {
-		var e *file
-		if e, err = c.findKnown(string(listed.Path)); err != nil {
-			return
+	var found *file
+	if c.locked(func() { found, err = c.findKnown(string(listed.Path)) }); err != nil {
+		return err
+	}
+	return c.withNode(found.key, func(n *node) (err error) {
+		n.writing.Lock() // No write comes between the check and the save.
+		defer n.writing.Unlock()
+		refused := false
+		c.locked(func() {
+			e := c.get(found.key)
+			if err = errors.New("it has changed since it was listed"); !e.exists() || c.byEntry[e.key] != n || n.beingWritten() {
+				return
+			} else if _, version := c.heldVersion(e); version == listed.Version {
+				err = c.acceptable(e)
+			}
+			if refused = err == nil && e.Draft == nil && e.Refused != ""; refused {
+				e.Refused = ""
+				c.save(e)
+			}
+		})
+		if err != nil || refused {
+			return err
 		}
-		n := c.byEntry[e.key]
-		if _, version := c.heldVersion(e); version != listed.Version || n != nil && n.beingWritten() {
-			err = errors.New("it has changed since it was listed")
-		} else if err = c.acceptable(e); err == nil && (e.Draft != nil || c.isHeldDatabase(e)) {
-			subjects = []subject{{e.key, c.path(e)}}
-		} else if err == nil {
-			e.Refused = ""
-			c.save(e)
-		}
+		return errors.Join(c.lift(n), c.concludeAlone(n, true))
 	})
-	return errors.Join(err, c.actOn(subjects, "accept", c.accept))
 }

@@ -21,6 +21,11 @@ import (
 func (c *Core) conclude(n *node, accepted bool) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
+	return c.concludeAlone(n, accepted)
+}
+
+// concludeAlone is for a caller that has locked n.writing.
+func (c *Core) concludeAlone(n *node, accepted bool) error {
 	c.mu.Lock()
 	defer c.unlock()
 	defer c.letGo(n)
