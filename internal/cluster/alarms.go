@@ -30,6 +30,8 @@ func (a *Admin) GiveUpHeld(ctx context.Context, devices []string) (left error) {
 		switch {
 		case rpc.IsNotServed(err):
 			return nil
+		case rpc.CodeOf(err) == rpc.NotFound: // A server's name may stand in an alarm too.
+			continue
 		case list.GetCount() == 0:
 		case connected[device] != nil:
 			err = rpc.Errorf(rpc.Invalid, "%s is connected and still holds files, so that alarm stays: accept them, or have its person discard them", device)
