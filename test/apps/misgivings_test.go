@@ -18,12 +18,12 @@ var lateEndings = map[string]string{
 	"a slow failure":             `python3 -c 'import sys, threading as t; f = open(sys.argv[1], "w"); f.write("half"); t.Timer(3, int).start(); f.close(); raise KeyError' $f`,
 	"a failure after a sleep":    `perl -e 'open F, ">", shift; print F "half" x 99; close F; select undef, undef, undef, 0.4; exit 1' $f`,
 	"a failure at once":          `perl -MPOSIX -e 'open F, ">", shift; print F "half" x 99; close F; _exit 130' $f`,
-	"killed before a sponge":     `sh -c 'echo half; kill -9 $$' | ` + sponge,
+	"killed before a sponge":     laid(`sh -c 'echo half; kill -9 $$'`, sponge),
 	"a filter before a sponge":   `sh -c 'echo half; sleep 0.2; exit 18' | cat | ` + sponge,
-	"a quick failure":            `perl -e 'print "half"; exit 1' | ` + sponge,
+	"a quick failure":            laid(`perl -e 'print "half"; exit 1'`, sponge),
 	"killed as it pipes":         `sh -c 'echo half; sleep 0.2; kill -9 $$' | cat >$f`,
 	"make into a filter":         `printf 'a:\n\t@echo half; sleep 0.2; kill -9 $$$$' >$OUTSIDE/rules; make -sf $OUTSIDE/rules | cat >$f`,
-	"a script's own pipeline":    `bash -c 'perl -e "print 1; die" | sort; echo end' >$f`,
+	"a script's own pipeline":    `bash -c '` + laid(`perl -e "print 1; die"`, "sort") + `; echo end' >$f`,
 	"a script's own step":        `bash -c 'perl -e "print 1; die"; echo end' >$f`,
 	"a quick step in a loop":     `for i in 1; do sleep 0.2; sh -c 'echo half; kill -9 $$'; echo end; done | cat >$f`,
 	"a step inside its producer": `bash -c 'perl -e "print 1; sleep 1; die" | cat' | cat >$f`,
@@ -34,6 +34,11 @@ var (
 	neverSeen         = []string{"a quick step in a loop"}
 	neverSeenIfHidden = []string{"killed before a sponge", "a filter before a sponge", "a quick failure", "a script's own pipeline"}
 )
+
+// laid is a pipeline whose producer waits for the shell to start its consumer.
+func laid(producer, consumer string) string {
+	return `{ until [ -e $OUTSIDE/laid ]; do sleep 0.01; done; exec ` + producer + `; } | { : >$OUTSIDE/laid; exec ` + consumer + `; }`
+}
 
 func markOn(d testbed.Device, name string) string {
 	var log []struct{ Doubt string }

@@ -21,6 +21,8 @@ const (
 	hiddenPipe  = "hidden"
 	// headStart is how long before the writer's start its producer may have ended.
 	headStart = 100 * time.Millisecond
+	// laying is how long a shell may take to start all of a pipeline.
+	laying = time.Second
 	// wrapped is a difference of ids which means that they have begun again. There are at least twice as many.
 	wrapped = 1 << 14
 )
@@ -100,8 +102,12 @@ func (w *watch) presumeProducers(feeders map[finished.ID]finished.Watch) {
 func (w *watch) findNeighbours(started uint64) {
 	earlier, _ := w.table.siblingsOf(w.id)
 	for _, id := range earlier {
-		if stat, _ := w.table.stat(uint32(id)); stat.started+uint64(headStart/tick) >= started && !slices.Contains(w.neighbours, w.table.known[id]) {
+		if stat, _ := w.table.stat(uint32(id)); stat.started+uint64(laying/tick) >= started && !slices.Contains(w.neighbours, w.table.known[id]) {
 			neighbour := w.table.watch(id)
+			for _, further := range neighbour.neighbours { // Or a stream of parallel jobs would keep one another's watches for ever.
+				further.release()
+			}
+			neighbour.neighbours = nil
 			neighbour.noteFeeding(hiddenPipe)
 			w.neighbours = append(w.neighbours, neighbour)
 		}
