@@ -85,6 +85,11 @@ var waysToReplace = map[string]func(a, b *member, with string){
 		a.remove("pic")
 		require.NoError(a.t, a.tryLink("new", "pic"))
 	},
+	"emptied, read and opened again": func(a, _ *member, with string) {
+		a.write("pic", "")
+		a.read("pic")
+		a.program().open("pic", os.O_RDWR|os.O_TRUNC).write(with).close()
+	},
 	"emptied first": func(a, _ *member, with string) {
 		a.write("pic", "")
 		time.Sleep(time.Minute)

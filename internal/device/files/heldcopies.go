@@ -24,7 +24,7 @@ func (c *Core) noteHeldInputs(h *handle) {
 	maps.DeleteFunc(c.readHeld, func(n *node, w *work) bool { return n.work != w || w.Held == "" })
 	if w := h.node.work; w != nil && w.StaysHeld() && h.access() != os.O_WRONLY {
 		c.readHeld[h.node] = w
-		if w.NoteRead(c.place(h.opener)) {
+		if w.NoteRead(c.place(h.opener)); h.flags&os.O_TRUNC == 0 && w.NoteTaken() {
 			c.noteImprint(h.node)
 		}
 		c.noteIntake(h)

@@ -41,11 +41,15 @@ func (p Program) worksWith(other Program) bool {
 
 const maxReaders = 256
 
-// NoteRead runs when a program opens a draft that is held, and could read it. It reports the first read of these bytes.
-func (r *Record) NoteRead(reader Program) (isFirst bool) {
-	isFirst, r.wasRead = !r.wasRead, true
+// NoteRead runs when a program opens a draft that is held, and could read it.
+func (r *Record) NoteRead(reader Program) {
 	r.readers = slices.DeleteFunc(r.readers, func(p Program) bool { return p.Line[0] == reader.Line[0] })
 	r.readers = append(r.readers[max(0, len(r.readers)+1-maxReaders):], reader)
+}
+
+// NoteTaken runs if that open keeps the bytes. It reports the first since they changed.
+func (r *Record) NoteTaken() (isFirst bool) {
+	isFirst, r.wasRead = !r.wasRead, true
 	return isFirst
 }
 

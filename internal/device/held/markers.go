@@ -67,7 +67,7 @@ func (s *Holds) NoteMarker(writer *seen.Program, isScript func(seen.Process) boo
 func (s *Holds) Misgiving(file uint64, save *Record, size int64) string {
 	if slices.ContainsFunc(*s, func(h *Hold) bool {
 		isRerun := makesAfresh(string(save.Writer)) && bytes.Equal(h.Record.Writer, save.Writer)
-		return h.File == file && h.Record != save && h.Record.wasRead && size < h.SizeBefore && !isRerun
+		return h.File == file && h.Record != save && h.Record.wasRead && !h.Record.LacksItsEnd() && size < h.SizeBefore && !isRerun
 	}) {
 		return "it is shorter than before, and may be made from the unfinished file that it replaced"
 	}
