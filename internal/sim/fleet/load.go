@@ -98,11 +98,13 @@ func (l *load) run(ctx context.Context) error {
 	}{{simulated.Flush, phaseSaved}, {simulated.Sync, phaseDrained}} {
 		patient, cancel := context.WithTimeout(ctx, drainTimeout+l.Plan.Duration.Duration)
 		l.tryEveryDevice(patient, step.wait)
+		if step.phase == phaseDrained { // A bed stops counting once all have reached that.
+			l.note(l.takeTraffic)
+		}
 		if cancel(); l.reach(ctx, step.phase) != nil {
 			return context.Cause(ctx)
 		}
 	}
-	l.note(l.takeTraffic)
 	patient, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	l.tryEveryDevice(patient, simulated.Inspect)

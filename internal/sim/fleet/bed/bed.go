@@ -167,8 +167,12 @@ func (b *Bed) turn(share float64) (hosts []report.Host, sites []report.Site, err
 		in, out := s.in.reset(share*s.Mbit), s.out.reset(share*s.Mbit)
 		sites = append(sites, report.Site{Name: s.Name, BytesIn: in.Bytes, BytesOut: out.Bytes, Dropped: in.Dropped + out.Dropped})
 	}
+	var counted []report.Host // All links at one moment, since a control group can be slow to answer.
 	for _, h := range b.Hosts {
-		host := report.Host{Name: h.Name, Address: h.Address.String(), In: h.in.reset(0), Out: h.out.reset(0)}
+		counted = append(counted, report.Host{Name: h.Name, Address: h.Address.String(), In: h.in.reset(0), Out: h.out.reset(0)})
+	}
+	for i, h := range b.Hosts {
+		host := counted[i]
 		if h.group != nil {
 			var failure error
 			host.Periods, host.Throttled, failure = h.group.periods()
