@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"vouch/internal/device/timings"
 )
 
 // Nothing in a database's bytes says whether it has a journal. So one that SQLite did
 // not write here settles for as long as the program that brought it is still copying.
 const (
-	// Settle is the shortest wait, and the pause that ends a program's copying.
-	Settle    = time.Second
-	maxSettle = 20 * time.Second
 	maxCopies = 1 << 16
 )
 
@@ -57,7 +56,7 @@ func (c Copies[P]) Has(inode uint64) bool { return c.settling.Contains(inode) }
 func (c Copies[P]) StillCopying(inode uint64, now time.Time) bool {
 	brought, _ := c.settling.Peek(inode)
 	active, _ := c.copiers.Peek(brought.by)
-	return now.Sub(active) < Settle && now.Sub(brought.ended) < maxSettle
+	return now.Sub(active) < timings.Copy && now.Sub(brought.ended) < timings.LongestCopy
 }
 
 // End stops a database settling, and reports whether it was.

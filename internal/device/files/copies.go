@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/database"
 	"vouch/internal/device/finished"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 )
 
 // copySettles reports whether a database that was copied in must wait longer for its journal.
@@ -16,11 +17,11 @@ func (c *Core) copySettles(e *file) bool {
 	switch {
 	case e.Place == nil || !c.copies.Has(e.inode()):
 		return false
-	case !c.hasSettled(e.key, database.Settle):
+	case !c.hasSettled(e.key, timings.Copy):
 		return true
 	case c.copies.StillCopying(e.inode(), c.cfg.Stopwatch()) || c.journalIsComing(e):
 		delete(c.due, e.key)
-		return !c.hasSettled(e.key, database.Settle)
+		return !c.hasSettled(e.key, timings.Copy)
 	}
 	c.copies.End(e.inode())
 	return false

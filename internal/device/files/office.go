@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 )
 
 // An office program keeps its document open, and opens the name again in the course of each save.
@@ -41,7 +42,7 @@ func (c *Core) keepName(k key, program *seen.Program) {
 	c.finishing[k]++
 	c.spawn(func() {
 		var waited time.Duration
-		for left := settle.Short; left > 0 && c.pause(left); {
+		for left := timings.ShortStep; left > 0 && c.pause(left); {
 			waited += left
 			left = settle.NameKept(seen.NewJobs(c.cfg.Processes.Describe).Of(lineage), waited)
 		}

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/device/finished"
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -64,8 +65,8 @@ func (c *Core) awaitsItsJob(e *file) bool {
 	now := c.cfg.Stopwatch()
 	switch wait, isDue := c.due[e.key]; {
 	case wait.step != nil:
-	case !isDue, now.Sub(waiting.made) < settle.Unpacking && c.rulesAreBeingWritten(e):
-		c.settleAt(e.key, settling{settle.Deadline(now, settle.Short), waiting})
+	case !isDue, now.Sub(waiting.made) < timings.Unpacking && c.rulesAreBeingWritten(e):
+		c.settleAt(e.key, settling{settle.Deadline(now, timings.ShortStep), waiting})
 	default:
 		c.provisional.Remove(e.inode())
 		delete(c.due, e.key)

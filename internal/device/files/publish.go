@@ -8,8 +8,8 @@ import (
 
 	"vouch/internal/device/entry"
 	"vouch/internal/device/plan"
-	"vouch/internal/device/settle"
 	"vouch/internal/device/sharing"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (c *Core) tryToPublish(e *file, force bool) (waits bool) {
 			return c.waitsForRules(e)
 		}
 		if born, _ := c.births.Peek(e.inode()); born.unique || !e.isDir() && sharing.Stem(string(e.Place.Name)) != "" {
-			wait = max(wait, settle.Temporary)
+			wait = max(wait, timings.Temporary)
 		}
 	}
 	if !force && (c.awaitsItsJob(e) || c.copySettles(e) || wait > 0 && !c.hasSettled(e.key, wait)) {

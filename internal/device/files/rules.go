@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/device/report"
-
 	"vouch/internal/clock"
 	"vouch/internal/device/entry"
 	"vouch/internal/device/ignore"
+	"vouch/internal/device/report"
 	"vouch/internal/device/sharing"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -184,7 +184,7 @@ func (c *Core) changeRules(r *rulesFile, rules sharing.Rules) {
 		c.review(c.reviewerOf(r.directory))
 	}
 	c.spawn(func() {
-		if clock.Sleep(c.ctx, sharing.Settle) {
+		if clock.Sleep(c.ctx, timings.NewRules) {
 			c.locked(func() {
 				c.setRules(r, r.rules.At(c.cfg.Stopwatch()))
 				c.retryUndecided()

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/device/seen"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 )
 
 // A change that may begin a longer save waits to become an op. Package settle has the rule.
@@ -70,7 +71,7 @@ func (c *Core) publishDue(all bool) {
 		if wait := ready[k]; wait.step != nil {
 			return wait.step.made
 		}
-		return ready[k].until.Add(-settle.Long)
+		return ready[k].until.Add(-timings.LongStep)
 	}
 	inChunks(c, slices.SortedFunc(maps.Keys(ready), func(a, b key) int { return made(a).Compare(made(b)) }), func(k key) {
 		if wait := c.due[k]; wait.step != nil && wait.step == ready[k].step {

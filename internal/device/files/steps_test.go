@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	steps "vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 )
 
 func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {
@@ -24,17 +24,17 @@ func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {
 		change func(m *member)
 		wait   time.Duration
 	}{
-		"rm":                    {func(m *member) { command(m).remove("d/f.txt") }, steps.Short},
-		"rm -r":                 {func(m *member) { command(m).remove("d") }, steps.Short},
-		"mv":                    {func(m *member) { command(m).rename("d/f.txt", "g.txt") }, steps.Short},
-		"mv over a file":        {func(m *member) { command(m).rename("d/f.txt", "other.txt") }, steps.Short},
-		"touch":                 {func(m *member) { command(m).write("DONE", "") }, steps.Short},
-		"mv to a backup":        {func(m *member) { command(m).rename("d/f.txt", "d/f.bak") }, steps.Long},
-		"mv to an ignored name": {func(m *member) { command(m).rename("d/f.txt", "d/mine.txt") }, steps.Long},
-		"rm in a script":        {func(m *member) { inScript(m).remove("d/f.txt") }, steps.Long},
-		"mv in a script":        {func(m *member) { inScript(m).rename("d/f.txt", "g.txt") }, steps.Long},
-		"a running program":     {func(m *member) { m.as(newEditor()).remove("d/f.txt") }, steps.Long},
-		"a backup after a move": {func(m *member) { command(m).rename("d/f.txt", "g.txt"); command(m).rename("g.txt", "g.txt~") }, steps.Long},
+		"rm":                    {func(m *member) { command(m).remove("d/f.txt") }, timings.ShortStep},
+		"rm -r":                 {func(m *member) { command(m).remove("d") }, timings.ShortStep},
+		"mv":                    {func(m *member) { command(m).rename("d/f.txt", "g.txt") }, timings.ShortStep},
+		"mv over a file":        {func(m *member) { command(m).rename("d/f.txt", "other.txt") }, timings.ShortStep},
+		"touch":                 {func(m *member) { command(m).write("DONE", "") }, timings.ShortStep},
+		"mv to a backup":        {func(m *member) { command(m).rename("d/f.txt", "d/f.bak") }, timings.LongStep},
+		"mv to an ignored name": {func(m *member) { command(m).rename("d/f.txt", "d/mine.txt") }, timings.LongStep},
+		"rm in a script":        {func(m *member) { inScript(m).remove("d/f.txt") }, timings.LongStep},
+		"mv in a script":        {func(m *member) { inScript(m).rename("d/f.txt", "g.txt") }, timings.LongStep},
+		"a running program":     {func(m *member) { m.as(newEditor()).remove("d/f.txt") }, timings.LongStep},
+		"a backup after a move": {func(m *member) { command(m).rename("d/f.txt", "g.txt"); command(m).rename("g.txt", "g.txt~") }, timings.LongStep},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, s *servers) {
@@ -48,7 +48,7 @@ func TestAChangeWaitsOnlyWhileItsJobMayGoOn(t *testing.T) {
 				a.write("later.txt", "three")
 				time.Sleep(c.wait - time.Millisecond)
 				require.NotContains(t, s.story(), "later.txt=three")
-				time.Sleep(steps.Short)
+				time.Sleep(timings.ShortStep)
 				require.Contains(t, s.story(), "later.txt=three")
 				require.Zero(t, a.Unsettled())
 			})
@@ -70,9 +70,9 @@ func TestAStaleSaveKeepsItsNameOnlyWhileItsProgramRuns(t *testing.T) {
 			if ends {
 				ended.Store(editor.process, true)
 			}
-			time.Sleep(2 * steps.Short)
+			time.Sleep(2 * timings.ShortStep)
 			require.Equal(t, map[bool]string{false: "mine", true: "theirs"}[ends], a.read("doc"))
-			time.Sleep(steps.Finish)
+			time.Sleep(timings.LostRace)
 			require.Equal(t, "theirs", a.read("doc"))
 		})
 	}

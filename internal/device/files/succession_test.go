@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	steps "vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 	"vouch/internal/meta/folder"
 	"vouch/internal/wire"
 )
@@ -308,7 +308,7 @@ func TestASettledDeletionLeavesOnTimeAndNotWhenSomethingIsRead(t *testing.T) {
 			a.remove("first")
 			time.Sleep(time.Duration(offset) * time.Millisecond)
 			a.remove("second")
-			time.Sleep(steps.Long)
+			time.Sleep(timings.LongStep)
 			synctest.Wait()
 			unread := a.Unsettled()
 			a.read("other")

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/device/held"
 	"vouch/internal/device/report"
 	"vouch/internal/device/seen"
+	"vouch/internal/device/timings"
 )
 
 // use is what package finished knows of a handle's programs.
@@ -122,7 +123,7 @@ func (c *Core) judgeUse(h *handle, waited time.Duration) (verdict finished.Verdi
 		save.Waited = waited
 		verdict = h.use.Judge(save, c.cfg.Stopwatch())
 	}
-	if w := h.node.work; h.use != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < finished.Limit && verdict.Outcome == finished.Finished {
+	if w := h.node.work; h.use != nil && w != nil && h.wrote && w.survey.IsUnderWay() && waited < timings.Fate && verdict.Outcome == finished.Finished {
 		verdict.Outcome = finished.Undecided
 	}
 	return verdict
@@ -139,7 +140,7 @@ func (c *Core) describeSave(h *handle) finished.Save {
 	save := finished.Save{
 		Size: w.draft.Size(), SizeBefore: int64(c.savedOf(h.node).GetContent().GetSize()), Synced: w.endsWithFsync(u),
 		Emptied: h.flags&os.O_TRUNC != 0 || w.Truncated, Journaled: w.Recovery == entry.Recovery_JOURNALED,
-		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0, Dated: w.Attributes.GetMtimeNs() < w.ctime-int64(finished.Limit),
+		Backdated: w.Attributes.GetMtimeNs()/int64(time.Second) == 0, Dated: w.Attributes.GetMtimeNs() < w.ctime-int64(timings.Fate),
 	}
 	if e := c.entryOf(h.node); e != nil {
 		save.Name, save.Journaled = string(e.Place.Name), save.Journaled || e.JournalOf != 0
@@ -162,7 +163,7 @@ func (c *Core) postponeRelease(number Handle, h *handle) {
 	}
 }
 
-// awaitFates polls, since nothing announces that a program has come to rest. It outlasts Close by at most finished.Limit.
+// awaitFates polls, since nothing announces that a program has come to rest. It outlasts Close by at most timings.Fate.
 func (c *Core) awaitFates() {
 	const pause, pauseForEach = 200 * time.Microsecond, 100 * time.Microsecond
 	for count := 1; count > 0; {
@@ -238,7 +239,7 @@ func (c *Core) decideBefore(mover Process, subjects func() []*node) {
 	for _, number := range slices.Sorted(maps.Keys(awaited)) {
 		waited := time.Since(awaited[number].use.released)
 		if slices.Contains(nodes, awaited[number].node) {
-			waited = finished.Limit
+			waited = timings.Fate
 		}
 		c.decide(number, awaited[number], waited)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/device/files"
 	"vouch/internal/device/finished"
+	"vouch/internal/device/timings"
 	"vouch/internal/sim/faultdisk"
 )
 
@@ -106,7 +107,7 @@ func TestARenameTakesASaveThatWaits(t *testing.T) {
 func TestASaveInDoubtIsHeldInPlace(t *testing.T) {
 	for name, act := range map[string]func(a, program *member){
 		"its writer was interrupted": func(_, program *member) {
-			time.Sleep(finished.Grace / 2)
+			time.Sleep(timings.Grace / 2)
 			fates.Store(program.process, finished.ExitedWith(130))
 		},
 		"the client was killed": func(a, _ *member) { a.kill(); a.start(); a.connect() },

@@ -3,13 +3,13 @@ package finished
 import (
 	"slices"
 	"time"
+
+	"vouch/internal/device/timings"
 )
 
 // A program can outlast the wait, and fail afterwards. Its save has left by then, so the verdict that it would have got becomes a mark.
 
 const (
-	// lateness is how long after a save its program's end still counts.
-	lateness    = time.Minute
 	maxFollowed = 256
 	// LatePause is the time between two polls.
 	LatePause = 500 * time.Millisecond
@@ -35,13 +35,13 @@ func (a *Aftermath) Follow(u *Use, save Save, now time.Time, mark func(reason st
 		return false
 	}
 	for _, p := range u.programs {
-		p.carriedOn = p.status.State == Running && (p.rested >= rest || p.status.CPU-p.atClose.CPU >= windDown)
+		p.carriedOn = p.status.State == Running && (p.rested >= timings.Rest || p.status.CPU-p.atClose.CPU >= timings.WindDown)
 	}
 	if len(a.saves) == maxFollowed {
 		a.drop(func(f *followed) bool { return f == a.saves[0] })
 	}
-	save.Waited = Limit
-	a.saves = append(a.saves, &followed{*u, save, now.Add(lateness), mark})
+	save.Waited = timings.Fate
+	a.saves = append(a.saves, &followed{*u, save, now.Add(timings.Lateness), mark})
 	u.programs, u.watches, u.unseen = slices.Clone(u.programs), map[ID]Watch{}, Steady{}
 	begins, a.isPolled = !a.isPolled, true
 	return begins

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"vouch/internal/device/timings"
 )
 
 // Command is what a program runs. It is zero if that is hidden.
@@ -151,8 +153,6 @@ func (c Command) syncsStumps() bool { return c.Name == "dd" }
 // retries reports a downloader that closes half a file and sleeps for retryPause before it tries again. It dates one that is whole.
 func (c Command) retries() bool { return c.Name == "wget" }
 
-const retryPause = time.Second
-
 // ControlSuffix names the file that aria2c keeps beside one which it has not finished.
 const ControlSuffix = ".aria2"
 
@@ -163,9 +163,9 @@ func (c Command) keepsControlFile() bool { return c.Name == "aria2c" }
 func (c Command) lingers() time.Duration {
 	switch {
 	case c.keepsStumps():
-		return Limit / 2
+		return timings.Fate / 2
 	case c.keepsControlFile(), slices.Contains([]string{"java", "node", "nodejs", "deno", "bun", "dotnet", "mono"}, c.Executable):
-		return Grace
+		return timings.Grace
 	}
 	return 0
 }

@@ -3,18 +3,8 @@ package finished
 import (
 	"slices"
 	"time"
-)
 
-// The limits of the wait for a program's fate.
-const (
-	// Grace is how long a program must outlive a suspect save.
-	Grace = 250 * time.Millisecond
-	// windDown is the processor time in which one that is being stopped gets from its close to its end.
-	windDown = 250 * time.Millisecond
-	// rest is how long its main thread must be seen asleep. One that is being stopped also sleeps, but only for another thread or a reply.
-	rest = 2 * time.Millisecond
-	// Limit ends every wait.
-	Limit = 2 * time.Second
+	"vouch/internal/device/timings"
 )
 
 // Outcome is what becomes of a write. Of several, the greatest holds.
@@ -68,7 +58,7 @@ type Save struct {
 	Dated            bool // Its time has been set to before it was written.
 	HasControlFile   bool // See ControlSuffix.
 	Name             string
-	Waited           time.Duration // Since the release. Limit asks for a decision now.
+	Waited           time.Duration // Since the release. timings.Fate asks for a decision now.
 }
 
 func (s Save) shrank() bool { return s.Size < s.SizeBefore }
@@ -104,7 +94,7 @@ func (h *history) Commits(id ID) bool {
 	}
 	for _, p := range h.programs {
 		doubtful := p.failed || p.closed != 0 && h.isResponsible(p) && h.judge(p, Save{Synced: true, Emptied: true, Waited: p.patience()}).Outcome != Finished
-		doubtful = doubtful || h.isJudgedAsFeeder(p) && p.endedInput && h.judgeFeeder(p, Save{Waited: Limit}).Outcome != Finished
+		doubtful = doubtful || h.isJudgedAsFeeder(p) && p.endedInput && h.judgeFeeder(p, Save{Waited: timings.Fate}).Outcome != Finished
 		if doubtful && !p.directs { // As in the verdict, or a crash would hold a save that is sent without one.
 			return false
 		}
@@ -115,7 +105,7 @@ func (h *history) Commits(id ID) bool {
 // patience lets the close of a program that syncs even stumps be marked at once, unless it has reported an error. The verdict may take that back.
 func (p *program) patience() time.Duration {
 	if p.command.syncsStumps() && p.status.State == Running && !p.grumbled {
-		return Limit
+		return timings.Fate
 	}
 	return 0
 }
@@ -157,7 +147,7 @@ func (h *history) judge(p *program, save Save) Verdict {
 		return Verdict{}
 	case h.endedLoop(p):
 		return interrupted
-	case p.mayRetry(save) && (save.Waited >= Limit || save.Waited >= retryPause*9/10 && !p.status.Busy):
+	case p.mayRetry(save) && (save.Waited >= timings.Fate || save.Waited >= timings.RetryPause*9/10 && !p.status.Busy):
 		return cutOff
 	case h.mayYetTell(p, save), p.mayRetry(save) && !p.movedOn:
 		return undecided
@@ -203,7 +193,7 @@ func (p *program) stoppedBy() Signal {
 func (h *history) mayYetTell(p *program, save Save) bool {
 	suspect := save.shrank() || p.failed || h.errorsHidden // A hidden program's calls to the mount look like rest.
 	switch {
-	case save.Waited >= Limit || p.movedOn:
+	case save.Waited >= timings.Fate || p.movedOn:
 		return false
 	case p.status.Provisional:
 		return true
@@ -211,8 +201,8 @@ func (h *history) mayYetTell(p *program, save Save) bool {
 		return false
 	}
 	// One that closed the file because it was interrupted or failed runs straight to its end. An editor comes to rest.
-	mayBeEnding := p.rested < rest && p.status.CPU-p.atClose.CPU < windDown
-	return suspect && save.Waited < Grace || save.Waited < p.command.lingers() || mayBeEnding
+	mayBeEnding := p.rested < timings.Rest && p.status.CPU-p.atClose.CPU < timings.WindDown
+	return suspect && save.Waited < timings.Grace || save.Waited < p.command.lingers() || mayBeEnding
 }
 
 func (h *history) judgeStopped(p *program, signal Signal, save Save) Verdict {
@@ -240,7 +230,7 @@ func (h *history) unlessExcused(p *program, signal Signal, verdict Verdict, save
 		case lent && i == 0 && p.forked && signal == Terminate:
 			return Verdict{}
 		case lent && (signal != Terminate || job.firstWrite == 0 || job.closes < 2): // Unless it has redirected its own output.
-		case save.Waited < Limit && job.status.Provisional, save.Waited < Grace && job.status.State == Running:
+		case save.Waited < timings.Fate && job.status.Provisional, save.Waited < timings.Grace && job.status.State == Running:
 			return undecided
 		case job.status.succeeded() && (signal == Terminate || job.lastWrite > p.closed):
 			return Verdict{}
@@ -271,7 +261,7 @@ func (h *history) goesOn(p *program) bool {
 		return false
 	}
 	child := h.find(p.child)
-	mayBeEnding := child != nil && child.delegated && !child.movedOn && child.rested < rest // As a shell is after its last command.
+	mayBeEnding := child != nil && child.delegated && !child.movedOn && child.rested < timings.Rest // As a shell is after its last command.
 	return p.movedOn || p.status.State == Running && child != nil && child.status.State == Running && !mayBeEnding
 }
 
@@ -279,9 +269,9 @@ func (h *history) goesOn(p *program) bool {
 func (h *history) judgeFeeder(p *program, save Save) Verdict {
 	switch signal := p.status.stoppedBy(); {
 	case p.directs, h.goesOn(p), p.child != 0 && save.Journaled:
-	case save.Waited < Limit && p.status.Provisional, save.Waited < Grace && p.status.State == Running:
+	case save.Waited < timings.Fate && p.status.Provisional, save.Waited < timings.Grace && p.status.State == Running:
 		return undecided
-	case save.Waited < Limit && p.endedInput && p.status.Busy && p.status.CPU-p.usedByEnd < windDown: // It may only lack a processor.
+	case save.Waited < timings.Fate && p.endedInput && p.status.Busy && p.status.CPU-p.usedByEnd < timings.WindDown: // It may only lack a processor.
 		return undecided
 	case signal != 0 && signal != BrokenPipe, p.wasMisled(save), h.cutInput(p, save):
 		return starved

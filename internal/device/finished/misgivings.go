@@ -2,7 +2,8 @@ package finished
 
 import (
 	"slices"
-	"time"
+
+	"vouch/internal/device/timings"
 )
 
 // Evidence that cannot decide lets a save leave, with a mark that gives one of these reasons.
@@ -12,9 +13,6 @@ const (
 	producerMissed = "it is shorter than before, and Vouch could not learn how a program that may have been piping it ended"
 	stepFailed     = "it is shorter than before, and a step of the job that wrote it was stopped, or ended with an error"
 )
-
-// hearsay is how long news of a producer that was never seen may take.
-const hearsay = 50 * time.Millisecond
 
 // presumesStarved reports a failure that is unlikely to be an answer such as grep's, or an earlier command's.
 func (h *history) presumesStarved() bool {
@@ -28,7 +26,7 @@ func (h *history) judgePresumed(save Save) Verdict {
 	case !h.presumes || h.presumed.Missed || !save.shrank() || h.hasItsOwnEnd(save):
 	case h.presumesStarved():
 		return starved
-	case save.Waited < hearsay:
+	case save.Waited < timings.Hearsay:
 		return undecided
 	}
 	return Verdict{}

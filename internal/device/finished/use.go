@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"vouch/internal/device/timings"
 )
 
 // Watch brings news of one program to its end, whoever gets its id afterwards.
@@ -140,7 +142,7 @@ func (u *Use) NoteEmptied() { u.saidBefore = u.watches[u.opener().id].Written() 
 
 func (u *Use) hearComplaint(watch Watch, now time.Time) {
 	const shortest, longest = uint64(len("sh: 1: x: not found\n")), 512 // The trace of a command that writes nothing is shorter.
-	if u.saidBefore != 0 && u.opener().command.IsShell() && !u.hadChild && now.Sub(u.opened) < Limit {
+	if u.saidBefore != 0 && u.opener().command.IsShell() && !u.hadChild && now.Sub(u.opened) < timings.Fate {
 		said := watch.Written() + 1 - u.saidBefore
 		u.complained = said >= shortest && said <= longest
 	}

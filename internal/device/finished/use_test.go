@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vouch/internal/device/timings"
 )
 
 // world plays a story: steps such as "b writes", parted by commas. The program a opens
@@ -413,7 +415,7 @@ func (w *world) judge(want Verdict) Verdict {
 		return w.use.isResponsible(p) && p.status.State == Running && !p.movedOn
 	})
 	if verdict == undecided && want != undecided && stays && (!w.save.Synced || len(w.errors) > 0) {
-		return w.use.Judge(w.save, w.now.Add(rest))
+		return w.use.Judge(w.save, w.now.Add(timings.Rest))
 	}
 	return verdict
 }
@@ -423,7 +425,7 @@ func TestJudge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := play(t, c.story)
 			require.Equal(t, c.want, w.judge(c.want))
-			w.save.Waited = Limit
+			w.save.Waited = timings.Fate
 			require.NotEqual(t, Undecided, w.use.Judge(w.save, w.now).Outcome)
 			w.use.End()
 			require.Zero(t, w.watching)

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/device/entry"
 	"vouch/internal/device/order"
 	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -117,27 +118,27 @@ func Outgoing(e *entry.Entry) (verbs []wire.Op_Verb, wait time.Duration) {
 	overwritten := e.Unsent.GetOverwritten() && e.Draft != nil && e.Draft.Held == ""
 	written := e.Unsent != nil && (!empty || e.Draft == nil) && !overwritten && !e.Saved.GetNeedsJournal() && !e.Saved.GetBeginning()
 	if written && empty {
-		wait = settle.Long
+		wait = timings.LongStep
 	}
 	switch {
 	case e.Agreed == nil && (e.Place == nil || !written || e.Refused != ""):
 		return nil, 0
 	case e.Agreed == nil:
 		if e.Kind != wire.Kind_DIRECTORY && settle.IsTemporary(string(e.Place.Name)) {
-			wait = max(wait, settle.Temporary)
+			wait = max(wait, timings.Temporary)
 		}
 		if e.Unsent.Parent != nil {
 			return []wire.Op_Verb{wire.Op_WRITE}, wait
 		}
 		return []wire.Op_Verb{wire.Op_CREATE}, wait
 	case e.Place == nil:
-		return []wire.Op_Verb{wire.Op_DELETE}, settle.Long
+		return []wire.Op_Verb{wire.Op_DELETE}, timings.LongStep
 	}
 	if e.Vacated() {
 		verbs = append(verbs, wire.Op_MOVE)
 		// Directories move at once, so that no order of ops can form a cycle.
 		if e.Kind != wire.Kind_DIRECTORY && !written {
-			wait = settle.Long
+			wait = timings.LongStep
 		}
 	}
 	if written {
@@ -157,7 +158,7 @@ func settleAttributes(attributes *wire.Attributes) time.Duration {
 	if attributes.XattrBytes() <= fewBytes {
 		return 0
 	}
-	return settle.Long
+	return timings.LongStep
 }
 
 // Suffixed puts a note before a name's extension, and shortens the rest to fit.

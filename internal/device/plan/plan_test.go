@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/entry"
-	"vouch/internal/device/settle"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -100,13 +100,13 @@ func TestOutgoing(t *testing.T) {
 	}{
 		{[]change{theyEdit, weWrite}, nil, 0},
 		{[]change{weSave}, verbs{wire.Op_WRITE}, 0},
-		{[]change{weEmpty}, verbs{wire.Op_WRITE}, settle.Long},
+		{[]change{weEmpty}, verbs{wire.Op_WRITE}, timings.LongStep},
 		{[]change{weEmpty, weWrite}, nil, 0},
-		{[]change{weMove}, verbs{wire.Op_MOVE}, settle.Long},
+		{[]change{weMove}, verbs{wire.Op_MOVE}, timings.LongStep},
 		{[]change{weMove, weSave}, verbs{wire.Op_MOVE, wire.Op_WRITE}, 0},
-		{[]change{weDelete}, verbs{wire.Op_DELETE}, settle.Long},
+		{[]change{weDelete}, verbs{wire.Op_DELETE}, timings.LongStep},
 		{[]change{onlyHere, weSave}, verbs{wire.Op_CREATE}, 0},
-		{[]change{onlyHere, weSave, weMove}, verbs{wire.Op_CREATE}, settle.Temporary},
+		{[]change{onlyHere, weSave, weMove}, verbs{wire.Op_CREATE}, timings.Temporary},
 		{[]change{onlyHere, weSave, weDelete}, nil, 0},
 	} {
 		got, wait := Outgoing(agreedEntry(c.changes))

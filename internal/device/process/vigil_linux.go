@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vouch/internal/device/finished"
+	"vouch/internal/device/timings"
 )
 
 // Where the kernel keeps no status, it shows only from the start of a program's exit until its parent's wait, which
@@ -47,7 +48,7 @@ func (w *watch) keepVigil() {
 func awaitEnd(stat int, isVisible bool) *finished.Status {
 	var line [1024]byte
 	began := time.Now()
-	for busy, now := began, began; now.Sub(began) < finished.Grace && now.Sub(busy) < asleepFor; now = time.Now() {
+	for busy, now := began, began; now.Sub(began) < timings.Grace && now.Sub(busy) < asleepFor; now = time.Now() {
 		n, _ := unix.Pread(stat, line[:], 0)
 		switch s, ok := parseStat(line[:max(n, 0)]); {
 		case !ok:

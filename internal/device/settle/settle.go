@@ -10,25 +10,10 @@ import (
 	"time"
 
 	"vouch/internal/device/seen"
+	"vouch/internal/device/timings"
 )
 
 const (
-	// Long covers a script that runs a slow command between two steps.
-	Long = 400 * time.Millisecond
-	// Rendering covers a program that has put its document's file aside as a backup, and works out the new one.
-	// A colleague's revision of that file waits as long, and must still show within 10 s.
-	Rendering = 5 * time.Second
-	// Scripted is the same for a job that has not read the file.
-	Scripted = 2 * time.Second
-	// Unpacking covers a job whose later files may keep an earlier one back: a project's rules, or a database's journal.
-	Unpacking = 8 * time.Second
-	// Temporary is for a new file that looks as if it is about to be renamed.
-	Temporary = 200 * time.Millisecond
-	// Short covers a program that is handed its next step by another, and sleeps until then.
-	Short = 20 * time.Millisecond
-
-	// Finish is the longest that a save which has lost a race keeps its name.
-	Finish = 2 * time.Second
 
 	// look is the longest pause between two looks at a job that is unpacking.
 	look  = 500 * time.Millisecond
@@ -64,15 +49,15 @@ type Evidence struct {
 func (e Evidence) Wait() time.Duration {
 	switch {
 	case e.Step == Backup && e.Knew && e.Job != seen.Over:
-		return Rendering
+		return timings.Rendering
 	case (e.Step == Backup || e.Step == Rewrite) && e.Job == seen.Working:
-		return Scripted
+		return timings.Scripted
 	case e.Step == Unpack && e.Job != seen.Over:
-		return Unpacking
+		return timings.Unpacking
 	case e.Job == seen.Over && e.Step >= Clear, e.Job == seen.Resting && e.Step == Move && !e.Knew:
-		return Short
+		return timings.ShortStep
 	}
-	return Long
+	return timings.LongStep
 }
 
 // Left returns how much longer a change waits before its job is looked at again, or zero if it has settled.
@@ -82,9 +67,9 @@ func (e Evidence) Left(waited time.Duration) time.Duration {
 		return 0
 	}
 	if e.Step == Unpack {
-		return min(max(waited, Short), look, e.Wait()-waited)
+		return min(max(waited, timings.ShortStep), look, e.Wait()-waited)
 	}
-	return min(max(waited, Short), e.Wait()-waited)
+	return min(max(waited, timings.ShortStep), e.Wait()-waited)
 }
 
 // NameKept is Left for a save that has lost a race. Its program may open the name again, and must find its own work there.
@@ -92,7 +77,7 @@ func NameKept(job seen.Job, waited time.Duration) time.Duration {
 	if job == seen.Over {
 		return 0
 	}
-	return min(waited, Finish-waited)
+	return min(waited, timings.LostRace-waited)
 }
 
 // Deadline rounds the end of a wait up, so that the changes of a burst share their wake-ups and keep their order.

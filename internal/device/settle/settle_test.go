@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/seen"
+	"vouch/internal/device/timings"
 	"vouch/internal/wire"
 )
 
@@ -16,26 +17,26 @@ func TestWait(t *testing.T) {
 		Evidence
 		want time.Duration
 	}{
-		"nothing is known":                    {Evidence{}, Long},
-		"rm at a prompt":                      {Evidence{Clear, false, seen.Over}, Short},
-		"a program that read it and ended":    {Evidence{Clear, true, seen.Over}, Short},
-		"rm in a script that goes on":         {Evidence{Clear, false, seen.Working}, Long},
-		"a downloader that awaits its server": {Evidence{Clear, false, seen.Resting}, Long},
-		"mv at a prompt":                      {Evidence{Move, true, seen.Over}, Short},
-		"mv in a script that goes on":         {Evidence{Move, false, seen.Working}, Long},
-		"a file manager's rename":             {Evidence{Move, false, seen.Resting}, Short},
-		"an editor's rename":                  {Evidence{Move, true, seen.Resting}, Long},
-		"a move to a backup, at rest":         {Evidence{Aside, false, seen.Resting}, Long},
-		"an editor's backup":                  {Evidence{Backup, true, seen.Resting}, Rendering},
-		"a script's":                          {Evidence{Backup, false, seen.Working}, Scripted},
-		"a file manager's":                    {Evidence{Backup, false, seen.Resting}, Long},
-		"that of a job that is over":          {Evidence{Backup, true, seen.Over}, Long},
-		"a rewrite in a script":               {Evidence{Rewrite, false, seen.Working}, Scripted},
-		"an editor's new file":                {Evidence{Rewrite, false, seen.Resting}, Long},
-		"a copy at a prompt":                  {Evidence{Rewrite, false, seen.Over}, Short},
-		"tar that awaits its input":           {Evidence{Unpack, false, seen.Resting}, Unpacking},
-		"tar that has ended":                  {Evidence{Unpack, false, seen.Over}, Short},
-		"a move to a backup at a prompt":      {Evidence{Aside, false, seen.Over}, Long},
+		"nothing is known":                    {Evidence{}, timings.LongStep},
+		"rm at a prompt":                      {Evidence{Clear, false, seen.Over}, timings.ShortStep},
+		"a program that read it and ended":    {Evidence{Clear, true, seen.Over}, timings.ShortStep},
+		"rm in a script that goes on":         {Evidence{Clear, false, seen.Working}, timings.LongStep},
+		"a downloader that awaits its server": {Evidence{Clear, false, seen.Resting}, timings.LongStep},
+		"mv at a prompt":                      {Evidence{Move, true, seen.Over}, timings.ShortStep},
+		"mv in a script that goes on":         {Evidence{Move, false, seen.Working}, timings.LongStep},
+		"a file manager's rename":             {Evidence{Move, false, seen.Resting}, timings.ShortStep},
+		"an editor's rename":                  {Evidence{Move, true, seen.Resting}, timings.LongStep},
+		"a move to a backup, at rest":         {Evidence{Aside, false, seen.Resting}, timings.LongStep},
+		"an editor's backup":                  {Evidence{Backup, true, seen.Resting}, timings.Rendering},
+		"a script's":                          {Evidence{Backup, false, seen.Working}, timings.Scripted},
+		"a file manager's":                    {Evidence{Backup, false, seen.Resting}, timings.LongStep},
+		"that of a job that is over":          {Evidence{Backup, true, seen.Over}, timings.LongStep},
+		"a rewrite in a script":               {Evidence{Rewrite, false, seen.Working}, timings.Scripted},
+		"an editor's new file":                {Evidence{Rewrite, false, seen.Resting}, timings.LongStep},
+		"a copy at a prompt":                  {Evidence{Rewrite, false, seen.Over}, timings.ShortStep},
+		"tar that awaits its input":           {Evidence{Unpack, false, seen.Resting}, timings.Unpacking},
+		"tar that has ended":                  {Evidence{Unpack, false, seen.Over}, timings.ShortStep},
+		"a move to a backup at a prompt":      {Evidence{Aside, false, seen.Over}, timings.LongStep},
 	} {
 		if got := c.Wait(); got != c.want {
 			t.Errorf("%s: waits %v, want %v", name, got, c.want)
@@ -52,7 +53,7 @@ func TestLooksDoubleUpToTheLongWait(t *testing.T) {
 	if want := []time.Duration{20, 40, 80, 160, 320, 400}; !slices.Equal(looks, want) {
 		t.Errorf("looks at %d ms, want %d", looks, want)
 	}
-	if over := (Evidence{Step: Clear, Job: seen.Over}); over.Left(0) != Short || over.Left(Short) != 0 {
+	if over := (Evidence{Step: Clear, Job: seen.Over}); over.Left(0) != timings.ShortStep || over.Left(timings.ShortStep) != 0 {
 		t.Error("a job that is over must wait just the short time")
 	}
 }

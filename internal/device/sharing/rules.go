@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/device/ignore"
+	"vouch/internal/device/timings"
 )
 
 // Match says which rules match a path.
@@ -24,9 +25,6 @@ const (
 
 // IsFormer reports whether only rules that are gone match.
 func (m Match) IsFormer() bool { return m == Replaced || m == Missing }
-
-// Settle is how long new rules must stand before the former ones are forgotten.
-const Settle = 5 * time.Second
 
 const maxFormer = 8
 
@@ -63,7 +61,7 @@ func (r Rules) Lose() Rules {
 
 // At returns the rules without the former ones, if the current ones have stood.
 func (r Rules) At(now time.Time) Rules {
-	if len(r.Former) > 0 && now.Sub(r.Since) >= Settle && !r.areMissing() {
+	if len(r.Former) > 0 && now.Sub(r.Since) >= timings.NewRules && !r.areMissing() {
 		r.Former = nil
 	}
 	return r

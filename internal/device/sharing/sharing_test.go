@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vouch/internal/device/ignore"
+	"vouch/internal/device/timings"
 )
 
 func TestJudge(t *testing.T) {
@@ -115,7 +116,7 @@ func TestWhichRulesMatch(t *testing.T) {
 			r = r.Then(next, now)
 		}
 		require.Equal(t, c.soon, r.At(now).Match("a.key", false), name)
-		require.Equal(t, c.later, r.At(now.Add(Settle)).Match("a.key", false), name)
+		require.Equal(t, c.later, r.At(now.Add(timings.NewRules)).Match("a.key", false), name)
 		require.Equal(t, None, r.Match("a.txt", false), name)
 	}
 }
